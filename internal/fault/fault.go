@@ -1,0 +1,73 @@
+// Package fault defines the errors that clients see: a gRPC code, a stable reason and a message
+// that names the cause. They cross the mesh between nodes unchanged.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Error is a failure as the API reports it.
+type Error struct {
+	Code codes.Code
+	// Reason is a name of authzed.api.v1.ErrorReason without its ERROR_REASON_ prefix, or empty.
+	Reason   string
+	Message  string
+	Metadata map[string]string
+}
+
+// New returns an error with the given code and reason.
+func New(code codes.Code, reason, format string, args ...any) *Error {
+	return &Error{Code: code, Reason: reason, Message: fmt.Sprintf(format, args...)}
+}
+
+// Unavailable returns a refusal that every client may retry.
+func Unavailable(format string, args ...any) *Error {
+	return New(codes.Unavailable, "", format, args...)
+}
+
+// With adds one item of metadata and returns the error.
+func (e *Error) With(key, value string) *Error {
+	if e.Metadata == nil {
+		e.Metadata = map[string]string{}
+	}
+	e.Metadata[key] = value
+	return e
+}
+
+// From returns err as clients should see it. A failure with no code of its own is UNAVAILABLE.
+func From(err error) *Error {
+	var known *Error
+	switch {
+	case errors.As(err, &known):
+		return known
+	case errors.Is(err, context.DeadlineExceeded):
+		return New(codes.DeadlineExceeded, "", "%v", err)
+	case errors.Is(err, context.Canceled):
+		return New(codes.Canceled, "", "%v", err)
+	default:
+		return Unavailable("%v", err)
+	}
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// GRPCStatus lets the gRPC status package recognise the error.
+func (e *Error) GRPCStatus() *status.Status {
+	s := status.New(e.Code, e.Message)
+	if e.Reason == "" {
+		return s
+	}
+	detailed, err := s.WithDetails(&errdetails.ErrorInfo{
+		Domain: "authzed.com", Reason: "ERROR_REASON_" + e.Reason, Metadata: e.Metadata,
+	})
+	if err != nil {
+		return s
+	}
+	return detailed
+}

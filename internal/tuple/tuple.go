@@ -1,0 +1,55 @@
+// Package tuple defines relationships, the changes made to them and the filters that select them.
+package tuple
+
+// Wildcard is the subject id that stands for every object of its type.
+const Wildcard = "*"
+
+// Object names one thing, such as doc:plan.
+type Object struct {
+	Type string
+	ID   string
+}
+
+// Subject is an object or, when Relation is set, the userset of that relation on the object.
+type Subject struct {
+	Object
+	Relation string
+}
+
+// Key is the identity of a relationship.
+type Key struct {
+	Resource Object
+	Relation string
+	Subject  Subject
+}
+
+// Payload is what a relationship carries besides its identity. The zero value is unconditional.
+type Payload struct {
+	// Caveat names the condition under which the relationship holds.
+	Caveat string
+	// Context holds the caveat's stored arguments as a deterministically marshalled google.protobuf.Struct.
+	Context string
+	// Expires is the log time from which the relationship no longer exists, or zero for never.
+	Expires Time
+}
+
+// Tuple is one relationship.
+type Tuple struct {
+	Key
+	Payload
+}
+
+// Update sets a relationship, or removes it.
+type Update struct {
+	Tuple
+	Delete bool
+}
+
+// Revision numbers the records of the log from 1. Snapshot R holds exactly the records at or below R.
+type Revision uint64
+
+// Time is an instant in microseconds since the Unix epoch.
+type Time int64
+
+// ExpiredAt reports whether the relationship has ceased to exist by the given log time.
+func (p Payload) ExpiredAt(now Time) bool { return p.Expires != 0 && p.Expires <= now }
