@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+const (
+	defaultEndpoint = "127.0.0.1:50051"
+	// keyVariable holds the key when it should not appear in the list of processes.
+	keyVariable = "PEMBA_KEY"
+)
+
+// clientFlags are the flags of every command that calls a running service.
+type clientFlags struct {
+	endpoint  string
+	key       string
+	caFile    string
+	tls       bool
+	plaintext bool
+}
+
+// register adds --endpoint and the flags of registerSecurity to a command.
+func (f *clientFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.endpoint, "endpoint", defaultEndpoint, "`HOST:PORT` of any node")
+	f.registerSecurity(cmd)
+}
+
+// registerSecurity adds the key and TLS flags alone, for a command that names its endpoints otherwise.
+func (f *clientFlags) registerSecurity(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.key, "key", "", "client key (default $"+keyVariable+")")
+	flags.StringVar(&f.caFile, "tls-ca", "", "PEM `FILE` of the authority to trust, in place of the system's")
+	flags.BoolVar(&f.tls, "tls", false, "use TLS on loopback too")
+	flags.BoolVar(&f.plaintext, "plaintext", false, "do not use TLS, even beyond loopback")
+	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls")
+	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls-ca")
+}
+
+// secret returns the key from the flag or the environment.
+func (f *clientFlags) secret() (string, error) {
+	key := strings.TrimSpace(cmp.Or(f.key, os.Getenv(keyVariable)))
+	if key == "" {
+		return "", errors.New("a key is needed: pass --key or set " + keyVariable)
+	}
+	return key, nil
+}
+
+// usesTLS reports whether the endpoint is to be reached over TLS, the default beyond loopback.
+func (f *clientFlags) usesTLS(endpoint string) bool {
+	return !f.plaintext && (f.tls || f.caFile != "" || !isLoopback(endpoint))
+}
+
+func (f *clientFlags) tlsConfig() (*tls.Config, error) {
+	config := &tls.Config{MinVersion: tls.VersionTLS12}
+	if f.caFile == "" {
+		return config, nil
+	}
+	pem, err := os.ReadFile(f.caFile)
+	if err != nil {
+		return nil, err
+	}
+	config.RootCAs = x509.NewCertPool()
+	if !config.RootCAs.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
+	}
+	return config, nil
+}
+
+// dial returns a connection to --endpoint that sends the key with every call.
+func (f *clientFlags) dial() (*grpc.ClientConn, error) {
+	options, err := f.dialOptions(f.endpoint)
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient(f.endpoint, options...)
+}
+
+// dialOptions returns the transport security and the credentials for one endpoint.
+func (f *clientFlags) dialOptions(endpoint string) ([]grpc.DialOption, error) {
+	key, err := f.secret()
+	if err != nil {
+		return nil, err
+	}
+	transport := insecure.NewCredentials()
+	if f.usesTLS(endpoint) {
+		config, err := f.tlsConfig()
+		if err != nil {
+			return nil, err
+		}
+		transport = credentials.NewTLS(config)
+	}
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + key}),
+	}, nil
+}
+
+// bearer is the metadata that carries a key.
+type bearer map[string]string
+
+func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return b, nil
+}
+
+func (bearer) RequireTransportSecurity() bool { return false }
+
+// isLoopback reports whether HOST:PORT can only name this machine.
+func isLoopback(address string) bool {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return false
+	}
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}

@@ -1,0 +1,63 @@
+// Package cli is the pemba command line. Each command has its own file, and only parses flags
+// and prints: the work is done by the packages that it calls.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// version is replaced by the linker in a release build.
+var version = "0.1.0-dev"
+
+// Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
+// cancels the command's context, so that it can stop cleanly; a second one ends the process.
+func Main(args []string, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := newRoot()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(stderr, "pemba:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "pemba",
+		Short:         "Pemba answers permission checks from a relationship graph that is copied to several regions",
+		Version:       version,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	// Running the service.
+
+	// Operating it.
+
+	// Working with data.
+
+	// Measuring and testing it.
+
+	return root
+}
+
+// newLogger returns the structured logger of a command, which writes to its standard error.
+func newLogger(cmd *cobra.Command) *slog.Logger {
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+}
