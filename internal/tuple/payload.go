@@ -1,0 +1,47 @@
+package tuple
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+)
+
+// TimeOf converts an instant, dropping what is finer than a microsecond.
+func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
+
+// Expiry returns the value of Payload.Expires for an instant. It is never zero, which means never.
+func Expiry(t time.Time) Time {
+	if expires := TimeOf(t); expires != 0 {
+		return expires
+	}
+	return -1
+}
+
+// UTC returns the instant as a time.Time.
+func (t Time) UTC() time.Time { return time.UnixMicro(int64(t)).UTC() }
+
+// EncodeContext returns the value of Payload.Context for a caveat's arguments. It is empty if there are none.
+func EncodeContext(arguments *structpb.Struct) (string, error) {
+	if len(arguments.GetFields()) == 0 {
+		return "", nil
+	}
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(arguments)
+	if err != nil {
+		return "", fmt.Errorf("encode caveat context: %w", err)
+	}
+	return string(encoded), nil
+}
+
+// DecodeContext reverses EncodeContext. It returns nil for an empty context.
+func DecodeContext(encoded string) (*structpb.Struct, error) {
+	var arguments *structpb.Struct
+	if encoded != "" {
+		arguments = &structpb.Struct{}
+		if err := proto.Unmarshal([]byte(encoded), arguments); err != nil {
+			return nil, fmt.Errorf("decode caveat context: %w", err)
+		}
+	}
+	return arguments, nil
+}

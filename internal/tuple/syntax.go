@@ -1,0 +1,160 @@
+package tuple
+
+import (
+	"fmt"
+	"strings"
+)
+
+// The longest names, in bytes.
+const (
+	MaxIDBytes       = 1024
+	MaxTypeBytes     = 128
+	MaxRelationBytes = 64
+	MaxCaveatBytes   = 128
+)
+
+// A class is a set of the roles that a byte may play.
+type class uint8
+
+const (
+	nameStart class = 1 << iota
+	nameMiddle
+	nameEnd
+	idByte
+)
+
+var classes = func() (table [256]class) {
+	mark := func(c class, chars string) {
+		for i := range len(chars) {
+			table[chars[i]] |= c
+		}
+	}
+	mark(nameStart|nameMiddle|nameEnd|idByte, "abcdefghijklmnopqrstuvwxyz")
+	mark(nameMiddle|nameEnd|idByte, "0123456789")
+	mark(nameMiddle|idByte, "_")
+	mark(idByte, "ABCDEFGHIJKLMNOPQRSTUVWXYZ/|-=+")
+	return table
+}()
+
+func allOf(c class, s string) bool {
+	for i := range len(s) {
+		if classes[s[i]]&c == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// ValidID reports whether s is an object id. The wildcard is not one.
+func ValidID(s string) bool { return s != "" && len(s) <= MaxIDBytes && allOf(idByte, s) }
+
+// ValidRelation reports whether s is the name of a relation or a permission.
+func ValidRelation(s string) bool {
+	return len(s) >= 3 && len(s) <= MaxRelationBytes &&
+		classes[s[0]]&nameStart != 0 && classes[s[len(s)-1]]&nameEnd != 0 && allOf(nameMiddle, s)
+}
+
+// ValidType reports whether s is the name of a type, with or without prefixes.
+func ValidType(s string) bool {
+	if len(s) > MaxTypeBytes {
+		return false
+	}
+	for {
+		part, rest, prefix := strings.Cut(s, "/")
+		if !prefix {
+			return ValidRelation(part)
+		}
+		if len(part) == MaxRelationBytes || !ValidRelation(part) {
+			return false
+		}
+		s = rest
+	}
+}
+
+// ValidCaveat reports whether s is the name of a caveat.
+func ValidCaveat(s string) bool {
+	return ValidID(s) && len(s) <= MaxCaveatBytes && !strings.ContainsAny(s, "=+") && !strings.ContainsAny(s[:1], "/|-")
+}
+
+// SyntaxError reports a field whose text breaks its rule.
+type SyntaxError struct {
+	Field string
+	Value string
+	Rule  string
+}
+
+const (
+	idRule       = "use 1 to 1024 of the characters a-z A-Z 0-9 / _ | - = +"
+	relationRule = "use 3 to 64 of the characters a-z 0-9 _, starting with a letter and not ending with _"
+	typeRule     = relationRule + ", after optional prefix/ parts of the same form, up to 128 in all"
+	caveatRule   = "use 1 to 128 of the characters a-z A-Z 0-9 / _ | -, not starting with / | or -"
+)
+
+func (e *SyntaxError) Error() string {
+	return fmt.Sprintf("invalid %s %.80q: %s", e.Field, e.Value, e.Rule)
+}
+
+// ValidateType checks a type's name. The field says what to call it in the error.
+func ValidateType(field, s string) error { return require(ValidType(s), field, s, typeRule) }
+
+// ValidateRelation checks the name of a relation or a permission.
+func ValidateRelation(field, s string) error {
+	return require(ValidRelation(s), field, s, relationRule)
+}
+
+// ValidateID checks an object id.
+func ValidateID(field, s string) error { return require(ValidID(s), field, s, idRule) }
+
+func require(valid bool, field, value, rule string) error {
+	if valid {
+		return nil
+	}
+	return &SyntaxError{Field: field, Value: value, Rule: rule}
+}
+
+func first(errs ...error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Validate checks the syntax of a resource.
+func (o Object) Validate() error {
+	return first(ValidateType("resource type", o.Type), ValidateID("resource id", o.ID))
+}
+
+// Validate checks the syntax of a subject, which may be a wildcard if it has no relation.
+func (s Subject) Validate() error {
+	return first(
+		ValidateType("subject type", s.Type),
+		require(s.ID == Wildcard || ValidID(s.ID), "subject id", s.ID, idRule),
+		require(s.Relation == "" || ValidRelation(s.Relation), "subject relation", s.Relation, relationRule),
+		require(s.Relation == "" || s.ID != Wildcard, "subject relation", s.Relation, "a wildcard takes no relation"),
+	)
+}
+
+// Validate checks the syntax of every part.
+func (k Key) Validate() error {
+	return first(k.Resource.Validate(), ValidateRelation("relation", k.Relation), k.Subject.Validate())
+}
+
+// Validate checks the syntax of the key and of the caveat's name.
+func (t Tuple) Validate() error {
+	return first(t.Key.Validate(), require(t.Caveat == "" || ValidCaveat(t.Caveat), "caveat name", t.Caveat, caveatRule))
+}
+
+// Validate checks the syntax of the fields that are set.
+func (f Filter) Validate() error {
+	return first(
+		require(f.ResourceType == "" || ValidType(f.ResourceType), "resource type", f.ResourceType, typeRule),
+		require(f.ResourceID == "" || ValidID(f.ResourceID), "resource id", f.ResourceID, idRule),
+		require(f.ResourceIDPrefix == "" || ValidID(f.ResourceIDPrefix), "resource id prefix", f.ResourceIDPrefix, idRule),
+		require(f.Relation == "" || ValidRelation(f.Relation), "relation", f.Relation, relationRule),
+		require(f.SubjectType == "" || ValidType(f.SubjectType), "subject type", f.SubjectType, typeRule),
+		require(f.SubjectID == "" || f.SubjectID == Wildcard || ValidID(f.SubjectID), "subject id", f.SubjectID, idRule),
+		require(f.SubjectRelation == "" || ValidRelation(f.SubjectRelation), "subject relation", f.SubjectRelation, relationRule),
+	)
+}
