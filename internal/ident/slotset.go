@@ -90,3 +90,6 @@ func (s SlotSet) Runs() iter.Seq2[Slot, Slot] {
 
 // FirstID returns the least ID in the slot.
 func (s Slot) FirstID() ID { return ID{Hi: uint64(s) << (64 - slotBits)} }
+
+// Empty reports whether the set has no slots.
+func (s SlotSet) Empty() bool { return s == SlotSet{} }
