@@ -1,0 +1,216 @@
+// Package mesh connects the processes of a cluster, over mutual TLS.
+//
+// It offers streams of frames, for traffic that batches itself, and calls, for everything else.
+// Whoever holds the cluster's credentials is trusted; nobody else gets past the handshake.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// openTimeout bounds connecting and greeting.
+	openTimeout = 5 * time.Second
+	// maxGreeting bounds the connections that have yet to show credentials.
+	maxGreeting = 1024
+	acceptPause = 50 * time.Millisecond
+)
+
+// Credentials prove that a process belongs to the cluster.
+type Credentials interface {
+	// TLS returns the configuration for a new connection, in either direction.
+	TLS() *tls.Config
+}
+
+// Endpoint is one process's place in the mesh.
+type Endpoint struct {
+	network     Network
+	credentials Credentials
+	listener    net.Listener
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	running     sync.WaitGroup
+
+	mu       sync.Mutex // guards the maps, and orders additions to running before Close
+	services map[string]func(context.Context, *Stream)
+	methods  map[string]method
+	streams  map[*Stream]struct{}
+	callers  map[string]*caller
+}
+
+// Listen returns an endpoint at addr or, if addr is empty, one that only reaches out.
+// Credentials may be nil on a Memory network alone.
+func Listen(network Network, addr string, credentials Credentials) (*Endpoint, error) {
+	if _, private := network.(memoryHost); credentials == nil && !private {
+		return nil, errors.New("processes need credentials to reach each other: make them with `pemba credentials`")
+	}
+	e := &Endpoint{
+		network: network, credentials: credentials,
+		services: map[string]func(context.Context, *Stream){}, methods: map[string]method{},
+		streams: map[*Stream]struct{}{}, callers: map[string]*caller{},
+	}
+	if addr != "" {
+		var err error
+		if e.listener, err = network.Listen(addr); err != nil {
+			return nil, err
+		}
+	}
+	e.ctx, e.cancel = context.WithCancelCause(context.Background())
+	e.HandleStream(callService, e.serveCalls)
+	e.spawn(e.beat)
+	if e.listener != nil {
+		e.spawn(e.accept)
+	}
+	return e, nil
+}
+
+// Addr returns the address that the endpoint listens at, or "" if it does not.
+func (e *Endpoint) Addr() string {
+	if e.listener == nil {
+		return ""
+	}
+	return e.listener.Addr().String()
+}
+
+// Close ends every stream and call, and waits for their handlers to return.
+func (e *Endpoint) Close() {
+	e.mu.Lock()
+	e.cancel(net.ErrClosed)
+	e.mu.Unlock()
+	if e.listener != nil {
+		_ = e.listener.Close()
+	}
+	e.running.Wait()
+}
+
+// HandleStream runs handler for each stream that a peer opens to the service. Its context ends with
+// the stream, and the stream is finished when it returns. Until now such streams were refused.
+func (e *Endpoint) HandleStream(service string, handler func(context.Context, *Stream)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.services[service] = handler
+}
+
+// OpenStream connects to a service at addr. The context bounds only the opening; the caller closes the stream.
+func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	defer context.AfterFunc(e.ctx, cancel)()
+	raw, err := e.network.Dial(ctx, addr)
+	if err != nil {
+		// Not wrapped: that this took too long must not look as if the caller's own deadline had passed.
+		return nil, fmt.Errorf("reach %s: %s", addr, err.Error())
+	}
+	s := e.track(raw, tls.Client)
+	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
+	defer stop()
+	if err := s.Send([]byte(service)); err != nil {
+		return nil, err
+	}
+	refusal, err := s.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if len(refusal) > 0 {
+		s.Close()
+		return nil, fmt.Errorf("%s refused: %s", addr, refusal)
+	}
+	return s, nil
+}
+
+// track makes a stream that is tended until it closes, and closed when the endpoint is.
+func (e *Endpoint) track(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *Stream {
+	conn := raw
+	if e.credentials != nil {
+		conn = secure(raw, e.credentials.TLS())
+	}
+	s := newStream(e.ctx, raw, conn)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.streams[s] = struct{}{}
+	context.AfterFunc(s.ctx, func() {
+		s.Close()
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.streams, s)
+	})
+	return s
+}
+
+func (e *Endpoint) accept() {
+	greeting := make(chan struct{}, maxGreeting)
+	for e.ctx.Err() == nil {
+		raw, err := e.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			slog.Warn("cannot accept a connection from a peer", "error", err)
+			time.Sleep(acceptPause)
+		case tryAcquire(greeting):
+			s := e.track(raw, tls.Server)
+			e.spawn(func() {
+				handler := e.greet(s)
+				release(greeting)
+				if handler != nil {
+					handler(s.ctx, s)
+				}
+				s.Finish()
+			})
+		default:
+			_ = raw.Close()
+		}
+	}
+}
+
+// greet returns the handler of the service that a new stream asks for, or nil.
+func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
+	defer time.AfterFunc(openTimeout, s.Close).Stop()
+	service, err := s.Recv()
+	if err != nil {
+		return nil
+	}
+	e.mu.Lock()
+	handler := e.services[string(service)]
+	e.mu.Unlock()
+	var refusal []byte
+	if handler == nil {
+		refusal = fmt.Appendf(nil, "it does not serve %.64q now", service)
+	}
+	if s.Send(refusal) != nil {
+		return nil
+	}
+	return handler
+}
+
+// beat tends all streams together, so that an idle process wakes once for them.
+func (e *Endpoint) beat() {
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-time.After(beatInterval):
+		}
+		e.mu.Lock()
+		for s := range e.streams {
+			s.beat(e.running.Go)
+		}
+		e.mu.Unlock()
+	}
+}
+
+// spawn runs work on a goroutine that Close waits for. After Close it does nothing.
+func (e *Endpoint) spawn(work func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.ctx.Err() == nil {
+		e.running.Go(work)
+	}
+}

@@ -1,0 +1,99 @@
+package mesh
+
+import (
+	"context"
+	"math"
+	"reflect"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"quillhouse.example/pemba/internal/fault"
+)
+
+const (
+	callService = "call"
+	// maxBodyBytes leaves room in a frame for a message's envelope, and for the messages batched before it.
+	maxBodyBytes = MaxFrameBytes - 1<<20
+	batchBytes   = 256 << 10
+	outboxLength = 256
+)
+
+// message is a request (it has a Method), a reply, or a caller's notice that it has given up.
+// A frame holds one or more.
+type message struct {
+	_       struct{} `cbor:",toarray"`
+	ID      uint64
+	Method  string
+	Timeout time.Duration
+	Body    []byte
+	Err     *fault.Error
+}
+
+// The options are constants, which the tests show to be valid.
+var (
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{
+		MaxArrayElements: math.MaxInt32,
+		MaxMapPairs:      math.MaxInt32,
+		MaxNestedLevels:  4096,
+		UTF8:             cbor.UTF8DecodeInvalid, // Go strings may hold any bytes.
+		DefaultMapType:   reflect.TypeFor[map[string]any](),
+	}.DecMode()
+)
+
+func encodeBody(value any) ([]byte, error) {
+	body, err := encoding.Marshal(value)
+	if len(body) > maxBodyBytes {
+		return nil, ErrTooLarge
+	}
+	return body, err
+}
+
+// outbox queues messages for one stream, so that no sender waits past its context for the network.
+type outbox chan *message
+
+func (o outbox) put(ctx context.Context, m *message) {
+	select {
+	case o <- m:
+	case <-ctx.Done():
+	}
+}
+
+// drain sends messages, as many to a frame as are waiting, until the stream ends.
+func (o outbox) drain(s *Stream) {
+	for {
+		var frame []byte
+		for len(frame) == 0 || len(o) > 0 && len(frame) < batchBytes {
+			select {
+			case m := <-o:
+				encoded, _ := encoding.Marshal(m) // Every field can be encoded.
+				frame = append(frame, encoded...)
+			case <-s.ctx.Done():
+				return
+			}
+		}
+		if s.Send(frame) != nil {
+			s.Close()
+			return
+		}
+	}
+}
+
+// receiveMessages hands over each message that arrives, until the stream ends.
+func receiveMessages(s *Stream, deliver func(*message)) {
+	for {
+		frame, err := s.Recv()
+		if err != nil {
+			return
+		}
+		for len(frame) > 0 {
+			m := new(message)
+			if frame, err = decoding.UnmarshalFirst(frame, m); err != nil {
+				_ = s.fail(err)
+				return
+			}
+			deliver(m)
+		}
+	}
+}

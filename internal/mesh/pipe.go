@@ -1,0 +1,156 @@
+package mesh
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"time"
+)
+
+// pipeBytes is how much a pipe holds before its writer waits.
+const pipeBytes = 1 << 20
+
+// pipe is one direction of a connection in a Memory network, whose mutex guards it.
+type pipe struct {
+	link                        *link
+	changed                     sync.Cond
+	segments                    []segment
+	queuedBytes                 int
+	readDeadline, writeDeadline time.Time
+	readerGone, writerGone      bool
+}
+
+// segment is bytes in flight or, with no data, the end of the pipe.
+type segment struct {
+	data    []byte
+	arrives time.Time
+}
+
+func newPipe(mu *sync.Mutex, l *link) *pipe {
+	p := &pipe{link: l}
+	p.changed.L = mu
+	l.pipes[p] = struct{}{}
+	return p
+}
+
+func (p *pipe) push(data []byte) {
+	p.segments = append(p.segments, segment{data, time.Now().Add(p.link.delay)})
+	p.queuedBytes += len(data)
+	p.changed.Broadcast()
+}
+
+// wait returns after the pipe changes or, unless it is zero, at the given time.
+func (p *pipe) wait(until time.Time) {
+	if !until.IsZero() {
+		defer time.AfterFunc(time.Until(until), func() { p.update(func() {}) }).Stop()
+	}
+	p.changed.Wait()
+}
+
+func (p *pipe) update(edit func()) {
+	p.changed.L.Lock()
+	defer p.changed.L.Unlock()
+	edit()
+	p.changed.Broadcast()
+}
+
+func passed(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
+
+type memoryConn struct {
+	in, out       *pipe
+	local, remote memoryAddr
+}
+
+func (c *memoryConn) Read(into []byte) (int, error) {
+	p := c.in
+	p.changed.L.Lock()
+	defer p.changed.L.Unlock()
+	for {
+		until := p.readDeadline
+		switch {
+		case p.readerGone:
+			return 0, net.ErrClosed
+		case passed(p.readDeadline):
+			return 0, os.ErrDeadlineExceeded
+		case len(p.segments) == 0 || p.link.cut:
+		case passed(p.segments[0].arrives):
+			return p.take(into)
+		case until.IsZero() || p.segments[0].arrives.Before(until):
+			until = p.segments[0].arrives
+		}
+		p.wait(until)
+	}
+}
+
+func (p *pipe) take(into []byte) (int, error) {
+	first := &p.segments[0]
+	if first.data == nil {
+		return 0, io.EOF
+	}
+	n := copy(into, first.data)
+	if first.data = first.data[n:]; len(first.data) == 0 {
+		first.data, p.segments = nil, p.segments[1:]
+	}
+	p.queuedBytes -= n
+	p.changed.Broadcast()
+	return n, nil
+}
+
+func (c *memoryConn) Write(data []byte) (int, error) {
+	p := c.out
+	p.changed.L.Lock()
+	defer p.changed.L.Unlock()
+	for written := 0; ; {
+		switch {
+		case p.writerGone:
+			return written, net.ErrClosed
+		case written == len(data):
+			return written, nil
+		case passed(p.writeDeadline):
+			return written, os.ErrDeadlineExceeded
+		case p.readerGone && !c.in.link.cut:
+			return written, io.ErrClosedPipe
+		case p.queuedBytes < pipeBytes:
+			n := min(len(data)-written, pipeBytes)
+			p.push(bytes.Clone(data[written : written+n]))
+			written += n
+		default:
+			p.wait(p.writeDeadline)
+		}
+	}
+}
+
+func (c *memoryConn) Close() error {
+	c.in.update(c.shut)
+	return nil
+}
+
+func (c *memoryConn) shut() {
+	if c.in.readerGone {
+		return
+	}
+	c.in.readerGone, c.out.writerGone = true, true
+	delete(c.in.link.pipes, c.in)
+	c.in.changed.Broadcast()
+	c.out.push(nil)
+}
+
+func (c *memoryConn) SetDeadline(t time.Time) error {
+	_ = c.SetReadDeadline(t)
+	return c.SetWriteDeadline(t)
+}
+
+func (c *memoryConn) SetReadDeadline(t time.Time) error {
+	c.in.update(func() { c.in.readDeadline = t })
+	return nil
+}
+
+func (c *memoryConn) SetWriteDeadline(t time.Time) error {
+	c.out.update(func() { c.out.writeDeadline = t })
+	return nil
+}
+
+func (c *memoryConn) LocalAddr() net.Addr  { return c.local }
+func (c *memoryConn) RemoteAddr() net.Addr { return c.remote }
