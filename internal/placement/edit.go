@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+)
+
+// AnyCell asks Join to choose the cell.
+const AnyCell = -1
+
+// edit returns a placement in which change has been applied to a copy of each member. Those for which it
+// returns false are removed.
+func (p *Placement) edit(change func(*Member) (keep bool), added ...Member) (*Placement, error) {
+	members := added
+	for _, old := range p.members {
+		if m := *old; change(&m) {
+			members = append(members, m)
+		}
+	}
+	return New(members)
+}
+
+// Join adds a node to its cell's target table. If the node is a member already, Join records its addresses
+// and takes back any verdict that it has failed.
+func (p *Placement) Join(node Member) (*Placement, error) {
+	if old := p.Member(node.Name); old != nil {
+		return p.rejoin(old, node)
+	}
+	region := p.Region(node.Region)
+	if region == nil {
+		region = &Region{}
+	}
+	neighbour := slices.IndexFunc(region.Members, func(m *Member) bool { return node.Machine != "" && m.Machine == node.Machine })
+	switch {
+	case node.Cell == AnyCell && neighbour >= 0:
+		node.Cell = region.Members[neighbour].Cell
+	case node.Cell == AnyCell:
+		node.Cell = region.neediestCell()
+	case neighbour >= 0 && region.Members[neighbour].Cell != node.Cell:
+		return nil, fmt.Errorf("machine %q already runs %s in cell %d; with a node in cell %d too, losing it could lose "+
+			"both of the region's copies of a slot", node.Machine, region.Members[neighbour].Name, region.Members[neighbour].Cell, node.Cell)
+	}
+	node.State = Joining
+	return p.edit(func(*Member) bool { return true }, node)
+}
+
+func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {
+	if old.Region != node.Region {
+		return nil, fmt.Errorf("region %q already has a node named %q: choose another name", old.Region, node.Name)
+	}
+	return p.edit(func(m *Member) bool {
+		if m.Name == node.Name {
+			m.Addr, m.API = node.Addr, node.API
+			switch m.State {
+			case Failed:
+				m.State = Active
+			case Out:
+				m.State = Joining
+			}
+		}
+		return true
+	})
+}
+
+// neediestCell returns a new cell until the region has two, and then the narrowest.
+func (r *Region) neediestCell() int {
+	switch len(r.Cells) {
+	case 0:
+		return 0
+	case 1:
+		return r.Cells[0].Number + 1
+	}
+	return slices.MinFunc(r.Cells, func(a, b *Cell) int { return len(a.Target().members) - len(b.Target().members) }).Number
+}
+
+// Leave takes the named nodes out of their cells' target tables. It refuses to empty a region.
+func (p *Placement) Leave(names ...string) (*Placement, error) {
+	for _, name := range names {
+		node := p.Member(name)
+		if node == nil {
+			return nil, fmt.Errorf("the cluster has no node named %q", name)
+		}
+		stays := func(m *Member) bool { return m.State.inTarget() && !slices.Contains(names, m.Name) }
+		if !slices.ContainsFunc(p.Region(node.Region).Members, stays) {
+			return nil, fmt.Errorf("region %q would have no node left to take the slots of %s: add one first, or remove the whole region",
+				node.Region, name)
+		}
+	}
+	return p.edit(func(m *Member) bool {
+		if !slices.Contains(names, m.Name) {
+			return true
+		}
+		holdsSlots := m.State.inCurrent()
+		m.State = Leaving
+		return holdsSlots
+	})
+}
+
+// Fail takes the named nodes out of their cells' target tables until they Join again.
+func (p *Placement) Fail(names ...string) (*Placement, error) {
+	return p.edit(func(m *Member) bool {
+		if slices.Contains(names, m.Name) {
+			switch m.State {
+			case Active:
+				m.State = Failed
+			case Joining:
+				m.State = Out
+			}
+		}
+		return true
+	})
+}
+
+// Settle makes the target tables of the given cells current. Their new owners must hold their slots on disk.
+func (p *Placement) Settle(cells ...*Cell) (*Placement, error) {
+	return p.edit(func(m *Member) bool {
+		if slices.Contains(cells, p.CellOf(m)) {
+			switch m.State {
+			case Joining:
+				m.State = Active
+			case Failed:
+				m.State = Out
+			case Leaving:
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// RemoveRegion removes every node of a region at once. The other regions must hold every slot.
+func (p *Placement) RemoveRegion(name string) (*Placement, error) {
+	if p.Region(name) == nil {
+		return nil, fmt.Errorf("the cluster has no region named %q", name)
+	}
+	return p.edit(func(m *Member) bool { return m.Region != name })
+}
