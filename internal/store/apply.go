@@ -1,0 +1,132 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// Apply stores the copies that the records make in the slots, and advances the applied revision. The
+// records must continue from it; any that it already covers are ignored. Nothing is durable until Sync,
+// but a crash leaves whole records only.
+//
+// If this node was not sent its share of an Import, Apply stops before it with a *MissingShareError.
+func (s *Store) Apply(records []change.Record, slots ident.SlotSet) error {
+	applied := s.Applied()
+	for len(records) > 0 && records[0].Revision <= applied {
+		records = records[1:]
+	}
+	for i := range records {
+		if applied++; records[i].Revision != applied {
+			return fmt.Errorf("the store needs revision %d next, and was given %d", applied, records[i].Revision)
+		}
+	}
+	return s.betweenImports(records, slots, func(records []change.Record) error {
+		head := s.Checkpoint()
+		err := s.write(pebble.NoSync, func(b *batch) {
+			b.advance(&head, records)
+			b.setRows(&head.Cluster, records, &slots)
+		})
+		if err == nil {
+			s.head.Store(&head)
+		}
+		return err
+	})
+}
+
+// CatchUp stores the copies that the records make in the slots, and leaves the applied revision alone.
+// It brings ingested slots level with the rest. Giving a record again does no harm.
+func (s *Store) CatchUp(records []change.Record, slots ident.SlotSet) error {
+	return s.betweenImports(records, slots, func(records []change.Record) error {
+		return s.write(pebble.NoSync, func(b *batch) { b.setRows(&s.head.Load().Cluster, records, &slots) })
+	})
+}
+
+// betweenImports passes the records to write in order, each Import once its share is in place.
+func (s *Store) betweenImports(records []change.Record, slots ident.SlotSet, write func([]change.Record) error) error {
+	for len(records) > 0 {
+		if records[0].Kind == change.Import {
+			if err := s.commitShare(&records[0], slots); err != nil {
+				return err
+			}
+		}
+		n := 1
+		for n < len(records) && records[n].Kind != change.Import {
+			n++
+		}
+		if err := write(records[:n]); err != nil {
+			return err
+		}
+		records = records[n:]
+	}
+	return nil
+}
+
+func (b *batch) setRows(cluster *ident.Cluster, records []change.Record, slots *ident.SlotSet) {
+	var key, value []byte
+	for i := range records {
+		for j := range records[i].Updates {
+			update := &records[i].Updates[j]
+			for _, side := range sides {
+				anchor, _ := side.ends(&update.Key)
+				id := cluster.Of(*anchor)
+				if !slots.Has(id.Slot()) {
+					continue
+				}
+				key = appendVersion(appendPosition(key[:0], side, id, &update.Key), writtenAt(records[i].Revision))
+				if value = value[:0]; !update.Delete {
+					value = appendValue(value, side, &update.Tuple)
+				}
+				b.set(key, value)
+			}
+		}
+	}
+}
+
+// Sync makes everything written so far durable, and returns the applied revision that this covers.
+func (s *Store) Sync() (tuple.Revision, error) {
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	applied := s.Applied()
+	if err := s.write(pebble.Sync, func(b *batch) { b.err = b.pebble.LogData(nil, nil) }); err != nil {
+		return 0, err
+	}
+	s.durable.Store(uint64(applied))
+	return applied, nil
+}
+
+// Reset durably removes every relationship, all history and the caller's state, and starts again from
+// the checkpoint.
+func (s *Store) Reset(start change.Checkpoint) error {
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	err := s.write(pebble.Sync, func(b *batch) {
+		b.deleteRange(timelineStart, rowsEnd)
+		b.delete(stateKey)
+		b.delete(oldestKey)
+		b.startAt(&start)
+	})
+	if err != nil {
+		return err
+	}
+	s.head.Store(&start)
+	s.durable.Store(uint64(start.Revision))
+	s.oldest.Store(0)
+	return s.flush()
+}
+
+// flush moves range deletions out of the write buffer, where every read would pay for them.
+func (s *Store) flush() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.gate.leave()
+	_, err := s.db.AsyncFlush()
+	return s.failure.check(err)
+}

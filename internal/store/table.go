@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// tableWriter writes sorted rows as synced tables that Pebble can take in without rewriting them.
+type tableWriter struct {
+	store *Store
+	// newPath names each table.
+	newPath func() string
+	current *sstable.Writer
+	rows    int
+	paths   []string
+}
+
+func (w *tableWriter) add(key, value []byte) error {
+	if w.current == nil {
+		path := w.newPath()
+		file, err := w.store.fs.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return w.store.failure.check(err)
+		}
+		options := w.store.options.MakeWriterOptions(0, w.store.options.FormatMajorVersion.MaxTableFormat())
+		w.current = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+		w.paths = append(w.paths, path)
+	}
+	if err := w.current.Set(key, value); err != nil {
+		return w.store.failure.check(err)
+	}
+	if w.rows++; w.rows%1024 == 0 && w.current.Raw().EstimatedSize() >= tableBytes {
+		return w.finish()
+	}
+	return nil
+}
+
+// finish ends the current table, if there is one.
+func (w *tableWriter) finish() error {
+	if w.current == nil {
+		return nil
+	}
+	err := w.current.Close()
+	w.current = nil
+	return w.store.failure.check(err)
+}
+
+// discard removes whatever tables are left.
+func (w *tableWriter) discard() error {
+	err := w.finish()
+	for _, path := range w.paths {
+		err = errors.Join(err, w.store.fs.RemoveAll(path))
+	}
+	return err
+}
+
+// scratchDir holds tables on their way into Pebble. Open empties it.
+func (s *Store) scratchDir() string { return s.fs.PathJoin(s.dir, "scratch") }
+
+func (s *Store) scratchPath() string {
+	return s.fs.PathJoin(s.scratchDir(), strconv.FormatUint(s.scratchFiles.Add(1), 10)+".sst")
+}
+
+// ingestTables moves tables that do not overlap one another into Pebble, atomically and durably.
+func (s *Store) ingestTables(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return s.failure.check(s.db.Ingest(context.Background(), paths))
+}
