@@ -1,0 +1,70 @@
+package condition
+
+import (
+	"fmt"
+	"net/netip"
+	"reflect"
+
+	"github.com/google/cel-go/cel"
+	"github.com/google/cel-go/common/types"
+	"github.com/google/cel-go/common/types/ref"
+	"github.com/google/cel-go/common/types/traits"
+)
+
+// library returns what the schema language adds to standard CEL.
+func library() []cel.EnvOption {
+	anyMap := cel.MapType(cel.StringType, cel.DynType)
+	return []cel.EnvOption{
+		cel.DefaultUTCTimeZone(true),
+		cel.OptionalTypes(),
+		cel.Function("in_cidr", cel.MemberOverload("ipaddress_in_cidr",
+			[]*cel.Type{addressType, cel.StringType}, cel.BoolType, cel.BinaryBinding(inCIDR))),
+		cel.Function("isSubtreeOf", cel.MemberOverload("map_is_subtree_of",
+			[]*cel.Type{anyMap, anyMap}, cel.BoolType, cel.BinaryBinding(isSubtree))),
+	}
+}
+
+func inCIDR(ip, cidr ref.Val) ref.Val {
+	network, err := netip.ParsePrefix(string(cidr.(types.String)))
+	if err != nil {
+		return types.NewErr("%q is not a network in CIDR form", cidr)
+	}
+	return types.Bool(network.Contains(ip.(address).Addr))
+}
+
+// isSubtree reports whether every path of keys in part leads to an equal value in whole.
+func isSubtree(part, whole ref.Val) ref.Val {
+	partMap, partIsMap := part.(traits.Mapper)
+	wholeMap, wholeIsMap := whole.(traits.Mapper)
+	if !partIsMap || !wholeIsMap {
+		return types.Bool(part.Equal(whole) == types.True)
+	}
+	for keys := partMap.Iterator(); keys.HasNext() == types.True; {
+		key := keys.Next()
+		other, found := wholeMap.Find(key)
+		if !found || isSubtree(partMap.Get(key), other) != types.True {
+			return types.False
+		}
+	}
+	return types.True
+}
+
+var addressType = cel.OpaqueType("ipaddress")
+
+// address is an IP address as a CEL value.
+type address struct{ netip.Addr }
+
+func (a address) ConvertToNative(to reflect.Type) (any, error) {
+	return nil, fmt.Errorf("an ipaddress cannot become a %v", to)
+}
+
+func (a address) ConvertToType(to ref.Type) ref.Val {
+	if to == types.TypeType {
+		return addressType
+	}
+	return types.NewErr("an ipaddress cannot become a %v", to)
+}
+
+func (a address) Equal(other ref.Val) ref.Val { return types.Bool(other == ref.Val(a)) }
+func (a address) Type() ref.Type              { return addressType }
+func (a address) Value() any                  { return a.Addr }

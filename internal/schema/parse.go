@@ -1,0 +1,275 @@
+package schema
+
+import (
+	"regexp"
+	"strings"
+)
+
+var (
+	relationName = regexp.MustCompile(`^[a-z][a-z0-9_]{1,62}[a-z0-9]$`)
+	typeName     = regexp.MustCompile(`^([a-z][a-z0-9_]{1,61}[a-z0-9]/)*[a-z][a-z0-9_]{1,62}[a-z0-9]$`)
+	caveatName   = regexp.MustCompile(`^[a-zA-Z0-9_/]+$`)
+)
+
+const maxNameBytes = 128
+
+// file is a parsed schema, before its partials are expanded.
+type file struct {
+	text        string
+	definitions []*block
+	partials    map[string]*block
+	caveats     []*Caveat
+}
+
+// block is a definition or a partial.
+type block struct {
+	name, comment string
+	at            position
+	members       []member
+	expanding     bool
+}
+
+// member is a relation, a permission, or else the name of a partial to include.
+type member struct {
+	relation  *Relation
+	partial   token
+	sizeBytes int
+}
+
+// parser descends recursively. Its first error sticks: from then on it sees only the end of the
+// text, so every loop stops and the rules need not check for errors.
+type parser struct {
+	lexer lexer
+	token token
+	err   error
+	flags map[string]bool // from `use` lines
+	names map[string]bool // of definitions, caveats and partials, which share one space
+	// unterminated holds the offsets of closing braces that directly follow a statement.
+	unterminated []int
+}
+
+func parse(text string) (*file, error) {
+	p := &parser{lexer: lexer{text: text, at: position{1, 1}}, flags: map[string]bool{}, names: map[string]bool{}}
+	f := &file{partials: map[string]*block{}}
+	for p.advance(); p.token.kind != tokenEnd; {
+		switch start := p.token; {
+		case p.acceptTerminator():
+		case p.accept("use"):
+			p.useFlag(start, len(f.definitions)+len(f.caveats) > 0)
+		case p.accept("definition"):
+			f.definitions = append(f.definitions, p.block(start, typeName))
+		case p.accept("caveat"):
+			if len(f.caveats) == MaxCaveats {
+				p.fail(start, "a schema may have at most %d caveats", MaxCaveats)
+			}
+			f.caveats = append(f.caveats, p.caveat(start))
+		case p.accept("partial"):
+			p.requireFlag(start, "partial")
+			b := p.block(start, caveatName)
+			f.partials[b.name] = b
+		case start.text == "import":
+			p.fail(start, "`import` needs other files; join them first with `zed schema compile`")
+		default:
+			p.fail(start, "expected `definition` or `caveat`, found %s", start)
+		}
+	}
+	f.text = terminated(text, p.unterminated)
+	return f, p.err
+}
+
+// terminated puts a semicolon at each offset. We accept `{ relation a: b }` on one line, but zed,
+// which compiles the text that we return, does not.
+func terminated(text string, offsets []int) string {
+	var out strings.Builder
+	done := 0
+	for _, offset := range offsets {
+		out.WriteString(text[done:offset] + "; ")
+		done = offset
+	}
+	return out.String() + text[done:]
+}
+
+func (p *parser) advance() {
+	if p.err != nil {
+		return
+	}
+	var err error
+	if p.token, err = p.lexer.next(); err != nil {
+		p.stop(err)
+	}
+}
+
+func (p *parser) stop(err error) {
+	if p.err == nil {
+		p.err, p.token = err, token{kind: tokenEnd}
+	}
+}
+
+func (p *parser) fail(at token, format string, args ...any) {
+	p.stop(parseError(at.at, at.text, format, args...))
+}
+
+func (p *parser) accept(text string) bool {
+	found := p.token.text == text
+	if found {
+		p.advance()
+	}
+	return found
+}
+
+func (p *parser) acceptTerminator() bool { return p.accept("\n") || p.accept(";") }
+
+func (p *parser) expect(text string) {
+	if !p.accept(text) {
+		p.fail(p.token, "expected `%s`, found %s", text, p.token)
+	}
+}
+
+func (p *parser) reserved(word string) bool {
+	switch word {
+	case "definition", "caveat", "relation", "permission", "nil", "with":
+		return true
+	case "and":
+		return p.flags["expiration"]
+	}
+	return p.flags[word]
+}
+
+// word reads a name; what describes it for an error.
+func (p *parser) word(what string) token {
+	t := p.token
+	if t.kind != tokenWord {
+		p.fail(t, "expected %s, found %s", what, t)
+	} else if p.reserved(t.text) {
+		p.fail(t, "expected %s, found the keyword %s", what, t)
+	}
+	p.advance()
+	return t
+}
+
+func (p *parser) relationName(what string) string {
+	t := p.word(what)
+	p.requireForm(t, relationName)
+	return t.text
+}
+
+// path reads a name that may have prefixes, such as acme/user.
+func (p *parser) path(what string, form *regexp.Regexp) token {
+	t := p.word(what)
+	for len(t.text) <= maxNameBytes && p.accept("/") {
+		t.text += "/" + p.word(what).text
+	}
+	p.requireForm(t, form)
+	return t
+}
+
+func (p *parser) requireForm(t token, form *regexp.Regexp) {
+	if len(t.text) > maxNameBytes {
+		p.fail(t, "%s is longer than %d bytes", t, maxNameBytes)
+	} else if !form.MatchString(t.text) {
+		p.fail(t, "%s is not a valid name: use 3 to 64 lower-case letters, digits and underscores, "+
+			"starting with a letter and not ending with an underscore", t)
+	}
+}
+
+func (p *parser) declare(what string, form *regexp.Regexp) token {
+	name := p.path(what, form)
+	if p.names[name.text] {
+		p.fail(name, "the name %s is declared twice", name)
+	}
+	p.names[name.text] = true
+	return name
+}
+
+func (p *parser) useFlag(start token, late bool) {
+	switch flag := p.token; flag.text {
+	case "expiration", "self", "typechecking", "partial", "import":
+		p.flags[flag.text] = true
+	default:
+		p.fail(flag, "expected expiration, import, partial, self or typechecking after `use`, found %s", flag)
+	}
+	if late {
+		p.fail(start, "`use` must come before every definition and caveat")
+	}
+	p.advance()
+}
+
+func (p *parser) requireFlag(at token, flag string) {
+	if !p.flags[flag] {
+		p.fail(at, "%s needs the line `use %s` at the top of the schema", at, flag)
+	}
+}
+
+func (p *parser) block(start token, form *regexp.Regexp) *block {
+	name := p.declare("a name", form)
+	b := &block{name: name.text, comment: start.comment, at: name.at}
+	p.expect("{")
+	for p.err == nil && !p.accept("}") {
+		if !p.acceptTerminator() {
+			b.members = append(b.members, p.member())
+		}
+	}
+	return b
+}
+
+func (p *parser) member() member {
+	var m member
+	start := p.token
+	switch {
+	case p.accept("relation"):
+		m.relation = p.relation(start)
+	case p.accept("permission"):
+		m.relation = p.permission(start)
+	case p.accept("..."):
+		m.partial = p.word("the name of a partial")
+	default:
+		p.fail(start, "expected `relation`, `permission` or `}`, found %s", start)
+	}
+	m.sizeBytes = p.token.offset - start.offset
+	if p.token.text == "}" {
+		p.unterminated = append(p.unterminated, p.token.offset)
+	} else if !p.acceptTerminator() {
+		p.fail(p.token, "expected the end of the line, found %s", p.token)
+	}
+	return m
+}
+
+func (p *parser) relation(start token) *Relation {
+	r := &Relation{Comment: start.comment, at: p.token.at}
+	r.Name = p.relationName("the relation's name")
+	p.expect(":")
+	for more := true; more; more = p.accept("|") {
+		r.allowedAt = append(r.allowedAt, p.token.at)
+		r.Allowed = append(r.Allowed, p.allowed())
+	}
+	return r
+}
+
+func (p *parser) allowed() Allowed {
+	a := Allowed{Type: p.path("a subject type", typeName).text}
+	if p.accept(":") {
+		p.expect("*")
+		a.Wildcard = true
+	} else if p.accept("#") {
+		if p.token.text == "..." {
+			p.lexer.mayEndThere = true
+			p.advance()
+		} else {
+			a.Relation = p.relationName("a relation's name")
+		}
+	}
+	if !p.accept("with") {
+		return a
+	}
+	if p.token.text != "expiration" || !p.flags["expiration"] {
+		a.Caveat = p.path("a caveat's name", caveatName).text
+		if and := p.token; p.accept("and") {
+			p.requireFlag(and, "expiration")
+		} else {
+			return a
+		}
+	}
+	p.expect("expiration")
+	a.Expiration = true
+	return a
+}
