@@ -3,11 +3,11 @@ package netem
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 )
 
@@ -66,7 +66,7 @@ func (c Control) post(ctx context.Context, path string, o order) error {
 }
 
 func (p *Proxy) control(w http.ResponseWriter, r *http.Request) {
-	if !p.isKey(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")) {
+	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+p.config.Key)) != 1 {
 		http.Error(w, "the cluster's key is needed", http.StatusUnauthorized)
 		return
 	}

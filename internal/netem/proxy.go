@@ -1,20 +1,21 @@
 // Package netem delays and cuts the links between the processes of a local cluster, from outside them.
 //
-// The processes dial each other through one HTTP CONNECT proxy, and give their own name as the
-// proxy's user name. So the proxy knows both ends of every link, and the serving code knows nothing
+// The processes dial each other through one HTTP CONNECT proxy, and name themselves in the
+// request. So the proxy knows both ends of every link, and the serving code knows nothing
 // of the conditions. The same port takes control requests (see Control).
 package netem
 
 import (
 	"bytes"
 	"context"
-	"crypto/subtle"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"quillhouse.example/pemba/internal/mesh"
 )
 
 // connectTimeout is how long a new connection waits for a cut link to heal.
@@ -30,18 +31,28 @@ type Host struct {
 	Voter bool
 }
 
+// Config describes a cluster to its proxy.
+type Config struct {
+	Hosts []Host
+	// Key guards control requests. A tunnel needs none: it leads only to a port that demands mutual TLS.
+	Key string
+	// CarryAll also carries the links between nodes of one region, so that they can be cut. Otherwise
+	// those nodes are told to connect directly, which keeps the proxy out of the path of a check.
+	CarryAll bool
+}
+
 // Proxy carries connections between hosts.
 type Proxy struct {
-	key    string
+	config Config
 	byName map[string]Host
 	byAddr map[string]Host
 	faults *faults
 }
 
-// New returns a proxy for the given hosts. Both tunnels and control requests need the key.
-func New(key string, hosts []Host) *Proxy {
-	p := &Proxy{key: key, byName: map[string]Host{}, byAddr: map[string]Host{}, faults: newFaults()}
-	for _, h := range hosts {
+// New returns a proxy with no faults.
+func New(config Config) *Proxy {
+	p := &Proxy{config: config, byName: map[string]Host{}, byAddr: map[string]Host{}, faults: newFaults()}
+	for _, h := range config.Hosts {
 		p.byName[h.Name], p.byAddr[h.Addr] = h, h
 	}
 	return p
@@ -66,21 +77,12 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) error {
 	return nil
 }
 
-func (p *Proxy) isKey(candidate string) bool {
-	return subtle.ConstantTimeCompare([]byte(candidate), []byte(p.key)) == 1
-}
-
 func (p *Proxy) tunnel(ctx context.Context, w http.ResponseWriter, r *http.Request) {
-	login := http.Request{Header: http.Header{"Authorization": r.Header["Proxy-Authorization"]}}
-	name, key, _ := login.BasicAuth()
-	from, known := p.byName[name]
-	if !known || !p.isKey(key) {
-		http.Error(w, "give a host's name and the key as the proxy's user and password", http.StatusProxyAuthRequired)
-		return
-	}
-	to, known := p.byAddr[r.Host]
-	if !known {
-		http.Error(w, "not a host of this cluster", http.StatusForbidden)
+	from, knownCaller := p.byName[r.Header.Get(mesh.CallerHeader)]
+	to, knownTarget := p.byAddr[r.Host]
+	neighbours := from.Region == to.Region && !from.Voter && !to.Voter
+	if !knownCaller || !knownTarget || neighbours && !p.config.CarryAll {
+		w.WriteHeader(mesh.StatusGoDirect)
 		return
 	}
 	out, back := link{from, to}, link{to, from}

@@ -1,0 +1,69 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// stopTimeout is how long a process may take to stop before it is killed.
+const stopTimeout = 10 * time.Second
+
+// child is a process that this one started.
+type child struct {
+	role     string
+	cmd      *exec.Cmd
+	stopping atomic.Bool
+	exited   chan struct{}
+}
+
+// startChild runs a process, and calls failed if it exits without having been asked to.
+func startChild(p Process, log *slog.Logger, failed func(error)) (*child, error) {
+	output, err := os.OpenFile(p.Output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	c := &child{role: p.Role, cmd: exec.Command(p.Command[0], p.Command[1:]...), exited: make(chan struct{})}
+	c.cmd.Stdout, c.cmd.Stderr = output, output
+	c.cmd.SysProcAttr = childAttributes()
+	if err := c.cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	go func() {
+		defer close(c.exited)
+		_ = c.cmd.Wait() // ProcessState says how it ended.
+		if !c.stopping.Load() {
+			log.Warn("a process ended, and is not restarted", "name", p.Name, "how", c.cmd.ProcessState, "see", p.Output)
+			failed(fmt.Errorf("%s ended while the cluster was starting: %s", p.Name, lastLine(p.Output)))
+		}
+	}()
+	return c, nil
+}
+
+// stop ends the process, even a paused one. A signal fails only if the process has already ended.
+func (c *child) stop() {
+	c.stopping.Store(true)
+	_ = c.cmd.Process.Signal(syscall.SIGTERM)
+	_ = c.cmd.Process.Signal(syscall.SIGCONT)
+	select {
+	case <-c.exited:
+	case <-time.After(stopTimeout):
+		_ = c.cmd.Process.Kill()
+		<-c.exited
+	}
+}
+
+func lastLine(path string) string {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	text = bytes.TrimSpace(text)
+	return string(text[bytes.LastIndexByte(text, '\n')+1:])
+}
