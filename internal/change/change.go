@@ -2,6 +2,8 @@
 package change
 
 import (
+	"github.com/dchest/siphash"
+
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -49,11 +51,39 @@ type RequestID [16]byte
 type Proposal struct {
 	ID RequestID
 	// ReadAt is the snapshot that the proposal was prepared at. The log rejects it if a later record
-	// changed the schema (for a Placement body: the placement), or touched a relationship in Reads,
-	// or if ReadAt is older than the window over which the log remembers conflicts and ids.
+	// changed the schema or one of the things below, or if ReadAt is older than the window over which
+	// the log remembers conflicts and ids. A Placement body depends on the placement instead of the
+	// schema, and an Import body on both.
 	ReadAt tuple.Revision
-	Reads  []tuple.Filter
+	// Reads conflict with any update that they match.
+	Reads []tuple.Filter
+	// Absent conflict only with updates that set a relationship that they match.
+	Absent []Absent
+	// Present conflict only with updates that delete them or make them expire.
+	Present []tuple.Key
+	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
+	// and once committed they count as updates themselves. Only voters see them.
+	Creates []uint64
 	Body
+}
+
+// Absent claims that no relationship matches a filter.
+type Absent struct {
+	tuple.Filter
+	// Variant, if set, narrows the claim to relationships with this kind of payload.
+	Variant *Variant
+}
+
+// Variant is the part of a payload that a schema constrains.
+type Variant struct {
+	Caveat   string
+	Expiring bool
+}
+
+// Fingerprint returns a hash of a key that is the same in every process. A collision costs only a retry.
+func Fingerprint(k tuple.Key) uint64 {
+	var stack [256]byte
+	return siphash.Hash(0, 0, tuple.AppendKey(stack[:0], k))
 }
 
 // Checkpoint is the log's state at one revision, from which a node with no history can start to follow.
