@@ -12,7 +12,7 @@ import (
 
 // Apply stores the copies that the records make in the slots, and advances the applied revision. The
 // records must continue from it; any that it already covers are ignored. Nothing is durable until Sync,
-// but a crash leaves whole records only.
+// but a crash leaves whole records only. Apply never reads a row, so the slots need not be whole.
 //
 // If this node was not sent its share of an Import, Apply stops before it with a *MissingShareError.
 func (s *Store) Apply(records []change.Record, slots ident.SlotSet) error {
@@ -25,29 +25,6 @@ func (s *Store) Apply(records []change.Record, slots ident.SlotSet) error {
 			return fmt.Errorf("the store needs revision %d next, and was given %d", applied, records[i].Revision)
 		}
 	}
-	return s.betweenImports(records, slots, func(records []change.Record) error {
-		head := s.Checkpoint()
-		err := s.write(pebble.NoSync, func(b *batch) {
-			b.advance(&head, records)
-			b.setRows(&head.Cluster, records, &slots)
-		})
-		if err == nil {
-			s.head.Store(&head)
-		}
-		return err
-	})
-}
-
-// CatchUp stores the copies that the records make in the slots, and leaves the applied revision alone.
-// It brings ingested slots level with the rest. Giving a record again does no harm.
-func (s *Store) CatchUp(records []change.Record, slots ident.SlotSet) error {
-	return s.betweenImports(records, slots, func(records []change.Record) error {
-		return s.write(pebble.NoSync, func(b *batch) { b.setRows(&s.head.Load().Cluster, records, &slots) })
-	})
-}
-
-// betweenImports passes the records to write in order, each Import once its share is in place.
-func (s *Store) betweenImports(records []change.Record, slots ident.SlotSet, write func([]change.Record) error) error {
 	for len(records) > 0 {
 		if records[0].Kind == change.Import {
 			if err := s.commitShare(&records[0], slots); err != nil {
@@ -58,9 +35,15 @@ func (s *Store) betweenImports(records []change.Record, slots ident.SlotSet, wri
 		for n < len(records) && records[n].Kind != change.Import {
 			n++
 		}
-		if err := write(records[:n]); err != nil {
+		head := s.Checkpoint()
+		err := s.write(pebble.NoSync, func(b *batch) {
+			b.advance(&head, records[:n])
+			b.setRows(&head.Cluster, records[:n], &slots)
+		})
+		if err != nil {
 			return err
 		}
+		s.head.Store(&head)
 		records = records[n:]
 	}
 	return nil
@@ -91,12 +74,13 @@ func (b *batch) setRows(cluster *ident.Cluster, records []change.Record, slots *
 func (s *Store) Sync() (tuple.Revision, error) {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
-	applied := s.Applied()
+	head := s.head.Load()
+	applied := head.Revision
 	if err := s.write(pebble.Sync, func(b *batch) { b.err = b.pebble.LogData(nil, nil) }); err != nil {
 		return 0, err
 	}
 	s.durable.Store(uint64(applied))
-	return applied, nil
+	return applied, s.removeShares(func(share *stagedShare) bool { return share.isSpent(applied, head.Time) })
 }
 
 // Reset durably removes every relationship, all history and the caller's state, and starts again from

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -107,6 +108,9 @@ func (s *Store) load() error {
 		return err
 	}
 	if err := s.loadImports(); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.clearScratch(), s.loadShares()); err != nil {
 		return err
 	}
 	_, err = s.Sync()

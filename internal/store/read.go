@@ -91,6 +91,13 @@ func ScanSlot(cluster *ident.Cluster, f tuple.Filter) (ident.Slot, bool) {
 	return cluster.Of(anchor).Slot(), anchor.ID != ""
 }
 
+// ScanPosition returns the position at which Scan, given the filter, visits the relationship.
+func ScanPosition(cluster *ident.Cluster, f tuple.Filter, k tuple.Key) Position {
+	side, _ := scanSide(f)
+	anchor, _ := side.ends(&k)
+	return appendPosition(nil, side, cluster.Of(*anchor), &k)
+}
+
 // scanStart returns the longest key that the position of everything that the filter selects starts with.
 func scanStart(cluster *ident.Cluster, f tuple.Filter) []byte {
 	side, anchor := scanSide(f)

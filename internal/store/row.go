@@ -131,21 +131,6 @@ func splitVersion(key []byte) (Position, version) {
 	return key[:n], version(binary.BigEndian.Uint64(key[n-2:])) & maxVersion
 }
 
-// importTable holds the revision of each committed import, indexed by tag. It is immutable.
-type importTable []tuple.Revision
-
-// revision returns the revision of a row, or zero if it names no committed import.
-func (t importTable) revision(v version) tuple.Revision {
-	switch {
-	case !v.isTag():
-		return tuple.Revision(maxVersion - v)
-	case v < version(len(t)):
-		return t[v]
-	default:
-		return 0
-	}
-}
-
 // Edge is a relationship as seen from its anchor. It and its slices are valid only during a visit.
 //
 // A run is the edges of one anchor that share Relation, PeerType and SubjectRelation. Within a run

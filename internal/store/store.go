@@ -66,6 +66,7 @@ type Store struct {
 	// syncMu keeps a Sync from raising durable across a Reset.
 	syncMu sync.Mutex
 
+	shares       shares
 	scratchFiles atomic.Uint64
 }
 

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -62,6 +64,10 @@ func (w *tableWriter) discard() error {
 // scratchDir holds tables on their way into Pebble. Open empties it.
 func (s *Store) scratchDir() string { return s.fs.PathJoin(s.dir, "scratch") }
 
+func (s *Store) clearScratch() error {
+	return errors.Join(s.fs.RemoveAll(s.scratchDir()), s.fs.MkdirAll(s.scratchDir(), 0o700))
+}
+
 func (s *Store) scratchPath() string {
 	return s.fs.PathJoin(s.scratchDir(), strconv.FormatUint(s.scratchFiles.Add(1), 10)+".sst")
 }
@@ -72,4 +78,32 @@ func (s *Store) ingestTables(paths []string) error {
 		return nil
 	}
 	return s.failure.check(s.db.Ingest(context.Background(), paths))
+}
+
+// readTables visits, in order, the rows of tables that are not in Pebble, up to before the given key.
+func (s *Store) readTables(paths []string, upper []byte, visit func(key, value []byte) error) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	var levels [][]sstable.ReadableFile
+	for _, path := range paths {
+		file, err := s.fs.Open(path)
+		if err != nil {
+			for _, level := range levels {
+				err = errors.Join(err, level[0].Close())
+			}
+			return err
+		}
+		levels = append(levels, []sstable.ReadableFile{file})
+	}
+	it, err := pebble.NewExternalIter(s.options, &pebble.IterOptions{UpperBound: upper}, levels)
+	if err != nil {
+		return s.failure.check(err)
+	}
+	for it.First(); it.Valid(); it.Next() {
+		if err = visit(it.Key(), it.Value()); err != nil {
+			break
+		}
+	}
+	return cmp.Or(s.failure.check(it.Close()), err)
 }
