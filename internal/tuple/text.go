@@ -1,6 +1,7 @@
 package tuple
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,6 +49,16 @@ func (u Update) String() string {
 		return "delete " + u.Key.String()
 	}
 	return "touch " + u.Tuple.String()
+}
+
+// String writes the filter like a relationship, with ? for each part that may be anything.
+func (f Filter) String() string {
+	text := cmp.Or(f.ResourceType, "?") + ":" + cmp.Or(f.ResourceID, f.ResourceIDPrefix+"?") + "#" + cmp.Or(f.Relation, "?") +
+		"@" + cmp.Or(f.SubjectType, "?") + ":" + cmp.Or(f.SubjectID, "?")
+	if f.HasSubjectRelation {
+		text += "#" + cmp.Or(f.SubjectRelation, noRelation)
+	}
+	return text
 }
 
 func contextSuffix(encoded string) string {

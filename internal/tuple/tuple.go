@@ -53,3 +53,8 @@ type Time int64
 
 // ExpiredAt reports whether the relationship has ceased to exist by the given log time.
 func (p Payload) ExpiredAt(now Time) bool { return p.Expires != 0 && p.Expires <= now }
+
+// SizeBytes returns the total length of the key's names.
+func (k Key) SizeBytes() int {
+	return len(k.Resource.Type) + len(k.Resource.ID) + len(k.Relation) + len(k.Subject.Type) + len(k.Subject.ID) + len(k.Subject.Relation)
+}

@@ -1,0 +1,44 @@
+package write
+
+import (
+	"context"
+	"slices"
+
+	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/schema"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// Schema replaces the whole schema, unless that would leave a relationship without a meaning.
+func (w *Writer) Schema(ctx context.Context, text string) (tuple.Revision, error) {
+	next, err := schema.Compile(text)
+	if err != nil {
+		return 0, err
+	}
+	var safeAt *replica.Snapshot
+	return w.commit(ctx, func(a *attempt) error {
+		strands, err := schema.Stranded(a.snap.Schema, next)
+		if err != nil {
+			return err
+		}
+		harmless := func(u tuple.Update) bool {
+			return u.Delete || !slices.ContainsFunc(strands, func(s schema.Strand) bool {
+				return s.Filter.Matches(u.Key) && s.Check(u.Tuple) != nil
+			})
+		}
+		if len(strands) > 0 && !w.replay(ctx, safeAt, a.snap, harmless) {
+			for _, strand := range strands {
+				if err := w.each(ctx, a.snap, strand.Filter, pageRows, strand.Check); err != nil {
+					return err
+				}
+			}
+		}
+		safeAt = a.snap
+		for _, strand := range strands {
+			a.proposal.Reads = append(a.proposal.Reads, strand.Filter)
+		}
+		a.proposal.Body = change.Body{Kind: change.Schema, Text: text}
+		return nil
+	})
+}
