@@ -8,6 +8,7 @@ package api
 import (
 	"context"
 	"log/slog"
+	"net/http"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -16,6 +17,7 @@ import (
 
 	"quillhouse.example/pemba/internal/auth"
 	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/gateway"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/write"
@@ -82,4 +84,17 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
 	reflection.Register(guarded)
+}
+
+// HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.
+func (s *Server) HTTP() http.Handler {
+	return gateway.New(gateway.Config{
+		Register: s.Register,
+		Authenticate: func(header string) error {
+			_, err := s.Keys.Authorize(header, "")
+			return err
+		},
+		MaxMessageBytes: MaxMessageBytes,
+		IdleTimeout:     idleTimeout,
+	})
 }

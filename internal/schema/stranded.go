@@ -15,13 +15,14 @@ type Strand struct {
 	// Filter selects a superset of them, since filters know nothing of caveats and expiry.
 	Filter tuple.Filter
 
-	form Allowed
+	// Form is the kind of subject that the change drops.
+	Form Allowed
 	lost string
 }
 
 // Check returns the refusal of the change if t, which Filter selected, is stranded.
 func (s Strand) Check(t tuple.Tuple) error {
-	if formOf(t) != s.form {
+	if formOf(t) != s.Form {
 		return nil
 	}
 	return unsafeChange("cannot remove %s while relationships use it, such as %s; delete them first", s.lost, t.Key).
@@ -63,7 +64,7 @@ func droppedForms(typeName string, r *Relation, next *Definition) []Strand {
 		if kept[a] {
 			continue
 		}
-		s := Strand{form: a, lost: "relation `" + typeName + "#" + r.Name + "`", Filter: tuple.Filter{
+		s := Strand{Form: a, lost: "relation `" + typeName + "#" + r.Name + "`", Filter: tuple.Filter{
 			ResourceType: typeName, Relation: r.Name, SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
 		}}
 		if a.Wildcard {

@@ -67,7 +67,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		default:
 			// A partial deletion promises only that it removed these, so new matches are no conflict.
 			for _, t := range m.found {
-				a.proposal.Reads = append(a.proposal.Reads, t.Key.Filter())
+				a.proposal.Present = append(a.proposal.Present, t.Key)
 			}
 		}
 		updates := make([]tuple.Update, len(m.found))

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -50,12 +51,12 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		case p.MustMatch != (witness != nil):
 			return p.failure()
 		case witness == nil:
-			a.proposal.Reads = append(a.proposal.Reads, p.Filter)
+			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: p.Filter})
 		case witness.Expires != 0 && !a.current:
 			// No record marks an expiry, so the log would not notice that this one has passed.
 			return errNotCurrent
 		default:
-			a.proposal.Reads = append(a.proposal.Reads, witness.Key.Filter())
+			a.proposal.Present = append(a.proposal.Present, witness.Key)
 		}
 	}
 	return nil

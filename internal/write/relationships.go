@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -63,12 +62,11 @@ func (w *Writer) requireNew(ctx context.Context, a *attempt, keys []tuple.Key) e
 	if err != nil {
 		return err
 	}
-	a.proposal.Reads = slices.Grow(a.proposal.Reads, len(keys))
 	for i, key := range keys {
 		if found[i].Exists {
 			return AlreadyExists(key)
 		}
-		a.proposal.Reads = append(a.proposal.Reads, key.Filter())
+		a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: key.Filter()})
 	}
 	return nil
 }

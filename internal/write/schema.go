@@ -36,7 +36,8 @@ func (w *Writer) Schema(ctx context.Context, text string) (tuple.Revision, error
 		}
 		safeAt = a.snap
 		for _, strand := range strands {
-			a.proposal.Reads = append(a.proposal.Reads, strand.Filter)
+			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
+			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
 		}
 		a.proposal.Body = change.Body{Kind: change.Schema, Text: text}
 		return nil

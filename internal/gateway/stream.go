@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+)
+
+// queuedReplies lets a handler run ahead of the JSON encoder. A reply may be a few megabytes.
+const queuedReplies = 16
+
+// stream is one streaming call, whose handler runs on its own goroutine until it returns or the HTTP request ends.
+type stream struct {
+	*call
+	exchange      *exchange
+	requests      chan any
+	closeRequests func()
+	replies       chan any
+	// begun is closed by the first reply or the handler's return, after which the header is final.
+	begun chan struct{}
+	begin func()
+	// ctx ends when the handler has returned. Its cause is the handler's error, or io.EOF.
+	ctx context.Context
+}
+
+func startStream(ctx context.Context, method string, handler func(grpc.ServerStream) error) clientEnd {
+	s := &stream{
+		call: &call{method: method}, exchange: exchangeOf(ctx),
+		requests: make(chan any, 1), replies: make(chan any, queuedReplies), begun: make(chan struct{}),
+	}
+	s.closeRequests = sync.OnceFunc(func() { close(s.requests) })
+	s.begin = sync.OnceFunc(func() { close(s.begun) })
+	var end context.CancelCauseFunc
+	s.ctx, end = context.WithCancelCause(s.incoming(ctx))
+	go func() {
+		err := handler(serverEnd{s})
+		if err == nil {
+			err = io.EOF
+		}
+		end(err)
+		s.begin()
+	}()
+	return clientEnd{s}
+}
+
+func (s *stream) Context() context.Context { return s.ctx }
+
+type serverEnd struct{ *stream }
+
+func (s serverEnd) SetTrailer(md metadata.MD) { _ = s.call.SetTrailer(md) }
+
+func (s serverEnd) SendMsg(m any) error {
+	s.begin()
+	select {
+	case s.replies <- m:
+		return nil
+	case <-s.ctx.Done():
+		return status.FromContextError(s.ctx.Err()).Err()
+	}
+}
+
+func (s serverEnd) RecvMsg(into any) error {
+	select {
+	case m, open := <-s.requests:
+		if !open {
+			return io.EOF
+		}
+		return transfer(into, m)
+	case <-s.ctx.Done():
+		return status.FromContextError(s.ctx.Err()).Err()
+	}
+}
+
+type clientEnd struct{ *stream }
+
+func (c clientEnd) Header() (metadata.MD, error) {
+	<-c.begun
+	header, _ := c.metadata()
+	return header, nil
+}
+
+func (c clientEnd) Trailer() metadata.MD {
+	_, trailer := c.metadata()
+	return trailer
+}
+
+func (c clientEnd) SendMsg(m any) error {
+	c.exchange.messageBytes = 0
+	if len(c.requests) == 0 {
+		c.requests <- m // A call's only request must not fail, or its error would be lost.
+		return nil
+	}
+	select {
+	case c.requests <- m:
+		return nil
+	case <-c.ctx.Done():
+		return io.EOF // As in gRPC, the next receive has the cause.
+	}
+}
+
+func (c clientEnd) CloseSend() error {
+	c.closeRequests()
+	return nil
+}
+
+func (c clientEnd) RecvMsg(into any) error {
+	if len(c.replies) == 0 {
+		if err := c.exchange.pause(); err != nil {
+			return err
+		}
+	}
+	select {
+	case m := <-c.replies:
+		return transfer(into, m)
+	case <-c.ctx.Done():
+		if len(c.replies) > 0 {
+			return transfer(into, <-c.replies)
+		}
+		return context.Cause(c.ctx)
+	}
+}
