@@ -49,6 +49,7 @@ func newRoot() *cobra.Command {
 	// Running the service.
 
 	// Operating it.
+	root.AddCommand(newCredentialsCommand())
 
 	// Working with data.
 

@@ -29,10 +29,16 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	return reply, nil
 }
 
+// idleTimeout is how long a connection for calls is kept without any, so that a peer that was needed
+// once does not cost heartbeats for ever.
+const idleTimeout = time.Minute
+
 // caller multiplexes the calls to one peer over one stream. When that ends, the next call makes a new caller.
 type caller struct {
 	requests outbox
 	ctx      context.Context // its cause says why the stream ended
+	cancel   context.CancelCauseFunc
+	usedAt   time.Time // guarded by the endpoint's mutex
 
 	mu      sync.Mutex // guards lastID and waiting
 	lastID  uint64
@@ -42,23 +48,16 @@ type caller struct {
 func (e *Endpoint) callerOf(addr string) *caller {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if c := e.callers[addr]; c != nil {
-		return c
+	c := e.callers[addr]
+	if c == nil || c.ctx.Err() != nil {
+		c = &caller{requests: make(outbox, outboxLength), waiting: map[uint64]chan *message{}}
+		c.ctx, c.cancel = context.WithCancelCause(e.ctx)
+		e.callers[addr] = c
+		if e.ctx.Err() == nil {
+			e.running.Go(func() { c.cancel(c.run(e, addr)) })
+		}
 	}
-	ctx, cancel := context.WithCancelCause(e.ctx)
-	c := &caller{requests: make(outbox, outboxLength), ctx: ctx, waiting: map[uint64]chan *message{}}
-	if ctx.Err() != nil {
-		cancel(nil)
-		return c
-	}
-	e.callers[addr] = c
-	e.running.Go(func() {
-		err := c.run(e, addr)
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		delete(e.callers, addr)
-		cancel(err)
-	})
+	c.usedAt = time.Now()
 	return c
 }
 
@@ -67,6 +66,7 @@ func (c *caller) run(e *Endpoint, addr string) error {
 	if err != nil {
 		return err
 	}
+	defer context.AfterFunc(c.ctx, s.Close)()
 	e.spawn(func() { c.requests.drain(s) })
 	receiveMessages(s, func(reply *message) {
 		if waiter := c.forget(reply.ID); waiter != nil {
@@ -74,6 +74,12 @@ func (c *caller) run(e *Endpoint, addr string) error {
 		}
 	})
 	return context.Cause(s.ctx)
+}
+
+func (c *caller) idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiting) == 0 && time.Since(c.usedAt) > idleTimeout
 }
 
 func (c *caller) forget(id uint64) chan *message {

@@ -202,6 +202,12 @@ func (e *Endpoint) beat() {
 		for s := range e.streams {
 			s.beat(e.running.Go)
 		}
+		for addr, c := range e.callers {
+			if c.idle() {
+				c.cancel(net.ErrClosed)
+				delete(e.callers, addr)
+			}
+		}
 		e.mu.Unlock()
 	}
 }
