@@ -1,0 +1,155 @@
+package feed
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+)
+
+// patience is how long a voter's answer counts for, and how long it may take to come.
+const patience = time.Second
+
+// standing ranks what a voter has lately done for this node.
+type standing int
+
+const (
+	silent standing = iota
+	// reachable voters answer, but have confirmed nothing: there is an election, or they are cut off.
+	reachable
+	healthy
+)
+
+// voters chooses the voter that a node uses: the nearest of those in the best standing.
+type voters struct {
+	ctx    context.Context
+	region string
+	logger *slog.Logger
+
+	mu     sync.Mutex    // guards the fields below
+	ranked []*voterState // nearest first; never empty
+	chosen choice
+}
+
+type voterState struct {
+	addr  string
+	until [healthy + 1]time.Time // when each standing lapses
+}
+
+// choice is a voter, and a context that ends when another is chosen.
+type choice struct {
+	addr   string
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newVoters(ctx context.Context, config Config) *voters {
+	v := &voters{ctx: ctx, region: config.Region, logger: config.Logger}
+	for _, addr := range config.Voters {
+		v.ranked = append(v.ranked, &voterState{addr: addr})
+	}
+	v.ranked[0].until[healthy] = time.Now().Add(patience) // So that a healthy cluster never calls the others.
+	v.choose()
+	return v
+}
+
+func (s *voterState) standing(now time.Time) standing {
+	switch {
+	case now.Before(s.until[healthy]):
+		return healthy
+	case now.Before(s.until[reachable]):
+		return reachable
+	default:
+		return silent
+	}
+}
+
+// choose reconsiders the choice, and returns the chosen voter's rank and standing.
+func (v *voters) choose() (rank int, best standing) {
+	now := time.Now()
+	rank = max(0, v.index(v.chosen.addr))
+	for i, s := range v.ranked {
+		if s.standing(now) > best {
+			rank, best = i, s.standing(now)
+		}
+	}
+	if addr := v.ranked[rank].addr; addr != v.chosen.addr {
+		if v.chosen.cancel != nil {
+			v.logger.Info("using another log voter", "from", v.chosen.addr, "to", addr)
+			v.chosen.cancel()
+		}
+		v.chosen.addr = addr
+		v.chosen.ctx, v.chosen.cancel = context.WithCancel(v.ctx)
+	}
+	return rank, best
+}
+
+func (v *voters) index(addr string) int {
+	return slices.IndexFunc(v.ranked, func(s *voterState) bool { return s.addr == addr })
+}
+
+func (v *voters) current() choice {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.chosen
+}
+
+// toProbe returns the chosen voter and those nearer or, if it is not healthy, all of them.
+func (v *voters) toProbe() (addrs []string, searching bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	rank, best := v.choose()
+	for i, s := range v.ranked {
+		if i <= rank || best != healthy {
+			addrs = append(addrs, s.addr)
+		}
+	}
+	return addrs, best != healthy
+}
+
+// note records whether a voter has just passed or failed the test for a standing.
+func (v *voters) note(addr string, test standing, passed bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if i := v.index(addr); i >= 0 {
+		v.ranked[i].until[test] = time.Time{}
+		if passed {
+			v.ranked[i].until[test] = time.Now().Add(patience)
+		}
+		v.choose()
+	}
+}
+
+// learn takes the log's membership from a voter that has just confirmed the commit index. The order is
+// taken only from this region's voter, which measures the distances that matter here.
+func (v *voters) learn(via string, members []address) {
+	if len(members) == 0 {
+		return
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	members[0].Addr = via // This node may know the voter by another address than it knows itself by.
+	if members[0].Region != v.region {
+		place := func(m address) int {
+			switch i := v.index(m.Addr); {
+			case m.Region == v.region:
+				return -1
+			case i < 0:
+				return len(v.ranked)
+			default:
+				return i
+			}
+		}
+		slices.SortStableFunc(members, func(a, b address) int { return place(a) - place(b) })
+	}
+	ranked := make([]*voterState, len(members))
+	for i, m := range members {
+		ranked[i] = &voterState{addr: m.Addr}
+		if known := v.index(m.Addr); known >= 0 {
+			ranked[i] = v.ranked[known]
+		}
+	}
+	v.ranked = ranked
+	v.choose()
+}
