@@ -113,3 +113,16 @@ func (t *Table) Slots(m *Member) ident.SlotSet {
 	}
 	return set
 }
+
+// Split groups slots by their owners. The table must not be empty.
+func (t *Table) Split(slots ident.SlotSet) map[*Member]*ident.SlotSet {
+	shares := map[*Member]*ident.SlotSet{}
+	for slot := range slots.All() {
+		owner := t.Owner(slot)
+		if shares[owner] == nil {
+			shares[owner] = new(ident.SlotSet)
+		}
+		shares[owner].Add(slot)
+	}
+	return shares
+}

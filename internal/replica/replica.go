@@ -1,89 +1,148 @@
-// Package replica keeps one node's copy of the graph.
+// Package replica keeps one node's copy of the graph: it follows the log, stores the node's slots, copies
+// those that it lacks from other nodes, and reads across the cell.
+//
+// Four loops do the work, each in its own file. follow.go takes records from the log, shows them to
+// observers and publishes the head. disk.go writes them to the store from a bounded queue, so that a slow
+// disk does not delay the head. refill.go makes the slots on disk match the placement, and history.go
+// gives up old snapshots.
+//
+// Invariant: a read of a slot at revision r succeeds only if the slot was served from before the read began
+// until after it ended, and oldest <= r <= disk revision <= head. Otherwise it fails; it never sees less.
 package replica
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"quillhouse.example/pemba/internal/change"
-	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/ident"
-	"quillhouse.example/pemba/internal/schema"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/store"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// Snapshot is what the log had established by one revision. It is immutable.
-type Snapshot struct {
-	Revision tuple.Revision
-	Time     tuple.Time
-	// Schema is nil before the first one is written.
-	Schema         *schema.Schema
-	SchemaRevision tuple.Revision
+// retryPause separates attempts at something that failed for a reason that may pass.
+const retryPause = 200 * time.Millisecond
+
+// Log is a node's view of the log, as feed.Client provides it.
+type Log interface {
+	Checkpoint(ctx context.Context) (change.Checkpoint, error)
+	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
+	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
+	Probe(ctx context.Context) (tuple.Revision, error)
+	Fresh(applied tuple.Revision) bool
 }
 
-// Observer hears of every record, whoever owns it. It is called on one goroutine, before the head is published.
-type Observer interface {
-	// Apply gives the next records in order. A Schema or Import record is always the last of its call.
-	Apply(records []change.Record, head *Snapshot)
-	// Reset is called first, and after any gap in the records.
-	Reset(head *Snapshot)
-}
-
-// Cursor is a place in a scan, valid on any node. The empty cursor is the start, and as a result the end.
-type Cursor string
-
-// Found is the state of one relationship.
-type Found struct {
-	Exists  bool
-	Payload tuple.Payload
+// Config is what a replica is made from.
+type Config struct {
+	Self placement.Member
+	// Initial is proposed as the placement if the log has none yet.
+	Initial []placement.Member
+	FS      vfs.FS
+	Dir     string
+	// MemoryBytes is the store's budget.
+	MemoryBytes int64
+	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.
+	History  time.Duration
+	Endpoint *mesh.Endpoint
+	Log      Log
+	Logger   *slog.Logger
 }
 
 // Replica is one node's copy.
 type Replica struct {
-	head    atomic.Pointer[Snapshot]
-	routes  atomic.Pointer[Routes]
+	config Config
+	log    Log
+	logger *slog.Logger
+	store  *store.Store
+
+	// cluster is set, and head leaves revision 0, once the log has vouched for the disk and has a placement.
 	cluster atomic.Pointer[ident.Cluster]
+	head    atomic.Pointer[Snapshot]
+	newHead signal
+	router  router
+
+	observers observers
+	schemas   schemaCache
+	disk      *disk
+	history   history
+	suspects  suspects
+	// exportRate limits what this node sends to all the nodes that copy slots from it.
+	exportRate *rate.Limiter
 }
 
-var errPending = fault.Unavailable("the replica is not written yet")
+// Open opens the node's disk and starts to answer other nodes. Nothing can be read until Run has reached the log.
+func Open(config Config) (*Replica, error) {
+	config.History = cmp.Or(config.History, DefaultHistory)
+	r := &Replica{
+		config:     config,
+		log:        config.Log,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		exportRate: rate.NewLimiter(exportBytesPerSecond, exportBurstBytes),
+	}
+	r.head.Store(&Snapshot{})
+	r.router.current.Store(newRoutes(config.Self, nil, 0))
+	var err error
+	if r.store, err = r.openStore(); err != nil {
+		return nil, err
+	}
+	if r.disk, err = newDisk(r.store, &r.router, r.logger); err != nil {
+		return nil, cmp.Or(err, r.store.Close())
+	}
+	mesh.Handle(config.Endpoint, scanMethod, r.scanLocal)
+	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
+	config.Endpoint.HandleStream(exportService, r.export)
+	return r, nil
+}
 
-// Head returns the newest snapshot that this node has applied. It is never nil.
-func (r *Replica) Head() *Snapshot { return r.head.Load() }
+// Run keeps the copy current until the context ends, and then returns nil. Any other result is a reason for
+// the node to stop, such as a failed disk.
+func (r *Replica) Run(ctx context.Context) error {
+	group, running := errgroup.WithContext(ctx)
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.maintain, r.proposeInitial, r.watchStore} {
+		group.Go(func() error { return loop(running) })
+	}
+	err := group.Wait()
+	if failure := r.store.Err(); failure != nil {
+		return r.diskFailed(failure)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
 
-// Routes returns the current routes. It is never nil.
-func (r *Replica) Routes() *Routes { return r.routes.Load() }
+// Close releases the disk. Run must have returned.
+func (r *Replica) Close() error { return r.store.Close() }
 
-// Cluster returns the cluster's identity, or nil until a new node has heard from the log.
+// Store returns the node's disk, for staging imports.
+func (r *Replica) Store() *store.Store { return r.store }
+
+// Cluster returns the cluster's identity. It is nil until the head has left revision 0.
 func (r *Replica) Cluster() *ident.Cluster { return r.cluster.Load() }
 
-// Fresh reports whether a Head taken after this call is proved recent enough to answer from.
-func (r *Replica) Fresh() bool { return false }
+// Routes returns the current routes. The pointer changes whenever the placement or the served slots do.
+func (r *Replica) Routes() *Routes { return r.router.current.Load() }
 
-// Await returns the head once it has reached the revision.
-func (r *Replica) Await(context.Context, tuple.Revision) (*Snapshot, error) { return nil, errPending }
-
-// Sync returns a snapshot that holds every write acknowledged before the call.
-func (r *Replica) Sync(context.Context) (*Snapshot, error) { return nil, errPending }
-
-// At returns the snapshot at exactly the revision, or OUT_OF_RANGE if it is no longer kept.
-func (r *Replica) At(context.Context, tuple.Revision) (*Snapshot, error) { return nil, errPending }
-
-// Pin keeps the revision readable, on other nodes too, until release is called.
-func (r *Replica) Pin(tuple.Revision) (release func()) { return func() {} }
-
-// Observe adds an observer and resets it to the head.
-func (r *Replica) Observe(Observer) {}
-
-// DiskRevision returns the revision that this node's disk has reached.
-func (r *Replica) DiskRevision() tuple.Revision { return 0 }
-
-// Scan returns up to limit unexpired relationships that match the filter, from after the cursor.
-func (r *Replica) Scan(context.Context, *Snapshot, tuple.Filter, Cursor, int) ([]tuple.Tuple, Cursor, error) {
-	return nil, "", errPending
+// AwaitRoutes returns the routes once they differ from the given ones.
+func (r *Replica) AwaitRoutes(ctx context.Context, known *Routes) (*Routes, error) {
+	err := r.router.changed.until(ctx, func() bool { return r.Routes() != known })
+	return r.Routes(), err
 }
 
-// CursorAfter returns the cursor that resumes a scan of the filter just after one of its results.
-func (r *Replica) CursorAfter(tuple.Filter, tuple.Key) Cursor { return "" }
-
-// Get returns the state of each relationship. An expired one does not exist.
-func (r *Replica) Get(context.Context, *Snapshot, []tuple.Key) ([]Found, error) { return nil, errPending }
+// Ready reports whether the node can answer: it is fresh, and either has its slots or has others to ask.
+func (r *Replica) Ready() bool {
+	if !r.Fresh() || r.store.Err() != nil {
+		return false
+	}
+	routes := r.Routes()
+	return len(routes.Placement.Members()) > 1 || routes.served == ident.AllSlots()
+}

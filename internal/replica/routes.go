@@ -2,14 +2,18 @@ package replica
 
 import (
 	"slices"
+	"sync"
 
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// routedCells is how many of its region's cells a node turns to, so that its peers stay few in any cluster.
-const routedCells = 4
+// A node turns to only so many cells of its own region, and of each other, so its peers are few in any cluster.
+const (
+	routedCells = 4
+	remoteCells = 2
+)
 
 // Routes says where each slot can be read, as seen from one node. It is immutable.
 type Routes struct {
@@ -20,12 +24,15 @@ type Routes struct {
 	// Revision is that of the placement's record.
 	Revision tuple.Revision
 
-	served ident.SlotSet
-	owners []*placement.Member // the same number for each slot
+	version uint64 // counts changes to served
+	served  ident.SlotSet
+	owners  []*placement.Member // the same number for each slot
+	// tables returns the tables that reads try in turn: those behind Owners, then those behind Remote.
+	tables func() []*placement.Table
 }
 
 func newRoutes(self placement.Member, p *placement.Placement, revision tuple.Revision) *Routes {
-	r := &Routes{Self: &self, Placement: p, Revision: revision}
+	r := &Routes{Self: &self, Placement: p, Revision: revision, tables: func() []*placement.Table { return nil }}
 	if p == nil {
 		return r
 	}
@@ -33,6 +40,7 @@ func newRoutes(self placement.Member, p *placement.Placement, revision tuple.Rev
 		r.Self = m
 	}
 	tables := nearestTables(p.Region(r.Self.Region), r.Self.Cell, routedCells)
+	r.tables = sync.OnceValue(func() []*placement.Table { return append(tables, r.remoteTables(remoteCells)...) })
 	r.owners = make([]*placement.Member, 0, ident.Slots*len(tables))
 	for slot := range ident.Slot(ident.Slots) {
 		for _, table := range tables {
@@ -72,20 +80,37 @@ func (r *Routes) Owners(slot ident.Slot) []*placement.Member {
 
 // Remote returns the slot's owners in two cells of each other region: first one from each, then the second.
 func (r *Routes) Remote(slot ident.Slot) []*placement.Member {
-	if r.Placement == nil {
-		return nil
+	var owners []*placement.Member
+	for _, table := range r.tables()[len(r.Owners(slot)):] {
+		owners = append(owners, table.Owner(slot))
 	}
-	var ranks [2][]*placement.Member
+	return owners
+}
+
+// remoteTables returns the tables of up to limit cells in each other region: first one from each, and so on.
+func (r *Routes) remoteTables(limit int) []*placement.Table {
+	var ranks [][]*placement.Table
 	regions := r.Placement.Regions()
 	start := slices.Index(regions, r.Placement.Region(r.Self.Region)) + 1
 	for i := range regions {
-		if region := regions[(start+i)%len(regions)]; region.Name != r.Self.Region {
-			for rank, table := range nearestTables(region, r.Self.Cell, len(ranks)) {
-				ranks[rank] = append(ranks[rank], table.Owner(slot))
+		region := regions[(start+i)%len(regions)]
+		if region.Name == r.Self.Region {
+			continue
+		}
+		for rank, table := range nearestTables(region, r.Self.Cell, limit) {
+			if rank == len(ranks) {
+				ranks = append(ranks, nil)
 			}
+			ranks[rank] = append(ranks[rank], table)
 		}
 	}
-	return append(ranks[0], ranks[1]...)
+	return slices.Concat(ranks...)
+}
+
+// allTables returns the table of every filled cell in the cluster, nearest first.
+func (r *Routes) allTables() []*placement.Table {
+	all := len(r.Placement.Members())
+	return append(nearestTables(r.Placement.Region(r.Self.Region), r.Self.Cell, all), r.remoteTables(all)...)
 }
 
 // Region returns the members of this node's region, ordered by cell and name.

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/store"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// A transfer is one stream. The receiver sends an exportRequest, and the sender an exportOffer of as much
+// as it has. The receiver then names the revision that the copy must reach, and the store's frames follow.
+const exportService = "replica.export"
+
+const (
+	exportBytesPerSecond = 48 << 20
+	exportBurstBytes     = 4 << 20
+	// connectTimeout is how long a receiver waits to learn whether a peer is there.
+	connectTimeout = 2 * time.Second
+	// stallTimeout ends a transfer from a peer that is alive but sends nothing, as with a hung disk.
+	stallTimeout = time.Minute
+)
+
+type exportRequest struct {
+	Slots    ident.SlotSet
+	Timeline bool
+}
+
+type exportOffer exportRequest
+
+type receiver = func() ([]byte, error)
+
+// startTransfer has the peer send what it offered, up to at least the revision that this disk is at now.
+type startTransfer func(ingest func(receiver) (store.Span, error)) error
+
+// fetch asks a peer for an offer, and passes it to accept.
+func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exportRequest, accept func(exportOffer, startTransfer) error) error {
+	opening, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, exportService)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	if err := send(stream, request); err != nil {
+		return err
+	}
+	offer, err := receive[exportOffer](stream)
+	if err != nil {
+		return err
+	}
+	return accept(offer, func(ingest func(receiver) (store.Span, error)) error {
+		through := r.DiskRevision()
+		if err := send(stream, through); err != nil {
+			return err
+		}
+		span, err := ingest(func() ([]byte, error) {
+			defer time.AfterFunc(stallTimeout, stream.Close).Stop()
+			return stream.Recv()
+		})
+		if err == nil && span.Applied < through {
+			return fmt.Errorf("the copy ends at revision %d, before %d", span.Applied, through)
+		}
+		return err
+	})
+}
+
+func (r *Replica) export(ctx context.Context, stream *mesh.Stream) {
+	if err := r.exportTo(ctx, stream); err != nil {
+		r.logger.Debug("a transfer to another node ended early", "error", err)
+	}
+}
+
+func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
+	request, err := receive[exportRequest](stream)
+	if err != nil {
+		return err
+	}
+	routes := r.Routes()
+	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.hasTimeline()}
+	if err := send(stream, offer); err != nil {
+		return err
+	}
+	through, err := receive[tuple.Revision](stream)
+	if err != nil {
+		return err
+	}
+	if err := r.AwaitDisk(ctx, through); err != nil {
+		return err
+	}
+	// The last frame completes the copy, so no frame may follow a break in serving.
+	sendFrame := func(frame []byte) error {
+		if !r.router.keptAll(routes, offer.Slots) {
+			return ErrNotServed
+		}
+		if err := r.exportRate.WaitN(ctx, min(len(frame), exportBurstBytes)); err != nil {
+			return err
+		}
+		return stream.Send(frame)
+	}
+	if offer.Timeline {
+		_, err = r.store.ExportTimeline(ctx, sendFrame)
+	} else {
+		_, err = r.store.Export(ctx, offer.Slots, sendFrame)
+	}
+	return err
+}
+
+func send(stream *mesh.Stream, message any) error {
+	frame, err := cbor.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return stream.Send(frame)
+}
+
+func receive[T any](stream *mesh.Stream) (message T, _ error) {
+	frame, err := stream.Recv()
+	if err != nil {
+		return message, err
+	}
+	err = cbor.Unmarshal(frame, &message)
+	return message, err
+}
