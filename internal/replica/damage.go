@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -40,15 +39,6 @@ func (r *Replica) openStore() (*store.Store, error) {
 		return nil, err
 	}
 	return store.Open(config)
-}
-
-func (r *Replica) watchStore(ctx context.Context) error {
-	select {
-	case <-r.store.Failed():
-		return r.store.Err()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // diskFailed returns the reason that the node stops for.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,8 +14,12 @@ import (
 	"quillhouse.example/pemba/internal/store"
 )
 
-// queueCapacity bounds how far the disk may fall behind the head, counting each record and each update.
-const queueCapacity = 1 << 18
+const (
+	// queueCapacity bounds how far the disk may fall behind the head, counting each record and each update.
+	queueCapacity = 1 << 18
+	// syncInterval is about how much of the log a node replays after a power cut. No write waits for it.
+	syncInterval = 2 * time.Second
+)
 
 // disk writes records to the store behind the head, and knows which slots they are written for.
 type disk struct {
@@ -99,6 +104,22 @@ func (d *disk) apply(records []change.Record) error {
 			"revision", missing.Revision, "slots", missing.Slots.Len())
 		if err := d.withdraw(missing.Slots); err != nil {
 			return err
+		}
+	}
+}
+
+// keepSyncing makes what has been written durable, at intervals, and returns as soon as the store fails.
+func (d *disk) keepSyncing(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(syncInterval):
+			if _, err := d.store.Sync(); err != nil {
+				return err
+			}
+		case <-d.store.Failed():
+			return d.store.Err()
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

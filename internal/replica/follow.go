@@ -178,7 +178,15 @@ func (f *follower) place(revision tuple.Revision, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("revision %d: %w", revision, err)
 	}
-	f.router.place(newRoutes(f.config.Self, p, revision))
+	routes := newRoutes(f.config.Self, p, revision)
+	f.router.place(routes)
+	var relays []string
+	for _, m := range routes.Region() {
+		if m.State != placement.Failed && m.State != placement.Out {
+			relays = append(relays, m.Addr)
+		}
+	}
+	f.log.SetRelays(routes.Self.Addr, relays)
 	return nil
 }
 

@@ -39,6 +39,7 @@ type Log interface {
 	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
 	Probe(ctx context.Context) (tuple.Revision, error)
 	Fresh(applied tuple.Revision) bool
+	SetRelays(self string, region []string)
 }
 
 // Config is what a replica is made from.
@@ -107,7 +108,7 @@ func Open(config Config) (*Replica, error) {
 // the node to stop, such as a failed disk.
 func (r *Replica) Run(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.maintain, r.proposeInitial, r.watchStore} {
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.maintain, r.proposeInitial} {
 		group.Go(func() error { return loop(running) })
 	}
 	err := group.Wait()

@@ -1,11 +1,16 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// IsCorrupt reports whether an error means that stored data is damaged, so that opening it again will not help.
+func IsCorrupt(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
 
 // failure remembers the first error of the disk. There is no recovery from one but to open the store again.
 type failure struct {
