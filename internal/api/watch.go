@@ -33,6 +33,10 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	if err != nil {
 		return err
 	}
+	// The header tells a client with no token that every write from now on will be seen.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(s.draining, func() { cancel(errStopping()) })()
@@ -59,7 +63,8 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 type watcher struct {
 	server *Server
 	stream grpc.ServerStreamingServer[v1.WatchResponse]
-	// filters select the updates to send: those that match any, or all if there are none.
+	// Only one of types and filters is set. An update is sent if it matches any, or if there are none.
+	types       []string
 	filters     []tuple.Filter
 	schemas     bool
 	checkpoints bool
@@ -82,7 +87,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 		if err := tuple.ValidateType("object type", name); err != nil {
 			return nil, invalid(err)
 		}
-		w.filters = append(w.filters, tuple.Filter{ResourceType: name})
+		w.types = append(w.types, name)
 	}
 	for i, in := range filters {
 		filter, err := filterOf(in)
@@ -94,7 +99,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 	return w, nil
 }
 
-// start returns the revision to watch from, once the filters are known to fit the schema there or now.
+// start returns the revision to watch from, once the filters are known to fit the schema.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
 	if cursor.GetToken() != "" {
 		if after, err = token.Decode(w.server.Replica.Cluster(), cursor.GetToken()); err != nil {
@@ -121,6 +126,11 @@ func (w *watcher) fits(snap *replica.Snapshot) error {
 		}
 	}
 	return nil
+}
+
+func (w *watcher) wants(k tuple.Key) bool {
+	return len(w.types)+len(w.filters) == 0 || slices.Contains(w.types, k.Resource.Type) ||
+		slices.ContainsFunc(w.filters, func(f tuple.Filter) bool { return f.Matches(k) })
 }
 
 func (w *watcher) deliver(records []change.Record) error {
@@ -156,7 +166,7 @@ func (w *watcher) sendUpdates(record *change.Record) error {
 	var updates []*v1.RelationshipUpdate
 	sizeBytes := 0
 	for _, u := range record.Updates {
-		if len(w.filters) > 0 && !slices.ContainsFunc(w.filters, func(f tuple.Filter) bool { return f.Matches(u.Key) }) {
+		if !w.wants(u.Key) {
 			continue
 		}
 		if sizeBytes >= maxReplyBytes {

@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ func New(cfg Config) http.Handler {
 		}
 		x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg}
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
-		r.Body = io.NopCloser(x)
+		r.Body = io.NopCloser(withoutBOM(x))
 		mux.ServeHTTP(x, r)
 		_ = x.control.SetWriteDeadline(time.Now().Add(cfg.IdleTimeout)) // For what is still buffered.
 	})
@@ -108,4 +109,15 @@ func (x *exchange) pause() error {
 	err := x.control.Flush()
 	_ = x.control.SetWriteDeadline(time.Time{})
 	return err
+}
+
+// withoutBOM drops the byte order mark that some editors put at the start of a JSON file.
+func withoutBOM(body io.Reader) io.Reader {
+	const mark = "\ufeff"
+	buffered := bufio.NewReaderSize(body, len(mark))
+	start, err := buffered.Peek(len(mark))
+	if err == nil && string(start) == mark {
+		_, _ = buffered.Discard(len(mark)) // They are buffered.
+	}
+	return buffered
 }

@@ -111,8 +111,8 @@ func verify(c *ident.Cluster, format byte, raw []byte) (tuple.Revision, []byte, 
 	return tuple.Revision(binary.BigEndian.Uint64(signed[1:])), signed[headerBytes:], nil
 }
 
-// isSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message with one field, 2 (the old
-// form) or 3, which is itself a message whose field 1 is the revision.
+// isSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message. After an optional version
+// number comes field 2 (the old form) or 3, which is itself a message whose field 1 is the revision.
 func isSpiceDB(text string) bool {
 	if len(text) > maxForeignChars {
 		return false
@@ -120,6 +120,9 @@ func isSpiceDB(text string) bool {
 	raw, err := base64.StdEncoding.DecodeString(text)
 	if err != nil {
 		return false
+	}
+	if field, kind, n := protowire.ConsumeField(raw); field == 1 && kind == protowire.VarintType {
+		raw = raw[n:]
 	}
 	field, kind, n := protowire.ConsumeTag(raw)
 	if n < 0 || kind != protowire.BytesType || (field != 2 && field != 3) {

@@ -1,0 +1,97 @@
+package auth
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	read  = v1.PermissionsService_CheckPermission_FullMethodName
+	write = v1.PermissionsService_WriteRelationships_FullMethodName
+)
+
+func save(t *testing.T, path, text string) string {
+	t.Helper()
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func expect(t *testing.T, keys *Keyring, header, method string, want codes.Code) {
+	t.Helper()
+	if _, err := keys.Authorize(header, method); status.Code(err) != want {
+		t.Errorf("Authorize(%q, %s) = %v, want %v", header, method, err, want)
+	}
+}
+
+func TestAuthorize(t *testing.T) {
+	keys, err := NewKeyring("direct", save(t, filepath.Join(t.TempDir(), "keys"),
+		"\ufeff# Who may call.\r\n\r\n  web \t read-only  reader \r\nadmin read-write writer"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expect(t, keys, "Bearer direct", write, codes.OK)
+	expect(t, keys, "bearer writer", write, codes.OK)
+	expect(t, keys, "Bearer reader", read, codes.OK)
+	expect(t, keys, "Bearer reader", write, codes.PermissionDenied)
+	expect(t, keys, "Bearer reade", read, codes.PermissionDenied)
+	expect(t, keys, "Bearer web", read, codes.PermissionDenied)
+	for _, header := range []string{"", "Bearer", "Bearer  ", "direct", "Basic direct"} {
+		expect(t, keys, header, read, codes.Unauthenticated)
+	}
+}
+
+func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
+	for text, cause := range map[string]string{
+		"hunter2":                                   "line 1: expected",
+		"\nweb hunter2 read-only":                   "line 2: expected",
+		"a read-only hunter2\na read-only x":        "same name",
+		"a read-only hunter2\nb read-write hunter2": "same secret",
+		"# nothing":                                 "no client key",
+		strings.Repeat("\n", maxFileBytes+1):        "larger than",
+	} {
+		_, err := NewKeyring("", save(t, filepath.Join(t.TempDir(), "keys"), text))
+		if err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%.40q gave %v, want an error about %q", text, err, cause)
+		}
+	}
+}
+
+func TestKeysChangeWithoutRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-only old")
+		keys, err := NewKeyring("", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		time.Sleep(pollInterval / 2)
+
+		save(t, path, "web read-write n")
+		time.Sleep(pollInterval)
+		expect(t, keys, "Bearer n", read, codes.PermissionDenied) // Half written.
+
+		save(t, path, "web read-write new")
+		time.Sleep(2 * pollInterval)
+		expect(t, keys, "Bearer old", read, codes.PermissionDenied)
+		expect(t, keys, "Bearer new", write, codes.OK)
+
+		save(t, path, "broken")
+		time.Sleep(2 * pollInterval)
+		expect(t, keys, "Bearer new", write, codes.OK)
+
+		save(t, path, "")
+		time.Sleep(2 * pollInterval)
+		expect(t, keys, "Bearer new", read, codes.PermissionDenied)
+	})
+}
