@@ -1,0 +1,178 @@
+package bulk
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/store"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// A stage stream carries an order, then the store's frames of rows. The reply is a receipt.
+const stageService = "bulk.stage"
+
+// How long one step may stall before the receiver is given up. A relay gives up first, so that one
+// stuck disk does not cost its whole region.
+const (
+	relayPatience       = 45 * time.Second
+	coordinatorPatience = 2 * time.Minute
+)
+
+// order tells its first target to stage a share, and to pass the other targets theirs.
+type order struct {
+	ID      store.ImportID
+	Expires tuple.Time
+	Targets []target
+}
+
+type target struct {
+	Name, Addr string
+	Slots      ident.SlotSet
+}
+
+// receipt maps each target that has durably staged its share to the slots that it serves.
+type receipt map[string]ident.SlotSet
+
+func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
+	if err := im.relay(ctx, stream); err != nil && ctx.Err() == nil {
+		im.Logger.Warn("import: could not stage a share", "error", err)
+	}
+}
+
+func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
+	var o order
+	if err := recvMessage(stream, &o); err != nil || len(o.Targets) == 0 {
+		return err
+	}
+	self := o.Targets[0]
+	var onward []order
+	for _, t := range o.Targets[1:] {
+		onward = append(onward, order{ID: o.ID, Expires: o.Expires, Targets: []target{t}})
+	}
+	out := openFanOut(ctx, im.Endpoint, onward, relayPatience)
+	defer out.close()
+	err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, func() ([]byte, error) {
+		frame, err := stream.Recv()
+		if err != nil || len(onward) == 0 {
+			return frame, err
+		}
+		if err := out.send(frame); err != nil {
+			return nil, err
+		}
+		return store.SelectRows(frame[:0], frame, &self.Slots)
+	})
+	if err != nil {
+		return err
+	}
+	staged := receipt{self.Name: im.Replica.Routes().Served()}
+	for _, b := range out.finish() {
+		if b.err != nil {
+			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name, "error", b.err)
+		}
+		maps.Copy(staged, b.receipt)
+	}
+	return sendMessage(stream, staged)
+}
+
+// fanOut sends one series of frames to several nodes, each cut to the slots of its order. A branch that
+// fails is left behind.
+type fanOut struct {
+	branches []*branch
+	selected []byte
+}
+
+type branch struct {
+	order    order
+	slots    ident.SlotSet
+	patience time.Duration
+	stream   *mesh.Stream
+	// release ends the watch that closes the stream when the import is cancelled.
+	release func() bool
+	receipt receipt
+	err     error
+}
+
+func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order, patience time.Duration) *fanOut {
+	f := &fanOut{}
+	for _, o := range orders {
+		b := &branch{order: o, patience: patience}
+		for _, t := range o.Targets {
+			b.slots = b.slots.Union(t.Slots)
+		}
+		f.branches = append(f.branches, b)
+	}
+	f.each(func(b *branch) {
+		if b.stream, b.err = endpoint.OpenStream(ctx, b.order.Targets[0].Addr, stageService); b.err == nil {
+			b.release = context.AfterFunc(ctx, b.stream.Close)
+			b.step(func() error { return sendMessage(b.stream, b.order) })
+		}
+	})
+	return f
+}
+
+func (f *fanOut) each(do func(*branch)) {
+	var running sync.WaitGroup
+	for _, b := range f.branches {
+		running.Go(func() { do(b) })
+	}
+	running.Wait()
+}
+
+// send fails only for a malformed frame.
+func (f *fanOut) send(frame []byte) (err error) {
+	for _, b := range f.branches {
+		selected := frame
+		if b.err == nil && b.slots != ident.AllSlots() {
+			if f.selected, err = store.SelectRows(f.selected[:0], frame, &b.slots); err != nil {
+				return err
+			}
+			selected = f.selected
+		}
+		b.step(func() error { return b.stream.Send(selected) })
+	}
+	return nil
+}
+
+// finish waits until each branch has its receipt or its error.
+func (f *fanOut) finish() []*branch {
+	f.each(func(b *branch) { b.step(func() error { return recvMessage(b.stream, &b.receipt) }) })
+	return f.branches
+}
+
+func (f *fanOut) close() {
+	for _, b := range f.branches {
+		if b.stream != nil {
+			b.release()
+			b.stream.Close()
+		}
+	}
+}
+
+func (b *branch) step(do func() error) {
+	if b.err == nil {
+		defer time.AfterFunc(b.patience, b.stream.Close).Stop()
+		b.err = do()
+	}
+}
+
+func sendMessage(stream *mesh.Stream, message any) error {
+	frame, err := cbor.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return stream.Send(frame)
+}
+
+func recvMessage(stream *mesh.Stream, message any) error {
+	frame, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	return cbor.Unmarshal(frame, message)
+}
