@@ -1,0 +1,90 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const sample = `data: /var/lib/pemba
+credentials: credentials
+memory: 1.5 GiB
+clients:
+  key: secret
+voters:
+  - name: east-log
+    region: east
+    address: 10.0.0.1:7000
+nodes:
+  - {name: east-1, region: east, address: "10.0.0.2:7001", api: "10.0.0.2:50051"}
+`
+
+func load(t *testing.T, dir, text string) (Cluster, error) {
+	t.Helper()
+	path := filepath.Join(dir, "cluster.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	c, err := Load(path)
+	if err != nil {
+		return c, err
+	}
+	return c, c.Validate()
+}
+
+func TestFilesAsPeopleSaveThem(t *testing.T) {
+	dir := t.TempDir()
+	want := Cluster{
+		Data: "/var/lib/pemba", Credentials: filepath.Join(dir, "credentials"), Memory: 3 << 29,
+		Clients: Clients{Key: "secret"},
+		Voters:  []Voter{{Name: "east-log", Region: "east", Address: "10.0.0.1:7000"}},
+		Nodes:   []Node{{Name: "east-1", Region: "east", Address: "10.0.0.2:7001", API: "10.0.0.2:50051"}},
+	}
+	for name, text := range map[string]string{
+		"clean":           sample,
+		"CRLF":            strings.ReplaceAll(sample, "\n", "\r\n"),
+		"byte order mark": "\ufeff" + sample,
+		"blank lines":     "\n" + strings.ReplaceAll(sample, "\n", "\n\n"),
+		"trailing spaces": strings.ReplaceAll(sample, "\n", " \t\n"),
+		"no last newline": strings.TrimSpace(sample),
+	} {
+		if got, err := load(t, dir, text); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for _, c := range []struct{ old, mistake, want string }{
+		{sample, "", "is empty"},
+		{"memory", "memroy", "line 3: field memroy"},
+		{"1.5 GiB", "4096", "not a size"},
+		{"east-1", "east-log", "two processes are named"},
+		{"east-1", "../up", "name of a folder"},
+		{"10.0.0.2:7001", "10.0.0.1:7000", "same address"},
+		{"10.0.0.2:7001", "10.0.0.2", "not HOST:PORT"},
+		{"nodes:", "  - {name: other, region: east, address: \"h:1\"}\nnodes:", "both in region east"},
+	} {
+		_, err := load(t, t.TempDir(), strings.Replace(sample, c.old, c.mistake, 1))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q: got %v, want %q", c.mistake, err, c.want)
+		}
+	}
+}
+
+func FuzzBytes(f *testing.F) {
+	for _, seed := range []string{"512MiB", "1.5 gb", "7B", "NaNb", "1e30b", ""} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		var size, again Bytes
+		if size.Set(text) != nil {
+			return
+		}
+		if err := again.Set(size.String()); err != nil || again != size || size < 1 {
+			t.Errorf("%q is %d, which reads back as %d, %v", text, size, again, err)
+		}
+	})
+}
