@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -16,6 +15,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"quillhouse.example/pemba/internal/wire"
 )
 
 const (
@@ -105,18 +106,9 @@ func (f *clientFlags) dialOptions(endpoint string) ([]grpc.DialOption, error) {
 	}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
-		grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + key}),
+		grpc.WithPerRPCCredentials(wire.Bearer(key)),
 	}, nil
 }
-
-// bearer is the metadata that carries a key.
-type bearer map[string]string
-
-func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return b, nil
-}
-
-func (bearer) RequireTransportSecurity() bool { return false }
 
 // isLoopback reports whether HOST:PORT can only name this machine.
 func isLoopback(address string) bool {

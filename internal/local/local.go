@@ -37,7 +37,7 @@ type Options struct {
 	Dir string
 	// Regions, Nodes (in each region) and Cells are the shape. Zero means as before, or else the default.
 	Regions, Nodes, Cells int
-	// Key is a read-write client key. Keys is a file of further ones, or empty.
+	// Key is a read-write client key; empty means as before, or else a random one. Keys is a file of further ones, or empty.
 	Key, Keys string
 	BasePort  int
 	// Memory bounds each node's caches. Zero shares the machine's among them.
@@ -56,6 +56,8 @@ type Options struct {
 // Cluster is a running local cluster.
 type Cluster struct {
 	Manifest
+	// Key is the read-write client key.
+	Key string
 
 	dir       string
 	lock      io.Closer
@@ -83,7 +85,10 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another cluster seems to be running in %s: %w", o.Dir, err)
 	}
-	c := &Cluster{Manifest: Manifest{Nodes: processes, Netem: file.Proxy}, dir: o.Dir, lock: lock, stopProxy: func() {}}
+	c := &Cluster{
+		Manifest: Manifest{Nodes: processes, Netem: file.Proxy}, Key: file.Clients.Key,
+		dir: o.Dir, lock: lock, stopProxy: func() {},
+	}
 	if err := c.launch(ctx, o, file); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -110,7 +115,7 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 	if err := c.removeManifest(); err != nil {
 		return err
 	}
-	if err := c.startProxy(netem.Config{Hosts: hosts(file), Key: o.Key, CarryAll: o.CarryAll}, o.Logger); err != nil {
+	if err := c.startProxy(netem.Config{Hosts: hosts(file), Key: c.Key, CarryAll: o.CarryAll}, o.Logger); err != nil {
 		return err
 	}
 	if _, err := credentials.Issue(filepath.Join(c.dir, credentialsName)); err != nil {

@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,8 @@ const (
 
 	// DefaultNodes is how many nodes a region of a new cluster has.
 	DefaultNodes = 2
+	// DefaultBasePort lies below the ports that systems hand to outgoing connections.
+	DefaultBasePort = 25000
 	// pinRest is the target of Options.Pins that stands for every process not named otherwise.
 	pinRest = "all"
 )
@@ -66,7 +69,7 @@ func (o Options) describe() (config.Cluster, error) {
 	c := config.Cluster{
 		Data: ".", Credentials: credentialsName, Proxy: port(proxyPort), Cells: cells,
 		Memory:  cmp.Or(o.Memory, config.DefaultMemory(regions*nodes)),
-		Clients: config.Clients{Key: o.Key, Keys: o.Keys},
+		Clients: config.Clients{Key: cmp.Or(o.Key, old.Clients.Key, rand.Text()), Keys: o.Keys},
 	}
 	for i, region := range netem.Regions()[:regions] {
 		c.Voters = append(c.Voters, config.Voter{Name: region + "-log", Region: region, Address: port(firstVoterPort + i)})
