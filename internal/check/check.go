@@ -1,4 +1,12 @@
 // Package check answers "may this subject do this to this object?" at one snapshot.
+//
+// It works as the Zanzibar paper describes. A subproblem is one relation or permission of one object,
+// for one subject at one snapshot. It is sent to the owner of the object's slot, which reads the
+// object's relationships, rewrites it into a formula over further subproblems (formula.go), and sends
+// those on in turn (dispatch.go). Both ends cache results and merge identical work in flight (cache.go).
+//
+// That recursion cannot finish on a cycle. When it meets one, the node that took the check gathers
+// the formulas itself and solves them together (solve.go).
 package check
 
 import "quillhouse.example/pemba/internal/tuple"
