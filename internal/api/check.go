@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
 )
 
 // concurrentBulkChecks bounds how many checks of one bulk request are in progress at once.
@@ -82,7 +83,7 @@ type checkMessage interface {
 
 // checkOf converts a check and validates its syntax.
 func checkOf(m checkMessage) (check.Request, error) {
-	r := check.Request{Resource: objectOf(m.GetResource()), Permission: m.GetPermission(), Subject: subjectOf(m.GetSubject())}
+	r := check.Request{Resource: wire.ObjectOf(m.GetResource()), Permission: m.GetPermission(), Subject: wire.SubjectOf(m.GetSubject())}
 	if err := r.Resource.Validate(); err != nil {
 		return r, invalid(err)
 	}

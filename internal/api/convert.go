@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
 )
 
 // invalid gives a syntax error its code. It returns nil for nil.
@@ -37,22 +37,6 @@ func inItem(list string, index int, err error) error {
 	return &located
 }
 
-func objectOf(ref *v1.ObjectReference) tuple.Object {
-	return tuple.Object{Type: ref.GetObjectType(), ID: ref.GetObjectId()}
-}
-
-func subjectOf(ref *v1.SubjectReference) tuple.Subject {
-	return tuple.Subject{Object: objectOf(ref.GetObject()), Relation: ref.GetOptionalRelation()}
-}
-
-func objectRef(o tuple.Object) *v1.ObjectReference {
-	return &v1.ObjectReference{ObjectType: o.Type, ObjectId: o.ID}
-}
-
-func subjectRef(s tuple.Subject) *v1.SubjectReference {
-	return &v1.SubjectReference{Object: objectRef(s.Object), OptionalRelation: s.Relation}
-}
-
 // contextOf returns a request's arguments for conditions, or nil if it has none.
 func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 	var context map[string]any
@@ -67,56 +51,12 @@ func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 
 // tupleOf converts a relationship and validates its syntax and size.
 func tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
-	t := tuple.Tuple{Key: tuple.Key{Resource: objectOf(r.GetResource()), Relation: r.GetRelation(), Subject: subjectOf(r.GetSubject())}}
-	t.Caveat = r.GetOptionalCaveat().GetCaveatName()
-	err := t.Validate()
-	if err != nil {
-		return t, invalid(err)
+	t, err := wire.TupleOf(r)
+	if len(t.Context) > maxTupleContextBytes {
+		return t, exceeds("MAX_RELATIONSHIP_CONTEXT_SIZE", "the size in bytes of the caveat context of "+t.Key.String(),
+			len(t.Context), maxTupleContextBytes, "context_size", "max_allowed_size").With("relationship", t.Key.String())
 	}
-	if caveat := r.GetOptionalCaveat(); caveat != nil {
-		if t.Caveat == "" {
-			return t, invalidf("the caveat of %s has no name", t.Key)
-		}
-		if t.Context, err = tuple.EncodeContext(caveat.GetContext()); err != nil {
-			return t, invalid(err)
-		}
-		if len(t.Context) > maxTupleContextBytes {
-			return t, exceeds("MAX_RELATIONSHIP_CONTEXT_SIZE", "the size in bytes of the caveat context of "+t.Key.String(),
-				len(t.Context), maxTupleContextBytes, "context_size", "max_allowed_size").With("relationship", t.Key.String())
-		}
-	}
-	if expires := r.GetOptionalExpiresAt(); expires != nil {
-		if err := expires.CheckValid(); err != nil {
-			return t, invalidf("invalid expiration of %s: %v", t.Key, err)
-		}
-		t.Expires = tuple.Expiry(expires.AsTime())
-	}
-	return t, nil
-}
-
-// relationshipOf converts a tuple. The message and its parts are one allocation.
-func relationshipOf(t tuple.Tuple) (*v1.Relationship, error) {
-	parts := new(struct {
-		relationship     v1.Relationship
-		resource, object v1.ObjectReference
-		subject          v1.SubjectReference
-	})
-	parts.resource.ObjectType, parts.resource.ObjectId = t.Resource.Type, t.Resource.ID
-	parts.object.ObjectType, parts.object.ObjectId = t.Subject.Type, t.Subject.ID
-	parts.subject.Object, parts.subject.OptionalRelation = &parts.object, t.Subject.Relation
-	r := &parts.relationship
-	r.Resource, r.Relation, r.Subject = &parts.resource, t.Relation, &parts.subject
-	if t.Caveat != "" {
-		arguments, err := tuple.DecodeContext(t.Context)
-		if err != nil {
-			return nil, err
-		}
-		r.OptionalCaveat = &v1.ContextualizedCaveat{CaveatName: t.Caveat, Context: arguments}
-	}
-	if t.Expires != 0 {
-		r.OptionalExpiresAt = timestamppb.New(t.Expires.UTC())
-	}
-	return r, nil
+	return t, invalid(err)
 }
 
 // replyBytes is a little more than the size of a tuple as a message.

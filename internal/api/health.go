@@ -17,7 +17,7 @@ const healthPoll = 100 * time.Millisecond
 
 // Serving reports whether the node can answer a check now.
 func (s *Server) Serving() bool {
-	return s.draining.Err() == nil && s.Replica.Fresh()
+	return s.draining.Err() == nil && s.Replica.Ready()
 }
 
 // health implements gRPC's health service. All services share one status.

@@ -3,11 +3,16 @@ package api
 import (
 	"context"
 	"runtime"
+	"sync"
+	"time"
 )
 
-// pace makes long reads yield to checks. They do their work a page at a time, and only a quarter as many
-// pages as there are cores are worked on at once, however many reads are open. So a check that arrives
-// finds a core free. A page never waits for a client, and reads take turns in order of arrival.
+// maxTurn is how long one page of a long read keeps others waiting.
+const maxTurn = 20 * time.Millisecond
+
+// pace makes long reads yield to checks. They work a page at a time, in order of arrival, and only a
+// quarter as many pages as there are cores at once, so a check that arrives finds a core free. A page
+// that outlasts its turn is probably waiting for a disk, a peer or its client, and lets the next begin.
 type pace chan struct{}
 
 func newPace() pace { return make(pace, max(1, runtime.GOMAXPROCS(0)/4)) }
@@ -19,7 +24,9 @@ func (p pace) page(ctx context.Context, work func() error) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	defer func() { <-p }()
+	release := sync.OnceFunc(func() { <-p })
+	defer release()
+	defer time.AfterFunc(maxTurn, release).Stop()
 	runtime.Gosched()
 	return work()
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -8,10 +9,11 @@ import (
 
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
 )
 
 // scanPage is the most relationships that a long read asks the replica for at once.
-const scanPage = 2500
+const scanPage = 1000
 
 // ReadRelationships streams the relationships that match a filter, each with a cursor.
 func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
@@ -28,7 +30,7 @@ func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc
 	}
 	defer v.close()
 	return s.scan(stream.Context(), v, filter, int(req.GetOptionalLimit()), func(t tuple.Tuple) error {
-		relationship, err := relationshipOf(t)
+		relationship, err := wire.Relationship(t)
 		if err != nil {
 			return err
 		}
@@ -44,10 +46,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 	if err != nil {
 		return err
 	}
-	pageRows := int(req.GetOptionalLimit())
-	if pageRows == 0 {
-		pageRows = maxExportPage
-	}
+	pageRows := cmp.Or(int(req.GetOptionalLimit()), maxExportPage)
 	var filter tuple.Filter
 	if req.GetOptionalRelationshipFilter().SizeVT() > 0 {
 		if filter, err = filterOf(req.GetOptionalRelationshipFilter()); err != nil {
@@ -69,7 +68,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 		return stream.Send(response)
 	}
 	err = s.scan(stream.Context(), v, filter, 0, func(t tuple.Tuple) error {
-		relationship, err := relationshipOf(t)
+		relationship, err := wire.Relationship(t)
 		if err != nil {
 			return err
 		}
@@ -91,27 +90,18 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 	if err := v.Schema.CheckFilter(filter); err != nil {
 		return err
 	}
-	var tuples []tuple.Tuple
-	after, seen := replica.Cursor(v.after), 0
-	read := func() (err error) {
-		rows := scanPage
-		if limit > 0 {
-			rows = limit - seen
+	after := replica.Cursor(v.after)
+	page := func() error {
+		tuples, next, err := s.Replica.Scan(ctx, v.Snapshot, filter, after, cmp.Or(limit, scanPage))
+		for i := 0; err == nil && i < len(tuples); i++ {
+			err = visit(tuples[i])
 		}
-		tuples, after, err = s.Replica.Scan(ctx, v.Snapshot, filter, after, rows)
+		after = next
 		return err
 	}
-	for err := read(); ; err = s.pace.page(ctx, read) {
-		if err != nil {
-			return err
-		}
-		for _, t := range tuples {
-			if err := visit(t); err != nil {
-				return err
-			}
-		}
-		if seen += len(tuples); after == "" || (limit > 0 && seen >= limit) {
-			return nil
-		}
+	err := page()
+	for err == nil && limit == 0 && after != "" {
+		err = s.pace.page(ctx, page)
 	}
+	return err
 }

@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/token"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
 )
 
 // watchSilence is how long a watch waits for a record before it takes the node to be cut off from the
@@ -163,7 +164,7 @@ func (w *watcher) deliver(records []change.Record) error {
 // sendUpdates sends a write as one message if it fits. Of several, only the last names the write's
 // revision, so a client that resumes in the middle gets all of it again.
 func (w *watcher) sendUpdates(record *change.Record) error {
-	var updates []*v1.RelationshipUpdate
+	var updates []tuple.Update
 	sizeBytes := 0
 	for _, u := range record.Updates {
 		if !w.wants(u.Key) {
@@ -175,15 +176,7 @@ func (w *watcher) sendUpdates(record *change.Record) error {
 			}
 			updates, sizeBytes = nil, 0
 		}
-		operation := v1.RelationshipUpdate_OPERATION_TOUCH
-		if u.Delete {
-			operation, u.Payload = v1.RelationshipUpdate_OPERATION_DELETE, tuple.Payload{}
-		}
-		relationship, err := relationshipOf(u.Tuple)
-		if err != nil {
-			return err
-		}
-		updates, sizeBytes = append(updates, &v1.RelationshipUpdate{Operation: operation, Relationship: relationship}), sizeBytes+replyBytes(u.Tuple)
+		updates, sizeBytes = append(updates, u), sizeBytes+replyBytes(u.Tuple)
 	}
 	if len(updates) == 0 {
 		return nil
@@ -191,8 +184,12 @@ func (w *watcher) sendUpdates(record *change.Record) error {
 	return w.send(updates, record.Revision, record.Metadata)
 }
 
-func (w *watcher) send(updates []*v1.RelationshipUpdate, through tuple.Revision, metadata []byte) error {
-	response := &v1.WatchResponse{Updates: updates, ChangesThrough: w.server.token(through)}
+func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {
+	messages, err := wire.Updates(updates)
+	if err != nil {
+		return err
+	}
+	response := &v1.WatchResponse{Updates: messages, ChangesThrough: w.server.token(through)}
 	if len(metadata) > 0 {
 		fields, err := tuple.DecodeContext(string(metadata))
 		if err != nil {

@@ -1,4 +1,4 @@
-// Package wire builds the messages of authzed.api.v1 from tuples, for the service and for its own clients.
+// Package wire converts between tuples and the messages of authzed.api.v1, for the service and for its own clients.
 package wire
 
 import (

@@ -28,8 +28,8 @@ const (
 	// The pause before a retry is random, up to a bound that doubles between these two.
 	firstBackoff = time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
-	// logTimeout bounds each trip to the log. It is long enough for an election or two.
-	logTimeout    = 15 * time.Second
+	// syncTimeout bounds the wait for a current snapshot. It is long enough for an election or two.
+	syncTimeout   = 15 * time.Second
 	replayTimeout = 5 * time.Minute
 )
 
@@ -96,18 +96,12 @@ func (w *Writer) commit(ctx context.Context, prepare func(*attempt) error) (tupl
 
 func (w *Writer) propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
 	_, _ = cryptorand.Read(p.ID[:]) // It never fails.
-	bounded, cancel := context.WithTimeout(ctx, logTimeout)
-	defer cancel()
-	rev, err := w.log.Propose(bounded, p)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return 0, fault.New(codes.DeadlineExceeded, "", "the log did not answer in time, so the write may or may not have been made")
-	}
-	return rev, err
+	return w.log.Propose(ctx, p)
 }
 
 // newer returns a current snapshot for the attempt after the given one.
 func (w *Writer) newer(ctx context.Context, try int) (*replica.Snapshot, error) {
-	bounded, cancel := context.WithTimeout(ctx, logTimeout)
+	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if try > 0 {
 		select {
