@@ -1,0 +1,87 @@
+package meter
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+)
+
+const loadWindow = time.Second
+
+// Load is what a node did in one recent second.
+type Load struct {
+	ChecksPerSecond float64 `json:"checks_per_second"`
+	WritesPerSecond float64 `json:"writes_per_second"`
+	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE or ran out of time.
+	RefusalsPerSecond float64 `json:"refusals_per_second"`
+	// P99Millis is of calls that check, as timed inside the node. It is estimated within a bucket.
+	P99Millis float64 `json:"p99_ms"`
+}
+
+// Load returns the load in the last whole window. It is zero unless the meter is Run.
+func (m *Meter) Load() Load {
+	if last := m.load.Load(); last != nil {
+		return *last
+	}
+	return Load{}
+}
+
+// Run keeps Load current until ctx ends.
+func (m *Meter) Run(ctx context.Context) {
+	ticker := time.NewTicker(loadWindow)
+	defer ticker.Stop()
+	for before, since := m.Totals(), time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		after, now := m.Totals(), time.Now()
+		m.load.Store(new(loadBetween(before, after, now.Sub(since))))
+		before, since = after, now
+	}
+}
+
+func loadBetween(before, after Totals, elapsed time.Duration) Load {
+	rate := func(from, to uint64) float64 { return float64(to-from) / elapsed.Seconds() }
+	var l Load
+	for i := range after.ByRounds {
+		l.ChecksPerSecond += rate(before.ByRounds[i], after.ByRounds[i])
+	}
+	var checkCalls [len(Bounds) + 1]uint64
+	for name, to := range after.Methods {
+		from := before.Methods[name]
+		for _, code := range []codes.Code{codes.Unavailable, codes.DeadlineExceeded} {
+			l.RefusalsPerSecond += rate(from.ByCode[code], to.ByCode[code])
+		}
+		switch {
+		case strings.Contains(name, "/Write"), strings.Contains(name, "/Delete"):
+			l.WritesPerSecond += rate(from.ByCode[codes.OK], to.ByCode[codes.OK])
+		case strings.HasSuffix(name, "/CheckPermission"), strings.HasSuffix(name, "/CheckBulkPermissions"):
+			for i := range checkCalls {
+				checkCalls[i] += to.ByBucket[i] - from.ByBucket[i]
+			}
+		}
+	}
+	l.P99Millis = quantile(checkCalls, 0.99).Seconds() * 1000
+	return l
+}
+
+// quantile interpolates within a bucket, as Prometheus does.
+func quantile(byBucket [len(Bounds) + 1]uint64, q float64) time.Duration {
+	rank := 0.0
+	for _, n := range byBucket {
+		rank += q * float64(n)
+	}
+	var lower time.Duration
+	for i, upper := range Bounds {
+		n := float64(byBucket[i])
+		if rank <= n {
+			return lower + time.Duration(float64(upper-lower)*rank/max(n, 1))
+		}
+		rank, lower = rank-n, upper
+	}
+	return lower
+}

@@ -1,0 +1,39 @@
+package meter
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc/codes"
+)
+
+func TestLoadDescribesTheLastSecondAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		go m.Run(t.Context())
+		synctest.Wait()
+		checks, writes := m.Method("/service/CheckPermission"), m.Method("/service/WriteRelationships")
+		for range 98 {
+			checks.Observe(codes.OK, 70*time.Microsecond)
+		}
+		m.Checked(0, 90)
+		m.Checked(7, 8)
+		checks.Observe(codes.Unavailable, 6*time.Millisecond)
+		checks.Observe(codes.DeadlineExceeded, 9*time.Millisecond)
+		writes.Observe(codes.OK, time.Minute)
+
+		time.Sleep(loadWindow + time.Millisecond)
+		got := m.Load()
+		if got.ChecksPerSecond != 98 || got.WritesPerSecond != 1 || got.RefusalsPerSecond != 2 || got.P99Millis <= 5 || got.P99Millis > 10 {
+			t.Errorf("the busy second gave %+v", got)
+		}
+		time.Sleep(loadWindow)
+		if got := m.Load(); got != (Load{}) {
+			t.Errorf("the idle second gave %+v", got)
+		}
+		if got := m.Totals().ByRounds; got != [4]uint64{90, 0, 0, 8} {
+			t.Errorf("checks by rounds are %v", got)
+		}
+	})
+}
