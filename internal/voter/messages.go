@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// maxPastRuns bounds the incarnations that are remembered of each peer.
+const maxPastRuns = 64
+
+// greet accepts a stream from another voter.
+func (c *core) greet(h hello, in *inbound) error {
+	own, unknown := c.machine.Cluster.Name, [8]byte{}
+	if h.To != c.self.Name || h.From.Name == c.self.Name || h.Cluster != own && h.Cluster != unknown && own != unknown {
+		err := fmt.Errorf("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
+		if c.ticks%complainTicks == 0 {
+			c.config.Logger.Error("refused a voter", "cause", err)
+		}
+		return err
+	}
+	in.peer = c.connect(h.From)
+	c.hearOf(in.peer, h.Incarnation)
+	in.epoch = in.peer.epoch
+	return nil
+}
+
+// hearOf notes an incarnation of a peer. If it is new, nothing that the peer promised before counts any longer.
+//
+// This closes the gap that package recovery leaves. Say a voter acknowledges an entry, loses its disk, and is
+// vouched for by three others that do not have the entry yet. If one of them then acknowledged it too, the
+// leader would commit with a quorum of which only two hold it. But that witness has heard of the restart, and
+// every envelope says so, so the leader discounts the first acknowledgement before it counts the second.
+func (c *core) hearOf(p *peer, run uint64) {
+	if slices.Contains(p.pastRuns, run) {
+		return
+	}
+	if len(p.pastRuns) == 0 {
+		c.setRun(p, run)
+	}
+	p.pastRuns = append(p.pastRuns[max(len(p.pastRuns)+1-maxPastRuns, 0):], run)
+	p.epoch++
+	p.report = nil
+	c.discount(p.id)
+}
+
+func (c *core) setRun(p *peer, run uint64) {
+	if current := (incarnation{Voter: p.id, Run: run}); !slices.Contains(c.runs, current) {
+		c.runs = append(slices.DeleteFunc(slices.Clone(c.runs), func(i incarnation) bool { return i.Voter == p.id }), current)
+	}
+}
+
+// open acts on an envelope from a peer.
+func (c *core) open(in *inbound, e *envelope, messages []*raftpb.Message) {
+	p := in.peer
+	if in.epoch != p.epoch {
+		in.stream.Close()
+		return
+	}
+	p.activeAt = c.uptime()
+	c.setRun(p, in.incarnation)
+	for _, i := range e.Runs {
+		if other := c.peers[i.Voter]; other != nil {
+			c.hearOf(other, i.Run)
+		}
+	}
+	for _, m := range messages {
+		if err := c.admit(m); err != nil {
+			c.stop(err)
+		}
+	}
+	for _, r := range e.Requests {
+		c.enqueue(r)
+	}
+	if e.Report != nil {
+		c.hearReport(p, e.Report)
+	}
+	if e.Ping != nil {
+		c.answerPing(p, *e.Ping)
+	}
+}
+
+func (c *core) sendRaft(m *raftpb.Message) {
+	p := c.peers[m.GetTo()]
+	if p == nil {
+		return
+	}
+	data, err := proto.Marshal(m)
+	if err != nil {
+		c.stop(err)
+		return
+	}
+	l := p.control
+	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
+		l = p.bulk
+	}
+	e := c.envelopeFor(p, l, len(data))
+	e.Raft = append(e.Raft, data)
+	if m.GetType() == raftpb.MsgSnap {
+		// A snapshot is one small message. If it is lost, Raft's next probe finds that out.
+		c.raft.ReportSnapshot(p.id, raft.SnapshotFinish)
+	}
+}
+
+func (c *core) sendRequest(to uint64, r request) {
+	if p := c.peers[to]; p != nil {
+		e := c.envelopeFor(p, p.bulk, r.footprint())
+		e.Requests = append(e.Requests, r)
+	}
+}
+
+// envelopeFor returns the envelope to which size more bytes for a link should be added.
+func (c *core) envelopeFor(p *peer, l *link, size int) *envelope {
+	if l.filling != nil && l.filling.bytes+size > maxMessageBytes {
+		c.flushLink(p, l)
+	}
+	if l.filling == nil {
+		l.filling = new(envelope)
+	}
+	l.filling.bytes += size
+	return l.filling
+}
+
+func (c *core) flushPeers() {
+	for _, p := range c.peers {
+		c.flushLink(p, p.control)
+		c.flushLink(p, p.bulk)
+	}
+}
+
+func (c *core) flushLink(p *peer, l *link) {
+	e := l.filling
+	if e == nil {
+		return
+	}
+	l.filling, e.Runs = nil, c.runs
+	if !l.send(e) && l == p.bulk && c.raft != nil {
+		c.raft.ReportUnreachable(p.id)
+	}
+}
+
+// lostMessages sends again what a broken link may have lost.
+func (c *core) lostMessages(p *peer) {
+	if c.raft != nil {
+		c.raft.ReportUnreachable(p.id)
+	}
+	if p.id == c.leader {
+		c.resendRequests()
+	}
+}

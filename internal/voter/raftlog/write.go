@@ -1,0 +1,80 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Write is one change to the log.
+type Write struct {
+	HardState *raftpb.HardState
+	Mark      *Mark
+	// Replace discards the whole log, which starts again at Mark.
+	Replace bool
+	// Entries replace those at and after their first index.
+	Entries []*raftpb.Entry
+	// Sync asks that the write, and all before it, be durable when Commit returns.
+	Sync bool
+
+	cutAt uint64
+}
+
+// Commit makes writes atomically. Only one goroutine at a time may call it. After an error the log is unusable.
+func (d *disk) Commit(writes ...Write) (err error) {
+	defer func() {
+		// Pebble panics when it cannot start a new journal file, as on a full disk.
+		if cause := recover(); cause != nil {
+			err = d.fail(fmt.Errorf("%v", cause))
+		}
+	}()
+	if err := d.Err(); err != nil {
+		return err
+	}
+	b, options := d.db.NewBatch(), pebble.NoSync
+	for _, w := range writes {
+		if w.Sync {
+			options = pebble.Sync
+		}
+		if err := d.stage(b, w); err != nil {
+			return d.fail(err)
+		}
+	}
+	if err := errors.Join(b.Commit(options), b.Close()); err != nil {
+		return d.fail(err)
+	}
+	return d.Err()
+}
+
+func (d *disk) stage(b *pebble.Batch, w Write) error {
+	var errs []error
+	drop := func(kind byte, from, to uint64) {
+		errs = append(errs, b.DeleteRange(key(kind, from), key(kind, to), nil))
+	}
+	if w.Replace {
+		drop(entryKey, 0, math.MaxUint64)
+		drop(markKey, 0, math.MaxUint64)
+		d.writtenIndex = w.Mark.Index
+	}
+	if w.cutAt > 0 {
+		drop(entryKey, 0, w.cutAt+1)
+		drop(markKey, 0, w.cutAt)
+	}
+	if m := w.Mark; m != nil {
+		errs = append(errs, put(b, markKey, m.Index, m.State, m.Term, m.Revision))
+	}
+	for _, e := range w.Entries {
+		if e.GetIndex() <= d.writtenIndex {
+			drop(entryKey, e.GetIndex(), math.MaxUint64)
+		}
+		d.writtenIndex = e.GetIndex()
+		errs = append(errs, put(b, entryKey, e.GetIndex(), e.GetData(), e.GetTerm(), uint64(e.GetType())))
+	}
+	if h := w.HardState; h != nil {
+		errs = append(errs, put(b, hardStateKey, 0, nil, h.GetTerm(), h.GetVote(), h.GetCommit()))
+	}
+	return errors.Join(errs...)
+}

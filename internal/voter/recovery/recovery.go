@@ -1,0 +1,132 @@
+// Package recovery decides when a restarted voter may take part in Raft again.
+//
+// A voter cannot tell a restart from a rollback of its disk, and Raft loses writes if a voter forgets a vote
+// or an entry that it acknowledged. So every voter starts as a suspect, and surveys the others. Any quorum
+// that it belonged to has another member among any n-quorum+1 of them (three of four), so the highest term
+// and log position that those witnesses report are a floor under all that it may have forgotten. From then
+// on it acts as if its log reached the floor: it votes for no candidate below it, and is none itself.
+//
+// Witnesses that are suspects too are taken at their word, or no cluster could start cold; that is right as long
+// as only one of the four disks is old. One that is known to have lost entries is no witness.
+//
+// The survey cannot see a quorum that is completed after it, from a message sent before the restart.
+// The voter package closes that gap by telling every leader and candidate of the restart first.
+package recovery
+
+// Position is the end of a Raft log.
+type Position struct{ Term, Index uint64 }
+
+// Before reports whether Raft considers p less up to date than q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Founding is where every log starts.
+var Founding = Position{Term: 1, Index: 1}
+
+// Standing says how far a voter's disk can be trusted.
+type Standing uint8
+
+// The standings, from worst to best.
+const (
+	// Lossy is a voter whose disk was empty, or older than others saw it, and that has not caught up.
+	Lossy Standing = iota
+	// Suspect is a voter that has restarted and has not reached its floor.
+	Suspect
+	// Sound is a voter that holds all that it ever acknowledged and that mattered.
+	Sound
+)
+
+// Report is what one voter says of itself.
+type Report struct {
+	Term     uint64
+	Last     Position
+	Standing Standing
+}
+
+// Survey is what a suspect has heard since it started.
+type Survey struct {
+	Self Report
+	// Others holds a recent report from each other voter that answers.
+	Others []Report
+	// Voters is the size of the group, and IsVoter whether the suspect is counted in it.
+	Voters  int
+	IsVoter bool
+}
+
+// Verdict is what a survey allows.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Wait means that too few can vouch for the suspect.
+	Wait Verdict = iota
+	// Linger means that enough can, but that some are suspects: the missing voters deserve a moment to answer.
+	Linger
+	// Rejoin means that the floor is safe.
+	Rejoin
+	// Found means that no voter has ever held an entry, so this is the first start of the cluster.
+	Found
+)
+
+// Quorum returns the size of a majority.
+func (s Survey) Quorum() int { return s.Voters/2 + 1 }
+
+// Present returns the number of voters heard from, the suspect included.
+func (s Survey) Present() int {
+	if s.IsVoter {
+		return len(s.Others) + 1
+	}
+	return len(s.Others)
+}
+
+// Needed returns the number of witnesses that a suspect needs.
+func (s Survey) Needed() int {
+	if s.IsVoter && s.Voters == 1 {
+		return 0
+	}
+	return s.Voters - s.Quorum() + 1
+}
+
+// Witnesses returns the number of other voters with at least the given standing.
+func (s Survey) Witnesses(least Standing) (n int) {
+	for _, r := range s.Others {
+		if r.Standing >= least {
+			n++
+		}
+	}
+	return n
+}
+
+// Floor returns the highest term and log position that anyone reported.
+func (s Survey) Floor() (term uint64, last Position) {
+	term, last = s.Self.Term, s.Self.Last
+	for _, r := range s.Others {
+		term = max(term, r.Term)
+		if last.Before(r.Last) {
+			last = r.Last
+		}
+	}
+	return term, last
+}
+
+// Verdict says what the suspect may do.
+func (s Survey) Verdict() Verdict {
+	complete := s.Present() == s.Voters
+	lossy := len(s.Others) - s.Witnesses(Suspect)
+	if s.IsVoter && s.Self.Standing == Lossy {
+		lossy++
+	}
+	switch _, last := s.Floor(); {
+	case complete && s.IsVoter && !Founding.Before(last):
+		return Found
+	case s.Witnesses(Sound) >= s.Needed():
+		return Rejoin
+	case complete && lossy < s.Quorum():
+		return Rejoin // Every quorum still has a member with its disk.
+	case s.Witnesses(Suspect) >= s.Needed():
+		return Linger
+	default:
+		return Wait
+	}
+}

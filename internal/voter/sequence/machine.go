@@ -1,0 +1,68 @@
+package sequence
+
+import (
+	"fmt"
+	"strings"
+
+	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// State is what the log's batches add up to, apart from the window. Horizon and Trimmed are at most Revision.
+type State struct {
+	change.Checkpoint
+	Horizon tuple.Revision
+	Trimmed tuple.Revision
+}
+
+func (s *State) advance(r *change.Record) {
+	s.Revision, s.Time = r.Revision, r.Time
+	switch r.Kind {
+	case change.Genesis:
+		s.Cluster = *r.Cluster
+	case change.Schema:
+		s.SchemaRevision, s.SchemaText = r.Revision, strings.Clone(r.Text)
+	case change.Placement:
+		s.PlacementRevision, s.Placement = r.Revision, r.Data
+	}
+}
+
+// Machine applies committed batches on every voter.
+//
+// Its window is not stored. It is rebuilt by applying the log again from a state at or below the horizon,
+// so the log is never cut above the horizon, and a Raft snapshot is only a State.
+type Machine struct {
+	State
+	window window
+}
+
+// NewMachine returns a machine that continues from a state.
+func NewMachine(from State) *Machine {
+	m := &Machine{State: from}
+	m.window.turn(&m.Checkpoint)
+	return m
+}
+
+// Apply applies the next batch. It reports whether the window turned, which makes the state after the batch
+// a good one to start from later.
+func (m *Machine) Apply(b *Batch) (turned bool, err error) {
+	records, err := change.DecodeRecords(b.Records)
+	if err != nil {
+		return false, err
+	}
+	if b.After != m.Revision || len(records) != len(b.IDs) {
+		return false, fmt.Errorf("the log is broken: revision %d is followed by %d records after %d", m.Revision, len(records), b.After)
+	}
+	creates := b.Creates
+	for i := range records {
+		var created []uint64
+		if records[i].Kind == change.Import {
+			created, creates = creates[0], creates[1:]
+		}
+		m.advance(&records[i])
+		m.window.add(b.IDs[i], &records[i], created)
+	}
+	m.Horizon, m.Trimmed = b.Horizon, b.Trimmed
+	m.window.forget(m.Horizon)
+	return m.window.turn(&m.Checkpoint), nil
+}
