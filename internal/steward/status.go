@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
@@ -52,6 +53,7 @@ type NodeStatus struct {
 	// Slots counts the slots that the node serves, and Missing those that it has yet to copy.
 	Slots, Missing        int
 	StoreBytes, FreeBytes uint64
+	Load                  meter.Load
 }
 
 // FetchStatus returns the Status of the node at a mesh address.
@@ -140,7 +142,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 			node = NodeStatus{
 				Member: *m, Alive: true, Fresh: r.Fresh, Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
-				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes,
+				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
 			}
 			if r.Head != 0 {
 				node.Lag = time.Duration(max(0, now-r.HeadTime)) * time.Microsecond

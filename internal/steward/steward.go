@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
@@ -47,6 +48,8 @@ type Config struct {
 	Log      Log
 	// Self is the node as configured. Its Cell may be placement.AnyCell.
 	Self placement.Member
+	// Load returns how busy the node is, for Status.
+	Load func() meter.Load
 	// DeadAfter and LogTail take their defaults when zero.
 	DeadAfter time.Duration
 	LogTail   time.Duration

@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/store"
@@ -37,6 +38,7 @@ type report struct {
 	Served    ident.SlotSet
 	Durable   tuple.Revision
 	Usage     store.Usage
+	Load      meter.Load
 	Retention replica.Retention
 }
 
@@ -56,7 +58,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	fresh, head := s.replica.Fresh(), s.replica.Head()
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
-		Served: routes.Served(), Durable: durable, Usage: usage, Retention: s.replica.Retention(),
+		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
 	}, err
 }
 
