@@ -112,5 +112,5 @@ func (s *Store) flush() error {
 	}
 	defer s.gate.leave()
 	_, err := s.db.AsyncFlush()
-	return s.failure.check(err)
+	return s.failure.Check(err)
 }

@@ -53,7 +53,7 @@ func (s *Store) read(at tuple.Revision, lower, upper []byte) (*cursor, error) {
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: true})
 	if err != nil {
 		s.gate.leave()
-		return nil, s.failure.check(err)
+		return nil, s.failure.Check(err)
 	}
 	c := cursors.Get().(*cursor)
 	c.store, c.it, c.at, c.imports = s, it, at, *s.imports.Load()
@@ -83,7 +83,7 @@ func (c *cursor) close() error {
 	c.store, c.it = nil, nil
 	cursors.Put(c)
 	s.gate.leave()
-	return s.failure.check(err)
+	return s.failure.Check(err)
 }
 
 func (c *cursor) seek(key []byte) {

@@ -3,14 +3,13 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
-	"log/slog"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"quillhouse.example/pemba/internal/disk"
 )
 
 const (
@@ -18,24 +17,14 @@ const (
 	tableBytes         = 32 << 20
 )
 
-func pebbleOptions(config Config, failure *failure) *pebble.Options {
+func pebbleOptions(config Config, failure *disk.Guard) *pebble.Options {
 	memory := cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
 	comparer.Compare, comparer.Equal = bytes.Compare, bytes.Equal
 	o := &pebble.Options{
-		FS:                 freezingFS{FS: config.FS, failure: failure},
 		Comparer:           &comparer,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{config.Logger, failure},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { failure.record(info.Details) },
-			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) {
-					failure.record(err)
-				}
-			},
-		},
 		// Pebble takes its write buffers out of the cache's budget.
 		CacheSize:                   memory,
 		MemTableSize:                uint64(min(max(memory/8, 256<<10), 64<<20)),
@@ -47,6 +36,7 @@ func pebbleOptions(config Config, failure *failure) *pebble.Options {
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
+	failure.Watch(o, config.FS, config.Logger)
 	o.Experimental.EnableValueBlocks = func() bool { return false }
 	o.Experimental.ReadSamplingMultiplier = -1
 	for i := range o.Levels {
@@ -60,22 +50,4 @@ func pebbleOptions(config Config, failure *failure) *pebble.Options {
 	}
 	o.EnsureDefaults()
 	return o
-}
-
-type pebbleLogger struct {
-	log     *slog.Logger
-	failure *failure
-}
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.log.Debug("pebble", "detail", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.log.Warn("pebble", "detail", fmt.Sprintf(format, args...))
-}
-
-// Fatalf returns, unlike Pebble's own, but with the disk frozen and every call failing.
-func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.failure.record(fmt.Errorf(format, args...))
 }

@@ -54,7 +54,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	defer s.gate.leave()
 	staged := &stagedShare{manifest: manifest{Format: format, Share: share}, tag: s.shares.newTag()}
 	dir := s.shareDir(staged.tag)
-	if err := s.failure.check(s.fs.MkdirAll(dir, 0o700)); err != nil {
+	if err := s.failure.Check(s.fs.MkdirAll(dir, 0o700)); err != nil {
 		return err
 	}
 	tables := tableWriter{store: s, newPath: func() string {
@@ -70,7 +70,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 		return tables.add(key, value)
 	})
 	if err = cmp.Or(err, tables.finish()); err == nil {
-		err = s.failure.check(s.writeManifest(staged))
+		err = s.failure.Check(s.writeManifest(staged))
 	}
 	if err != nil || !s.shares.add(staged) {
 		return errors.Join(err, s.fs.RemoveAll(dir))
@@ -146,7 +146,7 @@ func (s *Store) commitShare(record *change.Record, slots ident.SlotSet) error {
 		err = s.ingestTables(tables.paths)
 	}
 	share.committed.Store(uint64(record.Revision))
-	return s.failure.check(errors.Join(err, tables.discard()))
+	return s.failure.Check(errors.Join(err, tables.discard()))
 }
 
 // copyShare gives Pebble, which consumes what it ingests, its own tables of the share's rows in the slots.

@@ -84,7 +84,7 @@ func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
 	for _, share := range s.shares.take(selected) {
 		err = errors.Join(err, s.fs.RemoveAll(s.shareDir(share.tag)))
 	}
-	return s.failure.check(err)
+	return s.failure.Check(err)
 }
 
 func (s *Store) sharesDir() string { return s.fs.PathJoin(s.dir, "shares") }

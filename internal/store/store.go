@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/disk"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -51,7 +52,7 @@ type Store struct {
 	options *pebble.Options
 	fs      vfs.FS
 	dir     string
-	failure *failure
+	failure *disk.Guard
 	gate    gate
 
 	// durable <= head.Revision. Reads are valid from oldest to head.Revision.
@@ -75,7 +76,7 @@ func Open(config Config) (*Store, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	s := &Store{dir: config.Dir, fs: config.FS, failure: newFailure()}
+	s := &Store{dir: config.Dir, fs: config.FS, failure: disk.NewGuard()}
 	s.gate.idle = make(chan struct{})
 	s.options = pebbleOptions(config, s.failure)
 	db, err := pebble.Open(s.fs.PathJoin(s.dir, "tuples"), s.options)
@@ -94,14 +95,17 @@ func (s *Store) Close() error {
 	if !s.gate.shut() {
 		return nil
 	}
-	return s.failure.check(s.db.Close())
+	return s.failure.Check(s.db.Close())
 }
 
 // Failed is closed once the disk has failed or is found corrupt. Every call then returns Err.
-func (s *Store) Failed() <-chan struct{} { return s.failure.happened }
+func (s *Store) Failed() <-chan struct{} { return s.failure.Failed() }
+
+// IsCorrupt reports whether an error means that stored data is damaged, so that opening it again will not help.
+func IsCorrupt(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
 
 // Err returns the failure that stopped the store, if any.
-func (s *Store) Err() error { return s.failure.err() }
+func (s *Store) Err() error { return s.failure.Err() }
 
 // Checkpoint returns the log's state at the applied revision, which is zero in an empty store.
 func (s *Store) Checkpoint() change.Checkpoint { return *s.head.Load() }
@@ -157,7 +161,7 @@ func (s *Store) write(durability *pebble.WriteOptions, fill func(*batch)) error 
 	if b.err == nil {
 		b.err = b.pebble.Commit(durability)
 	}
-	return s.failure.check(errors.Join(b.err, b.pebble.Close()))
+	return s.failure.Check(errors.Join(b.err, b.pebble.Close()))
 }
 
 // batch is a Pebble batch that remembers its first error.

@@ -27,14 +27,14 @@ func (w *tableWriter) add(key, value []byte) error {
 		path := w.newPath()
 		file, err := w.store.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return w.store.failure.check(err)
+			return w.store.failure.Check(err)
 		}
 		options := w.store.options.MakeWriterOptions(0, w.store.options.FormatMajorVersion.MaxTableFormat())
 		w.current = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		w.paths = append(w.paths, path)
 	}
 	if err := w.current.Set(key, value); err != nil {
-		return w.store.failure.check(err)
+		return w.store.failure.Check(err)
 	}
 	if w.rows++; w.rows%1024 == 0 && w.current.Raw().EstimatedSize() >= tableBytes {
 		return w.finish()
@@ -49,7 +49,7 @@ func (w *tableWriter) finish() error {
 	}
 	err := w.current.Close()
 	w.current = nil
-	return w.store.failure.check(err)
+	return w.store.failure.Check(err)
 }
 
 // discard removes whatever tables are left.
@@ -77,7 +77,7 @@ func (s *Store) ingestTables(paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	return s.failure.check(s.db.Ingest(context.Background(), paths))
+	return s.failure.Check(s.db.Ingest(context.Background(), paths))
 }
 
 // readTables visits, in order, the rows of tables that are not in Pebble, up to before the given key.
@@ -98,12 +98,12 @@ func (s *Store) readTables(paths []string, upper []byte, visit func(key, value [
 	}
 	it, err := pebble.NewExternalIter(s.options, &pebble.IterOptions{UpperBound: upper}, levels)
 	if err != nil {
-		return s.failure.check(err)
+		return s.failure.Check(err)
 	}
 	for it.First(); it.Valid(); it.Next() {
 		if err = visit(it.Key(), it.Value()); err != nil {
 			break
 		}
 	}
-	return cmp.Or(s.failure.check(it.Close()), err)
+	return cmp.Or(s.failure.Check(it.Close()), err)
 }

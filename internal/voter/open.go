@@ -46,14 +46,22 @@ func (c Config) complete() (Config, Member, error) {
 // openCore loads the disk. A voter with peers sets a corrupt log aside, and starts empty to be refilled.
 func (v *Voter) openCore(self Member) (*core, error) {
 	c, err := v.load(self)
-	if !errors.Is(err, raftlog.ErrCorrupt) || len(v.config.Members) == 1 {
+	if !v.refillable(err) {
 		return c, err
 	}
-	v.config.Logger.Error("setting the log aside, to refill it from the other voters", "cause", err)
-	if err := raftlog.SetAside(v.config.FS, v.config.Dir); err != nil {
+	if err := v.setAside(err); err != nil {
 		return nil, err
 	}
 	return v.load(self)
+}
+
+func (v *Voter) refillable(err error) bool {
+	return raftlog.IsCorrupt(err) && len(v.config.Members) > 1
+}
+
+func (v *Voter) setAside(cause error) error {
+	v.config.Logger.Error("setting the log aside, to refill it from the other voters", "cause", cause)
+	return raftlog.SetAside(v.config.FS, v.config.Dir)
 }
 
 func (v *Voter) load(self Member) (c *core, err error) {

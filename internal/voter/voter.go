@@ -87,6 +87,12 @@ func (v *Voter) Close() {
 		v.stop(errStopped)
 		v.workers.Wait()
 		v.log.Close()
+		// Damage that was met while running might not be met by the next start, until it stopped the voter again.
+		if cause := v.log.Err(); v.refillable(cause) {
+			if err := v.setAside(cause); err != nil {
+				v.config.Logger.Error("the damaged log could not be set aside; empty its folder", "cause", err)
+			}
+		}
 	})
 }
 

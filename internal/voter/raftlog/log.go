@@ -33,7 +33,7 @@ type Mark struct {
 
 // Log is a raft.Storage. One goroutine owns it, except that another may call Commit, and any may call Scan.
 type Log struct {
-	*disk
+	*rows
 	hard *raftpb.HardState
 	// marks is in order of index, without states. It is empty only in a log that has never held anything.
 	marks []Mark
@@ -43,13 +43,13 @@ type Log struct {
 	lastIndex, lastTerm uint64
 }
 
-// Open opens or creates the log in dir. The error is ErrCorrupt if the log is damaged beyond use.
+// Open opens or creates the log in dir.
 func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Log, error) {
-	d, err := openDisk(fs, dir, logger)
+	d, err := openRows(fs, dir, logger)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{disk: d, hard: &raftpb.HardState{}}
+	l := &Log{rows: d, hard: &raftpb.HardState{}}
 	if err := l.load(); err != nil {
 		l.Close()
 		return nil, err
@@ -76,7 +76,7 @@ func (l *Log) load() error {
 		return true
 	})
 	if err == nil && l.hard.GetCommit() > l.lastIndex {
-		return l.fail(fmt.Errorf("%w: it ends at entry %d, but %d was committed", ErrCorrupt, l.lastIndex, l.hard.GetCommit()))
+		return l.Check(fmt.Errorf("%w: it ends at entry %d, but %d was committed", errCorrupt, l.lastIndex, l.hard.GetCommit()))
 	}
 	l.writtenIndex = l.lastIndex
 	return err
@@ -202,7 +202,7 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	err := l.Scan(from, to, add)
 	if errors.Is(err, raft.ErrCompacted) {
-		err = l.fail(fmt.Errorf("%w: entries from %d to %d are missing", ErrCorrupt, from, to))
+		err = l.Check(fmt.Errorf("%w: entries from %d to %d are missing", errCorrupt, from, to))
 	}
 	return entries, err
 }

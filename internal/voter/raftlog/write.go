@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,13 +23,7 @@ type Write struct {
 }
 
 // Commit makes writes atomically. Only one goroutine at a time may call it. After an error the log is unusable.
-func (d *disk) Commit(writes ...Write) (err error) {
-	defer func() {
-		// Pebble panics when it cannot start a new journal file, as on a full disk.
-		if cause := recover(); cause != nil {
-			err = d.fail(fmt.Errorf("%v", cause))
-		}
-	}()
+func (d *rows) Commit(writes ...Write) error {
 	if err := d.Err(); err != nil {
 		return err
 	}
@@ -40,16 +33,13 @@ func (d *disk) Commit(writes ...Write) (err error) {
 			options = pebble.Sync
 		}
 		if err := d.stage(b, w); err != nil {
-			return d.fail(err)
+			return d.Check(err)
 		}
 	}
-	if err := errors.Join(b.Commit(options), b.Close()); err != nil {
-		return d.fail(err)
-	}
-	return d.Err()
+	return d.Check(errors.Join(b.Commit(options), b.Close()))
 }
 
-func (d *disk) stage(b *pebble.Batch, w Write) error {
+func (d *rows) stage(b *pebble.Batch, w Write) error {
 	var errs []error
 	drop := func(kind byte, from, to uint64) {
 		errs = append(errs, b.DeleteRange(key(kind, from), key(kind, to), nil))
