@@ -1,0 +1,157 @@
+package feed
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/change"
+)
+
+func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodes[0]
+		next, done := n.head()+1, errors.New("done")
+		first := true
+		err := n.Follow(c.Context(), n.head(), func(records []change.Record) error {
+			for ; first && n.writes.Load() < 5; time.Sleep(time.Second) {
+				_, err := n.Propose(c.Context(), n.proposal(windowBytes/4))
+				c.must(err)
+			}
+			first = false
+			if records[0].Revision != next {
+				return fmt.Errorf("got revision %d rather than %d", records[0].Revision, next)
+			}
+			if next = records[len(records)-1].Revision + 1; next > n.head() {
+				return done
+			}
+			return nil
+		})
+		if !errors.Is(err, done) {
+			c.Fatal(err)
+		}
+		n.window.mu.Lock()
+		defer n.window.mu.Unlock()
+		if n.window.bytes > windowBytes {
+			c.Errorf("the window holds %d bytes", n.window.bytes)
+		}
+	})
+}
+
+func TestAnotherClustersLogIsRefused(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodes[0]
+		n.cluster.Store(&clusterName{1})
+		time.Sleep(time.Second)
+		head := n.head()
+		time.Sleep(5 * time.Second)
+		if n.fresh() || n.head() != head {
+			c.Fatalf("moved from %d to %d, and fresh is %v", head, n.head(), n.fresh())
+		}
+	})
+}
+
+func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
+	const region = "eu-west"
+	for name, spoil := range map[string]func(c *cluster, relay string) (mend func()){
+		"lagging": func(c *cluster, relay string) func() {
+			c.network.Delay(region, relay, 300*time.Millisecond)
+			return func() { c.network.Delay(region, relay, 0) }
+		},
+		"paused": func(c *cluster, relay string) func() { return c.isolate(relay) },
+		"dead": func(c *cluster, relay string) func() {
+			c.kill[relay]()
+			return func() { c.addNode(relay, region) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(c *cluster) {
+				var nodes []*node
+				var addrs []string
+				for i := range 24 {
+					n := c.addNode(fmt.Sprint(region, "-", i+1), region)
+					nodes, addrs = append(nodes, n), append(addrs, n.name)
+				}
+				for _, n := range nodes {
+					n.SetRelays(n.name, addrs)
+				}
+				child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relaysOf(n.name, addrs) != nil })]
+				relays := relaysOf(child.name, addrs)
+				expectPrompt := func(when string) {
+					for range 5 {
+						if revision := c.write(c.nodes[0]); child.head() < revision {
+							c.Fatalf("%s the child is at %d rather than %d", when, child.head(), revision)
+						}
+					}
+				}
+				time.Sleep(time.Second)
+				expectPrompt("at first")
+
+				stop := c.keepWriting(c.nodes[0], 20*time.Millisecond)
+				time.Sleep(time.Second)
+				mend := spoil(c, relays[0])
+				time.Sleep(500 * time.Millisecond)
+				expectPrompt("after the fault")
+				stop()
+
+				mend()
+				time.Sleep(12 * time.Second)
+				expectPrompt("after the repair")
+				c.kill[child.name]()
+				if open := child.subscriptions.open; len(open) != 1 || open[0].addr != relays[0] {
+					c.Errorf("the child still has %d subscriptions", len(open))
+				}
+			})
+		})
+	}
+}
+
+func TestNoProcessFeedsMoreThanItsShare(t *testing.T) {
+	for _, size := range []int{1, fanOut, fanOut + 1, 200, 700} {
+		var region []string
+		for i := range size {
+			region = append(region, fmt.Sprintf("10.0.%d.%d:7000", i/4, i%4))
+		}
+		parents, children := map[string]string{}, map[string]int{}
+		for _, self := range region {
+			if relays := relaysOf(self, region); relays != nil {
+				parents[self] = relays[0]
+				if len(slices.Compact(slices.Sorted(slices.Values(relays)))) != relaysPerNode {
+					t.Errorf("%s has the relays %v", self, relays)
+				}
+			}
+			if children[parents[self]]++; children[parents[self]] > fanOut {
+				t.Fatalf("of %d nodes, %q feeds too many", size, parents[self])
+			}
+		}
+		for _, self := range region {
+			if parents[parents[parents[self]]] != theVoter {
+				t.Fatalf("of %d nodes, %s is more than three hops from the voter", size, self)
+			}
+		}
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(appendFrame(nil, clusterName{1}, batch{after: 3, last: 3}))
+	f.Add(appendFrame(nil, clusterName{1}, batch{3, 4, change.AppendRecord(nil, &change.Record{Revision: 4, Body: change.Body{Kind: change.Tick}})}))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		cluster, b, err := parseFrame(frame)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(appendFrame(nil, cluster, b), frame) {
+			t.Fatal("the frame does not encode as it came")
+		}
+		if b.after < b.last {
+			var c Client
+			c.window.add(b)
+			if records, err := c.recordsAfter(t.Context(), b.last-1); err == nil && len(records) != 1 {
+				t.Fatalf("got %d records for one revision", len(records))
+			}
+		}
+	})
+}
