@@ -47,6 +47,7 @@ func newRoot() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	// Running the service.
+	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand())
 
 	// Operating it.
 	root.AddCommand(newCredentialsCommand())

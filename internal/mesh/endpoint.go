@@ -48,7 +48,7 @@ type Endpoint struct {
 // Listen returns an endpoint at addr or, if addr is empty, one that only reaches out.
 // Credentials may be nil on a Memory network alone.
 func Listen(network Network, addr string, credentials Credentials) (*Endpoint, error) {
-	if _, private := network.(memoryHost); credentials == nil && !private {
+	if credentials == nil && !network.Private() {
 		return nil, errors.New("processes need credentials to reach each other: make them with `pemba credentials`")
 	}
 	e := &Endpoint{

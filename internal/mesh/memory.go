@@ -66,6 +66,8 @@ type memoryHost struct {
 	name    string
 }
 
+func (memoryHost) Private() bool { return true }
+
 func (h memoryHost) Listen(addr string) (net.Listener, error) {
 	m := h.network
 	m.mu.Lock()

@@ -14,10 +14,15 @@ import (
 type Network interface {
 	Listen(addr string) (net.Listener, error)
 	Dial(ctx context.Context, addr string) (net.Conn, error)
+	// Private reports whether nothing outside this process can reach the network.
+	Private() bool
 }
 
 // TCP is the real network.
 type TCP struct{}
+
+// Private returns false.
+func (TCP) Private() bool { return false }
 
 // Listen accepts connections at addr.
 func (TCP) Listen(addr string) (net.Listener, error) {

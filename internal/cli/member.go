@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/config"
+	"quillhouse.example/pemba/internal/credentials"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/node"
+	"quillhouse.example/pemba/internal/voter"
+)
+
+// memberFlags are the flags that a cluster's nodes and voters share. Each overrides the config file.
+type memberFlags struct {
+	configFile  string
+	name        string
+	region      string
+	data        string
+	credentials string
+	bind        string
+	voters      map[string]string
+	threads     int
+}
+
+func (f *memberFlags) register(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.configFile, "config", "", "YAML `FILE` that describes the cluster")
+	flags.StringVar(&f.name, "name", "", "this process's name")
+	flags.StringVar(&f.region, "region", "", "this process's region")
+	flags.StringVar(&f.data, "data", "", "`DIR` that holds this process's data")
+	flags.StringVar(&f.credentials, "credentials", "", "`DIR` that 'pemba credentials' wrote")
+	flags.StringToStringVar(&f.voters, "voters", nil, "the voters, as `REGION=HOST:PORT,...`; each is named REGION-log")
+	flags.StringVar(&f.bind, "bind", "", "`HOST` to listen on, such as 0.0.0.0, if others reach this process by another")
+	flags.IntVar(&f.threads, "threads", 0, "threads to run (default one for each core)")
+}
+
+// cluster returns the config file, if there is one, with the flags applied.
+func (f *memberFlags) cluster() (file config.Cluster, err error) {
+	if f.configFile != "" {
+		if file, err = config.Load(f.configFile); err != nil {
+			return file, err
+		}
+	}
+	file.Credentials = cmp.Or(f.credentials, file.Credentials)
+	if len(f.voters) > 0 {
+		file.Voters = nil
+	}
+	for _, region := range slices.Sorted(maps.Keys(f.voters)) {
+		file.Voters = append(file.Voters, config.Voter{Name: region + "-log", Region: region, Address: f.voters[region]})
+	}
+	if len(file.Voters) == 0 {
+		return file, errors.New("say where the voters are, with --config or --voters")
+	}
+	return file, file.Validate()
+}
+
+// host prepares this machine for the named process, which its peers reach at address.
+func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, address string) (node.Host, error) {
+	if file.Credentials == "" {
+		return node.Host{}, errors.New("processes need --credentials to know each other; `pemba credentials DIR` makes them")
+	}
+	identity, err := credentials.Load(file.Credentials)
+	if err != nil {
+		return node.Host{}, fmt.Errorf("read the credentials: %w", err)
+	}
+	if f.threads > 0 {
+		runtime.GOMAXPROCS(f.threads)
+	}
+	host := node.Host{
+		FS: vfs.Default, Dir: cmp.Or(f.data, filepath.Join(cmp.Or(file.Data, "pemba-data"), name)),
+		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address),
+		Logger: newLogger(cmd).With("name", name),
+	}
+	if file.Proxy != "" {
+		host.Network = mesh.Proxied{Proxy: file.Proxy, Caller: name}
+	}
+	return host, nil
+}
+
+// bindAddress returns where to listen so as to be reached at address.
+func (f *memberFlags) bindAddress(address string) string {
+	if _, port, err := net.SplitHostPort(address); err == nil && f.bind != "" {
+		return net.JoinHostPort(f.bind, port)
+	}
+	return address
+}
+
+func votersOf(file config.Cluster) []voter.Member {
+	members := make([]voter.Member, len(file.Voters))
+	for i, v := range file.Voters {
+		members[i] = voter.Member{Name: v.Name, Region: v.Region, Addr: v.Address}
+	}
+	return members
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/config"
+	"quillhouse.example/pemba/internal/node"
+	"quillhouse.example/pemba/internal/placement"
+)
+
+type nodeFlags struct {
+	memberFlags
+	address, listen, machine string
+	cell                     int
+	serving                  config.Cluster
+}
+
+func newNodeCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a cluster",
+		Example: "  pemba node --config cluster.yaml --name east-1\n" +
+			"  pemba node --name east-1 --region east --address 10.1.0.2:7001 --listen 10.1.0.2:50051 \\\n" +
+			"    --voters east=10.1.0.1:7000,west=10.2.0.1:7000,eu=10.3.0.1:7000 --credentials creds \\\n" +
+			"    --keys keys.txt --tls-cert api.crt --tls-key api.key",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			file, err := f.cluster()
+			if err != nil {
+				return err
+			}
+			self, initial, err := f.members(file)
+			if err != nil {
+				return err
+			}
+			host, err := f.host(cmd, file, self.Name, self.Addr)
+			if err != nil {
+				return err
+			}
+			c := node.Config{Host: host, Self: self, Initial: initial, Voters: votersOf(file)}
+			return runNode(cmd.Context(), node.Start, c, f.bindAddress(self.API), f.overrideServing(file))
+		},
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.address, "address", "", "`HOST:PORT` at which the other processes reach this node")
+	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` at which clients reach it")
+	flags.StringVar(&f.machine, "machine", "", "name of the machine, if several nodes share it")
+	flags.IntVar(&f.cell, "cell", 0, "cell to join, for a node that the config file does not list")
+	registerServingFlags(cmd, &f.serving)
+	return cmd
+}
+
+// members returns this node, and the nodes to start with if the cluster is new.
+func (f *nodeFlags) members(file config.Cluster) (self placement.Member, initial []placement.Member, err error) {
+	if f.name == "" {
+		return self, nil, errors.New("a node needs a --name")
+	}
+	for _, n := range file.Nodes {
+		initial = append(initial, placement.Member{Name: n.Name, Region: n.Region, Machine: n.Machine, Addr: n.Address, API: n.API})
+	}
+	placement.AssignCells(initial, cmp.Or(file.Cells, config.DefaultCells))
+	i := slices.IndexFunc(initial, func(m placement.Member) bool { return m.Name == f.name })
+	if i < 0 {
+		i, initial = len(initial), append(initial, placement.Member{Name: f.name, Cell: f.cell})
+	}
+	m := &initial[i]
+	m.Region, m.Machine = cmp.Or(f.region, m.Region), cmp.Or(f.machine, m.Machine)
+	m.Addr, m.API = cmp.Or(f.address, m.Addr), cmp.Or(f.listen, m.API)
+	if m.Region == "" || m.Addr == "" || m.API == "" {
+		return self, nil, fmt.Errorf("no config file lists a node named %q, so it needs --region, --address and --listen", f.name)
+	}
+	return *m, initial, nil
+}
+
+func (f *nodeFlags) overrideServing(file config.Cluster) config.Cluster {
+	flags, clients := f.serving.Clients, &file.Clients
+	file.Memory = cmp.Or(f.serving.Memory, file.Memory)
+	clients.Key, clients.Keys = cmp.Or(flags.Key, clients.Key), cmp.Or(flags.Keys, clients.Keys)
+	if flags.Plaintext || flags.TLSCert != "" || flags.TLSKey != "" {
+		clients.TLSCert, clients.TLSKey, clients.Plaintext = flags.TLSCert, flags.TLSKey, flags.Plaintext
+	}
+	return file
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/auth"
+	"quillhouse.example/pemba/internal/config"
+	"quillhouse.example/pemba/internal/node"
+)
+
+// drainTimeout is how long a stopping node lets its calls finish.
+const drainTimeout = 5 * time.Second
+
+func newServeCommand() *cobra.Command {
+	var (
+		file         config.Cluster
+		data, listen string
+	)
+	cmd := &cobra.Command{
+		Use:     "serve",
+		Short:   "Run a durable single node",
+		Example: "  pemba serve --data pemba-data --key secret",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			host := node.Host{FS: vfs.Default, Dir: data, Logger: newLogger(cmd)}
+			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
+		},
+	}
+	cmd.Flags().StringVar(&data, "data", "pemba-data", "`DIR` that holds the data")
+	cmd.Flags().StringVar(&listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
+	registerServingFlags(cmd, &file)
+	return cmd
+}
+
+// registerServingFlags adds the flags of every command that serves clients.
+func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
+	flags := cmd.Flags()
+	flags.StringVar(&file.Clients.Key, "key", "", "read-write key for clients (default $"+keyVariable+")")
+	flags.StringVar(&file.Clients.Keys, "keys", "", "`FILE` of named keys, which may change while the node runs")
+	flags.StringVar(&file.Clients.TLSCert, "tls-cert", "", "PEM `FILE` of the certificate for clients, which may change too")
+	flags.StringVar(&file.Clients.TLSKey, "tls-key", "", "PEM `FILE` of its private key")
+	flags.BoolVar(&file.Clients.Plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
+	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default a quarter of the machine's)")
+}
+
+// runNode completes a node's config from the serving flags, and runs it until ctx ends or it fails.
+func runNode(
+	ctx context.Context, start func(node.Config) (*node.Node, error), c node.Config, listen string, file config.Cluster,
+) (err error) {
+	key := strings.TrimSpace(cmp.Or(file.Clients.Key, os.Getenv(keyVariable)))
+	if key == "" && file.Clients.Keys == "" {
+		return errors.New("clients need a key: pass --key or --keys, or set " + keyVariable)
+	}
+	if c.Keys, err = auth.NewKeyring(key, file.Clients.Keys); err != nil {
+		return err
+	}
+	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
+		return err
+	}
+	c.Version, c.MemoryBytes = version, int64(cmp.Or(file.Memory, config.DefaultMemory(1)))
+	n, err := start(c)
+	if err != nil {
+		return err
+	}
+	c.Logger.Info("listening for clients", "address", c.Listener.Addr().String(), "tls", file.Clients.TLSCert != "")
+	return runUntilStopped(ctx, n, c.Logger)
+}
+
+// service is a running node or voter.
+type service interface {
+	Done() <-chan struct{}
+	Err() error
+	Close() error
+}
+
+// runUntilStopped waits for a failure, or for ctx to end and then for a node's calls in progress.
+func runUntilStopped(ctx context.Context, s service, log *slog.Logger) error {
+	select {
+	case <-s.Done():
+	case <-ctx.Done():
+		log.Info("stopping")
+		if n, isNode := s.(*node.Node); isNode {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+			defer cancel()
+			n.Drain(ctx)
+		}
+	}
+	return cmp.Or(s.Err(), s.Close())
+}

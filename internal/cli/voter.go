@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/config"
+	"quillhouse.example/pemba/internal/node"
+)
+
+func newVoterCommand() *cobra.Command {
+	var member memberFlags
+	cmd := &cobra.Command{
+		Use:   "voter",
+		Short: "Run one region's member of a cluster's log",
+		Example: "  pemba voter --config cluster.yaml --name east-log\n" +
+			"  pemba voter --region east --voters east=10.1.0.1:7000,west=10.2.0.1:7000,eu=10.3.0.1:7000 --credentials creds",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			file, err := member.cluster()
+			if err != nil {
+				return err
+			}
+			i := slices.IndexFunc(file.Voters, func(v config.Voter) bool {
+				return v.Name == member.name || member.name == "" && v.Region == member.region
+			})
+			if i < 0 {
+				return errors.New("--name or --region must pick one of the voters that are listed")
+			}
+			self := file.Voters[i]
+			host, err := member.host(cmd, file, self.Name, self.Address)
+			if err != nil {
+				return err
+			}
+			v, err := node.StartVoter(node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file)})
+			if err != nil {
+				return err
+			}
+			return runUntilStopped(cmd.Context(), v, host.Logger)
+		},
+	}
+	member.register(cmd)
+	return cmd
+}

@@ -1,0 +1,134 @@
+package e2e
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/randomcase"
+	"quillhouse.example/pemba/internal/reference"
+	"quillhouse.example/pemba/internal/testcluster"
+	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "first seed of the random cases")
+	seedCount = flag.Uint64("seeds", 8, "number of random cases for each shape of cluster")
+)
+
+// shapes are the clusters on which every answer must be the same.
+func shapes() map[string]testcluster.Options {
+	return map[string]testcluster.Options{
+		"one node":         {},
+		"one wide cell":    {Nodes: 5},
+		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
+		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
+	}
+}
+
+func TestRandomCasesMatchTheReference(t *testing.T) {
+	for name, options := range shapes() {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newReplay(t, options)
+			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+				kind := randomcase.Options{Acyclic: seed%3 == 0, FailingConditions: seed%4 == 0, Now: r.now}
+				r.run(randomcase.Generate(seed, kind), kind.Acyclic, seed%4 == 1)
+			}
+			for _, c := range randomcase.Shapes() {
+				r.run(c, false, false)
+			}
+		})
+	}
+}
+
+func TestDeepNesting(t *testing.T) {
+	t.Parallel()
+	newReplay(t, testcluster.Options{Nodes: 3}).run(randomcase.Deep(1000), true, false)
+}
+
+// replay plays cases on one cluster, through nodes picked at random.
+type replay struct {
+	t       *testing.T
+	cluster *testcluster.Cluster
+	clients []*testcluster.Client
+	random  *rand.Rand
+	now     tuple.Time
+}
+
+func newReplay(t *testing.T, options testcluster.Options) *replay {
+	r := &replay{
+		t: t, cluster: testcluster.Start(t, options),
+		random: rand.New(rand.NewPCG(*firstSeed, 0)), now: tuple.TimeOf(time.Now()),
+	}
+	for _, p := range r.cluster.Nodes {
+		r.clients = append(r.clients, p.Client())
+	}
+	return r
+}
+
+func (r *replay) anyClient() *testcluster.Client { return r.clients[r.random.IntN(len(r.clients))] }
+
+// run checks every query at each step's snapshot twice: when it is the newest, and again once it is history.
+func (r *replay) run(c *randomcase.Case, exactMissing, restart bool) {
+	history := reference.New()
+	var tokens []*v1.ZedToken
+	var written []tuple.Update
+	for i, step := range c.Steps {
+		if step.Schema != nil {
+			tokens = append(tokens, r.anyClient().MustWriteSchema(step.Schema.Text))
+		} else {
+			tokens = append(tokens, r.anyClient().MustWrite(step.Updates))
+		}
+		written = append(written, step.Updates...)
+		step.Record(history, testcluster.Revision(tokens[i]))
+		if restart && i == len(c.Steps)/2 {
+			r.restartOne()
+		}
+		r.compare(c, i, history, wire.AtLeast(tokens[i]), exactMissing)
+	}
+	for i, token := range tokens {
+		r.compare(c, i, history, wire.Exactly(token), exactMissing)
+	}
+	removeAll(r.anyClient(), written)
+}
+
+func (r *replay) restartOne() {
+	p := r.cluster.Nodes[r.random.IntN(len(r.cluster.Nodes))]
+	p.Crash()
+	p.Start()
+	r.cluster.AwaitServing()
+}
+
+func (r *replay) compare(c *randomcase.Case, step int, history *reference.History, at *v1.Consistency, exactMissing bool) {
+	request := &v1.CheckBulkPermissionsRequest{Consistency: at}
+	for _, q := range c.Queries {
+		request.Items = append(request.Items, bulkItem(r.t, q))
+	}
+	reply, err := r.anyClient().CheckBulkPermissions(r.t.Context(), request, grpc.WaitForReady(true))
+	if err != nil {
+		r.t.Fatalf("%s, step %d: %v", c.Name, step, err)
+	}
+	revision := testcluster.Revision(reply.CheckedAt)
+	if exact := at.GetAtExactSnapshot(); exact != nil && revision != testcluster.Revision(exact) ||
+		exact == nil && revision < testcluster.Revision(at.GetAtLeastAsFresh()) {
+		r.t.Fatalf("%s, step %d: asked for %v, and was answered at revision %d", c.Name, step, at, revision)
+	}
+	evaluator := history.At(revision, r.now)
+	for i, q := range c.Queries {
+		want, wantErr := evaluator.Check(q)
+		got, gotErr := testcluster.ResultOf(reply.Pairs[i].GetItem()), status.ErrorProto(reply.Pairs[i].GetError())
+		if status.Code(gotErr) != status.Code(wantErr) || got.Answer != want.Answer ||
+			exactMissing && !slices.Equal(got.Missing, want.Missing) {
+			r.t.Fatalf("%s, step %d, %v:\n%s is %v, %v; the reference says %v, %v\n%s",
+				c.Name, step, at, q, got, gotErr, want, wantErr, c.Describe(step+1))
+		}
+	}
+}

@@ -1,0 +1,136 @@
+// Package node assembles the parts of Pemba into its two kinds of process, the node and the voter.
+//
+// It is the only package that knows them all. Disk, network and clock come from the config, so
+// the same assembly runs on a real machine and inside a test.
+package node
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/api"
+	"quillhouse.example/pemba/internal/auth"
+	"quillhouse.example/pemba/internal/bulk"
+	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/feed"
+	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/voter"
+	"quillhouse.example/pemba/internal/write"
+)
+
+const (
+	maxStreamsPerConnection = 4096
+	streamWorkers           = 256
+	// windowBytes is a fixed HTTP/2 window, which spares gRPC its probing for one.
+	windowBytes = 4 << 20
+)
+
+// Config is what a node is made from.
+type Config struct {
+	Host
+	Self placement.Member
+	// Initial lists the nodes to start with, if the cluster is new.
+	Initial []placement.Member
+	Voters  []voter.Member
+	// Listener accepts clients. The node closes it, even if it fails to start.
+	Listener net.Listener
+	Keys     *auth.Keyring
+	// MemoryBytes bounds the caches of the store and the engine together.
+	MemoryBytes int64
+	Version     string
+}
+
+// Node is a running node.
+type Node struct {
+	*process
+	Feed    *feed.Client
+	Replica *replica.Replica
+	Engine  *check.Engine
+	API     *api.Server
+
+	server *grpc.Server
+}
+
+// Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
+func Start(c Config) (*Node, error) { return (&Node{process: newProcess()}).start(c) }
+
+func (n *Node) start(c Config) (*Node, error) {
+	if err := n.assemble(c); err != nil {
+		return nil, errors.Join(err, c.Listener.Close(), n.Close())
+	}
+	n.serve(c.Listener)
+	return n, nil
+}
+
+func (n *Node) assemble(c Config) error {
+	endpoint, err := c.listen(n.process)
+	if err != nil {
+		return err
+	}
+	n.Feed = feed.Connect(feed.Config{
+		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Logger: c.Logger,
+	})
+	n.closeAtEnd(n.Feed.Close)
+
+	storeBytes := c.MemoryBytes / 2
+	n.Replica, err = replica.Open(replica.Config{
+		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes,
+		Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.own(n.Replica.Close)
+
+	n.Engine = check.New(check.Config{Replica: n.Replica, Endpoint: endpoint, MemoryBytes: c.MemoryBytes - storeBytes})
+	importer := bulk.New(bulk.Config{
+		Endpoint: endpoint, Store: n.Replica.Store(), Replica: n.Replica, Feed: n.Feed,
+		Writer: write.New(n.Replica, n.Feed), Logger: c.Logger,
+	})
+	n.API = api.New(api.Config{
+		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Importer: importer,
+		Keys: c.Keys, Version: c.Version, Logger: c.Logger,
+	})
+	n.run(n.Replica.Run)
+	n.run(func(ctx context.Context) error {
+		c.Keys.Run(ctx, c.Logger)
+		return nil
+	})
+	return nil
+}
+
+func (n *Node) serve(listener net.Listener) {
+	n.server = grpc.NewServer(
+		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.NumStreamWorkers(streamWorkers),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.WaitForHandlers(true),
+	)
+	n.API.Register(n.server)
+	n.run(func(context.Context) error { return n.server.Serve(listener) })
+	n.closeAtEnd(n.server.Stop)
+}
+
+// Drain turns new clients away, and waits until the calls in progress are answered or ctx ends.
+func (n *Node) Drain(ctx context.Context) {
+	n.API.Drain()
+	defer context.AfterFunc(ctx, n.server.Stop)()
+	n.server.GracefulStop()
+}
+
+// nearestFirst returns the voters' addresses, starting with the one in the given region.
+func nearestFirst(voters []voter.Member, region string) []string {
+	var addresses []string
+	own := max(0, slices.IndexFunc(voters, func(v voter.Member) bool { return v.Region == region }))
+	for _, v := range slices.Concat(voters[own:], voters[:own]) {
+		addresses = append(addresses, v.Addr)
+	}
+	return addresses
+}

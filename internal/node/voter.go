@@ -1,0 +1,79 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/feed"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/voter"
+)
+
+// Host is the disk, network and log that a process runs on.
+type Host struct {
+	FS  vfs.FS
+	Dir string
+	// Network and Credentials reach the other processes, which in turn reach this one at Bind.
+	Network     mesh.Network
+	Credentials mesh.Credentials
+	Bind        string
+	Logger      *slog.Logger
+}
+
+// listen joins the mesh for as long as the process lives.
+func (h Host) listen(p *process) (*mesh.Endpoint, error) {
+	endpoint, err := mesh.Listen(h.Network, h.Bind, h.Credentials)
+	if err != nil {
+		return nil, fmt.Errorf("listen for the other processes: %w", err)
+	}
+	p.closeAtEnd(endpoint.Close)
+	return endpoint, nil
+}
+
+// VoterConfig is what a voter is made from.
+type VoterConfig struct {
+	Host
+	Name   string
+	Voters []voter.Member
+	// Clock is the wall clock. Nil means the machine's.
+	Clock func() time.Time
+}
+
+// Voter is a running member of the log, and its service to nodes.
+type Voter struct {
+	*process
+	Log *voter.Voter
+}
+
+// StartVoter starts a voter. It does not wait for the others.
+func StartVoter(c VoterConfig) (*Voter, error) {
+	v := &Voter{process: newProcess()}
+	if err := v.assemble(c); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+func (v *Voter) assemble(c VoterConfig) error {
+	endpoint, err := c.listen(v.process)
+	if err != nil {
+		return err
+	}
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
+	v.Log, err = voter.Open(voter.Config{
+		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	v.closeAtEnd(v.Log.Close)
+	v.closeAtEnd(feed.Serve(endpoint, v.Log).Close)
+	v.failWith(v.Log.Done(), v.Log.Err)
+	return nil
+}
