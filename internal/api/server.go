@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/auth"
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/gateway"
+	"quillhouse.example/pemba/internal/lookup"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/write"
@@ -52,8 +53,9 @@ type Server struct {
 	v1.UnimplementedWatchServiceServer
 
 	Config
-	writer *write.Writer
-	pace   pace
+	writer  *write.Writer
+	pace    pace
+	lookups *lookup.Engine
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -65,6 +67,7 @@ func New(cfg Config) *Server {
 		cfg.Logger = slog.Default()
 	}
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
+	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	return s
 }

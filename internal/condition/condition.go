@@ -46,6 +46,7 @@ type Compiled struct {
 	parameters []Parameter
 	unknowns   []ref.Val // what stands for each parameter when it is missing
 	unused     []string
+	expression string
 	program    cel.Program
 }
 
@@ -77,6 +78,9 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 	if !ast.OutputType().IsExactType(cel.BoolType) {
 		return nil, fmt.Errorf("the expression must be true or false, but its type is %s", ast.OutputType())
 	}
+	if c.expression, err = cel.AstToString(ast); err != nil {
+		return nil, err
+	}
 	used := map[string]bool{}
 	for _, reference := range ast.NativeRep().ReferenceMap() {
 		used[reference.Name] = true
@@ -94,6 +98,9 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 	c.program, err = env.Program(ast, metering...)
 	return c, err
 }
+
+// String returns the expression in a standard layout, without comments.
+func (c *Compiled) String() string { return c.expression }
 
 // Unused returns the parameters that the expression never mentions.
 func (c *Compiled) Unused() []string { return c.unused }

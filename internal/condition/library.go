@@ -17,6 +17,7 @@ func library() []cel.EnvOption {
 	return []cel.EnvOption{
 		cel.DefaultUTCTimeZone(true),
 		cel.OptionalTypes(),
+		cel.EnableMacroCallTracking(),
 		cel.Function("in_cidr", cel.MemberOverload("ipaddress_in_cidr",
 			[]*cel.Type{addressType, cel.StringType}, cel.BoolType, cel.BinaryBinding(inCIDR))),
 		cel.Function("isSubtreeOf", cel.MemberOverload("map_is_subtree_of",

@@ -36,12 +36,12 @@ func (s *Schema) CheckName(typeName, relation string) error {
 	d := s.Definition(typeName)
 	switch {
 	case d == nil:
-		return fault.New(codes.FailedPrecondition, "UNKNOWN_DEFINITION", "object definition `%s` not found", typeName).
-			With("definition_name", typeName)
+		return fault.New(codes.FailedPrecondition, "UNKNOWN_DEFINITION", "object definition `%s` not found", abbreviate(typeName)).
+			With("definition_name", abbreviate(typeName))
 	case relation != "" && d.Relation(relation) == nil:
 		return fault.New(codes.FailedPrecondition, "UNKNOWN_RELATION_OR_PERMISSION",
-			"relation/permission `%s` not found under definition `%s`", relation, typeName).
-			With("definition_name", typeName).With("relation_or_permission_name", relation)
+			"relation/permission `%s` not found under definition `%s`", abbreviate(relation), typeName).
+			With("definition_name", typeName).With("relation_or_permission_name", abbreviate(relation))
 	}
 	return nil
 }

@@ -53,3 +53,21 @@ func (s *Schema) Sources(m Member) []Member {
 	}
 	return sources
 }
+
+// PlainSubjects returns, as members without a name, the types whose objects can be in m directly:
+// those that a relation allows, or m's own if it is a permission that says self. It may repeat some.
+func (s *Schema) PlainSubjects(m Member) []Member {
+	var types []Member
+	r := s.Member(m)
+	for _, a := range r.Allowed {
+		if a.Relation == "" {
+			types = append(types, Member{Type: a.Type})
+		}
+	}
+	r.Expr.Walk(func(e *Expr) {
+		if e.Op == OpSelf {
+			types = append(types, Member{Type: m.Type})
+		}
+	})
+	return types
+}

@@ -31,9 +31,8 @@ func (p *parser) caveat(start token) *Caveat {
 		p.stop(err)
 		return c
 	}
-	c.Expression = strings.TrimSpace(body)
 	if c.Compiled, err = condition.Compile(c.Name, c.Parameters, body); err != nil {
-		p.stop(parseError(within(bodyAt, err), c.Expression, "caveat `%s`: %.300v", c.Name, err))
+		p.stop(parseError(within(bodyAt, err), strings.TrimSpace(body), "caveat `%s`: %.300v", c.Name, err))
 	}
 	p.advance()
 	p.expect("}")

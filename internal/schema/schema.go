@@ -5,6 +5,7 @@
 package schema
 
 import (
+	"slices"
 	"strings"
 
 	"quillhouse.example/pemba/internal/condition"
@@ -145,12 +146,16 @@ func (e *Expr) Walk(visit func(*Expr)) {
 	}
 }
 
+// Equal reports whether two expressions are the same but for layout.
+func (e *Expr) Equal(other *Expr) bool {
+	return e.Op == other.Op && e.Name == other.Name && e.Target == other.Target && slices.EqualFunc(e.Args, other.Args, (*Expr).Equal)
+}
+
 // Caveat is a named condition that relationships may carry.
 type Caveat struct {
 	Name       string
 	Comment    string
 	Parameters []condition.Parameter
-	Expression string
 	Compiled   *condition.Compiled
 
 	at position

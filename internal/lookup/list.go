@@ -1,0 +1,190 @@
+package lookup
+
+import (
+	"context"
+	"slices"
+
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// list reads, a page at a time, the relationships of a filter that fixes the id at one end, its
+// anchor, and the type at the other.
+type list struct {
+	filter tuple.Filter
+	// leads is the relation or permission at the far end that a walk goes on to.
+	leads string
+	role  role
+
+	rows   []row
+	opened bool
+	// more is where the rows that are not yet read begin, or empty if there are none.
+	more replica.Cursor
+}
+
+// row is the far end of a relationship.
+type row struct {
+	id string
+	// condition is empty if there is none, and equal for relationships whose conditions are.
+	condition string
+}
+
+// Estimates for the memory budget, without ids.
+const (
+	listBytes = 256
+	rowBytes  = 48
+	seenBytes = 96
+)
+
+func (l *list) forward() bool { return l.filter.ResourceID != "" }
+
+func (l *list) far(r row) tuple.Object {
+	if l.forward() {
+		return tuple.Object{Type: l.filter.SubjectType, ID: r.id}
+	}
+	return tuple.Object{Type: l.filter.ResourceType, ID: r.id}
+}
+
+// anchor returns the filter for everything at the list's fixed end.
+func (l *list) anchor() tuple.Filter {
+	if l.forward() {
+		return tuple.Filter{ResourceType: l.filter.ResourceType, ResourceID: l.filter.ResourceID}
+	}
+	return tuple.Filter{SubjectType: l.filter.SubjectType, SubjectID: l.filter.SubjectID}
+}
+
+func (l *list) add(t *tuple.Tuple) {
+	r := row{id: t.Resource.ID}
+	if l.forward() {
+		r.id = t.Subject.ID
+	}
+	if t.Caveat != "" {
+		r.condition = t.Caveat + ":" + t.Context
+	}
+	l.rows = append(l.rows, r)
+}
+
+func (l *list) rowsBytes() (size int) {
+	for _, r := range l.rows {
+		size += rowBytes + len(r.id) + len(r.condition)
+	}
+	return size
+}
+
+// scan returns exactly limit relationships unless there are fewer. Where a page ends thus depends
+// on the snapshot alone, not on the node that read it.
+func (c *call) scan(ctx context.Context, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, error) {
+	tuples, after, err := c.graph.Scan(ctx, c.snapshot, filter, after, limit)
+	for err == nil && after != "" && len(tuples) < limit {
+		var rest []tuple.Tuple
+		rest, after, err = c.graph.Scan(ctx, c.snapshot, filter, after, limit-len(tuples))
+		tuples = append(tuples, rest...)
+	}
+	return tuples, err
+}
+
+// fill appends the list's next page to its rows.
+func (c *call) fill(ctx context.Context, l *list, limit int) error {
+	tuples, err := c.scan(ctx, l.filter, l.more, limit)
+	if err != nil {
+		return err
+	}
+	l.rows, l.opened, l.more = slices.Grow(slices.Clip(l.rows), len(tuples)), true, ""
+	for i := range tuples {
+		l.add(&tuples[i])
+	}
+	if len(tuples) == limit {
+		l.more = c.graph.CursorAfter(l.filter, tuples[limit-1].Key)
+	}
+	return nil
+}
+
+// open reads the first page of lists that share an anchor. Most objects are small, so it first tries
+// to read the whole object at once.
+func (c *call) open(ctx context.Context, lists []*list) error {
+	if len(lists) > 1 {
+		tuples, err := c.scan(ctx, lists[0].anchor(), "", c.sizes.firstRows)
+		if err != nil {
+			return err
+		}
+		if len(tuples) < c.sizes.firstRows {
+			for _, l := range lists {
+				l.opened = true
+				for i := range tuples {
+					if l.filter.Matches(tuples[i].Key) {
+						l.add(&tuples[i])
+					}
+				}
+			}
+			return nil
+		}
+	}
+	for some := range slices.Chunk(lists, c.sizes.chunk) {
+		if err := parallel(ctx, len(some), func(i int) error { return c.fill(ctx, some[i], c.sizes.firstRows) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// frontier is the queue of a breadth-first walk. Reads are made in parallel but used in the order
+// in which they were queued, so a walk is the same every time.
+type frontier struct {
+	// queue holds groups of unopened lists that share an anchor, and single lists that have more.
+	queue [][]*list
+	// heldBytes estimates the memory of the whole walk, which adds its own share.
+	heldBytes int
+	steps     int
+}
+
+func (f *frontier) push(lists ...*list) {
+	if len(lists) > 0 {
+		f.queue = append(f.queue, lists)
+		f.heldBytes += len(lists) * listBytes
+	}
+}
+
+// step reads the next pages and hands each list to visit, which pushes it again if it wants more.
+// Steps start narrow, so that the first results do not wait for reads that they do not need.
+func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
+	f.steps++
+	width := 0
+	for rows := min(c.sizes.chunk, 16*f.steps) * c.sizes.firstRows; rows > 0 && width < len(f.queue); width++ {
+		if rows -= c.sizes.firstRows; f.queue[width][0].opened {
+			rows -= c.sizes.laterRows
+		}
+	}
+	groups := f.queue[:width]
+	f.queue = f.queue[width:]
+	err := parallel(ctx, len(groups), func(i int) error {
+		if first := groups[i][0]; first.opened {
+			return c.fill(ctx, first, c.sizes.laterRows)
+		}
+		return c.open(ctx, groups[i])
+	})
+	if err != nil {
+		return err
+	}
+	for i, group := range groups {
+		groups[i] = nil
+		f.heldBytes -= len(group) * listBytes
+		for _, l := range group {
+			visit(l)
+		}
+	}
+	return nil
+}
+
+// follow calls visit for each row that the list has read, and queues the list for the rest.
+func (f *frontier) follow(l *list, visit func(far tuple.Object, r role)) {
+	for _, r := range l.rows {
+		if r.condition == "" {
+			visit(l.far(r), l.role)
+		} else {
+			visit(l.far(r), l.role&^sufficient)
+		}
+	}
+	if l.rows = nil; l.more != "" {
+		f.push(l)
+	}
+}

@@ -1,0 +1,123 @@
+// Package lookup lists the resources that a subject may use, the subjects that may use a resource,
+// and the tree behind a permission, each at one snapshot.
+//
+// A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
+// of the answer. A candidate found by way of unions and unconditional relationships alone is in the
+// answer; any other is put to the check engine. So lookups agree with checks by construction, on
+// cycles, exclusions and conditions alike.
+package lookup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// Graph reads relationships. A filter that fixes all but the id at one end must yield them in order
+// of that id. *replica.Replica implements it.
+type Graph interface {
+	Scan(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error)
+	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
+}
+
+// Checker answers checks. *check.Engine implements it.
+type Checker interface {
+	Check(context.Context, *replica.Snapshot, check.Request) (check.Result, error)
+}
+
+// Pace runs one page of a long read's work when it is that read's turn.
+type Pace func(ctx context.Context, work func() error) error
+
+// Engine answers lookups. It is safe for concurrent use, and runs nothing between calls.
+type Engine struct {
+	graph   Graph
+	checker Checker
+	pace    Pace
+	sizes   sizes
+	memory  memory
+}
+
+// sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
+// so changing one changes positionVersion.
+type sizes struct {
+	firstRows int // in the first read of an object or a list
+	laterRows int // in each later read of a list
+	distinct  int // ids remembered in order to drop duplicates
+	chunk     int // reads or checks in flight
+	// memoryBytes bounds what all lookups together hold.
+	memoryBytes int
+}
+
+// freePages is how many pages a lookup may work on before it is paced, so that a short one never
+// queues behind long ones.
+const freePages = 12
+
+// New returns an engine.
+func New(graph Graph, checker Checker, pace Pace) *Engine {
+	return &Engine{graph: graph, checker: checker, pace: pace, sizes: sizes{
+		firstRows: 128, laterRows: 2048, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20,
+	}}
+}
+
+// Found is one id in the answer of a lookup.
+type Found struct {
+	ID string
+	// Result is Yes or Conditional.
+	check.Result
+	// Excluded lists the exceptions to a wildcard: Yes for an id that surely lacks the permission,
+	// Conditional for one that may.
+	Excluded []Found
+	// Position resumes the lookup after this id, on any node. It is valid until the next id is emitted.
+	Position []byte
+}
+
+// Page selects a part of an answer.
+type Page struct {
+	// After is a Position from an earlier call with the same query and snapshot, or empty.
+	After string
+	// Limit is the most ids wanted, not counting a wildcard, or zero for all.
+	Limit int
+}
+
+// call is one request's use of the engine.
+type call struct {
+	*Engine
+	snapshot *replica.Snapshot
+	pages    int
+}
+
+// page does a bounded amount of work. Pages do not nest, and never wait for the client.
+func (c *call) page(ctx context.Context, work func() error) error {
+	if c.pages++; c.pages > freePages {
+		return c.pace(ctx, work)
+	}
+	return work()
+}
+
+// parallel calls work for 0 to n-1 and returns the first error by index. Goroutines take the next
+// index when free, so few do anything when the data is local, and all when each waits for a peer.
+func parallel(ctx context.Context, n int, work func(i int) error) error {
+	errs := make([]error, n)
+	var next atomic.Int64
+	var running sync.WaitGroup
+	run := func() {
+		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+			errs[i] = work(i)
+		}
+	}
+	for i := 1; i < n && int(next.Load()) < n; i++ {
+		running.Go(run)
+	}
+	run()
+	running.Wait()
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
