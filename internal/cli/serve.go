@@ -67,6 +67,7 @@ func runNode(
 		return err
 	}
 	c.Version, c.MemoryBytes = version, int64(cmp.Or(file.Memory, config.DefaultMemory(1)))
+	c.History, c.LogTail, c.DeadAfter = file.History, file.LogTail, file.DeadAfter
 	n, err := start(c)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -27,10 +28,15 @@ type Cluster struct {
 	// Cells is how many cells each region's first nodes are dealt into.
 	Cells int `yaml:"cells,omitempty"`
 	// Memory bounds each node's caches.
-	Memory  Bytes   `yaml:"memory,omitempty"`
-	Clients Clients `yaml:"clients,omitempty"`
-	Voters  []Voter `yaml:"voters"`
-	Nodes   []Node  `yaml:"nodes,omitempty"`
+	Memory Bytes `yaml:"memory,omitempty"`
+	// History is how long exact snapshots stay readable, LogTail how much of the log is kept for nodes and
+	// watchers that fall behind, and DeadAfter how long a node may be silent before its slots are copied again.
+	History   time.Duration `yaml:"history,omitempty"`
+	LogTail   time.Duration `yaml:"log_tail,omitempty"`
+	DeadAfter time.Duration `yaml:"dead_after,omitempty"`
+	Clients   Clients       `yaml:"clients,omitempty"`
+	Voters    []Voter       `yaml:"voters"`
+	Nodes     []Node        `yaml:"nodes,omitempty"`
 }
 
 // Clients says how nodes admit their clients.
@@ -102,6 +108,9 @@ func (c Cluster) Validate() error {
 	}
 	if c.Cells < 0 {
 		return fmt.Errorf("cells is %d, and must be at least 1", c.Cells)
+	}
+	if min(c.History, c.LogTail, c.DeadAfter) < 0 {
+		return errors.New("history, log_tail and dead_after cannot be negative")
 	}
 	names, addresses := map[string]bool{}, map[string]string{}
 	check := func(name, region, address string) error {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -17,8 +18,10 @@ import (
 	"quillhouse.example/pemba/internal/bulk"
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/feed"
+	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/steward"
 	"quillhouse.example/pemba/internal/voter"
 	"quillhouse.example/pemba/internal/write"
 )
@@ -43,6 +46,8 @@ type Config struct {
 	// MemoryBytes bounds the caches of the store and the engine together.
 	MemoryBytes int64
 	Version     string
+	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
+	History, LogTail, DeadAfter time.Duration
 }
 
 // Node is a running node.
@@ -50,6 +55,8 @@ type Node struct {
 	*process
 	Feed    *feed.Client
 	Replica *replica.Replica
+	Steward *steward.Steward
+	Meter   *meter.Meter
 	Engine  *check.Engine
 	API     *api.Server
 
@@ -79,7 +86,7 @@ func (n *Node) assemble(c Config) error {
 
 	storeBytes := c.MemoryBytes / 2
 	n.Replica, err = replica.Open(replica.Config{
-		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes,
+		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, History: c.History,
 		Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
 	})
 	if err != nil {
@@ -96,7 +103,13 @@ func (n *Node) assemble(c Config) error {
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Importer: importer,
 		Keys: c.Keys, Version: c.Version, Logger: c.Logger,
 	})
+	n.Meter = new(meter.Meter)
+	n.Steward = steward.New(steward.Config{
+		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
+		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
+	})
 	n.run(n.Replica.Run)
+	n.run(n.Steward.Run)
 	n.run(func(ctx context.Context) error {
 		c.Keys.Run(ctx, c.Logger)
 		return nil

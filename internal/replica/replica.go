@@ -121,8 +121,14 @@ func (r *Replica) Run(ctx context.Context) error {
 	return err
 }
 
-// Close releases the disk. Run must have returned.
-func (r *Replica) Close() error { return r.store.Close() }
+// Close releases the disk. Run must have returned, and a failure that it reported is not reported again.
+func (r *Replica) Close() error {
+	failed := r.store.Err() != nil
+	if err := r.store.Close(); !failed {
+		return err
+	}
+	return nil
+}
 
 // Store returns the node's disk, for staging imports.
 func (r *Replica) Store() *store.Store { return r.store }

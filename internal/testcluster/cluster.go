@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/netem"
 	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter"
 )
 
@@ -146,4 +147,35 @@ func (c *Cluster) Await(what string, holds func() bool) {
 			c.t.Fatalf("waited %v for %s", patience, what)
 		}
 	}
+}
+
+// AwaitSettled waits until every running node is an active member that serves all of its slots, and no slots are moving.
+func (c *Cluster) AwaitSettled() {
+	c.t.Helper()
+	c.AwaitServing()
+	for _, p := range c.Nodes {
+		c.Await(p.Name+" to hold its slots", func() bool {
+			if !p.Running() {
+				return true
+			}
+			routes := p.Node.Replica.Routes()
+			self := routes.Placement.Member(p.Name)
+			return self != nil && self.State == placement.Active && !routes.Placement.CellOf(self).Moving() &&
+				routes.Placement.Slots(p.Name).Minus(routes.Served()).Empty()
+		})
+	}
+}
+
+// AwaitTrimmed waits until most voters have forgotten the revision. It needs a short node.Config.LogTail.
+func (c *Cluster) AwaitTrimmed(revision tuple.Revision) {
+	c.t.Helper()
+	c.Await("the log to be trimmed", func() bool {
+		trimmed := 0
+		for _, p := range c.Voters {
+			if p.Running() && p.Voter.Log.Status().Trimmed >= revision {
+				trimmed++
+			}
+		}
+		return trimmed > len(c.Voters)/2
+	})
 }
