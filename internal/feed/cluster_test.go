@@ -62,7 +62,12 @@ func simulate(t *testing.T, test func(c *cluster)) {
 		for _, region := range netem.Regions() {
 			c.addNode(region+"-0", region)
 		}
-		time.Sleep(30 * time.Second) // For the leader to settle in the best region.
+		for start := time.Now(); c.leader() != "us-east" && c.leader() != "eu-west"; time.Sleep(100 * time.Millisecond) {
+			if time.Since(start) > time.Minute {
+				t.Fatal("the leader did not settle in either of the two regions that are 75 ms from a majority")
+			}
+		}
+		time.Sleep(3 * time.Second)
 		c.expectFresh(time.Second, c.nodes...)
 		test(c)
 	})

@@ -100,7 +100,7 @@ func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
 				mend()
 				time.Sleep(12 * time.Second)
 				expectPrompt("after the repair")
-				c.kill[child.name]()
+				child.Close() // Before its endpoint, whose closing would itself call for a spare.
 				if open := child.subscriptions.open; len(open) != 1 || open[0].addr != relays[0] {
 					c.Errorf("the child still has %d subscriptions", len(open))
 				}

@@ -50,7 +50,7 @@ func TestRefusalsKeepTheirIdentity(t *testing.T) {
 			c.Errorf("a conflict gave %v", err)
 		}
 
-		time.Sleep(2 * time.Minute)
+		time.Sleep(70 * time.Second)
 		if _, err := n.Propose(c.Context(), old); !errors.Is(err, change.ErrTooOld) {
 			c.Errorf("an old proposal gave %v", err)
 		}

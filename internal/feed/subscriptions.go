@@ -36,9 +36,10 @@ type subscriptions struct {
 	expected chan tuple.Revision // what the voter has had since a moment ago
 
 	// Only run uses these.
-	candidates  []string
-	open        []*subscription
-	spareUsedAt time.Time
+	candidates []string
+	open       []*subscription
+	best       int // the first open subscription that is keeping up, or -1
+	bestSince  time.Time
 }
 
 type subscription struct {
@@ -95,7 +96,7 @@ func (ss *subscriptions) run() {
 			return
 		case <-ss.changed:
 			if !slices.ContainsFunc(ss.open, func(s *subscription) bool { return !s.failed.Load() }) {
-				wanted, ss.spareUsedAt = wanted+1, time.Now()
+				wanted, ss.best = wanted+1, -1
 			}
 		case revision := <-ss.expected:
 			sleep(ctx, relayGrace)
@@ -107,16 +108,17 @@ func (ss *subscriptions) run() {
 // needed returns how many candidates to subscribe to, given a revision that is due by now.
 func (ss *subscriptions) needed(due tuple.Revision) int {
 	best := slices.IndexFunc(ss.open, func(s *subscription) bool { return !s.failed.Load() && s.head.Load() >= uint64(due) })
+	if best != ss.best {
+		ss.best, ss.bestSince = best, time.Now()
+	}
 	switch {
 	case best < 0:
-		ss.spareUsedAt = time.Now()
 		return len(ss.open) + 1
-	case best == len(ss.open)-1:
-		ss.spareUsedAt = time.Now()
-	case time.Since(ss.spareUsedAt) >= settleTime:
+	case time.Since(ss.bestSince) >= settleTime:
 		return best + 1
+	default:
+		return len(ss.open)
 	}
-	return len(ss.open)
 }
 
 // subscribe makes the open subscriptions exactly those to the given upstreams.
