@@ -106,7 +106,11 @@ func (s *Server) check(ctx context.Context, snap *replica.Snapshot, r check.Requ
 		return check.Result{}, fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED",
 			"the subject of a check cannot be a wildcard; name one subject").With("field", "subject.object_id")
 	}
-	return s.Checker.Check(ctx, snap, r)
+	result, err := s.Checker.Check(ctx, snap, r)
+	if err == nil {
+		s.Meter.Checked(result.Rounds, 1)
+	}
+	return result, err
 }
 
 func outcomeOf(result check.Result) (v1.CheckPermissionResponse_Permissionship, *v1.PartialCaveatInfo) {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/meter"
 )
 
 // guard registers services with each handler wrapped, so that no call can skip authentication, whichever
@@ -44,7 +45,9 @@ func (g *guard) RegisterService(service *grpc.ServiceDesc, impl any) {
 }
 
 func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHandler {
+	calls := s.Meter.Method(method)
 	return func(impl any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (resp any, err error) {
+		defer count(calls, time.Now(), &err)
 		defer s.finish(method, &err)
 		if err := s.admit(ctx, method); err != nil {
 			return nil, err
@@ -56,7 +59,9 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 // stream runs the handler on a goroutine of its own, because only returning from here interrupts a send
 // or receive that waits for an idle client. The handler then finds its stream ended.
 func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHandler {
-	return func(impl any, stream grpc.ServerStream) error {
+	calls := s.Meter.Method(method)
+	return func(impl any, stream grpc.ServerStream) (err error) {
+		defer count(calls, time.Now(), &err)
 		if err := s.admit(stream.Context(), method); err != nil {
 			return err
 		}
@@ -79,6 +84,10 @@ func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHa
 			return fault.New(codes.DeadlineExceeded, "", "the client left the stream idle for %v", idleTimeout)
 		}
 	}
+}
+
+func count(calls *meter.Method, start time.Time, err *error) {
+	calls.Observe(status.Code(*err), time.Since(start))
 }
 
 // timedStream runs its timer while the server waits for the client.

@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/gateway"
 	"quillhouse.example/pemba/internal/lookup"
+	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/write"
@@ -41,6 +42,8 @@ type Config struct {
 	Checker  Checker
 	Importer Importer
 	Keys     *auth.Keyring
+	// Meter counts the calls. Nil means one that nobody reads.
+	Meter *meter.Meter
 	// Version is reported to clients that ask.
 	Version string
 	Logger  *slog.Logger
@@ -65,6 +68,9 @@ type Server struct {
 func New(cfg Config) *Server {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.Default()
+	}
+	if cfg.Meter == nil {
+		cfg.Meter = new(meter.Meter)
 	}
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
