@@ -1,42 +1,39 @@
-# Why a cluster, and why it is made of cells
+# Why a cluster
 
 ## The problem
 
-The target is 30 billion relationships, 2 million checks/s in five regions, and p99 under 10 ms.
+The target is 400 million users, 30 billion relationships, 2 million checks and 20,000 writes a second, in five
+regions, with p99 at or under 10 ms. The first question was whether one machine a region, holding everything,
+would do. It would need no routing, no slots and no subproblems.
 
-- A check cannot leave its region: the nearest two are 40 ms apart. So every region needs the whole graph.
-- One machine cannot hold it. Each relationship is stored twice, and even at 64 bytes for both copies the
-  graph is about 2 TB in memory. The data has to be split within a region.
-- Data and traffic grow separately. A small graph can be very busy, and a huge one quiet.
+## What decided it
 
-## Options
+These are estimates from costs measured with throwaway programs before Pemba existed, not measurements of Pemba.
 
-These were weighed on paper, from the costs of a message and a lookup that were measured before the design
-(about 150 µs of CPU for an unbatched round trip, against 0.2 µs for a list in memory). Only the last was built.
-
-| Shape | Peers of one node, with 200 nodes a region | What goes wrong |
+| Limit | Arithmetic | Verdict on one machine |
 |---|---|---|
-| Every node holds everything | 0 | The graph must fit one disk, and one machine's memory caches it. |
-| One ring a region, each slot on two or three nodes | 199 | Connections grow with the square of the region. A node's requests are spread over all peers, so batches thin out as the region grows, and each added node makes every check dearer. |
-| Stateless checkers over a shared database | the database | Every cache miss is a network read, one for each level of nesting. |
-| **Cells: each holds one whole copy, split over its nodes** | width − 1, plus a few for failover | A region pays for one copy of the data for each cell. |
+| Memory | 30 billion relationships at 64 bytes are 1.9 TB | Rentable, but every spare and every restart costs as much again |
+| Disk | Each relationship is kept twice, with versions: several TB | A replacement machine copies all of it, for hours |
+| Calls | A gRPC server that does no work answers 50,000 to 98,000 calls a CPU-second | 2 million a second need 20 to 40 cores before any check is made |
+| Distance | The nearest two regions are 40 ms apart | No check may leave its region, so each region needs a whole copy |
+| Failure | A region must answer while one of its machines is down | Each region needs at least two copies |
 
-Cells give two separate knobs. Width follows the data, and the number of cells follows the traffic. A cell one
-node wide is the first row of the table, from the same code, so a small deployment makes no hops at all.
+So distance and failure alone force ten copies, kept in step. Size then forces a copy to be split.
 
-## What follows from it
+## The options
 
-- **No replication factor.** The cells are the replicas. Durability comes from the log and from the other
-  regions, so two cells are for staying up, not for safety.
-- **Failover spreads.** A slot's owner depends on the members' names, so the slots of a dead node belong to all
-  the nodes of the next cell, not to one twin that would get double its load.
-- **A machine is kept in one cell.** That one rule makes losing a machine harmless to the other cells. The
-  alternative, letting a machine span cells and constraining each slot, would tie every cell's table to the
-  others', so that a join in one cell moved slots in all.
-- **A node turns to at most four cells** of its region and two of each other region for reads, so its peers
-  stay bounded however many cells there are. Refilling is rare and must not fail, so it tries every cell.
+1. **Whole copies only.** Simplest and fastest: no check makes a hop. It stops at the size of one machine.
+2. **One ring for each region**, as in Zanzibar. Capacity grows with nodes, but every node talks to every other.
+   A round trip inside a region costs about 150 µs of CPU whether it carries 128 bytes or 8 kB, so many peers
+   mean small batches, and the cost of a check grows with the cluster.
+3. **Cells.** A region is several cells, and each cell holds one whole copy. The width of a cell follows the
+   data, and the number of cells follows the traffic. A node's peers are its cell, however large the cluster.
 
-## The cost
+Pemba has cells. They contain the first option: with cells one node wide, the same code makes no hops, and
+`pemba serve` is that case with one voter. Options 1 and 2 were not built apart; each is a shape of option 3
+(`--cells N` with N nodes, and `--cells 1`), so they can be measured without other code.
 
-Every node follows every change, although it stores only its share. That is what keeps its caches exact,
-and it means that adding nodes does not raise the write rate.
+## What it costs
+
+Every cell stores everything, so adding cells for traffic adds disk. Every node reads the whole log, so the
+write rate is bounded by what one node can decode, however many nodes there are.
