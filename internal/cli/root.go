@@ -50,6 +50,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand())
 
 	// Operating it.
+	root.AddCommand(newStatusCommand())
 	root.AddCommand(newCredentialsCommand())
 
 	// Working with data.

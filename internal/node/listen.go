@@ -40,10 +40,23 @@ func listenTLS(address string, c *certificate) (net.Listener, error) {
 	if err := c.read(); err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", address, &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}, GetCertificate: c.current,
+	listener, err := tls.Listen("tcp", address, &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
 	})
+	if err != nil {
+		return nil, err
+	}
+	return tlsListener{listener, c}, nil
 }
+
+type tlsListener struct {
+	net.Listener
+	certificate *certificate
+}
+
+// Expires returns when the certificate in use stops being valid.
+func (l tlsListener) Expires() time.Time { return l.certificate.current().Leaf.NotAfter }
 
 // certificate follows a pair of files, so that a renewal needs no restart. While they are
 // unreadable, or only one of them has been replaced, the last good pair stays in use.
@@ -66,7 +79,7 @@ func (c *certificate) read() error {
 	return nil
 }
 
-func (c *certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (c *certificate) current() *tls.Certificate {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.readAt) >= rereadInterval {
@@ -74,5 +87,5 @@ func (c *certificate) current(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			c.log.Warn("keeping the last good certificate", "error", err)
 		}
 	}
-	return c.pair, nil
+	return c.pair
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -17,10 +18,12 @@ import (
 	"quillhouse.example/pemba/internal/auth"
 	"quillhouse.example/pemba/internal/bulk"
 	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/console"
 	"quillhouse.example/pemba/internal/feed"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/status"
 	"quillhouse.example/pemba/internal/steward"
 	"quillhouse.example/pemba/internal/voter"
 	"quillhouse.example/pemba/internal/write"
@@ -59,6 +62,9 @@ type Node struct {
 	Meter   *meter.Meter
 	Engine  *check.Engine
 	API     *api.Server
+	Status  *status.Gatherer
+	// HTTP serves everything but gRPC: the JSON API and the console.
+	HTTP http.Handler
 
 	server *grpc.Server
 }
@@ -84,6 +90,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.closeAtEnd(n.Feed.Close)
 
+	n.Meter = new(meter.Meter)
 	storeBytes := c.MemoryBytes / 2
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, History: c.History,
@@ -101,20 +108,33 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Importer: importer,
-		Keys: c.Keys, Version: c.Version, Logger: c.Logger,
+		Keys: c.Keys, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
 	})
-	n.Meter = new(meter.Meter)
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
 	})
+	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
+	n.HTTP = console.New(console.Config{
+		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Replica: n.Replica,
+		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
+	})
 	n.run(n.Replica.Run)
 	n.run(n.Steward.Run)
-	n.run(func(ctx context.Context) error {
-		c.Keys.Run(ctx, c.Logger)
-		return nil
-	})
+	n.parts.Go(func() { n.Meter.Run(n.ctx) })
+	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
+}
+
+// expiries finds the certificates that the node uses.
+func (c Config) expiries() console.Expiries {
+	found := console.Expiries{}
+	for use, holder := range map[string]any{"cluster": c.Credentials, "clients": c.Listener} {
+		if certificate, ok := holder.(interface{ Expires() time.Time }); ok {
+			found[use] = certificate.Expires
+		}
+	}
+	return found
 }
 
 func (n *Node) serve(listener net.Listener) {

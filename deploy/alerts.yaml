@@ -1,0 +1,74 @@
+# Prometheus alert rules. They expect a job named "pemba" that scrapes /metrics on every node.
+groups:
+  - name: pemba
+    rules:
+      - alert: PembaLogLacksMajority
+        expr: 2 * sum(max by (voter) (pemba_voter_up)) <= count(max by (voter) (pemba_voter_up))
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Too few voters work, so writes fail and nodes refuse checks.
+
+      - alert: PembaRegionNotServing
+        expr: max by (region) (pemba_serving * on (instance) group_left (region) pemba_node_info) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node of {{ $labels.region }} answers checks. Send its clients to another region.
+
+      - alert: PembaRefusingCalls
+        expr: >
+          sum by (instance) (rate(pemba_calls_total{code=~"Unavailable|DeadlineExceeded"}[2m]))
+          / sum by (instance) (rate(pemba_calls_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses more than 1% of its calls."
+
+      - alert: PembaVoterDown
+        expr: max by (voter) (pemba_voter_up) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Voter {{ $labels.voter }} does not vote.
+
+      - alert: PembaNodeDown
+        expr: up{job="pemba"} == 0 or pemba_serving == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer checks."
+
+      - alert: PembaSlowChecks
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(pemba_call_seconds_bucket{method="CheckPermission"}[5m]))) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Checks on {{ $labels.instance }} take over 10 ms at p99. Fully consistent ones always do.
+
+      - alert: PembaNodeLagging
+        expr: pemba_lag_seconds > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is seconds behind the log, or its clock is wrong."
+
+      - alert: PembaSlotsMissing
+        expr: pemba_slots_missing > 0 and delta(pemba_slots_missing[30m]) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks slots and is not gaining them."
+
+      - alert: PembaDiskFilling
+        expr: pemba_disk_free_bytes / pemba_disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
+
+      - alert: PembaCertificateExpiring
+        expr: pemba_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: The {{ $labels.use }} certificate of {{ $labels.instance }} ends within two weeks.

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/console"
+	"quillhouse.example/pemba/internal/status"
+)
+
+const (
+	statusTimeout  = 15 * time.Second
+	maxStatusBytes = 16 << 20
+)
+
+func newStatusCommand() *cobra.Command {
+	var (
+		client clientFlags
+		asJSON bool
+	)
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show a cluster's regions, leader and nodes, and what is wrong",
+		Long: "Shows a cluster as one of its nodes sees it. The exit code is 1 if anything is wrong.\n" +
+			"The same, with live charts, is at the node's address in a browser: give the key as the password.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			report, err := fetchStatus(cmd.Context(), &client)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				encoder := json.NewEncoder(cmd.OutOrStdout())
+				encoder.SetIndent("", "  ")
+				err = encoder.Encode(report)
+			} else {
+				err = report.Print(cmd.OutOrStdout())
+			}
+			if err == nil && len(report.Problems) > 0 {
+				return fmt.Errorf("problems found: %d", len(report.Problems))
+			}
+			return err
+		},
+	}
+	client.register(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func fetchStatus(ctx context.Context, client *clientFlags) (*status.Report, error) {
+	key, err := client.secret()
+	if err != nil {
+		return nil, err
+	}
+	transport, scheme := &http.Transport{DisableKeepAlives: true}, "http://"
+	if client.usesTLS(client.endpoint) {
+		if transport.TLSClientConfig, err = client.tlsConfig(); err != nil {
+			return nil, err
+		}
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+client.endpoint+console.StatusPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+key)
+	response, err := (&http.Client{Transport: transport, Timeout: statusTimeout}).Do(request)
+	if err != nil {
+		return nil, fmt.Errorf("no node answers at %s (see --endpoint): %w", client.endpoint, err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answered %s: %s", client.endpoint, response.Status, bytes.TrimSpace(body))
+	}
+	var report status.Report
+	return &report, json.Unmarshal(body, &report)
+}

@@ -1,0 +1,54 @@
+// Draws one line for each region, over the last two minutes.
+
+import { element, fill, number, shape } from "./dom.js";
+
+const spanMillis = 120_000;
+const width = 320, height = 130, left = 46, top = 8, bottom = 110;
+
+const sum = (values) => values.reduce((a, b) => a + b, 0);
+const worst = (values) => Math.max(0, ...values);
+const charts = [
+  { title: "Checks a second", field: "checks_per_second", combine: sum },
+  { title: "p99 of the slowest node, ms", field: "p99_ms", combine: worst },
+  { title: "Refusals a second", field: "refusals_per_second", combine: sum },
+  { title: "Lag of the last node, ms", field: "lag_ms", combine: worst },
+];
+
+let samples = [];
+
+export function chart(report) {
+  const now = performance.now();
+  const regions = new Map(report.regions.map((region) => [
+    region.name, charts.map((c) => c.combine(region.nodes.map((node) => node[c.field]))),
+  ]));
+  samples = [...samples.filter((s) => now - s.at < spanMillis), { at: now, regions }];
+  const names = [...regions.keys()];
+  fill("charts", charts.map((c, i) => draw(c, i, names, now)));
+  fill("legend", names.map((name, i) => element("span", `series${i % 6}`, name)));
+}
+
+function draw({ title, combine }, index, names, now) {
+  const values = (sample) => [...sample.regions.values()].map((row) => row[index]);
+  const ceiling = roundUp(worst(samples.flatMap(values)));
+  const x = (at) => width - ((now - at) / spanMillis) * (width - left);
+  const y = (value) => bottom - (value / ceiling) * (bottom - top);
+  const grid = [0, ceiling / 2, ceiling].flatMap((value) => [
+    shape("line", { x1: left, x2: width, y1: y(value), y2: y(value) }),
+    shape("text", { x: left - 5, y: y(value) + 3, "text-anchor": "end" }, number(value)),
+  ]);
+  const lines = names.map((name, i) => shape("polyline", {
+    class: `series${i % 6}`,
+    points: samples.filter((s) => s.regions.has(name)).map((s) => `${x(s.at)},${y(s.regions.get(name)[index])}`).join(" "),
+  }));
+  return element("figure", "",
+    element("figcaption", "", title, element("strong", "", number(combine(values(samples.at(-1)))))),
+    shape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title }, ...grid, ...lines,
+      shape("text", { x: left, y: height - 4 }, "2 min ago"),
+      shape("text", { x: width, y: height - 4, "text-anchor": "end" }, "now")));
+}
+
+// Returns the least of 1, 2, 5, 10, 20… that is not below the value.
+function roundUp(value) {
+  const power = 10 ** Math.floor(Math.log10(Math.max(value, 1)));
+  return power * [1, 2, 5, 10].find((step) => step * power >= value);
+}

@@ -1,0 +1,28 @@
+// Builds the page's elements. Text is only ever added as text, never parsed as markup.
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+export function shape(tag, attributes, ...children) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.append(...children);
+  return made;
+}
+
+export function fill(id, children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+export function number(value) {
+  return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 2 : 0 });
+}
+
+// The origin leaves out any password in the page's address, which fetch would refuse.
+export function request(path, options) {
+  return fetch(location.origin + path, { signal: AbortSignal.timeout(15000), ...options });
+}

@@ -1,0 +1,44 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"text/tabwriter"
+)
+
+// Print writes the report as a table, followed by its problems.
+func (r *Report) Print(out io.Writer) error {
+	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "nobody"), r.SeenFrom)
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "REGION\tNAME\tSTATE\tREVISION\tCELL\tSLOTS\tLAG\tCHECKS/S\tP99\tWRITES/S\tREFUSED/S\tDISK")
+	const blanks = "\t\t\t\t\t\t\t\t\n"
+	for _, region := range r.Regions {
+		if v := region.Voter; v != nil && v.Reachable {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d"+blanks, region.Name, v.Name, v.Condition, v.Revision)
+		} else if v != nil {
+			fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, v.Name, v.Condition)
+		}
+		for _, n := range region.Nodes {
+			if !n.Reachable {
+				fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, n.Name, n.Condition)
+				continue
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d ms\t%.0f\t%.2f ms\t%.0f\t%.0f\t%d MiB\n",
+				region.Name, n.Name, n.Condition, n.Revision, n.Cell, n.Slots, n.LagMillis,
+				n.ChecksPerSecond, n.P99Millis, n.WritesPerSecond, n.RefusalsPerSecond, n.StoreBytes>>20)
+		}
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	if len(r.Problems) == 0 {
+		fmt.Fprintln(out, "\nNothing is wrong.")
+		return nil
+	}
+	fmt.Fprintln(out, "\nWhat is wrong:")
+	for _, problem := range r.Problems {
+		fmt.Fprintln(out, "  -", problem)
+	}
+	return nil
+}
