@@ -2,9 +2,12 @@ package voter
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
+	"sync"
+	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/fault"
@@ -18,92 +21,126 @@ const (
 	overrideMethod = "voter.override"
 )
 
-// Reseat is a change of members. With both fields set it is a swap: Remove leaves only once Add has caught up and votes.
-type Reseat struct {
-	Add    *Member
-	Remove string
-}
+const (
+	adminTimeout = 2 * time.Second
+	adminPause   = 250 * time.Millisecond
+)
 
 func (v *Voter) handleAdmin(e *mesh.Endpoint) {
-	run := func(ctx context.Context, step func(*core) error) (Status, error) {
+	run := func(ctx context.Context, step func(*core) error) (struct{}, error) {
 		_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, step(c)) })
-		return v.Status(), err
+		return struct{}{}, err
 	}
 	mesh.Handle(e, statusMethod, func(context.Context, struct{}) (Status, error) { return v.Status(), nil })
-	mesh.Handle(e, reseatMethod, func(ctx context.Context, r Reseat) (Status, error) {
+	mesh.Handle(e, reseatMethod, func(ctx context.Context, r Reseat) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.reseat(r) })
 	})
-	mesh.Handle(e, overrideMethod, func(ctx context.Context, _ struct{}) (Status, error) {
-		return run(ctx, func(c *core) error {
-			c.overridden = true
-			return nil
-		})
+	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.override(acceptLoss) })
 	})
 }
 
-// reseat proposes the first step of a change of members, unless it has been made. Raft drops the proposal if
-// another is under way, so the caller repeats the call until it sees the change.
-func (c *core) reseat(r Reseat) error {
-	if c.sequencer == nil || !c.leads() {
-		return fault.Unavailable("voter %s is not the leader", c.self.Name)
+// Admin operates a log from another process.
+type Admin struct {
+	Endpoint *mesh.Endpoint
+	// Addrs are voters to start from. The rest are learned from any that answers.
+	Addrs []string
+}
+
+// Survey returns the status of each voter that answers within a few seconds.
+func (a Admin) Survey(ctx context.Context) (found []Status) {
+	asked := map[string]bool{}
+	for next := a.Addrs; len(next) > 0; {
+		answers := make([]Status, len(next))
+		var calls sync.WaitGroup
+		for i, addr := range next {
+			if !asked[addr] {
+				calls.Go(func() { answers[i], _ = adminCall[Status](ctx, a, addr, statusMethod, struct{}{}) })
+			}
+			asked[addr] = true
+		}
+		calls.Wait()
+		next = nil
+		for _, s := range answers {
+			if s.Name != "" && !slices.ContainsFunc(found, func(known Status) bool { return known.Name == s.Name }) {
+				found = append(found, s)
+				for _, p := range s.Peers {
+					next = append(next, p.Addr)
+				}
+			}
+		}
 	}
-	leaver, leaving := c.members.seat(Member{Name: r.Remove}.id())
+	return found
+}
+
+// Reseat changes the members, and waits until that is complete. The log carries on with a change that it has
+// begun even if this call ends.
+func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 	if r.Add != nil {
-		switch s, seated := c.members.seat(r.Add.id()); {
-		case !seated:
-			c.proposeSeats(append(slices.Clone(c.members.Seats), seat{Member: *r.Add, Learner: true, Replaces: r.Remove}))
-		case leaving && s.Replaces != r.Remove:
-			return fault.New(codes.AlreadyExists, "", "voter %s is a member already; give the new voter a new name", r.Add.Name)
+		if s, err := adminCall[Status](ctx, a, r.Add.Addr, statusMethod, struct{}{}); err != nil {
+			return fmt.Errorf("start voter %s first: %w", r.Add.Name, err)
+		} else if s.Name != r.Add.Name {
+			return fmt.Errorf("the voter at %s is %s, not %s", r.Add.Addr, s.Name, r.Add.Name)
 		}
-		return nil
 	}
-	if !leaving {
-		return nil
-	}
-	left := len(c.healthyVoters()) + 1
-	if p := c.peers[leaver.id()]; p == nil || c.healthy(p) {
-		left--
-	}
-	if !leaver.Learner && left <= (c.members.voters()-1)/2 {
-		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.voters()-1)
-	}
-	c.unseat(r.Remove)
-	return nil
-}
-
-// completeSwap takes the next step of a change of members: a learner that has caught up votes, and then the
-// member that it replaces leaves. Each step changes one seat, so that any two quorums overlap.
-func (c *core) completeSwap() {
-	if c.ticks%pingTicks != 0 {
-		return
-	}
-	for i, s := range c.members.Seats {
-		p := c.peers[s.id()]
-		if s.Learner && p != nil && c.healthy(p) && c.keepsUp(p.id) {
-			seats := slices.Clone(c.members.Seats)
-			seats[i].Learner = false
-			c.proposeSeats(seats)
-			return
+	for first := true; ; first = false {
+		leader, err := a.awaitLeader(ctx)
+		if err != nil {
+			return err
 		}
-		if p != nil && c.members.replacing(p.id) {
-			c.unseat(s.Name)
-			return
+		leaving := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Remove })
+		if first && !leaving && r.Add == nil {
+			return fmt.Errorf("there is no voter named %s", r.Remove)
 		}
+		if !leaving && (r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })) {
+			return nil
+		}
+		if _, err := adminCall[struct{}](ctx, a, leader.Addr, reseatMethod, r); refused(err) {
+			return err
+		}
+		time.Sleep(adminPause)
 	}
 }
 
-func (c *core) unseat(name string) {
-	seats := slices.DeleteFunc(slices.Clone(c.members.Seats), func(s seat) bool { return s.Name == name })
-	for i := range seats {
-		if seats[i].Replaces == name {
-			seats[i].Replaces = ""
+// Override lets the voters that answer start without those that do not, and waits until they have a leader.
+func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, err error) {
+	voters := a.Survey(ctx)
+	if len(voters) == 0 {
+		return leader, a.errNoVoter()
+	}
+	for _, s := range voters {
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
+			return leader, err
 		}
 	}
-	c.proposeSeats(seats)
+	return a.awaitLeader(ctx)
 }
 
-func (c *core) proposeSeats(seats []seat) {
-	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(seats)}); err != nil {
-		c.config.Logger.Debug("a change of members must wait", "cause", err)
+func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
+	const patience = 15 * time.Second
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(adminPause) {
+		voters := a.Survey(ctx)
+		if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader == s.Name }); i >= 0 {
+			return voters[i], nil
+		}
+		if len(voters) == 0 && ctx.Err() == nil {
+			return Status{}, a.errNoVoter()
+		}
+		if len(voters) > 0 && time.Since(began) > patience {
+			return Status{}, fmt.Errorf("the log has no leader that answers: %s", voters[0].Problem)
+		}
 	}
+	return Status{}, ctx.Err()
+}
+
+func (a Admin) errNoVoter() error {
+	return fmt.Errorf("no voter answers at %s; check the addresses and the credentials", strings.Join(a.Addrs, ", "))
+}
+
+func refused(err error) bool { return err != nil && fault.From(err).Code == codes.FailedPrecondition }
+
+func adminCall[Reply, Request any](ctx context.Context, a Admin, addr, method string, request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return mesh.Call[Request, Reply](ctx, a.Endpoint, addr, method, request)
 }

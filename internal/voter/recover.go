@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/voter/raftlog"
@@ -138,6 +139,25 @@ func (c *core) checkCaughtUp() {
 		c.campaign()
 	}
 	c.publishStatus()
+}
+
+// override has a suspect take the word of whichever majority is present. If too few of them have their data
+// for that to be safe, even supposing that no disk is old, the operator must have accepted the loss.
+func (c *core) override(acceptLoss bool) error {
+	if c.standing == recovery.Sound {
+		return nil
+	}
+	s := c.gather()
+	if s.Present() < s.Quorum() {
+		return fault.New(codes.FailedPrecondition, "", "voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
+			"under the names of lost ones, and run this again", c.self.Name, s.Present(), s.Voters, s.Quorum())
+	}
+	if _, last := s.Floor(); s.Intact() < s.Quorum() && recovery.Founding.Before(last) && !acceptLoss {
+		return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
+			"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
+	}
+	c.overridden = true
+	return nil
 }
 
 // refuse turns a caller away while this voter cannot serve, so that it tries another.

@@ -98,6 +98,14 @@ func (s Survey) Witnesses(least Standing) (n int) {
 	return n
 }
 
+// Intact returns the number of voters heard from, the suspect included, that are not known to have lost entries.
+func (s Survey) Intact() int {
+	if s.IsVoter && s.Self.Standing != Lossy {
+		return s.Witnesses(Suspect) + 1
+	}
+	return s.Witnesses(Suspect)
+}
+
 // Floor returns the highest term and log position that anyone reported.
 func (s Survey) Floor() (term uint64, last Position) {
 	term, last = s.Self.Term, s.Self.Last
@@ -113,16 +121,12 @@ func (s Survey) Floor() (term uint64, last Position) {
 // Verdict says what the suspect may do.
 func (s Survey) Verdict() Verdict {
 	complete := s.Present() == s.Voters
-	lossy := len(s.Others) - s.Witnesses(Suspect)
-	if s.IsVoter && s.Self.Standing == Lossy {
-		lossy++
-	}
 	switch _, last := s.Floor(); {
 	case complete && s.IsVoter && !Founding.Before(last):
 		return Found
 	case s.Witnesses(Sound) >= s.Needed():
 		return Rejoin
-	case complete && lossy < s.Quorum():
+	case complete && s.Voters-s.Intact() < s.Quorum():
 		return Rejoin // Every quorum still has a member with its disk.
 	case s.Witnesses(Suspect) >= s.Needed():
 		return Linger
