@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -58,7 +59,7 @@ func (r *Replica) follow(ctx context.Context) error {
 		})
 		if fatal == nil && errors.Is(err, change.ErrTrimmed) {
 			fatal = f.startOver(ctx)
-		} else if fatal == nil && !sleep(ctx, retryPause) {
+		} else if fatal == nil && !pause.For(ctx, retryPause) {
 			fatal = ctx.Err()
 		}
 		if fatal != nil {
@@ -101,7 +102,7 @@ func (f *follower) resume(ctx context.Context) error {
 func (f *follower) startOver(ctx context.Context) error {
 	checkpoint, err := persist(ctx, f.log.Checkpoint)
 	if err != nil || checkpoint.Revision <= f.at.Revision {
-		sleep(ctx, retryPause)
+		pause.For(ctx, retryPause)
 		return err
 	}
 	p, err := placement.Decode(checkpoint.Placement)
@@ -220,7 +221,7 @@ func persist[T any](ctx context.Context, call func(context.Context) (T, error)) 
 		if err == nil {
 			return result, nil
 		}
-		if !sleep(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return result, ctx.Err()
 		}
 	}

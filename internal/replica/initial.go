@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -27,12 +28,12 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 		return err
 	}
 	turn := min(max(0, slices.Index(initial.Members(), initial.Member(r.config.Self.Name))), lastTurn)
-	for pause := time.Duration(turn) * proposalTurn; ; pause = retryPause {
+	for delay := time.Duration(turn) * proposalTurn; ; delay = retryPause {
 		checkpoint, err := persist(ctx, r.log.Checkpoint)
 		if err != nil || checkpoint.PlacementRevision != 0 {
 			return err
 		}
-		if !sleep(ctx, pause) || r.Routes().Placement != nil {
+		if !pause.For(ctx, delay) || r.Routes().Placement != nil {
 			return ctx.Err()
 		}
 		if _, err := r.ProposePlacement(ctx, initial, checkpoint.Revision); err != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/store"
 )
@@ -29,11 +30,11 @@ const (
 func (r *Replica) maintain(ctx context.Context) error {
 	var placed *placement.Placement
 	var placedAt time.Time
-	for pause := time.Duration(0); ; {
+	for delay := time.Duration(0); ; {
 		routes := r.Routes()
 		// While the node replays the log, its placement is one of the past.
 		if !r.Fresh() || !r.log.Fresh(r.DiskRevision()) || routes != r.Routes() {
-			if !sleep(ctx, retryPause/4) {
+			if !pause.For(ctx, retryPause/4) {
 				return ctx.Err()
 			}
 			continue
@@ -43,14 +44,14 @@ func (r *Replica) maintain(ctx context.Context) error {
 		}
 		if err := r.reconcile(ctx, routes, time.Since(placedAt) >= lingering); err != nil && ctx.Err() == nil {
 			r.logger.Warn("this node's slots do not yet match the placement", "error", err)
-			pause = min(max(2*pause, retryPause), maintenancePause)
+			delay = min(max(2*delay, retryPause), maintenancePause)
 		} else {
-			pause = 0
+			delay = 0
 		}
-		idle, cancel := context.WithTimeout(ctx, cmp.Or(pause, maintenancePause))
+		idle, cancel := context.WithTimeout(ctx, cmp.Or(delay, maintenancePause))
 		_, _ = r.AwaitRoutes(idle, routes) // Whether they changed or not, look again.
 		cancel()
-		if !sleep(ctx, min(pause, retryPause)) || ctx.Err() != nil {
+		if !pause.For(ctx, min(delay, retryPause)) {
 			return ctx.Err()
 		}
 	}

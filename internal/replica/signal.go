@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // signal wakes everyone who waits for some state to change. The zero value is ready.
@@ -45,14 +44,4 @@ func (s *signal) until(ctx context.Context, condition func() bool) error {
 		}
 	}
 	return nil
-}
-
-// sleep waits for the duration, and reports whether the context outlived it.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

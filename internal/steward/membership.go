@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 )
@@ -45,7 +46,7 @@ func (s *Steward) stayEnrolled(ctx context.Context) error {
 		err = s.edit(ctx, func(routes *replica.Routes) (*placement.Placement, error) { return s.enrol(ctx, routes, listed) })
 		if errors.Is(err, ErrLeft) && listed {
 			s.logger.Info("this node has left the cluster, and will stop", "in", farewell)
-			pause(ctx, farewell)
+			pause.For(ctx, farewell)
 		}
 		if err != nil {
 			return err
@@ -108,7 +109,7 @@ func (s *Steward) edit(ctx context.Context, change func(*replica.Routes) (*place
 				return nil
 			}
 		}
-		if pause(ctx, rand.N(backoff)); ctx.Err() != nil {
+		if !pause.For(ctx, rand.N(backoff)) {
 			return fmt.Errorf("change the placement: %w", errors.Join(err, ctx.Err()))
 		}
 	}
@@ -128,13 +129,6 @@ func (s *Steward) propose(ctx context.Context, routes *replica.Routes, next *pla
 		_, err = s.replica.Await(ctx, revision)
 	}
 	return err
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }
 
 // Departure names the nodes that are to leave: either Nodes, or all of a Region.

@@ -17,6 +17,7 @@ import (
 
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/meter"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
@@ -106,15 +107,8 @@ func (s *Steward) Run(ctx context.Context) error {
 }
 
 func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			do(ctx)
-		case <-ctx.Done():
-			return
-		}
+	for pause.For(ctx, interval) {
+		do(ctx)
 	}
 }
 

@@ -1,0 +1,19 @@
+// Package pause is a sleep that a context can end.
+package pause
+
+import (
+	"context"
+	"time"
+)
+
+// For waits for the duration, and reports whether the context outlived it.
+func For(ctx context.Context, d time.Duration) bool {
+	// Selecting on a timer that is already due can crash the race detector under testing/synctest (golang/go#78156).
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
