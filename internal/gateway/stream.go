@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -20,9 +21,11 @@ type stream struct {
 	requests      chan any
 	closeRequests func()
 	replies       chan any
-	// begun is closed by the first reply or the handler's return, after which the header is final.
+	// begun is closed once the header is final: it was sent, or a reply was, or the handler returned.
 	begun chan struct{}
 	begin func()
+	// announced says that the handler wants the client to have the header before any reply.
+	announced atomic.Bool
 	// ctx ends when the handler has returned. Its cause is the handler's error, or io.EOF.
 	ctx context.Context
 }
@@ -50,6 +53,12 @@ func startStream(ctx context.Context, method string, handler func(grpc.ServerStr
 func (s *stream) Context() context.Context { return s.ctx }
 
 type serverEnd struct{ *stream }
+
+func (s serverEnd) SendHeader(md metadata.MD) error {
+	defer s.begin()
+	s.announced.Store(true)
+	return s.SetHeader(md)
+}
 
 func (s serverEnd) SetTrailer(md metadata.MD) { _ = s.call.SetTrailer(md) }
 
@@ -108,7 +117,11 @@ func (c clientEnd) CloseSend() error {
 }
 
 func (c clientEnd) RecvMsg(into any) error {
-	if len(c.replies) == 0 {
+	if len(c.replies) == 0 && c.ctx.Err() == nil {
+		if c.announced.Swap(false) {
+			c.exchange.Header().Set("Content-Type", "application/json")
+			c.exchange.Flush()
+		}
 		if err := c.exchange.pause(); err != nil {
 			return err
 		}
