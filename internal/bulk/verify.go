@@ -46,7 +46,9 @@ func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error
 	for i, m := range verifiers {
 		q := question{ID: s.id, Slots: left.Intersect(s.holders[m.Name]), At: snap.Revision, Now: snap.Time}
 		if left = left.Minus(q.Slots); q.Slots.Len() > 0 {
-			calls.Go(func() { verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, m.Addr, verifyMethod, q) })
+			calls.Go(func() {
+				verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, m.Addr, verifyMethod, q)
+			})
 		}
 	}
 	calls.Wait()

@@ -12,7 +12,7 @@ func Regions() []string {
 
 // RoundTrip returns the round trip between two regions. It is zero inside a region, and for an unknown one.
 func RoundTrip(a, b string) time.Duration {
-	millis := [5][5]time.Duration{
+	millis := [5][5]int{
 		{0, 65, 75, 105, 150},
 		{65, 0, 130, 150, 100},
 		{75, 130, 0, 40, 150},
@@ -23,5 +23,5 @@ func RoundTrip(a, b string) time.Duration {
 	if i < 0 || j < 0 {
 		return 0
 	}
-	return millis[i][j] * time.Millisecond
+	return time.Duration(millis[i][j]) * time.Millisecond
 }
