@@ -54,6 +54,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newCredentialsCommand())
 
 	// Working with data.
+	root.AddCommand(newValidateCommand())
 
 	// Measuring and testing it.
 

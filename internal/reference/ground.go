@@ -23,6 +23,8 @@ type grounding struct {
 	usersets []tuple.Subject // in the order found
 	gateOf   map[tuple.Subject]gateID
 	doubts   map[gateID]doubt // for each unknown gate
+	// namings holds a gate for each relationship that names the subject or its wildcard.
+	namings map[gateID]tuple.Key
 }
 
 // doubt is why a condition has no value.
@@ -36,7 +38,7 @@ var groundings = sync.Pool{New: func() any { return &grounding{gateOf: map[tuple
 
 func ground(e Evaluator, q Query) *grounding {
 	g := groundings.Get().(*grounding)
-	g.Evaluator, g.query, g.doubts = e, q, map[gateID]doubt{}
+	g.Evaluator, g.query, g.doubts, g.namings = e, q, map[gateID]doubt{}, map[gateID]tuple.Key{}
 	g.add(or)
 	g.add(and)
 	g.userset(q.Resource, q.Permission)
@@ -79,11 +81,12 @@ func (g *grounding) define(set tuple.Subject) {
 		for t := range g.Source.Subjects(set.Object, set.Relation, subject) {
 			switch {
 			case t.ExpiredAt(g.Now):
+			case t.Subject == subject, t.Subject.ID == tuple.Wildcard && t.Subject.Type == subject.Type && subject.Relation == "":
+				naming := g.add(or, g.guarded(t, always))
+				g.namings[naming] = t.Key
+				g.connect(naming, id)
 			case t.Subject.Relation != "":
 				g.connect(g.guarded(t, g.userset(t.Subject.Object, t.Subject.Relation)), id)
-			case subject.Relation == "" && t.Subject.Type == subject.Type &&
-				(t.Subject.ID == subject.ID || t.Subject.ID == tuple.Wildcard):
-				g.connect(g.guarded(t, always), id)
 			}
 		}
 	}

@@ -103,3 +103,21 @@ func (e Evaluator) Check(q Query) (Result, error) {
 	return Result{}, fault.New(codes.FailedPrecondition, "",
 		"the answer depends on its own negation, through a cycle of %v", g.paradox(causes, open))
 }
+
+// Grants returns the relationships that name the subject, or its wildcard, and count towards its
+// having the permission. The query must be valid under the schema.
+func (e Evaluator) Grants(q Query) []tuple.Key {
+	g := ground(e, q)
+	defer g.release()
+	_, possibly := g.solve()
+	if !possibly[root] {
+		return nil
+	}
+	var grants []tuple.Key
+	for _, i := range g.reach(root, func(i gateID) bool { return possibly[i] && g.gates[i].kind != not }) {
+		if key, found := g.namings[i]; found {
+			grants = append(grants, key)
+		}
+	}
+	return grants
+}

@@ -25,6 +25,7 @@ type Scenario struct {
 	Schema     string
 	Tuples     []tuple.Tuple
 	Assertions []Assertion
+	Expected   []Expectation
 }
 
 // Assertion is a check and its expected answer.
@@ -35,11 +36,11 @@ type Assertion struct {
 }
 
 type document struct {
-	Schema        string     `yaml:"schema"`
-	SchemaFile    string     `yaml:"schemaFile"`
-	Relationships string     `yaml:"relationships"`
-	Assertions    assertions `yaml:"assertions"`
-	Validation    yaml.Node  `yaml:"validation"`
+	Schema        string                 `yaml:"schema"`
+	SchemaFile    string                 `yaml:"schemaFile"`
+	Relationships string                 `yaml:"relationships"`
+	Assertions    assertions             `yaml:"assertions"`
+	Validation    map[string][]yaml.Node `yaml:"validation"`
 }
 
 type assertions struct {
@@ -48,11 +49,17 @@ type assertions struct {
 	Caveated []yaml.Node `yaml:"assertCaveated"`
 }
 
-// Load reads a scenario. A misspelt key is an error, since its assertions would otherwise pass unrun.
+// Load reads a scenario, or a bare schema from a .zed file. A misspelt key is an error, since its
+// assertions would otherwise pass unrun.
 func Load(path string) (*Scenario, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
+	}
+	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	if strings.EqualFold(filepath.Ext(path), ".zed") {
+		s.Schema = string(data)
+		return s, nil
 	}
 	var doc document
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
@@ -60,14 +67,20 @@ func Load(path string) (*Scenario, error) {
 	if err := decoder.Decode(&doc); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	var extra any
+	if err := decoder.Decode(&extra); extra != nil || err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.New("there is a second YAML document after `---`; put each scenario in its own file")
+	}
 	if s.Schema, err = doc.schema(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	if s.Tuples, err = parseTuples(doc.Relationships); err != nil {
 		return nil, err
 	}
-	s.Assertions, err = doc.Assertions.parse()
+	if s.Assertions, err = doc.Assertions.parse(); err != nil {
+		return nil, err
+	}
+	s.Expected, err = parseExpectations(doc.Validation)
 	return s, err
 }
 

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/scenario"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+func newValidateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "validate FILE...",
+		Short: "Check a schema and its YAML assertions, without a server",
+		Long: `Check schemas without a server, for use in CI.
+
+A .zed file is compiled. Any other file is read as YAML in the format of "zed validate": a schema,
+sample relationships, assertions and expected relations. The exit status is 0 only if all of them hold.`,
+		Example: "  pemba validate examples/sharing.yaml",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			failed := 0
+			for _, path := range paths {
+				if !validate(cmd.OutOrStdout(), path) {
+					failed++
+				}
+			}
+			if failed > 0 {
+				return fmt.Errorf("%d of %d files failed", failed, len(paths))
+			}
+			return nil
+		},
+	}
+}
+
+func validate(out io.Writer, path string) (ok bool) {
+	var failures []string
+	s, err := scenario.Load(path)
+	if err == nil {
+		failures, err = s.Run(tuple.TimeOf(time.Now()))
+	}
+	if err != nil {
+		failures = append(failures, err.Error())
+	}
+	for _, failure := range failures {
+		fmt.Fprintf(out, "%s: %s\n", path, failure)
+	}
+	if len(failures) == 0 {
+		fmt.Fprintf(out, "%s: ok (%d relationships, %d assertions, %d expected relations)\n",
+			path, len(s.Tuples), len(s.Assertions), len(s.Expected))
+	}
+	return len(failures) == 0
+}
