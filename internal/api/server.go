@@ -93,6 +93,7 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
 	reflection.Register(guarded)
+	guarded.RegisterService(checkStreamService(), s) // It has no protobuf descriptor.
 }
 
 // HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// callTimeout bounds one try of a standard call. It is longer than a node waits for the log.
+const callTimeout = 30 * time.Second
+
+// repeatable lists the standard unary calls that only read.
+var repeatable = []string{
+	"CheckPermission", "CheckBulkPermissions", "ExpandPermissionTree",
+	"ReadSchema", "ReflectSchema", "DiffSchema", "ComputablePermissions", "DependentRelations",
+}
+
+// Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it
+// is refused. A write never is: the first try may have been saved, and a second could undo a later change.
+func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	tries := 1
+	if slices.Contains(repeatable, path.Base(method)) {
+		tries = maxRefusals
+	}
+	for refusals := 0; ; refusals++ {
+		l, err := c.awaitLink(ctx, refusals)
+		if err != nil {
+			return err
+		}
+		try, cancel := context.WithTimeout(ctx, callTimeout)
+		err = l.node.conn.Invoke(try, method, request, reply, options...)
+		cancel()
+		if status.Code(err) != codes.Unavailable || refusals+1 == tries {
+			return err
+		}
+	}
+}
+
+// NewStream starts a standard streaming call on a node that is up. If it fails, resume it from its last cursor.
+func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	l, err := c.awaitLink(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return l.node.conn.NewStream(ctx, desc, method, options...)
+}
+
+func (c *Client) awaitLink(ctx context.Context, refusals int) (*link, error) {
+	for expires := time.Now().Add(checkTimeout); ctx.Err() == nil; sleep(ctx, waitForNode) {
+		for l := range c.routes.Load().preferred(rand.IntN(1<<20), refusals) {
+			return l, nil
+		}
+		if err := c.hopeless(expires); err != nil {
+			return nil, err
+		}
+	}
+	return nil, c.gaveUp(ctx.Err())
+}

@@ -1,0 +1,125 @@
+// Package client is the Go client of Pemba.
+//
+// Any authzed.api.v1 client works with Pemba. This one adds what only a client can: it batches
+// concurrent checks, sends each to the node best placed to answer, moves to other nodes and regions
+// when one fails, and keeps tokens (see [Session]). A failure is always an error, and never an answer.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quillhouse.example/pemba/internal/wire"
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Endpoints are the HOST:PORT of one or more nodes, and the client learns of the others from them.
+	// The first that has answered decides which region is home.
+	Endpoints []string
+	Key       string
+	// TLS configures encryption. If it is nil, loopback addresses are reached in plaintext, and all
+	// others over TLS with the system's authorities.
+	TLS *tls.Config
+	// Plaintext turns TLS off for every address.
+	Plaintext bool
+	// DialOptions are added to the client's own.
+	DialOptions []grpc.DialOption
+}
+
+// Client is a connection to a cluster. Make one, and share it between goroutines.
+//
+// It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
+type Client struct {
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	routes   atomic.Pointer[routes]
+	inFlight atomic.Int32
+	// trouble is why a node last could not be used.
+	trouble atomic.Pointer[error]
+
+	mu        sync.Mutex // guards the fields below, and each node's region
+	nodes     map[string]*node
+	directory directory
+}
+
+// New returns a client. It connects in the background.
+func New(config Config) (*Client, error) {
+	config.Key = strings.TrimSpace(config.Key)
+	switch {
+	case len(config.Endpoints) == 0:
+		return nil, errors.New("pemba: the client needs at least one endpoint")
+	case config.Key == "":
+		return nil, errors.New("pemba: the client needs a key")
+	case config.Plaintext && config.TLS != nil:
+		return nil, errors.New("pemba: set either TLS or Plaintext")
+	}
+	c := &Client{config: config, nodes: map[string]*node{}, directory: newDirectory()}
+	c.config.Endpoints = nil
+	for _, endpoint := range config.Endpoints {
+		endpoint = strings.TrimSpace(endpoint)
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("pemba: the endpoint %q is not HOST:PORT", endpoint)
+		}
+		c.config.Endpoints = append(c.config.Endpoints, endpoint)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.mu.Lock()
+	err := c.reroute()
+	c.mu.Unlock()
+	if err != nil {
+		c.Close()
+		return nil, fmt.Errorf("pemba: %w", err)
+	}
+	return c, nil
+}
+
+// Close ends the client's connections. Checks in flight fail.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.running.Wait()
+}
+
+func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+	transport := credentials.NewTLS(c.config.TLS)
+	if c.config.Plaintext || c.config.TLS == nil && isLoopback(addr) {
+		transport = insecure.NewCredentials()
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithPerRPCCredentials(wire.Bearer(c.config.Key)),
+		grpc.WithStaticStreamWindowSize(1 << 20), // A window that adapts costs a ping for every batch.
+		grpc.WithStaticConnWindowSize(16 << 20),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minRedial, Multiplier: 2, Jitter: 0.2, MaxDelay: maxRedial},
+			MinConnectTimeout: greetTimeout,
+		}),
+	}
+	return grpc.NewClient("passthrough:///"+addr, append(options, c.config.DialOptions...)...)
+}
+
+// isLoopback reports whether HOST:PORT can only name the machine that dials it.
+func isLoopback(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	if err != nil {
+		return false
+	}
+	ip, err := netip.ParseAddr(host)
+	return host == "" || host == "localhost" || err == nil && (ip.IsLoopback() || ip.IsUnspecified())
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"hash/fnv"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"quillhouse.example/pemba/internal/checkstream"
+	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// A client keeps streams to one cell, and to this many nodes beyond it, so that they stay few in any cluster.
+const (
+	sparesAtHome   = 4
+	sparesInRegion = 2
+)
+
+// directory is what the nodes have said about their cluster.
+type directory struct {
+	cluster   string
+	encoded   []byte
+	placement *placement.Placement
+	// viaLoopback is set if the placement's loopback addresses are on this machine.
+	viaLoopback bool
+	// seed spreads clients over cells and spares.
+	seed int
+}
+
+func newDirectory() directory { return directory{seed: rand.IntN(1 << 20)} }
+
+// routes ranks the nodes that a client uses. It is immutable.
+type routes struct {
+	// cell shares the checks, spares are the rest of the home region, and far are elsewhere or unknown.
+	cell, spares, far []*node
+}
+
+// learn takes in a node's directory.
+func (c *Client) learn(from *node, message []byte) error {
+	said, err := checkstream.ReadDirectory(message)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	d := &c.directory
+	if d.cluster = cmp.Or(d.cluster, said.Cluster); d.cluster != said.Cluster {
+		return fault.Unavailable("it belongs to another cluster than the first node that answered")
+	}
+	if !bytes.Equal(d.encoded, said.Placement) {
+		p, err := placement.Decode(said.Placement)
+		if err != nil {
+			return err
+		}
+		d.placement, d.encoded, d.viaLoopback = p, said.Placement, isLoopback(from.addr)
+	}
+	if d.placement == nil {
+		return checkstream.ErrMalformed
+	}
+	if m := d.placement.Member(said.Node); m != nil {
+		from.region = m.Region
+	}
+	return c.reroute()
+}
+
+// reroute chooses the nodes to use, connects to those that are new, and lets go of the rest.
+func (c *Client) reroute() (err error) {
+	if c.ctx.Err() != nil {
+		return nil
+	}
+	home := c.home()
+	cell, spares, far := c.directory.choose(home)
+	for _, addr := range c.config.Endpoints {
+		if n := c.nodes[addr]; n != nil && home != "" && n.region == home {
+			spares = append(spares, addr)
+		} else {
+			far = append(far, addr)
+		}
+	}
+	used := map[string]*node{}
+	use := func(addrs []string) (nodes []*node) {
+		for _, addr := range addrs {
+			if used[addr] == nil && err == nil {
+				if used[addr], err = c.nodeAt(addr); err == nil {
+					nodes = append(nodes, used[addr])
+				}
+			}
+		}
+		return nodes
+	}
+	next := &routes{cell: use(cell), spares: use(spares), far: use(far)}
+	if err != nil {
+		return err
+	}
+	c.routes.Store(next)
+	for addr, n := range c.nodes {
+		if used[addr] == nil {
+			n.cancel()
+			delete(c.nodes, addr)
+		}
+	}
+	return nil
+}
+
+func (c *Client) home() string {
+	for _, addr := range c.config.Endpoints {
+		if n := c.nodes[addr]; n != nil && n.region != "" {
+			return n.region
+		}
+	}
+	return ""
+}
+
+func (c *Client) nodeAt(addr string) (*node, error) {
+	if n := c.nodes[addr]; n != nil {
+		return n, nil
+	}
+	conn, err := c.dial(addr)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	n := &node{client: c, addr: addr, conn: conn, cancel: cancel}
+	c.nodes[addr] = n
+	c.running.Go(func() { n.run(ctx) })
+	return n, nil
+}
+
+// choose returns the addresses for each rank of routes.
+func (d *directory) choose(home string) (cell, spares, far []string) {
+	if d.placement == nil {
+		return nil, nil, nil
+	}
+	for _, region := range d.placement.Regions() {
+		if region.Name != home {
+			far = append(far, d.some(d.addrs(region.Members), sparesInRegion)...)
+			continue
+		}
+		for i := 0; i < len(region.Cells) && len(cell) == 0; i++ {
+			cell = d.addrs(region.Cells[(d.seed+i)%len(region.Cells)].Current().Members())
+		}
+		spares = d.some(slices.DeleteFunc(d.addrs(region.Members), func(addr string) bool { return slices.Contains(cell, addr) }), sparesAtHome)
+	}
+	return cell, spares, far
+}
+
+// addrs leaves out addresses that would name this machine rather than the node's.
+func (d *directory) addrs(members []*placement.Member) (addrs []string) {
+	for _, m := range members {
+		if m.API != "" && m.State != placement.Out && (d.viaLoopback || !isLoopback(m.API)) {
+			addrs = append(addrs, m.API)
+		}
+	}
+	return addrs
+}
+
+// some returns a few addresses from all along a list, and so from different cells.
+func (d *directory) some(addrs []string, count int) (chosen []string) {
+	count = min(count, len(addrs))
+	for i := range count {
+		chosen = append(chosen, addrs[(d.seed+i*len(addrs)/count)%len(addrs)])
+	}
+	return chosen
+}
+
+// owner returns the place in the cell of the node that should get the checks of a resource.
+func (r *routes) owner(resource tuple.Object) int {
+	hash := fnv.New32a()
+	_, _ = hash.Write([]byte(resource.ID))
+	return int(hash.Sum32() >> 4)
+}
+
+// preferred yields the links that are up, best first. Each refusal moves the start one rank further away.
+func (r *routes) preferred(first, refusals int) iter.Seq[*link] {
+	return func(yield func(*link) bool) {
+		for rank := range 3 {
+			nodes, start := r.cell, first+refusals
+			switch (rank + refusals) % 3 {
+			case 1:
+				nodes = r.spares
+			case 2:
+				nodes, start = slices.SortedFunc(slices.Values(r.far), nearer), 0
+			}
+			for i := range nodes {
+				if l := nodes[(start+i)%len(nodes)].link.Load(); l != nil && !yield(l) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func nearer(a, b *node) int { return cmp.Compare(a.distance.Load(), b.distance.Load()) }
