@@ -132,13 +132,13 @@ func TestOneOfManyCreatesWins(t *testing.T) {
 func TestBulkCheckKeepsOrderAndItemErrors(t *testing.T) {
 	simulate(t, sharded, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 		at := wire.AtLeast(c.MustWrite(testcluster.Touch(anaViews, `doc:plan#viewer@user:cy[office:{"note":"x"}]`)))
-		req := &v1.BulkCheckPermissionRequest{Consistency: at}
+		var items []*v1.BulkCheckPermissionRequestItem
 		for _, text := range []string{anaMayView, "doc:plan#fly@user:ana", "doc:plan#view@user:bob", "doc:plan#view@user:cy"} {
 			r := relationship(text)
-			req.Items = append(req.Items, &v1.BulkCheckPermissionRequestItem{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject})
+			items = append(items, &v1.BulkCheckPermissionRequestItem{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject})
 		}
 		// The deprecated call goes through the current one, so this covers both.
-		pairs := must(v1.NewExperimentalServiceClient(c.Conn).BulkCheckPermission(t.Context(), req)).Pairs //nolint:staticcheck // Released clients call it.
+		pairs := must(v1.NewExperimentalServiceClient(c.Conn).BulkCheckPermission(t.Context(), &v1.BulkCheckPermissionRequest{Consistency: at, Items: items})).Pairs //nolint:staticcheck // Released clients call it.
 		if pairs[0].GetItem().GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION ||
 			pairs[1].GetError().GetCode() != int32(failed) || pairs[1].Request.Permission != "fly" ||
 			pairs[2].GetItem().GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION ||

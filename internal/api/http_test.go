@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -21,6 +22,7 @@ func TestHTTP(t *testing.T) {
 		web := cluster.Network.Host("web")
 		server, listener := &http.Server{Handler: cluster.Nodes[0].Node.API.HTTP()}, must(web.Listen("web"))
 		go func() { _ = server.Serve(listener) }()
+		defer time.Sleep(time.Second) // net/http lingers on a connection whose body it did not finish.
 		defer server.Close()
 		transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return web.Dial(ctx, "web") }}
 		defer transport.CloseIdleConnections()
