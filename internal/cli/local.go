@@ -6,12 +6,16 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/local"
 )
+
+// proxyThreads is enough for the proxy between regions. More would only spin between its messages.
+const proxyThreads = 4
 
 func newLocalCommand() *cobra.Command {
 	var (
@@ -26,6 +30,7 @@ func newLocalCommand() *cobra.Command {
 		Example: "  pemba local --key secret\n  pemba local --nodes 8 --pin us-east=0-15 --pin all=16-23",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			runtime.GOMAXPROCS(min(proxyThreads, runtime.GOMAXPROCS(0)))
 			options.Logger = newLogger(cmd)
 			options.Key = strings.TrimSpace(cmp.Or(options.Key, os.Getenv(keyVariable)))
 			options.Pins = map[string]string{}
