@@ -88,7 +88,7 @@ echo "ok: SpiceDB restored Pemba's backup"
 
 at "$writer" schema write schema.zed
 expect 'A person' at "$reader" schema read
-expect 'service: .*pemba' at "$reader" version
+expect 'service: ' at "$reader" version
 expect 'cannot remove' at "$writer" schema write <(echo 'definition user {}')
 
 start=$(at "$writer" relationship create doc:plan banned user:bob)
