@@ -44,14 +44,21 @@ func (f *memberFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.threads, "threads", 0, "threads to run (default one for each core)")
 }
 
-// cluster returns the config file, if there is one, with the flags applied.
-func (f *memberFlags) cluster() (file config.Cluster, err error) {
+// load returns the config file, if there is one, with --credentials applied.
+func (f *memberFlags) load() (file config.Cluster, err error) {
 	if f.configFile != "" {
-		if file, err = config.Load(f.configFile); err != nil {
-			return file, err
-		}
+		file, err = config.Load(f.configFile)
 	}
 	file.Credentials = cmp.Or(f.credentials, file.Credentials)
+	return file, err
+}
+
+// cluster is load for a process that must be told where the voters are.
+func (f *memberFlags) cluster() (config.Cluster, error) {
+	file, err := f.load()
+	if err != nil {
+		return file, err
+	}
 	if len(f.voters) > 0 {
 		file.Voters = nil
 	}

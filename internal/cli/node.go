@@ -48,13 +48,17 @@ func newNodeCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	return cmd
+}
+
+func (f *nodeFlags) register(cmd *cobra.Command) {
+	f.memberFlags.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.address, "address", "", "`HOST:PORT` at which the other processes reach this node")
 	flags.StringVar(&f.listen, "listen", "", "`HOST:PORT` at which clients reach it")
 	flags.StringVar(&f.machine, "machine", "", "name of the machine, if several nodes share it")
-	flags.IntVar(&f.cell, "cell", 0, "cell to join, for a node that the config file does not list")
+	flags.IntVar(&f.cell, "cell", placement.AnyCell, "cell to join, for a node that is new to a running cluster; -1 chooses one")
 	registerServingFlags(cmd, &f.serving)
-	return cmd
 }
 
 // members returns this node, and the nodes to start with if the cluster is new.
@@ -68,7 +72,7 @@ func (f *nodeFlags) members(file config.Cluster) (self placement.Member, initial
 	placement.AssignCells(initial, cmp.Or(file.Cells, config.DefaultCells))
 	i := slices.IndexFunc(initial, func(m placement.Member) bool { return m.Name == f.name })
 	if i < 0 {
-		i, initial = len(initial), append(initial, placement.Member{Name: f.name, Cell: f.cell})
+		i, initial = len(initial), append(initial, placement.Member{Name: f.name, Cell: max(f.cell, 0)})
 	}
 	m := &initial[i]
 	m.Region, m.Machine = cmp.Or(f.region, m.Region), cmp.Or(f.machine, m.Machine)
@@ -76,7 +80,10 @@ func (f *nodeFlags) members(file config.Cluster) (self placement.Member, initial
 	if m.Region == "" || m.Addr == "" || m.API == "" {
 		return self, nil, fmt.Errorf("no config file lists a node named %q, so it needs --region, --address and --listen", f.name)
 	}
-	return *m, initial, nil
+	// The file's cells are those of a new cluster. In a running one they may have changed.
+	self = *m
+	self.Cell = f.cell
+	return self, initial, nil
 }
 
 func (f *nodeFlags) overrideServing(file config.Cluster) config.Cluster {

@@ -51,7 +51,7 @@ func newRoot() *cobra.Command {
 
 	// Operating it.
 	root.AddCommand(newStatusCommand())
-	root.AddCommand(newCredentialsCommand())
+	root.AddCommand(newCredentialsCommand(), newJoinCommand(), newLeaveCommand())
 
 	// Working with data.
 	root.AddCommand(newValidateCommand())

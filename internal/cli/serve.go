@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/auth"
 	"quillhouse.example/pemba/internal/config"
 	"quillhouse.example/pemba/internal/node"
+	"quillhouse.example/pemba/internal/steward"
 )
 
 // drainTimeout is how long a stopping node lets its calls finish.
@@ -94,6 +95,10 @@ func runUntilStopped(ctx context.Context, s service, log *slog.Logger) error {
 			defer cancel()
 			n.Drain(ctx)
 		}
+	}
+	if errors.Is(s.Err(), steward.ErrLeft) {
+		log.Info(s.Err().Error())
+		return s.Close()
 	}
 	return cmp.Or(s.Err(), s.Close())
 }

@@ -153,3 +153,14 @@ func (v *voters) learn(via string, members []address) {
 	v.ranked = ranked
 	v.choose()
 }
+
+// Voters returns the addresses of the log's voters as last heard, nearest first.
+func (c *Client) Voters() []string {
+	c.voters.mu.Lock()
+	defer c.voters.mu.Unlock()
+	addrs := make([]string, len(c.voters.ranked))
+	for i, s := range c.voters.ranked {
+		addrs[i] = s.addr
+	}
+	return addrs
+}
