@@ -85,7 +85,7 @@ func TestTheWholeLanguage(t *testing.T) {
 func TestTextIsKeptInAFormThatZedReads(t *testing.T) {
 	for text, want := range map[string]string{
 		"\ufeff" + strings.ReplaceAll(full, "\n", "\r\n"): full,
-		"definition doc { relation parent: doc }":         "definition doc { relation parent: doc ; }",
+		"definition\u00a0doc { relation parent: doc }":    "definition doc { relation parent: doc ; }",
 	} {
 		if got := mustCompile(t, text).Text; got != want {
 			t.Errorf("got %q; want %q", got, want)
@@ -102,7 +102,7 @@ func TestErrorsGivePlaceAndCause(t *testing.T) {
 		{"defintion user {}", parse, "line 1, column 1: expected `definition` or `caveat`, found `defintion`"},
 		{"definition user {", parse, "line 1, column 18: expected `relation`, `permission` or `}`, found the end"},
 		{"definition User {}", parse, "line 1, column 12: `User` is not a valid name"},
-		{"definition\u00a0user {}", parse, "line 1, column 11: unexpected character U+00A0"},
+		{"definition\u200buser {}", parse, "line 1, column 11: unexpected character U+200B"},
 		{"/* é */ /* open", parse, "line 1, column 9: this comment is never closed"},
 		{"definition user {}\ndefinition user {}", parse, "line 2, column 12: the name `user` is declared twice"},
 		{"definition user {}\nuse self", parse, "line 2, column 1: `use` must come before"},

@@ -41,7 +41,19 @@ type lexer struct {
 	offset      int
 	at          position
 	mayEndThere bool // the previous token can end a statement
+	// mended is the text before the offset mendedTo, with its repairs.
+	mended   []byte
+	mendedTo int
 }
+
+// mend replaces a part of the text, beyond all earlier repairs. We accept no-break spaces, and
+// `{ relation a: b }` on one line, but zed, which compiles the text that we return, does not.
+func (l *lexer) mend(offset, sizeBytes int, with string) {
+	l.mended = append(append(l.mended, l.text[l.mendedTo:offset]...), with...)
+	l.mendedTo = offset + sizeBytes
+}
+
+func (l *lexer) strictText() string { return string(l.mended) + l.text[l.mendedTo:] }
 
 func (l *lexer) rest() string { return l.text[l.offset:] }
 
@@ -92,9 +104,12 @@ func inWord(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsD
 func (l *lexer) skipSpace() (string, error) {
 	var lines []string
 	for rest := l.rest(); rest != ""; rest = l.rest() {
-		switch {
-		case rest[0] == ' ', rest[0] == '\t', rest[0] == '\n' && !l.mayEndThere:
+		switch r, size := utf8.DecodeRuneInString(rest); {
+		case r == ' ', r == '\t', r == '\n' && !l.mayEndThere:
 			l.take(1)
+		case r != '\n' && unicode.IsSpace(r):
+			l.mend(l.offset, size, " ")
+			l.take(size)
 		case strings.HasPrefix(rest, "//"):
 			line, _, _ := strings.Cut(rest, "\n")
 			lines = append(lines, strings.TrimSpace(l.take(len(line))))

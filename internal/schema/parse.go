@@ -1,9 +1,6 @@
 package schema
 
-import (
-	"regexp"
-	"strings"
-)
+import "regexp"
 
 var (
 	relationName = regexp.MustCompile(`^[a-z][a-z0-9_]{1,62}[a-z0-9]$`)
@@ -44,8 +41,6 @@ type parser struct {
 	err   error
 	flags map[string]bool // from `use` lines
 	names map[string]bool // of definitions, caveats and partials, which share one space
-	// unterminated holds the offsets of closing braces that directly follow a statement.
-	unterminated []int
 }
 
 func parse(text string) (*file, error) {
@@ -73,20 +68,8 @@ func parse(text string) (*file, error) {
 			p.fail(start, "expected `definition` or `caveat`, found %s", start)
 		}
 	}
-	f.text = terminated(text, p.unterminated)
+	f.text = p.lexer.strictText()
 	return f, p.err
-}
-
-// terminated puts a semicolon at each offset. We accept `{ relation a: b }` on one line, but zed,
-// which compiles the text that we return, does not.
-func terminated(text string, offsets []int) string {
-	var out strings.Builder
-	done := 0
-	for _, offset := range offsets {
-		out.WriteString(text[done:offset] + "; ")
-		done = offset
-	}
-	return out.String() + text[done:]
 }
 
 func (p *parser) advance() {
@@ -227,7 +210,7 @@ func (p *parser) member() member {
 	}
 	m.sizeBytes = p.token.offset - start.offset
 	if p.token.text == "}" {
-		p.unterminated = append(p.unterminated, p.token.offset)
+		p.lexer.mend(p.token.offset, 0, "; ")
 	} else if !p.acceptTerminator() {
 		p.fail(p.token, "expected the end of the line, found %s", p.token)
 	}

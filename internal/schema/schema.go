@@ -13,7 +13,7 @@ import (
 
 // Schema is a compiled, well-typed schema.
 type Schema struct {
-	// Text is the source, without a byte order mark and with plain line feeds.
+	// Text is the source, in a form that zed reads too: no byte order mark, plain line feeds and spaces.
 	Text        string
 	Definitions []*Definition
 	Caveats     []*Caveat
