@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // callTimeout bounds one try of a standard call. It is longer than a node waits for the log.
@@ -52,7 +54,7 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 }
 
 func (c *Client) awaitLink(ctx context.Context, refusals int) (*link, error) {
-	for expires := time.Now().Add(checkTimeout); ctx.Err() == nil; sleep(ctx, waitForNode) {
+	for expires := time.Now().Add(checkTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
 		for l := range c.routes.Load().preferred(rand.IntN(1<<20), refusals) {
 			return l, nil
 		}

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // A node that is down is tried again after a pause that doubles between these.
@@ -28,26 +30,17 @@ type node struct {
 
 // run connects again and again until ctx ends.
 func (n *node) run(ctx context.Context) {
-	for pause := minRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
+	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
 		greeted, err := newLink(ctx, n).run()
 		if ctx.Err() == nil {
 			trouble := status.Errorf(status.Code(err), "%s: %s", n.addr, status.Convert(err).Message())
 			n.client.trouble.Store(&trouble)
 		}
 		if greeted {
-			pause = minRedial
+			wait = minRedial
 		}
-		sleep(ctx, pause)
+		pause.For(ctx, wait)
 	}
-	sleep(n.client.ctx, callTimeout) // The node has left the routes, but may have writes to finish.
+	pause.For(n.client.ctx, callTimeout) // The node has left the routes, but may have writes to finish.
 	_ = n.conn.Close()
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -130,7 +131,7 @@ func (c *Client) insist(ctx context.Context, method string, req request) (r repl
 		if definite(err) {
 			return reply{}, resent, change.Restore(err)
 		}
-		if !sleep(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return reply{}, resent, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), voter.addr)
 		}
 	}

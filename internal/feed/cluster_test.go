@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/netem"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter"
 )
@@ -190,7 +191,7 @@ func (c *cluster) keepWriting(n *node, interval time.Duration) (stop func() int6
 	var writers sync.WaitGroup
 	var count int64
 	writers.Go(func() {
-		for ; sleep(ctx, interval); count++ {
+		for ; pause.For(ctx, interval); count++ {
 			writers.Go(func() { c.write(n) })
 		}
 	})

@@ -9,9 +9,7 @@
 package feed
 
 import (
-	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -80,19 +78,4 @@ func definite(err error) bool {
 	}
 	code := fault.From(err).Code
 	return code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

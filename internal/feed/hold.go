@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/voter"
 )
 
@@ -29,13 +30,13 @@ func (s *Server) holdAcknowledgement(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
 		hold = min(hold, deadline.Sub(now)/2)
 	}
-	sleep(ctx, hold)
+	pause.For(ctx, hold)
 }
 
 // keepMeasuring keeps the hold current. News of a commit leaves the leader for all voters at once,
 // so this voter hears it earlier than the farthest by half the difference of their round trips.
 func (s *Server) keepMeasuring() {
-	for ok := true; ok; ok = sleep(s.ctx, measureInterval) {
+	for ok := true; ok; ok = pause.For(s.ctx, measureInterval) {
 		status := s.log.Status()
 		s.alone.Store(len(status.Peers) <= 1)
 		if s.alone.Load() {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -37,7 +38,7 @@ func (c *Client) keepProving() {
 		if c.proofs.live.Load() == nil && len(addrs) == 1 {
 			interval = retryPause // The only voter may be starting in this very process.
 		}
-		if !sleep(c.ctx, interval) {
+		if !pause.For(c.ctx, interval) {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter"
 )
@@ -107,13 +108,13 @@ func (s *Server) pump() {
 		switch {
 		case errors.Is(err, change.ErrTrimmed):
 			s.skipToHead()
-			sleep(s.ctx, retryPause)
+			pause.For(s.ctx, retryPause)
 		case err != nil:
-			sleep(s.ctx, retryPause)
+			pause.For(s.ctx, retryPause)
 		default:
 			s.window.add(batch{after, last, records})
 			if len(records) < batchBytes/2 && !s.alone.Load() {
-				sleep(s.ctx, pushGap)
+				pause.For(s.ctx, pushGap)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -99,7 +100,7 @@ func (ss *subscriptions) run() {
 				wanted, ss.best = wanted+1, -1
 			}
 		case revision := <-ss.expected:
-			sleep(ctx, relayGrace)
+			pause.For(ctx, relayGrace)
 			wanted = ss.needed(revision)
 		}
 	}
@@ -141,7 +142,7 @@ func (ss *subscriptions) subscribe(ctx context.Context, opened *sync.WaitGroup, 
 
 // keep receives from one upstream until ctx ends, connecting again whenever it must.
 func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
-	for pause := time.Duration(0); ctx.Err() == nil; {
+	for backoff := time.Duration(0); ctx.Err() == nil; {
 		upstream := choice{addr: s.addr, ctx: ctx}
 		if s.addr == theVoter {
 			upstream = ss.client.voters.current()
@@ -150,12 +151,12 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		stop := context.AfterFunc(upstream.ctx, cancel)
 		err := ss.receive(attempt, upstream.addr, s)
 		if s.failed.Swap(true) {
-			pause = min(pause+retryPause, maxRedialPause)
-		} else if pause = 0; attempt.Err() == nil {
+			backoff = min(backoff+retryPause, maxRedialPause)
+		} else if backoff = 0; attempt.Err() == nil {
 			ss.client.logger.Info("not receiving the log", "from", upstream.addr, "error", err)
 			offer(ss.changed, struct{}{})
 		}
-		sleep(attempt, pause)
+		pause.For(attempt, backoff)
 		stop()
 		cancel()
 	}
