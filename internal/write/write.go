@@ -19,6 +19,7 @@ import (
 
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -104,10 +105,7 @@ func (w *Writer) newer(ctx context.Context, try int) (*replica.Snapshot, error) 
 	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if try > 0 {
-		select {
-		case <-time.After(rand.N(min(firstBackoff<<try, maxBackoff))):
-		case <-bounded.Done():
-		}
+		pause.For(bounded, rand.N(min(firstBackoff<<try, maxBackoff)))
 	}
 	snap, err := w.graph.Sync(bounded)
 	if err != nil && ctx.Err() == nil {

@@ -31,7 +31,7 @@ as_postgres "$pg_bin/pg_ctl" -s -w -D "$dir/pg/data" -l "$dir/pg/log" start -o \
 	"-h 127.0.0.1 -p $((port + 3)) -k $dir/pg -c track_commit_timestamp=on -c shared_buffers=2GB -c random_page_cost=1.1 -c autovacuum_naptime=1s"
 
 datastore=(--datastore-engine postgres --datastore-conn-uri "postgres://postgres@127.0.0.1:$((port + 3))/postgres?sslmode=disable")
-spicedb datastore migrate head "${datastore[@]}" --skip-release-check --log-level error
+spicedb datastore migrate head "${datastore[@]}" --skip-release-check >"$dir/migrate.log" 2>&1
 spicedb serve "${datastore[@]}" --grpc-preshared-key $key --grpc-addr "127.0.0.1:$((port + 1))" \
 	--http-enabled --http-addr "127.0.0.1:$((port + 2))" --metrics-enabled=false \
 	--telemetry-endpoint "" --skip-release-check --log-level error >"$dir/spicedb.log" 2>&1 &

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -83,40 +84,61 @@ func (o *outcome) add(reply proto.Message) {
 	})
 }
 
-// A transport makes one call. It stops after stopAfter replies, unless that is zero.
+// A transport makes one call, leaving the client's own encoding and decoding out of the time.
+// It stops after stopAfter replies, unless that is zero.
 type transport func(s *server, ctx context.Context, method protoreflect.MethodDescriptor, req proto.Message, stopAfter int) (outcome, error)
 
+// verbatim is a gRPC codec for messages that are encoded before the clock starts and decoded after it stops.
+type verbatim struct{}
+
+func (verbatim) Name() string { return "proto" }
+
+func (verbatim) Marshal(v any) (mem.BufferSlice, error) {
+	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
+}
+
+func (verbatim) Unmarshal(data mem.BufferSlice, v any) error {
+	*v.(*[]byte) = data.Materialize()
+	return nil
+}
+
 func (s *server) overGRPC(ctx context.Context, method protoreflect.MethodDescriptor, req proto.Message, stopAfter int) (o outcome, err error) {
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", s.authorization))
-	defer cancel()
-	desc := &grpc.StreamDesc{ServerStreams: method.IsStreamingServer(), ClientStreams: method.IsStreamingClient()}
-	empty := newReply(method).ProtoReflect()
-	start := time.Now()
-	stream, err := s.conn.NewStream(ctx, desc, fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()))
+	body, err := proto.Marshal(req)
 	if err != nil {
 		return o, err
 	}
-	if err := errors.Join(stream.SendMsg(req), stream.CloseSend()); err != nil {
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", s.authorization))
+	defer cancel()
+	desc := &grpc.StreamDesc{ServerStreams: method.IsStreamingServer(), ClientStreams: method.IsStreamingClient()}
+	start := time.Now()
+	stream, err := s.conn.NewStream(ctx, desc, fmt.Sprintf("/%s/%s", method.Parent().FullName(), method.Name()), grpc.ForceCodecV2(verbatim{}))
+	if err != nil {
 		return o, err
 	}
-	var replies []proto.Message
-	for stopAfter == 0 || len(replies) < stopAfter {
-		reply := empty.New().Interface()
-		if err := stream.RecvMsg(reply); errors.Is(err, io.EOF) {
+	if err := errors.Join(stream.SendMsg(body), stream.CloseSend()); err != nil {
+		return o, err
+	}
+	var messages [][]byte
+	for stopAfter == 0 || len(messages) < stopAfter {
+		var message []byte
+		if err := stream.RecvMsg(&message); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
 			return o, err
 		}
-		replies = append(replies, reply)
+		messages = append(messages, message)
 	}
 	o.elapsed = time.Since(start)
-	for _, reply := range replies {
+	for _, message := range messages {
+		reply := newReply(method)
+		if err := proto.Unmarshal(message, reply); err != nil {
+			return o, err
+		}
 		o.add(reply)
 	}
 	return o, nil
 }
 
-// overHTTP leaves the client's own work on JSON out of the time.
 func (s *server) overHTTP(ctx context.Context, method protoreflect.MethodDescriptor, req proto.Message, stopAfter int) (o outcome, err error) {
 	body, err := protojson.Marshal(req)
 	if err != nil {
