@@ -48,12 +48,7 @@ func newLeaveCommand() *cobra.Command {
 			if len(seeds) == 0 {
 				return errors.New("say where a running node is, with --seed or --config")
 			}
-			file.Proxy = "" // The proxy stands between the cluster's own processes.
-			host, err := f.host(cmd, file, "leave", "")
-			if err != nil {
-				return err
-			}
-			endpoint, err := mesh.Listen(host.Network, "", host.Credentials)
+			endpoint, err := f.operate(cmd, file)
 			if err != nil {
 				return err
 			}

@@ -32,14 +32,20 @@ type memberFlags struct {
 	threads     int
 }
 
-func (f *memberFlags) register(cmd *cobra.Command) {
+// registerCluster adds the flags that find a cluster, which are all that an operator's command needs.
+func (f *memberFlags) registerCluster(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.configFile, "config", "", "YAML `FILE` that describes the cluster")
+	flags.StringVar(&f.credentials, "credentials", "", "`DIR` that 'pemba credentials' wrote")
+	flags.StringToStringVar(&f.voters, "voters", nil, "the voters, as `REGION=HOST:PORT,...`; each is named REGION-log")
+}
+
+func (f *memberFlags) register(cmd *cobra.Command) {
+	f.registerCluster(cmd)
+	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "this process's name")
 	flags.StringVar(&f.region, "region", "", "this process's region")
 	flags.StringVar(&f.data, "data", "", "`DIR` that holds this process's data")
-	flags.StringVar(&f.credentials, "credentials", "", "`DIR` that 'pemba credentials' wrote")
-	flags.StringToStringVar(&f.voters, "voters", nil, "the voters, as `REGION=HOST:PORT,...`; each is named REGION-log")
 	flags.StringVar(&f.bind, "bind", "", "`HOST` to listen on, such as 0.0.0.0, if others reach this process by another")
 	flags.IntVar(&f.threads, "threads", 0, "threads to run (default one for each core)")
 }
@@ -92,6 +98,16 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 		host.Network = mesh.Proxied{Proxy: file.Proxy, Caller: name}
 	}
 	return host, nil
+}
+
+// operate returns an endpoint from which an operator's command calls the cluster's processes.
+func (f *memberFlags) operate(cmd *cobra.Command, file config.Cluster) (*mesh.Endpoint, error) {
+	file.Proxy = "" // The proxy stands between the cluster's own processes.
+	host, err := f.host(cmd, file, "operator", "")
+	if err != nil {
+		return nil, err
+	}
+	return mesh.Listen(host.Network, "", host.Credentials)
 }
 
 // bindAddress returns where to listen so as to be reached at address.

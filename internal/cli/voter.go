@@ -42,5 +42,6 @@ func newVoterCommand() *cobra.Command {
 		},
 	}
 	member.register(cmd)
+	cmd.AddCommand(newVoterAddCommand(), newVoterRemoveCommand(), newVoterOverrideCommand())
 	return cmd
 }

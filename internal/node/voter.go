@@ -10,7 +10,6 @@ import (
 
 	"quillhouse.example/pemba/internal/feed"
 	"quillhouse.example/pemba/internal/mesh"
-	"quillhouse.example/pemba/internal/status"
 	"quillhouse.example/pemba/internal/voter"
 )
 
@@ -75,7 +74,6 @@ func (v *Voter) assemble(c VoterConfig) error {
 	}
 	v.closeAtEnd(v.Log.Close)
 	v.closeAtEnd(feed.Serve(endpoint, v.Log).Close)
-	status.ServeVoter(endpoint, v.Log)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	return nil
 }

@@ -16,16 +16,10 @@ import (
 )
 
 const (
-	voterMethod  = "status.voter"
 	voterTimeout = 1500 * time.Millisecond
 	// gatherTimeout outlasts a survey of a region whose nodes are silent.
 	gatherTimeout = 10 * time.Second
 )
-
-// ServeVoter lets nodes ask a voter for its state.
-func ServeVoter(endpoint *mesh.Endpoint, v *voter.Voter) {
-	mesh.Handle(endpoint, voterMethod, func(context.Context, struct{}) (voter.Status, error) { return v.Status(), nil })
-}
 
 // Config is what a Gatherer is made from.
 type Config struct {
@@ -131,7 +125,7 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if s, err := mesh.Call[struct{}, voter.Status](ctx, g.config.Endpoint, m.Addr, voterMethod, struct{}{}); err == nil {
+			if s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr); err == nil {
 				answers[i] = &s
 			}
 		})

@@ -2,6 +2,7 @@ package testcluster
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +22,8 @@ type Process struct {
 	Voter *node.Voter
 	// Disk may be replaced while the process is stopped, by an empty one or an old copy.
 	Disk *vfs.MemFS
-	// Clock is a voter's wall clock from its next start, or nil for the true time.
-	Clock func() time.Time
+	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
+	Skew atomic.Int64
 
 	cluster *Cluster
 	isVoter bool
@@ -54,7 +55,7 @@ func (p *Process) Start() {
 	host := node.Host{FS: p.Disk, Dir: "data", Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name)}
 	var err error
 	if p.isVoter {
-		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.Clock})
+		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock})
 	} else {
 		p.Node, err = p.startNode(host)
 	}
@@ -62,6 +63,8 @@ func (p *Process) Start() {
 		c.t.Fatalf("start %s: %v", p.Name, err)
 	}
 }
+
+func (p *Process) clock() time.Time { return time.Now().Add(time.Duration(p.Skew.Load())) }
 
 func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	c := p.cluster

@@ -26,6 +26,11 @@ const (
 	adminPause   = 250 * time.Millisecond
 )
 
+// FetchStatus returns the Status of the voter at a mesh address.
+func FetchStatus(ctx context.Context, e *mesh.Endpoint, addr string) (Status, error) {
+	return mesh.Call[struct{}, Status](ctx, e, addr, statusMethod, struct{}{})
+}
+
 func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	run := func(ctx context.Context, step func(*core) error) (struct{}, error) {
 		_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, step(c)) })

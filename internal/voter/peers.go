@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter/recovery"
 )
@@ -119,7 +121,7 @@ func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *lin
 }
 
 func (c *core) tickPeers() {
-	if c.ticks%pingTicks != 0 && c.standing == recovery.Sound {
+	if c.ticks%pingTicks != 0 && c.standing == recovery.Sound && c.leader != raft.None {
 		return
 	}
 	for id, p := range c.peers {

@@ -107,7 +107,8 @@ func (c *core) rejoin(term uint64, floor recovery.Position, founding bool) {
 		c.stop(err)
 		return
 	}
-	c.floor, c.term, c.silentTicks = floor, w.HardState.GetTerm(), campaignTicks-1
+	// The first campaign waits a moment, for the voters to agree on their order.
+	c.floor, c.term, c.silentTicks = floor, w.HardState.GetTerm(), campaignTicks-staggerTicks
 }
 
 func (c *core) raftConfig() *raft.Config {

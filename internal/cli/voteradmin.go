@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/voter"
+)
+
+// adminCommand makes a command that operates a running log. It gets the voters that the flags list.
+func adminCommand(cmd *cobra.Command, run func(ctx context.Context, admin voter.Admin, listed []voter.Member, args []string) (string, error)) *cobra.Command {
+	var f memberFlags
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := f.cluster()
+		if err != nil {
+			return err
+		}
+		endpoint, err := f.operate(cmd, file)
+		if err != nil {
+			return err
+		}
+		defer endpoint.Close()
+		admin, listed := voter.Admin{Endpoint: endpoint}, votersOf(file)
+		for _, m := range listed {
+			admin.Addrs = append(admin.Addrs, m.Addr)
+		}
+		outcome, err := run(cmd.Context(), admin, listed, args)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), outcome)
+		}
+		return err
+	}
+	f.registerCluster(cmd)
+	return cmd
+}
+
+func newVoterAddCommand() *cobra.Command {
+	var replace string
+	cmd := adminCommand(&cobra.Command{
+		Use:   "add NAME",
+		Short: "Make a running voter a member of the log, perhaps in place of another",
+		Long: "Make a running voter a member of the log. List it in the config file and start it first. The command waits until it\n" +
+			"has caught up and votes, and the voter that it replaces, alive or not, has left. Writes go on throughout.\n\n" +
+			"A voter that keeps the name of a lost one needs no command: start it with an empty disk, at any address.",
+		Example: "  pemba voter add north-log --replace west-log --config cluster.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, admin voter.Admin, listed []voter.Member, args []string) (string, error) {
+		i := slices.IndexFunc(listed, func(m voter.Member) bool { return m.Name == args[0] })
+		if i < 0 {
+			return "", fmt.Errorf("%s is not among the voters that are listed: add it to them, and start it", args[0])
+		}
+		if replace == args[0] {
+			return "", errors.New("a voter that keeps its name only needs to be started, even with an empty disk")
+		}
+		return args[0] + " is a member of the log.", admin.Reseat(ctx, voter.Reseat{Add: &listed[i], Remove: replace})
+	})
+	cmd.Flags().StringVar(&replace, "replace", "", "`NAME` of the voter that is to leave")
+	return cmd
+}
+
+func newVoterRemoveCommand() *cobra.Command {
+	return adminCommand(&cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Remove a voter, alive or not, from the log",
+		Example: "  pemba voter remove west-log --config cluster.yaml",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, args []string) (string, error) {
+		return args[0] + " has left the log, and can be stopped.", admin.Reseat(ctx, voter.Reseat{Remove: args[0]})
+	})
+}
+
+func newVoterOverrideCommand() *cobra.Command {
+	var acceptLoss bool
+	cmd := adminCommand(&cobra.Command{
+		Use:   "override",
+		Short: "Start the log although too few voters are left to vouch for those that restarted",
+		Long: "A restarted voter cannot tell whether its disk is an old copy, so it waits for three of the other four to vouch for it.\n" +
+			"This command lets any majority go on instead. It loses nothing if none of their disks was restored from a copy.",
+		Example: "  pemba voter override --config cluster.yaml",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
+		leader, err := admin.Override(ctx, acceptLoss)
+		return fmt.Sprintf("The log runs, led by %s.", leader.Name), err
+	})
+	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on even though most voters have lost their data, and perhaps the newest writes")
+	return cmd
+}
