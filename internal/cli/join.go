@@ -49,7 +49,7 @@ func newJoinCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
-	cmd.Flags().StringVar(&seed, "seed", "", "`HOST:PORT` at which the other processes reach any running node")
+	cmd.Flags().StringVar(&seed, "seed", "", "`HOST:PORT` at which the other processes reach any running node or voter")
 	cmd.MarkFlagsMutuallyExclusive("seed", "voters")
 	return cmd
 }

@@ -121,7 +121,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.run(n.Replica.Run)
 	n.run(n.Steward.Run)
-	n.answerAsSeed(endpoint)
+	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
 	n.parts.Go(func() { n.Meter.Run(n.ctx) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil

@@ -20,7 +20,7 @@ const (
 	introductionFormat = 1
 )
 
-// Introduction is what a new node needs to learn from any running one.
+// Introduction is what a new node needs to learn from any running node or voter.
 type Introduction struct {
 	Format int    `json:"format"`
 	Region string `json:"region"`
@@ -28,13 +28,13 @@ type Introduction struct {
 	Voters []string `json:"voters"`
 }
 
-func (n *Node) answerAsSeed(endpoint *mesh.Endpoint) {
+func answerAsSeed(endpoint *mesh.Endpoint, region string, voters func() []string) {
 	mesh.Handle(endpoint, introduceMethod, func(context.Context, struct{}) (Introduction, error) {
-		return Introduction{Format: introductionFormat, Region: n.Replica.Routes().Self.Region, Voters: n.Feed.Voters()}, nil
+		return Introduction{Format: introductionFormat, Region: region, Voters: voters()}, nil
 	})
 }
 
-// Introduce asks the node at a seed address about its cluster. If that fails, it returns the answer that an
+// Introduce asks the process at a seed address about its cluster. If that fails, it returns the answer that an
 // earlier call kept in the host's directory.
 func (h Host) Introduce(ctx context.Context, seed string) (Introduction, error) {
 	endpoint, err := mesh.Listen(h.Network, "", h.Credentials)
@@ -50,8 +50,8 @@ func (h Host) Introduce(ctx context.Context, seed string) (Introduction, error) 
 	}
 	introduction, keptErr := h.kept()
 	if keptErr != nil {
-		return introduction, fmt.Errorf("the seed %s did not answer; it must be a running node's address for other processes, "+
-			"not its port for clients: %w", seed, err)
+		return introduction, fmt.Errorf("the seed %s did not answer; it must be the address at which other processes reach "+
+			"a running node or voter, not a port for clients: %w", seed, err)
 	}
 	h.Logger.Warn("the seed did not answer, so the voters are taken from an earlier start", "seed", seed, "error", err)
 	return introduction, nil

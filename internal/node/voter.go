@@ -75,5 +75,13 @@ func (v *Voter) assemble(c VoterConfig) error {
 	v.closeAtEnd(v.Log.Close)
 	v.closeAtEnd(feed.Serve(endpoint, v.Log).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
+	region := v.Log.Status().Region
+	answerAsSeed(endpoint, region, func() []string {
+		var members []voter.Member
+		for _, peer := range v.Log.Status().Peers {
+			members = append(members, peer.Member)
+		}
+		return nearestFirst(members, region)
+	})
 	return nil
 }

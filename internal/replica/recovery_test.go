@@ -67,6 +67,9 @@ func TestANodeRecoversFromAnyDisk(t *testing.T) {
 						c.AwaitTrimmed(missed)
 					}
 					swap(t, victim, old)
+					for _, peer := range c.Nodes[:3] {
+						c.Network.Delay(peer.Name, victim.Name, 500*time.Millisecond) // So that writes overlap the copy.
+					}
 					stop := ledger.Busy(c.Nodes[:3]...)
 					victim.Start()
 					c.AwaitSettled()
@@ -156,5 +159,26 @@ func TestADiskOfAnotherClusterIsRefused(t *testing.T) {
 		if r := p.Node.Replica; !strings.Contains(p.Node.Err().Error(), "belongs to cluster") || r.Head().Revision != 0 || !r.Routes().Served().Empty() {
 			t.Errorf("the node stopped with %q, at revision %d", p.Node.Err(), r.Head().Revision)
 		}
+	})
+}
+
+func TestANodeThatMissedAnImportRefills(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, func(t *testing.T, c *testcluster.Cluster) {
+		source, victim := c.Nodes[0], c.Nodes[1]
+		ledger := testcluster.NewLedger(source)
+		ledger.Write(5)
+		victim.Crash()
+		imported := ledger.Import(12_000) // Too many to go through the log.
+		ledger.Write(5)
+
+		c.Network.Cut(victim.Name, source.Name)
+		victim.Start()
+		if err := ledger.Compare(victim, snapshotAt(t, victim, imported)); err == nil {
+			t.Error("a node that can reach no copy of the import read its snapshot")
+		}
+		c.Network.Heal(victim.Name, source.Name)
+		c.AwaitSettled()
+		source.Crash()
+		ledger.Verify(victim)
 	})
 }

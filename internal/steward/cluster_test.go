@@ -47,7 +47,10 @@ func placementOf(c *testcluster.Cluster) *placement.Placement {
 }
 
 func awaitState(c *testcluster.Cluster, p *testcluster.Process, want placement.State) {
-	c.Await(p.Name+" to be "+want.String(), func() bool { return placementOf(c).Member(p.Name).State == want })
+	c.Await(p.Name+" to be "+want.String(), func() bool {
+		m := placementOf(c).Member(p.Name)
+		return m != nil && m.State == want
+	})
 }
 
 func TestARegionGrowsAndShrinksUnderLoad(t *testing.T) {
@@ -222,5 +225,17 @@ func TestARunningNodeKeepsItsName(t *testing.T) {
 		rival.Start()
 		c.Await("the new address", func() bool { return placementOf(c).Member(owner.Name).Addr == rival.Addr })
 		ledger.Verify(c.Nodes[0])
+	})
+}
+
+func TestImportsDuringAMove(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2}, func(_ *testing.T, c *testcluster.Cluster, ledger *testcluster.Ledger) {
+		ledger.Import(11_000)
+		joiner := c.AddNode("joiner", "us-east", 0)
+		awaitState(c, joiner, placement.Joining)
+		ledger.Import(11_000)
+		c.AwaitSettled()
+		ledger.Import(11_000) // The sources still linger on the slots that moved.
+		ledger.Verify(joiner)
 	})
 }

@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
 	"quillhouse.example/pemba/internal/reference"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/wire"
 )
 
 // LedgerSchema is the schema that a Ledger writes under.
@@ -49,12 +53,39 @@ func (l *Ledger) Write(n int) (revision tuple.Revision) {
 			l.t.Errorf("write: %v", err)
 			return revision
 		}
-		revision = Revision(token)
-		l.mu.Lock()
-		l.history.Apply(revision, updates)
-		l.revisions = append(l.revisions, revision)
-		l.mu.Unlock()
+		revision = l.record(token, updates)
 	}
+	return revision
+}
+
+// Import adds n relationships in one bulk import, and returns its revision.
+func (l *Ledger) Import(n int) tuple.Revision {
+	l.t.Helper()
+	updates, request := make([]tuple.Update, n), &v1.ImportBulkRelationshipsRequest{}
+	for i := range updates {
+		updates[i].Tuple = tuple.MustParse(fmt.Sprintf("doc:%x#viewer@user:%d", l.random.Uint64(), i))
+	}
+	converted, err := wire.Updates(updates)
+	for _, u := range converted {
+		request.Relationships = append(request.Relationships, u.Relationship)
+	}
+	stream, openErr := l.client.ImportBulkRelationships(l.t.Context())
+	if err = cmp.Or(err, openErr); err == nil {
+		_ = stream.Send(request) // CloseAndRecv gives the cause of a failure.
+		_, err = stream.CloseAndRecv()
+	}
+	if err != nil {
+		l.t.Fatalf("import: %v", err)
+	}
+	return l.record(&v1.ZedToken{Token: stream.Trailer().Get("pemba-written-at")[0]}, updates)
+}
+
+func (l *Ledger) record(token *v1.ZedToken, updates []tuple.Update) tuple.Revision {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	revision := Revision(token)
+	l.history.Apply(revision, updates)
+	l.revisions = append(l.revisions, revision)
 	return revision
 }
 
