@@ -55,10 +55,12 @@ func (p *pipe) recv() (frame []byte, _ error) {
 
 func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
 	spool := s.NewSpool(testCluster)
-	defer func() { check(spool.Close()) }()
+	defer spool.Close()
 	spool.limit = max(len(tuples)*20, 512)
 	for i := range tuples {
-		check(spool.Add(&tuples[i]))
+		if err := spool.Add(&tuples[i]); err != nil {
+			return err
+		}
 	}
 	var frames pipe
 	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must(SelectRows(nil, frame, &share.Slots))) })

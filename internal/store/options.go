@@ -17,7 +17,7 @@ const (
 	tableBytes         = 32 << 20
 )
 
-func pebbleOptions(config Config, failure *disk.Guard) *pebble.Options {
+func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions) *pebble.Options {
 	memory := cmp.Or(config.MemoryBytes, defaultMemoryBytes)
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
@@ -31,13 +31,20 @@ func pebbleOptions(config Config, failure *disk.Guard) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       200,
-		LBaseMaxBytes:               512 << 20,
+		LBaseMaxBytes:               64 << 20,
 		FlushSplitBytes:             tableBytes,
 		MaxOpenFiles:                16384,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	failure.Watch(o, config.FS, config.Logger)
-	o.Experimental.EnableValueBlocks = func() bool { return false }
+	// Pebble takes the rows of one prefix for versions of one key, and would store all values but the first apart.
+	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
+	// Rows share long runs of key with their neighbours, which only the older block format exploits.
+	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	// If the write-ahead log named a table that is damaged, Open would try to flush it for ever.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.ReadSamplingMultiplier = -1
 	for i := range o.Levels {
 		o.TargetFileSizes[i] = tableBytes
@@ -45,9 +52,12 @@ func pebbleOptions(config Config, failure *disk.Guard) *pebble.Options {
 			BlockSize:      4 << 10,
 			IndexBlockSize: 256 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
-			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
+			Compression: func() *sstable.CompressionProfile {
+				return sstable.SnappyCompression
+			},
 		}
 	}
 	o.EnsureDefaults()
+	o.Experimental.CompactionScheduler = compactions
 	return o
 }

@@ -96,6 +96,16 @@ func isRow(key []byte) bool {
 	return prefixLen(key)+versionBytes < len(key) && key[0] <= byte(BySubject)
 }
 
+// isSound reports whether a row from another node is well formed, and in one of the slots.
+func isSound(position Position, value []byte, slots *ident.SlotSet) bool {
+	if !isRow(position) || !slots.Has(anchorOf(position).Slot()) ||
+		position[len(position)-1] != 0 || bytes.Count(position[prefixLen(position):], []byte{0}) != 4 {
+		return false
+	}
+	_, _, err := decodeValue(value)
+	return err == nil || len(value) == 0
+}
+
 // slotStart returns the least key of a slot within the type of key. The slot may be one past the last.
 func slotStart(key []byte, slot ident.Slot) []byte {
 	start := bytes.Clone(key[:typeLen(key)])

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -52,6 +53,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 		return err
 	}
 	defer s.gate.leave()
+	s.holdCompactions()
 	staged := &stagedShare{manifest: manifest{Format: format, Share: share}, tag: s.shares.newTag()}
 	dir := s.shareDir(staged.tag)
 	if err := s.failure.Check(s.fs.MkdirAll(dir, 0o700)); err != nil {
@@ -63,7 +65,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	}}
 	var key []byte
 	_, err = receive(ctx, recv, func(position, value []byte) error {
-		if !isRow(position) || !share.Slots.Has(anchorOf(position).Slot()) {
+		if !isSound(position, value, &share.Slots) {
 			return errBadTransfer
 		}
 		key = appendVersion(append(key[:0], position...), staged.tag)
@@ -95,11 +97,22 @@ func (s *Store) FindExisting(ctx context.Context, id ImportID, slots ident.SlotS
 		return nil, err
 	}
 	var existing *tuple.Key
+	// Most imports bring new resources, so one look at an anchor settles all its rows.
+	var anchor []byte
+	anchorExists := false
 	errFound := errors.New("found")
 	err = s.readTables(s.shareTables(share), []byte{byte(BySubject)}, func(key, value []byte) error {
 		position, _ := splitVersion(key)
 		if !slots.Has(anchorOf(key).Slot()) {
 			return nil
+		}
+		if prefix := key[:prefixLen(key)]; !bytes.Equal(prefix, anchor) {
+			anchor, c.oneAnchor = append(anchor[:0], prefix...), true
+			c.seek(anchor)
+			anchorExists = c.valid
+		}
+		if !anchorExists {
+			return cmp.Or(c.err, ctx.Err())
 		}
 		if payload, found := c.find(position); !found || payload.ExpiredAt(now) {
 			return cmp.Or(c.err, ctx.Err())
@@ -137,6 +150,7 @@ func (s *Store) commitShare(record *change.Record, slots ident.SlotSet) error {
 		return err
 	}
 	defer s.gate.leave()
+	s.holdCompactions()
 	if err := s.commitTag(share.tag, record.Revision); err != nil {
 		return err
 	}

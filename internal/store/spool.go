@@ -55,6 +55,9 @@ func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
 
 // Add adds both copies of a relationship.
 func (p *Spool) Add(t *tuple.Tuple) error {
+	if p.rows == nil {
+		p.rows = make([]byte, 0, p.limit+p.limit/16)
+	}
 	for _, side := range sides {
 		anchor, _ := side.ends(&t.Key)
 		id := p.cluster.Of(*anchor)

@@ -3,19 +3,14 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
-	"io"
-	"io/fs"
 	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// manifest is the last file written to a share's directory, followed by its checksum.
+// manifest is the last file written to a share's directory.
 // A directory without a sound one is unfinished.
 type manifest struct {
 	Format uint32
@@ -111,12 +106,11 @@ func (s *Store) writeManifest(share *stagedShare) error {
 	if err != nil {
 		return err
 	}
-	file, err := s.fs.Create(s.manifestPath(share.tag), vfs.WriteCategoryUnspecified)
+	file, err := createChecked(s.fs, s.manifestPath(share.tag), data)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)))
-	return errors.Join(err, file.Sync(), file.Close(), s.syncDir(s.shareDir(share.tag)), s.syncDir(s.sharesDir()))
+	return errors.Join(file.Sync(), file.Close(), s.syncDir(s.shareDir(share.tag)), s.syncDir(s.sharesDir()))
 }
 
 func (s *Store) syncDir(path string) error {
@@ -130,10 +124,9 @@ func (s *Store) syncDir(path string) error {
 // readShare returns nil if the staging is unfinished or partly removed.
 func (s *Store) readShare(tag version) (*stagedShare, error) {
 	share := &stagedShare{tag: tag}
-	data, err := s.readFile(s.manifestPath(tag))
-	end := len(data) - crc32.Size
-	if err != nil || end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
-		return nil, ignoreNotExist(err)
+	data, err := readChecked(s.fs, s.manifestPath(tag))
+	if data == nil {
+		return nil, err
 	}
 	if _, err := binary.Decode(data, binary.BigEndian, &share.manifest); err != nil {
 		return nil, err
@@ -145,22 +138,6 @@ func (s *Store) readShare(tag version) (*stagedShare, error) {
 	}
 	share.committed.Store(uint64(s.imports.Load().revision(tag)))
 	return share, checkFormat(uint64(share.Format))
-}
-
-func (s *Store) readFile(path string) ([]byte, error) {
-	file, err := s.fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	return data, errors.Join(err, file.Close())
-}
-
-func ignoreNotExist(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // loadShares finds the finished stagings and removes the others.

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/change"
@@ -48,12 +49,14 @@ type Config struct {
 
 // Store is one node's disk.
 type Store struct {
-	db      *pebble.DB
-	options *pebble.Options
-	fs      vfs.FS
-	dir     string
-	failure *disk.Guard
-	gate    gate
+	db          *pebble.DB
+	options     *pebble.Options
+	tableFormat sstable.TableFormat
+	fs          vfs.FS
+	dir         string
+	failure     *disk.Guard
+	gate        gate
+	compactions compactions
 
 	// durable <= head.Revision. Reads are valid from oldest to head.Revision.
 	head    atomic.Pointer[change.Checkpoint]
@@ -77,13 +80,19 @@ func Open(config Config) (*Store, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{dir: config.Dir, fs: config.FS, failure: disk.NewGuard()}
-	s.gate.idle = make(chan struct{})
-	s.options = pebbleOptions(config, s.failure)
-	db, err := pebble.Open(s.fs.PathJoin(s.dir, "tuples"), s.options)
+	s.gate.idle, s.compactions.failure = make(chan struct{}), s.failure
+	sealing, dir := sealingFS{FS: s.fs, sealPath: s.fs.PathJoin(s.dir, "seal")}, s.fs.PathJoin(s.dir, "tuples")
+	if err := sealing.verify(dir); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", s.dir, err)
+	}
+	config.FS = sealing
+	s.options = pebbleOptions(config, s.failure, &s.compactions)
+	db, err := pebble.Open(dir, s.options)
 	if err != nil {
+		s.compactions.Unregister()
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, cmp.Or(s.Err(), err))
 	}
-	s.db = db
+	s.db, s.tableFormat = db, db.TableFormat()
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), db.Close())
 	}

@@ -29,7 +29,8 @@ func (w *tableWriter) add(key, value []byte) error {
 		if err != nil {
 			return w.store.failure.Check(err)
 		}
-		options := w.store.options.MakeWriterOptions(0, w.store.options.FormatMajorVersion.MaxTableFormat())
+		options := w.store.options.MakeWriterOptions(0, w.store.tableFormat)
+		options.DisableValueBlocks = true
 		w.current = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		w.paths = append(w.paths, path)
 	}

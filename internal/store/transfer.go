@@ -69,10 +69,10 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	tables := tableWriter{store: s, newPath: s.scratchPath}
 	defer func() { err = cmp.Or(err, tables.discard()) }()
 	span, err := receive(ctx, recv, func(key, value []byte) error {
-		if !isRow(key) || !slots.Has(anchorOf(key).Slot()) {
+		if !isRow(key) {
 			return errBadTransfer
 		}
-		if _, v := splitVersion(key); v.isTag() {
+		if position, v := splitVersion(key); v.isTag() || !isSound(position, value, &slots) {
 			return errBadTransfer
 		}
 		return tables.add(key, value)

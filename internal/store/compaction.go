@@ -1,0 +1,115 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/disk"
+)
+
+const (
+	// holdFor is how long compactions wait for a further import.
+	holdFor = 5 * time.Second
+	// A hold ends when a read may have to consult maxHeldLayers tables, and the next may start once
+	// compactions have brought that down to fewLayers.
+	maxHeldLayers = 32
+	fewLayers     = 8
+)
+
+// compactions is Pebble's scheduler, replaced by one that starts nothing while imports arrive.
+//
+// Each share spans all the keys, so Pebble would rewrite everything loaded so far after every second
+// one. Merging many at once costs far less, and until then a read pays one bloom filter for each.
+type compactions struct {
+	failure    *disk.Guard
+	db         pebble.DBForCompaction
+	wake, stop chan struct{}
+	granting   sync.WaitGroup
+
+	mu        sync.Mutex // guards the fields below
+	running   int
+	heldUntil time.Time
+	draining  bool
+}
+
+// hold is called as an import arrives, with the depth of Pebble's level 0.
+func (c *compactions) hold(layers int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.draining = layers >= maxHeldLayers || c.draining && layers > fewLayers
+	c.heldUntil = time.Now().Add(holdFor)
+}
+
+func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
+	c.db, c.wake, c.stop = db, make(chan struct{}, 1), make(chan struct{})
+	c.granting.Go(func() {
+		for ticks := time.Tick(time.Second); ; c.grant() {
+			select {
+			case <-ticks:
+			case <-c.wake:
+			case <-c.stop:
+				return
+			}
+		}
+	})
+}
+
+func (c *compactions) Unregister() {
+	if c.stop != nil {
+		close(c.stop)
+		c.granting.Wait()
+	}
+}
+
+// grant starts the compactions that Pebble was refused earlier.
+func (c *compactions) grant() {
+	for c.reserve() {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(grant{c}) {
+			c.release()
+			return
+		}
+	}
+}
+
+func (c *compactions) reserve() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failure.Err() != nil || c.running >= c.db.GetAllowedWithoutPermission() || !c.draining && time.Now().Before(c.heldUntil) {
+		return false
+	}
+	c.running++
+	return true
+}
+
+func (c *compactions) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running--
+}
+
+func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return c.reserve(), grant{c}
+}
+
+func (c *compactions) UpdateGetAllowedWithoutPermission() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// grant is the permission for one compaction.
+type grant struct{ from *compactions }
+
+func (grant) Started()                                          {}
+func (grant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (grant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+func (g grant) Done() {
+	g.from.release()
+	g.from.UpdateGetAllowedWithoutPermission()
+}
+
+func (s *Store) holdCompactions() { s.compactions.hold(int(s.db.Metrics().Levels[0].Sublevels)) }

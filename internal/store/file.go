@@ -1,0 +1,49 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// createChecked writes a small file with a checksum at its end, and leaves it open.
+func createChecked(disk vfs.FS, path string, data []byte) (vfs.File, error) {
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := file.Write(binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// readChecked returns the data that createChecked wrote, or nil if the file is absent or unsound.
+func readChecked(disk vfs.FS, path string) ([]byte, error) {
+	data, err := readFile(disk, path)
+	end := len(data) - crc32.Size
+	if err != nil || end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+		return nil, ignoreNotExist(err)
+	}
+	return data[:end], nil
+}
+
+func readFile(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

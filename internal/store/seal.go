@@ -1,0 +1,77 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// sealingFS notes the length and checksum of Pebble's manifest each time that it is synced.
+//
+// Pebble takes damage in its manifest for a write torn by a crash, and opens with the tables that it
+// knew of before that point. Rows would then be missing below the applied revision, and a missing ban
+// allows. The seal tells the two cases apart. It is not itself synced: an older one proves less, but
+// nothing false.
+type sealingFS struct {
+	vfs.FS
+	sealPath string
+}
+
+func (fs sealingFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs sealingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
+		return file, err
+	}
+	return &sealedFile{File: file, fs: fs, name: fs.PathBase(name)}, nil
+}
+
+type sealedFile struct {
+	vfs.File
+	fs       sealingFS
+	name     string
+	length   uint64
+	checksum uint32
+}
+
+func (f *sealedFile) Write(p []byte) (int, error) {
+	f.length, f.checksum = f.length+uint64(len(p)), crc32.Update(f.checksum, crc32.IEEETable, p)
+	return f.File.Write(p)
+}
+
+func (f *sealedFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
+	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, f.name), f.length), uint64(f.checksum))
+	file, err := createChecked(f.fs.FS, f.fs.sealPath, seal)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// verify compares the manifest in Pebble's directory with its seal, if it has one.
+func (fs sealingFS) verify(dir string) error {
+	seal, err := readChecked(fs.FS, fs.sealPath)
+	if seal == nil {
+		return err
+	}
+	d := tuple.NewDecoder(string(seal))
+	name, length, checksum := d.Text(), d.Uvarint(), uint32(d.Uvarint())
+	manifest, err := readFile(fs.FS, fs.PathJoin(dir, name))
+	if err != nil {
+		// A crash may have come before Pebble made this manifest its current one.
+		return ignoreNotExist(err)
+	}
+	if uint64(len(manifest)) < length || crc32.ChecksumIEEE(manifest[:length]) != checksum {
+		return fmt.Errorf("%w: %s is not as it was written", errCorrupt, name)
+	}
+	return nil
+}
