@@ -337,6 +337,7 @@ func (w *world) step() {
 	case n < 98:
 		check(w.store.db.Flush())
 	default:
+		w.store.compactions.hold(maxHeldLayers) // Ends any hold.
 		check(w.store.db.Compact(w.Context(), []byte{0}, rowsEnd, false))
 	}
 }
