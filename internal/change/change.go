@@ -61,6 +61,9 @@ type Proposal struct {
 	Absent []Absent
 	// Present conflict only with updates that delete them or make them expire.
 	Present []tuple.Key
+	// Until, if set, is the earliest expiry among Present. No record marks an expiry, so the proposal
+	// conflicts with any record of that time or later.
+	Until tuple.Time
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
 	// and once committed they count as updates themselves. Only voters see them.
 	Creates []uint64

@@ -69,6 +69,7 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 	b = appendList(b, p.Reads, tuple.AppendFilter)
 	b = appendList(b, p.Absent, appendAbsent)
 	b = appendList(b, p.Present, tuple.AppendKey)
+	b = binary.AppendUvarint(b, uint64(p.Until))
 	b = appendList(b, p.Creates, binary.BigEndian.AppendUint64)
 	return appendBody(b, &p.Body)
 }
@@ -85,6 +86,7 @@ func DecodeProposal(b []byte) (Proposal, error) {
 	p.Reads = readList(d.Count(), d.Filter)
 	p.Absent = readList(d.Count(), d.absent)
 	p.Present = readList(d.Count(), d.Key)
+	p.Until = tuple.Time(d.Uvarint())
 	p.Creates = readList(d.Count(), d.Uint64)
 	if err := d.body(&p.Body); err != nil {
 		return p, fmt.Errorf("decode a proposal: %w", err)

@@ -38,7 +38,7 @@ func run() (records []Record, encoded []byte) {
 func proposal(body Body) *Proposal {
 	key := tuple.MustParse("doc:plan#viewer@user:ana").Key
 	return &Proposal{
-		ID: RequestID{7}, ReadAt: 9, Reads: []tuple.Filter{{ResourceIDPrefix: "p"}}, Present: []tuple.Key{key}, Creates: []uint64{1, 1 << 63},
+		ID: RequestID{7}, ReadAt: 9, Until: 11, Reads: []tuple.Filter{{ResourceIDPrefix: "p"}}, Present: []tuple.Key{key}, Creates: []uint64{1, 1 << 63},
 		Absent: []Absent{{Filter: key.Filter()}, {Variant: &Variant{}}, {Variant: &Variant{Caveat: "office", Expiring: true}}}, Body: body,
 	}
 }

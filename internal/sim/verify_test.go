@@ -129,7 +129,8 @@ func (t *truth) verifyWrites() (acknowledged int) {
 			acknowledged++
 		}
 		if broken := t.judgeWrite(op, at); broken != "" {
-			t.Fatalf("%s: the write through %s from %s to %s, which is at revisions %v: %+v", broken, op.node, t.clock(op.sent), t.clock(op.done), at, *op)
+			t.Fatalf("%s: the write through %s from %s to %s, at revisions %v, of %v unless %+v, if %+v, deleting %+v, gave %v",
+				broken, op.node, t.clock(op.sent), t.clock(op.done), at, op.updates, op.absent, op.present, op.deletes, op.err)
 		}
 	}
 	for _, r := range t.records {

@@ -52,11 +52,11 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 			return p.failure()
 		case witness == nil:
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: p.Filter})
-		case witness.Expires != 0 && !a.current:
-			// No record marks an expiry, so the log would not notice that this one has passed.
-			return errNotCurrent
 		default:
 			a.proposal.Present = append(a.proposal.Present, witness.Key)
+			if witness.Expires != 0 && (a.proposal.Until == 0 || witness.Expires < a.proposal.Until) {
+				a.proposal.Until = witness.Expires
+			}
 		}
 	}
 	return nil

@@ -68,9 +68,6 @@ type attempt struct {
 	proposal change.Proposal
 }
 
-// errNotCurrent asks for the attempt to be repeated at a current snapshot.
-var errNotCurrent = errors.New("the snapshot is not known to be current")
-
 // commit calls prepare at newer and newer snapshots, until the log commits its proposal or it fails at a
 // current one. An attempt is repeated only after a definite rejection: a write whose outcome is unknown
 // could, if repeated, undo a later one.

@@ -14,6 +14,8 @@ type Sequencer struct {
 	// ahead covers at least the records that the machine has not applied.
 	ahead window
 	batch Batch
+	// now is the time of the batch's records.
+	now tuple.Time
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
@@ -24,8 +26,8 @@ func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
 
 // Begin starts a batch whose records bear the given time, unless the log's time is already later.
 func (s *Sequencer) Begin(now tuple.Time) {
-	s.state.Time = max(s.state.Time, now)
-	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.state.Time))
+	s.now = max(s.state.Time, now)
+	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
 	s.ahead.forget(s.machine.Revision)
 	s.ahead.turn(&s.state.Checkpoint)
 	s.batch = Batch{After: s.state.Revision, Records: s.batch.Records[:0]}
@@ -85,6 +87,9 @@ func (s *Sequencer) conflicts(p *change.Proposal) bool {
 	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {
 		return true
 	}
+	if p.Until != 0 && p.Until <= s.state.Time {
+		return true
+	}
 	q := inquiry{readAt: p.ReadAt, claims: claimsOf(p), creates: p.Creates}
 	if len(q.claims) == 0 && len(q.creates) == 0 {
 		return false
@@ -93,7 +98,7 @@ func (s *Sequencer) conflicts(p *change.Proposal) bool {
 }
 
 func (s *Sequencer) add(p *change.Proposal) {
-	r := change.Record{Revision: s.state.Revision + 1, Time: s.state.Time, Body: p.Body}
+	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
 	s.state.advance(&r)
 	s.ahead.add(p.ID, &r, p.Creates)
 	s.batch.IDs = append(s.batch.IDs, p.ID)
