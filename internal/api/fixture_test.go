@@ -106,7 +106,7 @@ func everything(t *testing.T, c *testcluster.Client) (texts []string) {
 	return texts
 }
 
-func importAll(t *testing.T, c *testcluster.Client, texts ...string) (*v1.ZedToken, error) {
+func importAll(t testing.TB, c *testcluster.Client, texts ...string) (*v1.ZedToken, error) {
 	var trailer metadata.MD
 	stream := must(c.ImportBulkRelationships(t.Context(), grpc.Trailer(&trailer)))
 	for batch := range slices.Chunk(texts, 1000) {

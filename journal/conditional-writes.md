@@ -1,0 +1,62 @@
+# Conditional writes: what a write says that it read
+
+## The problem
+
+Voters hold no graph, so they cannot evaluate a CREATE, a precondition, a deletion by filter or a schema change. A node
+evaluates it at a snapshot, and the log rejects the proposal if a later record invalidated that. Between regions, the
+gap from snapshot to commit is 100 to 300 ms, about a hundred times a single-site database's. Anything that is written
+five times a second is therefore a hot key, and optimistic concurrency starves on it.
+
+## What counts as a conflict
+
+**First version (9e014a3): a proposal lists filters, and any update that matches one conflicts.** It already narrowed a
+MUST_MATCH to the one relationship that it found, since that witness alone proves it.
+
+**Kept (9b4da09): a proposal lists claims, and only an update that can falsify one conflicts.** "Present" is falsified by
+a delete or an expiring touch. "Absent" is falsified by a touch, and for a schema change only by a touch with the
+caveat and expiry that the change drops. Only a complete deletion still reads a whole filter, because its count must be
+exact.
+
+Both ran in the simulated five-region cluster for 20 s of simulated time. Thirty clients each touched one relationship
+under the precondition that it exists, and one second in, a schema change dropped an unused kind of subject from the
+same relation. (For the first row, claims were turned back into filters just before proposing.)
+
+| | Writes made | ABORTED | p50 | p99 | The schema change |
+|---|--:|--:|--:|--:|--:|
+| Filters | 252 | 45 | 168 ms | 11,074 ms | 3,740 ms |
+| Claims | 2,898 | 0 | 204 ms | 320 ms | 168 ms |
+
+The filters' better median is starvation: the clients next to the leader won nearly every round. Claims cost the
+leader one more comparison for each matching update, and the proposal format two more lists.
+
+A true race, such as many clients swapping one value, still has one winner a round trip. The losers fail their
+precondition at the next attempt rather than retry, so 24 attempts are reached only if a condition flips back and forth.
+
+## Refusals
+
+The log vouches for a commit, but it never sees a refusal. A node that is 300 ms behind would report ALREADY_EXISTS for
+a relationship that the same client has just deleted. Starting every conditional write from a fully consistent snapshot
+would fix that, at one more trip between regions for each. Instead the first attempt uses the node's own snapshot, and
+only a failure pays for the trip and is evaluated again. The same loop covers a stale schema, so a plain TOUCH needs no
+read at all.
+
+One case slipped past the first reasoning: a witness can expire, and no record marks that. A stale node would let a
+write through on the strength of a relationship that had gone. An expiring witness now forces the fully consistent
+attempt. Expiry is thus judged at an instant inside the call, which may be up to one round trip before the commit.
+
+## Scans that outlast the log's memory
+
+The log remembers conflicts for 10 to 60 s. Proving that no relationship uses a dropped relation can take longer on a
+large type, and then every attempt would be rejected as too old, however quiet the cluster. So a retry does not scan
+again: it reads the records since the last attempt from the log and applies them to the result. Large deletions share
+the mechanism. An import in between forces a new scan, because its record does not list its rows.
+
+A fence (a record that forbids the dropped kinds, then the scan, then the schema) was considered and not built: a node
+that died after the fence would leave writes refused until someone cleaned up.
+
+## Deleting by filter
+
+The record names every relationship, so that nodes, caches and watchers need only one kind of write. A record that
+carried just the filter would have no size limit, but every node would have to end every cached list that it might
+touch, and a watcher could not be told what went. The price is a limit of 500,000 a call, which takes 2.5 s on one node
+(`go test ./internal/api -run - -bench LargestDelete`, disk in memory, six cores of a busy machine).
