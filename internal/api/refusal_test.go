@@ -79,7 +79,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		wantError(t, given(noMatch, docs, 1), failed, "WRITE_OR_DELETE_PRECONDITION_FAILURE", "a relationship matches")
 		wantError(t, given(match, &v1.RelationshipFilter{OptionalRelation: "banned"}, 1), failed, "WRITE_OR_DELETE_PRECONDITION_FAILURE", "no relationship")
 		wantError(t, given(noMatch, &v1.RelationshipFilter{ResourceType: "page"}, 1), failed, "UNKNOWN_DEFINITION", "page")
-		wantError(t, given(match, &v1.RelationshipFilter{}, 1), invalid, "UNSPECIFIED", "empty")
+		wantError(t, given(match, &v1.RelationshipFilter{}, 1), invalid, "INVALID_FILTER", "empty")
 		wantError(t, given(0, docs, 1), invalid, "", "operation")
 		wantError(t, given(match, docs, 1001), invalid, "TOO_MANY_PRECONDITIONS_IN_REQUEST", "1001")
 

@@ -90,7 +90,7 @@ func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
 		case !mustMatch && p.GetOperation() != v1.Precondition_OPERATION_MUST_NOT_MATCH:
 			err = invalidf("the operation must be MUST_MATCH or MUST_NOT_MATCH")
 		case p.GetFilter() != nil && p.GetFilter().SizeVT() == 0:
-			err = fault.New(codes.InvalidArgument, "UNSPECIFIED", "the precondition's filter is empty; it must set at least one field")
+			err = fault.New(codes.InvalidArgument, "INVALID_FILTER", "the precondition's filter is empty; it must set at least one field")
 		}
 		if err != nil {
 			return nil, inItem("optional_preconditions", i, err)

@@ -45,7 +45,15 @@ func (p *parser) chain(op Op, symbol string, operand func() *Expr) *Expr {
 	if len(args) == 1 {
 		return args[0]
 	}
-	return &Expr{Op: op, Args: args, at: args[0].at}
+	e := &Expr{Op: op, at: args[0].at}
+	for _, arg := range args {
+		if arg.Op == op { // (a + b) + c is a + b + c.
+			e.Args = append(e.Args, arg.Args...)
+		} else {
+			e.Args = append(e.Args, arg)
+		}
+	}
+	return e
 }
 
 func (p *parser) operand(depth int) *Expr {

@@ -17,7 +17,9 @@ func Dependencies(s *schema.Schema, m schema.Member) ([]*v1.ReflectionRelationRe
 	if err := s.CheckName(m.Type, m.Name); err != nil {
 		return nil, err
 	}
-	if r := s.Member(m); r == nil || r.Expr == nil {
+	if r := s.Member(m); r == nil {
+		return nil, fault.New(codes.FailedPrecondition, "UNKNOWN_RELATION_OR_PERMISSION", "no permission is named")
+	} else if r.Expr == nil {
 		return nil, fault.New(codes.InvalidArgument, "UNKNOWN_RELATION_OR_PERMISSION", "`%s#%s` is not a permission", m.Type, m.Name)
 	}
 	var found []schema.Member
@@ -50,10 +52,10 @@ func Dependents(s *schema.Schema, m schema.Member, typePrefix string) ([]*v1.Ref
 	return references(s, found, m, typePrefix), nil
 }
 
-// arrowRelations returns the relations on the left of a permission's arrows.
+// arrowRelations returns the relations on the left of those arrows of a permission that lead somewhere.
 func arrowRelations(s *schema.Schema, m schema.Member) (relations []schema.Member) {
 	s.Member(m).Expr.Walk(func(e *schema.Expr) {
-		if e.Target != "" {
+		if e.Target != "" && len(s.Targets(m.Type, e)) > 0 {
 			relations = append(relations, schema.Member{Type: m.Type, Name: e.Name})
 		}
 	})
