@@ -57,6 +57,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newValidateCommand())
 
 	// Measuring and testing it.
+	root.AddCommand(newBenchCommand())
 
 	return root
 }

@@ -1,0 +1,83 @@
+// Package cpu reads how much CPU time processes and machines have used, from Linux's /proc.
+package cpu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// tick is the unit of the times in /proc, on every architecture that Go supports.
+const tick = 10 * time.Millisecond
+
+// Self returns this process's CPU time.
+func Self() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// Trees returns the CPU time of each process together with its descendants, as a database needs.
+// A process that does not exist has none.
+func Trees(pids []int) []time.Duration {
+	own, children := map[int]time.Duration{}, map[int][]int{}
+	paths, _ := filepath.Glob("/proc/[0-9]*/stat") // The pattern is well formed.
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			continue // The process has just ended.
+		}
+		// The fields after the command's name: state, parent, ..., then four times at 11 to 14.
+		fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+		if len(fields) < 15 {
+			continue
+		}
+		pid, parent := number(filepath.Base(filepath.Dir(path))), number(fields[1])
+		own[pid], children[parent] = ticks(fields[11:15]...), append(children[parent], pid)
+	}
+	var tree func(pid int) time.Duration
+	tree = func(pid int) time.Duration {
+		total := own[pid]
+		for _, child := range children[pid] {
+			total += tree(child)
+		}
+		return total
+	}
+	times := make([]time.Duration, len(pids))
+	for i, pid := range pids {
+		times[i] = tree(pid)
+	}
+	return times
+}
+
+// Machine returns the time that all of this machine's cores have been busy, in the kernel too.
+func Machine() (time.Duration, error) {
+	text, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, fmt.Errorf("read the machine's CPU time: %w", err)
+	}
+	// The first line is: cpu user nice system idle iowait irq softirq ...
+	f := strings.Fields(string(text))
+	if len(f) < 8 {
+		return 0, errors.New("/proc/stat is too short")
+	}
+	return ticks(f[1], f[2], f[3], f[6], f[7]), nil
+}
+
+func ticks(fields ...string) (total time.Duration) {
+	for _, field := range fields {
+		total += time.Duration(number(field)) * tick
+	}
+	return total
+}
+
+func number(field string) int {
+	n, _ := strconv.Atoi(field) // The kernel writes only digits here.
+	return n
+}

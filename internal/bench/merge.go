@@ -1,0 +1,79 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"quillhouse.example/pemba/internal/bench/cpu"
+	"quillhouse.example/pemba/internal/bench/driver"
+	"quillhouse.example/pemba/internal/bench/history"
+	"quillhouse.example/pemba/internal/bench/report"
+	"quillhouse.example/pemba/internal/bench/target"
+)
+
+// Merge adds up the results of one run's machines, and verifies their records together against the state
+// in dir. With a target, it first reads the writes of any earlier runs that were never merged.
+func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*report.Report, error) {
+	total := &report.Measurement{}
+	var records []*history.Record
+	var start history.Snapshot
+	for _, path := range paths {
+		result, err := driver.ReadResult(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := total.Add(result.Measurement); err != nil {
+			return nil, fmt.Errorf("%s is not from the same run: %w", path, err)
+		}
+		if r := result.Record; r != nil && r.End.Token != "" {
+			if records = append(records, r); len(records) == 1 || r.Start.Revision < start.Revision {
+				start = r.Start
+			}
+		}
+	}
+	switch {
+	case len(total.Parts) == 0:
+		return nil, errors.New("none of the files is from a generator")
+	case len(total.Parts) != total.Settings.Generators:
+		return nil, fmt.Errorf("the run had %d generators, and only %d are here", total.Settings.Generators, len(total.Parts))
+	case len(records) < len(total.Parts):
+		return report.New(total, nil), nil
+	}
+	s, err := Open(dir, total.Settings.Spec, t, io.Discard)
+	if err != nil {
+		return nil, err
+	}
+	if t != nil {
+		s.state.Behind = true
+		if err := s.catchUp(ctx, start); err != nil {
+			return nil, err
+		}
+	}
+	return s.verified(total, records...)
+}
+
+// MachineCPU measures a server machine's CPU time over the measured seconds of a run, for Merge.
+func MachineCPU(ctx context.Context, from time.Time, length time.Duration, role string) (*driver.Result, error) {
+	var times [2]time.Duration
+	if time.Since(from) > time.Second {
+		return nil, errors.New("the measured seconds have already begun")
+	}
+	for i, at := range []time.Time{from, from.Add(length)} {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Until(at)):
+		}
+		var err error
+		if times[i], err = cpu.Machine(); err != nil {
+			return nil, err
+		}
+	}
+	host, err := os.Hostname()
+	usage := report.Usage{Name: host, Role: role, Seconds: (times[1] - times[0]).Seconds()}
+	return &driver.Result{Measurement: &report.Measurement{Usage: []report.Usage{usage}}}, err
+}

@@ -1,0 +1,93 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+)
+
+const maxFailureLines = 8
+
+// WriteTable prints the report for a person.
+func (r *Report) WriteTable(w io.Writer) {
+	s := r.Settings
+	calls := "single checks"
+	if s.Bulk > 0 {
+		calls = fmt.Sprintf("%d checks a call", s.Bulk)
+	}
+	fmt.Fprintf(w, "%s, %d tuples, seed %d: %.0f checks/s offered for %d s (%s, %s client, %d connections a node)\n",
+		strings.Join(append([]string{s.Workload}, s.Scenarios...), " + "), s.Tuples, s.Seed, s.Rate, s.Seconds, calls, s.Client, s.Connections)
+	const layout = "%-22s %11v %9v %8v %8v %8v %12v\n"
+	fmt.Fprintf(w, layout, "", "answered/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "worst second")
+	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites)) {
+		if row.Answered+row.Failed > 0 {
+			fmt.Fprintf(w, layout, row.Name, fmt.Sprintf("%.0f", row.PerSecond), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
+		}
+	}
+	kinds := slices.Sorted(maps.Keys(r.Failures))
+	for _, kind := range kinds[:min(len(kinds), maxFailureLines)] {
+		fmt.Fprintf(w, "failed: %d %s\n", r.Failures[kind], kind)
+	}
+	if len(kinds) > maxFailureLines {
+		fmt.Fprintf(w, "failed: %d more kinds, which the JSON lists\n", len(kinds)-maxFailureLines)
+	}
+	if r.CPU.ServerCores > 0 {
+		fmt.Fprintf(w, "servers: %.2f cores, %.0f checks a CPU-second", r.CPU.ServerCores, r.CPU.ChecksPerSecond)
+		if r.CPU.Busiest > 0 {
+			fmt.Fprintf(w, "; the busiest node took %.2f times the median", r.CPU.Busiest)
+		}
+		fmt.Fprintln(w)
+	}
+	fmt.Fprintf(w, "generator: %.2f cores, %v ms late at p99; %.0f%% of checks allowed\n", r.CPU.GeneratorCores, r.Lateness.P99, 100*r.AllowedShare)
+	fmt.Fprintln(w, r.verdict())
+	fmt.Fprintln(w, r.verified())
+	if r.Verification != nil {
+		for _, example := range r.Verification.Examples {
+			fmt.Fprintln(w, " ", example)
+		}
+	}
+}
+
+// Line returns the report's main figures on one line.
+func (r *Report) Line() string {
+	return fmt.Sprintf("%9.0f checks/s: p50 %v ms, %d failed, %.0f a CPU-second, generator %v ms late; %s",
+		r.Settings.Rate, r.Checks.P50, r.Checks.Failed, r.CPU.ChecksPerSecond, r.Lateness.P99, r.verdict())
+}
+
+func (r *Report) verdict() string {
+	held, worst := "held", r.Worst()
+	if !r.Held {
+		held = "MISSED"
+	}
+	return fmt.Sprintf("p99 <= %v %s (worst: %s, %v)", Target, held, worst.Name, worst.P99)
+}
+
+func (r *Report) verified() string {
+	v := r.Verification
+	if v == nil {
+		return "not verified"
+	}
+	outcome := "no promise broken"
+	if v.Err() != nil {
+		outcome = fmt.Sprint("PROMISES BROKEN: ", v.Violations)
+	}
+	return fmt.Sprintf("verified %d answers (%d undecided), %d writes (%d unacknowledged), %d tuples read back: %s",
+		v.Compared(), v.Undecided, v.Writes, v.Unacknowledged, v.Reads, outcome)
+}
+
+func ifSeveral(rows []Row) []Row {
+	if len(rows) < 2 {
+		return nil
+	}
+	return rows
+}
+
+func (m Millis) String() string {
+	if math.IsInf(float64(m), 1) {
+		return "failed"
+	}
+	return fmt.Sprintf("%.2f", float64(m))
+}

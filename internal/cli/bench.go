@@ -1,0 +1,236 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/bench"
+	"quillhouse.example/pemba/internal/bench/driver"
+	"quillhouse.example/pemba/internal/bench/noop"
+	"quillhouse.example/pemba/internal/bench/report"
+	"quillhouse.example/pemba/internal/bench/workload"
+)
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	var top bool
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Load, drive and verify a workload on any authzed.api.v1 server",
+		Long: "Bench loads a generated data set, unless the state directory says that it is loaded. It then sends checks and\n" +
+			"writes at a fixed rate, prints their latencies, and verifies the answers against the reference evaluator.\n" +
+			"It fails if a promise was broken. Use a server that holds nothing else.",
+		Example: "  pemba bench --key KEY --endpoint 127.0.0.1:50051\n" +
+			"  pemba bench --key KEY --cluster DIR --tuples 10000000 --rate 20000 --scenario deep,hot-folder\n" +
+			"  pemba bench --key KEY --cluster DIR --check-region us-east --top",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.withSession(cmd, func(s *bench.Session) error {
+				if err := f.config(f.rate).Check(); err != nil {
+					return err
+				}
+				if f.sample > 0 {
+					if err := s.Load(cmd.Context(), f.scenarios, f.part.Part, f.streams); err != nil {
+						return err
+					}
+				}
+				run := func(ctx context.Context) (*report.Report, error) { return s.Run(ctx, *f.config(f.rate)) }
+				if top {
+					run = func(ctx context.Context) (*report.Report, error) {
+						return s.Top(ctx, f.rate, func(rate float64) driver.Config { return *f.config(rate) })
+					}
+				}
+				r, err := run(cmd.Context())
+				if err != nil {
+					return err
+				}
+				return f.print(cmd, r)
+			})
+		},
+	}
+	f.registerTarget(cmd)
+	f.registerData(cmd)
+	f.registerLoad(cmd)
+	f.registerTraffic(cmd)
+	f.registerOutput(cmd)
+	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
+	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
+	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand())
+	return cmd
+}
+
+func newBenchLoadCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "load",
+		Short: "Load a data set, or one machine's part of it",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.withSession(cmd, func(s *bench.Session) error {
+				return s.Load(cmd.Context(), f.scenarios, f.part.Part, f.streams)
+			})
+		},
+	}
+	f.registerTarget(cmd)
+	f.registerData(cmd)
+	f.registerLoad(cmd)
+	cmd.Flags().Var(&f.part, "part", "this machine's part, such as 2/8")
+	return cmd
+}
+
+func newBenchRunCommand() *cobra.Command {
+	var f benchFlags
+	var record string
+	var start int64
+	cmd := &cobra.Command{
+		Use:   "run --record FILE",
+		Short: "Send one machine's part of the traffic to a loaded server, and keep a record for merge",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.withSession(cmd, func(s *bench.Session) error {
+				config := f.config(f.rate)
+				if start != 0 {
+					config.Start = time.Unix(start, 0)
+				} else if f.part.Of > 1 {
+					return errors.New("a run in several parts needs a common --start")
+				}
+				result, err := driver.Run(cmd.Context(), s.World, s.Target, *config)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), report.New(result.Measurement, nil).Line())
+				return result.Save(record)
+			})
+		},
+	}
+	f.registerTarget(cmd)
+	f.registerData(cmd)
+	f.registerTraffic(cmd)
+	cmd.Flags().Var(&f.part, "part", "this machine's part, such as 2/8; rates are those of all parts together")
+	cmd.Flags().Int64Var(&start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
+	cmd.Flags().StringVar(&record, "record", "", "`FILE` to write")
+	cobra.CheckErr(cmd.MarkFlagRequired("record"))
+	return cmd
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "merge RECORD...",
+		Short: "Add up and verify the records of one run",
+		Long: "Merge verifies a run against the state that earlier runs left, so merge every run, in order.\n" +
+			"If one was left out, name the server too: its writes are then read through Watch.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if f.cluster != "" || len(f.endpoints) > 0 {
+				if err := f.open(); err != nil {
+					return err
+				}
+				defer f.target.Close()
+			}
+			r, err := bench.Merge(cmd.Context(), f.stateDir(), f.target, paths)
+			if err != nil {
+				return err
+			}
+			return f.print(cmd, r)
+		},
+	}
+	f.registerTarget(cmd)
+	f.registerState(cmd)
+	f.registerOutput(cmd)
+	return cmd
+}
+
+func newBenchCPUCommand() *cobra.Command {
+	var f benchFlags
+	var record, role string
+	var start int64
+	cmd := &cobra.Command{
+		Use:   "cpu --start SECONDS --record FILE",
+		Short: "Record a server machine's CPU time during a run, for merge",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !slices.Contains([]string{report.RoleNode, report.RoleOther}, role) {
+				return fmt.Errorf("--role is %s or %s", report.RoleNode, report.RoleOther)
+			}
+			result, err := bench.MachineCPU(cmd.Context(), time.Unix(start, 0).Add(f.warmup), f.duration, role)
+			if err != nil {
+				return err
+			}
+			return result.Save(record)
+		},
+	}
+	f.registerTimes(cmd)
+	cmd.Flags().Int64Var(&start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
+	cmd.Flags().StringVar(&record, "record", "", "`FILE` to write")
+	cmd.Flags().StringVar(&role, "role", report.RoleNode, "node, or other for a machine that answers no checks")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("record"), cmd.MarkFlagRequired("start")))
+	return cmd
+}
+
+func newBenchNoopCommand() *cobra.Command {
+	var address string
+	cmd := &cobra.Command{
+		Use:   "noop",
+		Short: "Serve checks without doing any work, as a limit to compare with",
+		Long:  "Noop allows every check, in plaintext, whatever the key. Drive it with `pemba bench --sample 0`.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return err
+			}
+			server := noop.NewServer()
+			defer context.AfterFunc(cmd.Context(), server.Stop)()
+			return server.Serve(listener)
+		},
+	}
+	cmd.Flags().StringVar(&address, "listen", "127.0.0.1:50059", "`HOST:PORT` to serve on")
+	return cmd
+}
+
+func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Float64Var(&f.rate, "rate", 5_000, "checks a second")
+	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks")
+	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
+	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
+	flags.IntVar(&f.connections, "connections", 4, "connections to each node")
+	flags.IntVar(&f.bulk, "bulk", 0, "send this many checks in each CheckBulkPermissions call")
+	flags.Float64Var(&f.consistent, "consistent", 0, "`SHARE` of checks that are fully consistent")
+	flags.DurationVar(&f.timeout, "timeout", 3*time.Second, "deadline of each check")
+	flags.IntVar(&f.sample, "sample", 150_000, "answers to verify; 0 neither loads nor verifies")
+	f.registerTimes(cmd)
+}
+
+func (f *benchFlags) registerTimes(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&f.warmup, "warmup", 5*time.Second, "time before measuring starts; none in the cold scenario")
+	cmd.Flags().DurationVar(&f.duration, "duration", 15*time.Second, "time to measure")
+}
+
+// config returns the description of a new run at the given rate.
+func (f *benchFlags) config(rate float64) *driver.Config {
+	c := &driver.Config{
+		Settings: report.Settings{
+			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Rate: rate, WriteRate: f.writeRate,
+			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,
+		},
+		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
+		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
+	}
+	if c.WriteRate < 0 {
+		c.WriteRate = rate / 100
+	}
+	if slices.Contains(c.Scenarios, workload.Cold) {
+		c.Warmup = 0
+	}
+	return c
+}

@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/bench"
+	"quillhouse.example/pemba/internal/bench/driver"
+	"quillhouse.example/pemba/internal/bench/history"
+	"quillhouse.example/pemba/internal/bench/report"
+	"quillhouse.example/pemba/internal/bench/target"
+	"quillhouse.example/pemba/internal/bench/workload"
+	"quillhouse.example/pemba/internal/local"
+)
+
+// benchFlags are the flags that the bench commands share.
+type benchFlags struct {
+	security  clientFlags
+	endpoints []string
+	cluster   string
+	pids      []int
+
+	spec      workload.Spec
+	scenarios []string
+	state     string
+	streams   int
+	part      partFlag
+
+	rate, writeRate, consistent float64
+	checkRegions                []string
+	client                      string
+	connections, bulk, sample   int
+	warmup, duration, timeout   time.Duration
+
+	json string
+
+	// open sets these.
+	target  *target.Target
+	servers []driver.Process
+}
+
+func (f *benchFlags) registerTarget(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.endpoints, "endpoint", nil, "the nodes, each as `[REGION=]HOST:PORT` (default "+defaultEndpoint+")")
+	cmd.Flags().StringVar(&f.cluster, "cluster", "", "the `DIR` of a running pemba local, or its cluster.json")
+	cmd.MarkFlagsMutuallyExclusive("endpoint", "cluster")
+	f.security.registerSecurity(cmd)
+}
+
+func (f *benchFlags) registerData(cmd *cobra.Command) {
+	f.part.Of = 1
+	flags := cmd.Flags()
+	flags.StringVar(&f.spec.Workload, "workload", "quillhouse", "one of "+strings.Join(workload.Names(), ", "))
+	flags.Int64Var(&f.spec.Tuples, "tuples", 1_000_000, "size of the data set")
+	flags.Uint64Var(&f.spec.Seed, "seed", 1, "seed of the data set")
+	flags.StringSliceVar(&f.scenarios, "scenario", nil, "any of huge-group, hot-folder, deep, new-enemy, cold")
+}
+
+func (f *benchFlags) registerState(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.state, "state", "", "`DIR` that remembers what the server holds (default: pemba-bench, here or in the cluster's DIR)")
+}
+
+func (f *benchFlags) registerLoad(cmd *cobra.Command) {
+	f.registerState(cmd)
+	cmd.Flags().IntVar(&f.streams, "streams", 8, "imports to run at once")
+}
+
+func (f *benchFlags) registerOutput(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.json, "json", "", "also write the report, with each second's figures, to this `FILE`; - prints it in place of the table")
+}
+
+func (f *benchFlags) clusterDir() string {
+	if filepath.Ext(f.cluster) == ".json" {
+		return filepath.Dir(f.cluster)
+	}
+	return f.cluster
+}
+
+func (f *benchFlags) stateDir() string {
+	return cmp.Or(f.state, filepath.Join(f.clusterDir(), "pemba-bench"))
+}
+
+// withSession calls use with the target and the state open.
+func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) error) error {
+	dir := ""
+	// A part of a run keeps no state, and an unverified run only has to mark any state as behind.
+	if cmd.Flags().Lookup("state") != nil {
+		state, err := history.ReadState(f.stateDir())
+		if err == nil {
+			f.inherit(cmd, state.Spec)
+		}
+		if err == nil || f.sample > 0 || cmd.Flags().Lookup("sample") == nil {
+			dir = f.stateDir()
+		}
+	}
+	if err := f.open(); err != nil {
+		return err
+	}
+	defer f.target.Close()
+	session, err := bench.Open(dir, f.spec, f.target, cmd.ErrOrStderr())
+	if err != nil {
+		return err
+	}
+	return use(session)
+}
+
+// inherit takes what the command line leaves unsaid from the data set that is loaded.
+func (f *benchFlags) inherit(cmd *cobra.Command, loaded workload.Spec) {
+	if !cmd.Flags().Changed("workload") {
+		f.spec.Workload = loaded.Workload
+	}
+	if !cmd.Flags().Changed("tuples") {
+		f.spec.Tuples = loaded.Tuples
+	}
+	if !cmd.Flags().Changed("seed") {
+		f.spec.Seed = loaded.Seed
+	}
+}
+
+func (f *benchFlags) open() error {
+	key, err := f.security.secret()
+	if err != nil {
+		return err
+	}
+	nodes, err := f.nodes()
+	if err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		if n.Options, err = f.security.dialOptions(n.Addr); err != nil {
+			return err
+		}
+		if f.security.usesTLS(n.Addr) {
+			if f.client == driver.Lean {
+				return errors.New("the lean client does not speak TLS; pass --plaintext, or --client grpc-go")
+			}
+			f.client = cmp.Or(f.client, driver.Standard)
+		}
+	}
+	f.client = cmp.Or(f.client, driver.Lean)
+	if len(f.pids) > 0 {
+		f.servers = nil
+	}
+	for _, pid := range f.pids {
+		f.servers = append(f.servers, driver.Process{Name: strconv.Itoa(pid), Role: report.RoleOther, PID: pid})
+	}
+	f.target, err = target.Open(nodes, key)
+	return err
+}
+
+func (f *benchFlags) nodes() ([]*target.Node, error) {
+	var nodes []*target.Node
+	if f.cluster == "" {
+		if len(f.endpoints) == 0 {
+			f.endpoints = []string{defaultEndpoint}
+		}
+		for _, endpoint := range f.endpoints {
+			region, address, named := strings.Cut(strings.TrimSpace(endpoint), "=")
+			if !named {
+				region, address = "default", region
+			}
+			nodes = append(nodes, &target.Node{Name: address, Region: region, Addr: address})
+		}
+		return nodes, nil
+	}
+	manifest, err := local.ReadManifest(f.clusterDir())
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range manifest.Nodes {
+		role := report.RoleOther
+		if p.Role == local.RoleNode {
+			nodes = append(nodes, &target.Node{Name: p.Name, Region: p.Region, Addr: p.API})
+			if len(f.checkRegions) == 0 || slices.Contains(f.checkRegions, p.Region) {
+				role = report.RoleNode
+			}
+		}
+		f.servers = append(f.servers, driver.Process{Name: p.Name, Role: role, PID: p.PID})
+	}
+	return nodes, nil
+}
+
+// print writes the report as asked, and fails if it shows a broken promise.
+func (f *benchFlags) print(cmd *cobra.Command, r *report.Report) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	if f.json == "-" {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+	} else if r.WriteTable(cmd.OutOrStdout()); f.json != "" {
+		err = os.WriteFile(f.json, append(text, '\n'), 0o644)
+	}
+	if r.Verification != nil {
+		return errors.Join(err, r.Verification.Err())
+	}
+	return err
+}
+
+// partFlag is a flag of the form 2/8.
+type partFlag struct{ target.Part }
+
+func (p *partFlag) String() string { return fmt.Sprintf("%d/%d", p.Index+1, p.Of) }
+func (p *partFlag) Type() string   { return "N/OF" }
+
+func (p *partFlag) Set(text string) error {
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &p.Index, &p.Of); err != nil || p.Index < 1 || p.Index > p.Of {
+		return errors.New("a part is N/OF, with N from 1 to OF")
+	}
+	p.Index--
+	return nil
+}
