@@ -136,11 +136,15 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 	if err != nil {
 		return nil, err
 	}
-	if err := s.catchUp(ctx, head); err != nil {
-		return nil, err
+	if config.Sample > 0 {
+		if err := s.catchUp(ctx, head); err != nil {
+			return nil, err
+		}
 	}
-	// Until the run is verified, the state lacks its writes.
-	s.state.At, s.state.Behind = head, true
+	if !s.state.Behind {
+		// Until the run is verified, the state lacks its writes.
+		s.state.At, s.state.Behind = head, true
+	}
 	if err := s.save(); err != nil {
 		return nil, err
 	}
@@ -159,7 +163,7 @@ func (s *Session) catchUp(ctx context.Context, through history.Snapshot) error {
 	switch {
 	case through.Revision < s.state.At.Revision:
 		return fmt.Errorf("the server is at revision %d, and %s is at %d: it is another server's state, or writes were lost", through.Revision, s.dir, s.state.At.Revision)
-	case !s.state.Behind || s.dir == "" || s.state.At == through:
+	case !s.state.Behind:
 		return nil
 	case through.Revision == 0:
 		return errors.New("an earlier run was interrupted or not verified, and this server's tokens cannot order its writes; load the data again")

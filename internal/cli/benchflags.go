@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,7 +67,7 @@ func (f *benchFlags) registerData(cmd *cobra.Command) {
 }
 
 func (f *benchFlags) registerState(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.state, "state", "", "`DIR` that remembers what the server holds (default: pemba-bench, here or in the cluster's DIR)")
+	cmd.Flags().StringVar(&f.state, "state", "", "`DIR` that remembers what the server holds (default: bench in the cluster's DIR, or pemba-bench/ENDPOINT)")
 }
 
 func (f *benchFlags) registerLoad(cmd *cobra.Command) {
@@ -86,7 +87,15 @@ func (f *benchFlags) clusterDir() string {
 }
 
 func (f *benchFlags) stateDir() string {
-	return cmp.Or(f.state, filepath.Join(f.clusterDir(), "pemba-bench"))
+	switch {
+	case f.state != "":
+		return f.state
+	case f.cluster != "":
+		return filepath.Join(f.clusterDir(), "bench")
+	case len(f.endpoints) > 0:
+		return filepath.Join("pemba-bench", url.PathEscape(f.endpoints[0]))
+	}
+	return filepath.Join("pemba-bench", defaultEndpoint)
 }
 
 // withSession calls use with the target and the state open.

@@ -20,7 +20,7 @@ type link struct {
 	pool func(o Object, own pool) pool
 	// wildcard makes the one subject the wildcard.
 	wildcard bool
-	// crossing sends one subject in twenty to another division.
+	// crossing sends one subject in twenty to another organization, if there is one.
 	crossing bool
 	// even turns off the skew that makes some candidates far more popular than others.
 	even bool
@@ -101,8 +101,8 @@ func (s *list) at(i int) Object {
 	if s.crossing && i < crossable && mix(s.seed+uint64(i))%20 == 0 {
 		partner := s.to.nth(int(s.seed >> 8 % uint64(s.to.total())))
 		division := partner.division()
-		if division == s.pool.division {
-			division ^= 1
+		if division/2 == s.pool.division/2 {
+			division = ((s.pool.division ^ 1) + 2) % (len(s.to.starts) - 1)
 		}
 		return pack(s.to.id, division, (partner.index()+i*s.stride)%s.to.in(division))
 	}
