@@ -81,20 +81,19 @@ func runNode(
 type service interface {
 	Done() <-chan struct{}
 	Err() error
+	Drain(context.Context)
 	Close() error
 }
 
-// runUntilStopped waits for a failure, or for ctx to end and then for a node's calls in progress.
+// runUntilStopped waits for a failure, or for ctx to end and then for the service to drain.
 func runUntilStopped(ctx context.Context, s service, log *slog.Logger) error {
 	select {
 	case <-s.Done():
 	case <-ctx.Done():
 		log.Info("stopping")
-		if n, isNode := s.(*node.Node); isNode {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
-			defer cancel()
-			n.Drain(ctx)
-		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+		defer cancel()
+		s.Drain(ctx)
 	}
 	if errors.Is(s.Err(), steward.ErrLeft) {
 		log.Info(s.Err().Error())

@@ -11,6 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ErrCorrupt marks damage that is found in stored data.
+var ErrCorrupt = errors.New("corrupt data")
+
+// IsCorrupt reports whether an error means that stored data is damaged, so that opening it again will not help.
+func IsCorrupt(err error) bool { return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err) }
+
 // Guard remembers the first error of one database's disk. There is no recovery from one but to open it again.
 type Guard struct {
 	first    atomic.Pointer[error]

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,6 +58,9 @@ func StartVoter(c VoterConfig) (*Voter, error) {
 	}
 	return v, nil
 }
+
+// Drain hands the lead to another voter, so that stopping this one pauses no write for an election.
+func (v *Voter) Drain(ctx context.Context) { v.Log.Resign(ctx) }
 
 func (v *Voter) assemble(c VoterConfig) error {
 	endpoint, err := c.listen(v.process)

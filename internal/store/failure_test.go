@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/disk"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -54,10 +55,10 @@ func newStore(t *testing.T, fs vfs.FS) *Store {
 
 func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
 	for fullAfter := range int64(150) {
-		disk := vfs.NewCrashableMem()
+		fs := vfs.NewCrashableMem()
 		var left atomic.Int64
 		left.Store(1 << 60)
-		s := newStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		s := newStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && left.Add(-1) < 0 {
 				return syscall.ENOSPC
 			}
@@ -79,7 +80,7 @@ func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
 		if s.Close() == nil {
 			t.Fatal("Close hid the failure")
 		}
-		s = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(fullAfter%2) * 100, RNG: rand.New(rand.NewPCG(1, 1))}))
+		s = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(fullAfter%2) * 100, RNG: rand.New(rand.NewPCG(1, 1))}))
 		if n := must(count(t, s)); s.Applied() < durable || n != 50*int(s.Applied()-1) {
 			t.Fatalf("full after %d: %d was durable; came back at %d with %d relationships", fullAfter, durable, s.Applied(), n)
 		}
@@ -97,16 +98,16 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 	random, detected := rand.New(rand.NewPCG(1, 2)), 0
 	for _, name := range must(sound.List("data/tuples")) {
 		for try := range 20 {
-			disk, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}), "data/tuples/"+name
-			data, err := readFile(disk, path)
+			fs, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}), "data/tuples/"+name
+			data, err := disk.ReadFile(fs, path)
 			if err != nil || len(data) == 0 || !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") && !strings.HasSuffix(name, ".log") {
 				break
 			}
 			data[random.IntN(len(data))] ^= 0x10
-			file := must(disk.Create(path, vfs.WriteCategoryUnspecified))
+			file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
 			must(file.Write(data))
 			check(file.Close())
-			s, err := Open(Config{FS: disk, Dir: "data"})
+			s, err := Open(Config{FS: fs, Dir: "data"})
 			if err == nil {
 				var n int
 				if n, err = count(t, s); err == nil && n != 50*int(max(s.Applied(), 1)-1) {
@@ -128,11 +129,11 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	disk := vfs.NewMem()
-	s := newStore(t, disk)
+	fs := vfs.NewMem()
+	s := newStore(t, fs)
 	check(s.db.Set(formatKey, uvarint(format+1), pebble.Sync))
 	check(s.Close())
-	if _, err := Open(Config{FS: disk, Dir: "data"}); !errors.Is(err, ErrFormat) || IsCorrupt(err) {
+	if _, err := Open(Config{FS: fs, Dir: "data"}); !errors.Is(err, ErrFormat) || IsCorrupt(err) {
 		t.Fatal(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"quillhouse.example/pemba/internal/disk"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -159,7 +160,7 @@ func (e *Edge) decode(position Position, value []byte) error {
 	for _, field := range [...]*[]byte{&e.Relation, &e.PeerType, &e.SubjectRelation, &e.PeerID} {
 		n := bytes.IndexByte(rest, 0)
 		if n < 0 {
-			return errCorrupt
+			return disk.ErrCorrupt
 		}
 		*field, rest = rest[:n], rest[n+1:]
 	}
@@ -171,7 +172,7 @@ func (e *Edge) decode(position Position, value []byte) error {
 func decodeValue(value []byte) (anchorID []byte, payload tuple.Payload, err error) {
 	anchorID, rest, ok := cutString(value)
 	if !ok {
-		return nil, payload, errCorrupt
+		return nil, payload, disk.ErrCorrupt
 	}
 	if len(rest) > 0 {
 		payload, err = tuple.DecodePayload(rest)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quillhouse.example/pemba/internal/disk"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -106,7 +107,7 @@ func (s *Store) writeManifest(share *stagedShare) error {
 	if err != nil {
 		return err
 	}
-	file, err := createChecked(s.fs, s.manifestPath(share.tag), data)
+	file, err := disk.CreateChecked(s.fs, s.manifestPath(share.tag), data)
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (s *Store) syncDir(path string) error {
 // readShare returns nil if the staging is unfinished or partly removed.
 func (s *Store) readShare(tag version) (*stagedShare, error) {
 	share := &stagedShare{tag: tag}
-	data, err := readChecked(s.fs, s.manifestPath(tag))
+	data, err := disk.ReadChecked(s.fs, s.manifestPath(tag))
 	if data == nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (s *Store) readShare(tag version) (*stagedShare, error) {
 	}
 	for _, path := range s.shareTables(share) {
 		if _, err := s.fs.Stat(path); err != nil {
-			return nil, ignoreNotExist(err)
+			return nil, disk.IgnoreNotExist(err)
 		}
 	}
 	share.committed.Store(uint64(s.imports.Load().revision(tag)))

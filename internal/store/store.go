@@ -34,8 +34,6 @@ var (
 	ErrNotApplied = errors.New("the revision has not been applied to the disk")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
-
-	errCorrupt = errors.New("corrupt data")
 )
 
 // Config says where a store lives and what it may use.
@@ -81,8 +79,9 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{dir: config.Dir, fs: config.FS, failure: disk.NewGuard()}
 	s.gate.idle, s.compactions.failure = make(chan struct{}), s.failure
-	sealing, dir := sealingFS{FS: s.fs, sealPath: s.fs.PathJoin(s.dir, "seal")}, s.fs.PathJoin(s.dir, "tuples")
-	if err := sealing.verify(dir); err != nil {
+	dir := s.fs.PathJoin(s.dir, "tuples")
+	sealing, err := disk.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
+	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, err)
 	}
 	config.FS = sealing
@@ -110,8 +109,8 @@ func (s *Store) Close() error {
 // Failed is closed once the disk has failed or is found corrupt. Every call then returns Err.
 func (s *Store) Failed() <-chan struct{} { return s.failure.Failed() }
 
-// IsCorrupt reports whether an error means that stored data is damaged, so that opening it again will not help.
-func IsCorrupt(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
+// IsCorrupt reports whether an error of the store means that its data is damaged.
+func IsCorrupt(err error) bool { return disk.IsCorrupt(err) }
 
 // Err returns the failure that stopped the store, if any.
 func (s *Store) Err() error { return s.failure.Err() }

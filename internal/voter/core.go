@@ -37,6 +37,7 @@ type core struct {
 	term, leader uint64
 	// silentTicks counts the ticks since there was reason to believe in a leader.
 	silentTicks int
+	resigned    bool
 
 	applied
 	peering

@@ -1,12 +1,15 @@
 package voter
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/voter/recovery"
 )
 
@@ -52,6 +55,26 @@ func (c *core) campaign() {
 	}
 }
 
+// Resign prepares a stop that costs no election: this voter hands over if it leads, and is not chosen again.
+// It waits until another voter leads, for a second at most.
+func (v *Voter) Resign(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var successor atomic.Pointer[peer]
+	_, err := v.await(ctx, func(c *core, w waiter) {
+		c.resigned = true
+		if best := c.successor(); best != nil {
+			successor.Store(best)
+			c.raft.TransferLeader(best.id)
+		}
+		w.answer(0, nil)
+	})
+	for waiting := err == nil && successor.Load() != nil; waiting && pause.For(ctx, tickInterval); {
+		leader := v.Status().Leader
+		waiting = leader == "" || leader == v.config.Name
+	}
+}
+
 // placeInLine counts the live voters that would make a better leader.
 func (c *core) placeInLine() (place int) {
 	own := c.cost()
@@ -73,18 +96,29 @@ func (c *core) cost() time.Duration {
 	}
 	slices.Sort(trips)
 	missing := max(c.roster.voters()-len(trips), 0)
+	if c.resigned {
+		missing = c.roster.voters()
+	}
 	cost := trips[len(trips)-1] + trips[min(c.roster.quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
 	return cost.Round(yieldMargin / 2)
 }
 
-// yieldLeadership hands over to a clearly better voter, or to any if this one is about to be replaced.
-func (c *core) yieldLeadership() {
-	var best *peer
+// successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
+func (c *core) successor() (best *peer) {
+	if !c.leads() {
+		return nil
+	}
 	for _, p := range c.healthyVoters() {
 		if p.report.Standing == recovery.Sound && c.keepsUp(p.id) && !c.members.replacing(p.id) && (best == nil || p.report.Cost < best.report.Cost) {
 			best = p
 		}
 	}
+	return best
+}
+
+// yieldLeadership hands over to a clearly better voter, or to any if this one is about to be replaced.
+func (c *core) yieldLeadership() {
+	best := c.successor()
 	leaving := c.members.replacing(c.id)
 	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
 		c.outshoneTicks = 0

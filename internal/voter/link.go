@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/mesh"
-	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 const (
@@ -41,7 +41,7 @@ func (l *link) send(e *envelope) bool {
 
 // keepOpen carries the link's envelopes until the context ends. Each new stream is announced to the core.
 func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hello, opened func(*core)) {
-	for ctx.Err() == nil {
+	for ok := true; ok; ok = pause.For(ctx, redialInterval) {
 		greeting.Cluster = v.Checkpoint().Cluster.Name
 		stream, err := v.dial(ctx, addr, greeting)
 		if err == nil {
@@ -51,10 +51,6 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hel
 			l.up.Store(false)
 		}
 		v.config.Logger.Debug("no link to a voter", "voter", greeting.To, "cause", err)
-		select {
-		case <-time.After(redialInterval):
-		case <-ctx.Done():
-		}
 	}
 }
 
@@ -109,7 +105,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 		return
 	}
 	in := &inbound{stream: stream, incarnation: greeting.Incarnation}
-	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(tuple.Revision(0), c.greet(greeting, in)) })
+	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
 	if err != nil || stream.Send([]byte{}) != nil {
 		return
 	}

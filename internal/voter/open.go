@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"quillhouse.example/pemba/internal/disk"
 	"quillhouse.example/pemba/internal/voter/raftlog"
 )
 
@@ -56,7 +57,7 @@ func (v *Voter) openCore(self Member) (*core, error) {
 }
 
 func (v *Voter) refillable(err error) bool {
-	return raftlog.IsCorrupt(err) && len(v.config.Members) > 1
+	return disk.IsCorrupt(err) && len(v.config.Members) > 1
 }
 
 func (v *Voter) setAside(cause error) error {

@@ -143,3 +143,19 @@ func TestLeadershipReturnsToTheBestConnectedRegion(t *testing.T) {
 		})
 	})
 }
+
+func TestResigningCostsNoElection(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		done := make(chan error)
+		go func() {
+			time.Sleep(time.Millisecond)
+			_, err := others[3].Propose(g.within(700*time.Millisecond), touch(others[3], "w"))
+			done <- err
+		}()
+		leader.Resign(g.Context())
+		g.kill(leader)
+		g.must(<-done)
+	})
+}

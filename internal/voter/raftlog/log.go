@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/disk"
 )
 
 // maxCachedBytes bounds the newest entries that are kept in memory.
@@ -76,7 +78,7 @@ func (l *Log) load() error {
 		return true
 	})
 	if err == nil && l.hard.GetCommit() > l.lastIndex {
-		return l.Check(fmt.Errorf("%w: it ends at entry %d, but %d was committed", errCorrupt, l.lastIndex, l.hard.GetCommit()))
+		return l.Check(fmt.Errorf("%w: it ends at entry %d, but %d was committed", disk.ErrCorrupt, l.lastIndex, l.hard.GetCommit()))
 	}
 	l.writtenIndex = l.lastIndex
 	return err
@@ -202,7 +204,7 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	err := l.Scan(from, to, add)
 	if errors.Is(err, raft.ErrCompacted) {
-		err = l.Check(fmt.Errorf("%w: entries from %d to %d are missing", errCorrupt, from, to))
+		err = l.Check(fmt.Errorf("%w: entries from %d to %d are missing", disk.ErrCorrupt, from, to))
 	}
 	return entries, err
 }

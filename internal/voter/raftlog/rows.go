@@ -25,13 +25,7 @@ const (
 
 func key(kind byte, index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kind}, index) }
 
-var (
-	errCorrupt = errors.New("the log is damaged")
-	errClosed  = errors.New("the log is closed")
-)
-
-// IsCorrupt reports whether an error means that the log is damaged, so that opening it again will not help.
-func IsCorrupt(err error) bool { return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) }
+var errClosed = errors.New("the log is closed")
 
 // rows is the Pebble database, and the first error that it met.
 type rows struct {
@@ -53,8 +47,11 @@ func openRows(fs vfs.FS, dir string, logger *slog.Logger) (*rows, error) {
 		// The log is written in order and cut from its start, so it must never wait for a compaction.
 		L0StopWritesThreshold: 1000,
 	}
+	fs, err := disk.Seal(fs, dir, fs.PathJoin(dir, "seal"))
+	if err != nil {
+		return nil, d.Check(err)
+	}
 	d.Watch(options, fs, logger)
-	var err error
 	if d.db, err = pebble.Open(dir, options); err != nil {
 		return nil, d.Check(err)
 	}

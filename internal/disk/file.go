@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"encoding/binary"
@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// createChecked writes a small file with a checksum at its end, and leaves it open.
-func createChecked(disk vfs.FS, path string, data []byte) (vfs.File, error) {
+// CreateChecked writes a small file with a checksum at its end, and leaves it open.
+func CreateChecked(disk vfs.FS, path string, data []byte) (vfs.File, error) {
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -22,17 +22,18 @@ func createChecked(disk vfs.FS, path string, data []byte) (vfs.File, error) {
 	return file, nil
 }
 
-// readChecked returns the data that createChecked wrote, or nil if the file is absent or unsound.
-func readChecked(disk vfs.FS, path string) ([]byte, error) {
-	data, err := readFile(disk, path)
+// ReadChecked returns the data that CreateChecked wrote, or nil if the file is absent or unsound.
+func ReadChecked(disk vfs.FS, path string) ([]byte, error) {
+	data, err := ReadFile(disk, path)
 	end := len(data) - crc32.Size
 	if err != nil || end <= 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
-		return nil, ignoreNotExist(err)
+		return nil, IgnoreNotExist(err)
 	}
 	return data[:end], nil
 }
 
-func readFile(disk vfs.FS, path string) ([]byte, error) {
+// ReadFile returns all of a file.
+func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
 	if err != nil {
 		return nil, err
@@ -41,7 +42,8 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 	return data, errors.Join(err, file.Close())
 }
 
-func ignoreNotExist(err error) error {
+// IgnoreNotExist returns nil for a missing file, and any other error as it is.
+func IgnoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package store
+package disk
 
 import (
 	"encoding/binary"
@@ -10,6 +10,13 @@ import (
 
 	"quillhouse.example/pemba/internal/tuple"
 )
+
+// Seal returns the file system on which to open the database in dir, or ErrCorrupt if its manifest is damaged.
+// It keeps a small file at sealPath.
+func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
+	sealing := sealingFS{FS: fs, sealPath: sealPath}
+	return sealing, sealing.verify(dir)
+}
 
 // sealingFS notes the length and checksum of Pebble's manifest each time that it is synced.
 //
@@ -50,7 +57,7 @@ func (f *sealedFile) Sync() error {
 		return err
 	}
 	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, f.name), f.length), uint64(f.checksum))
-	file, err := createChecked(f.fs.FS, f.fs.sealPath, seal)
+	file, err := CreateChecked(f.fs.FS, f.fs.sealPath, seal)
 	if err != nil {
 		return err
 	}
@@ -59,19 +66,19 @@ func (f *sealedFile) Sync() error {
 
 // verify compares the manifest in Pebble's directory with its seal, if it has one.
 func (fs sealingFS) verify(dir string) error {
-	seal, err := readChecked(fs.FS, fs.sealPath)
+	seal, err := ReadChecked(fs.FS, fs.sealPath)
 	if seal == nil {
 		return err
 	}
 	d := tuple.NewDecoder(string(seal))
 	name, length, checksum := d.Text(), d.Uvarint(), uint32(d.Uvarint())
-	manifest, err := readFile(fs.FS, fs.PathJoin(dir, name))
+	manifest, err := ReadFile(fs.FS, fs.PathJoin(dir, name))
 	if err != nil {
 		// A crash may have come before Pebble made this manifest its current one.
-		return ignoreNotExist(err)
+		return IgnoreNotExist(err)
 	}
 	if uint64(len(manifest)) < length || crc32.ChecksumIEEE(manifest[:length]) != checksum {
-		return fmt.Errorf("%w: %s is not as it was written", errCorrupt, name)
+		return fmt.Errorf("%w: %s is not as it was written", ErrCorrupt, name)
 	}
 	return nil
 }

@@ -1,0 +1,54 @@
+package voter
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestSwapUnderLoad(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		lost int
+	}{{"the leader, alive", 0}, {"one of two lost regions", 2}} {
+		t.Run(c.name, func(t *testing.T) {
+			withGroup(t, 5, func(g *group) {
+				time.Sleep(6 * time.Second)
+				old, others := g.split()
+				admin, writer := g.admin(), others[3]
+				revision := g.write(writer, "kept")
+				g.kill([]*host{old, others[0]}[:c.lost]...)
+				g.write(writer, "after-the-loss")
+
+				fresh := g.addHost("fresh", old.member.Region)
+				g.members = []Member{fresh.member, writer.member}
+				g.start(fresh)
+				if err := admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member}); !refused(err) {
+					g.Fatalf("a second voter in one region gave %v", err)
+				}
+				done := make(chan error, 1)
+				go func() {
+					done <- admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
+				}()
+				for i := 0; len(done) == 0; i++ {
+					_, err := writer.Propose(g.within(1500*time.Millisecond), touch(writer, fmt.Sprint("w", i)))
+					g.must(err)
+				}
+				g.must(<-done)
+				g.mustHold(fresh, revision, "kept")
+
+				// The new member counts: the log goes on with it and two others, and it recovers like any voter.
+				g.kill(old, fresh)
+				g.start(fresh)
+				g.awaitServing(fresh)
+				g.kill(others[0])
+				if g.write(fresh, "last"); len(fresh.Status().Peers) != 5 {
+					g.Fatalf("the members are %+v", fresh.Status().Peers)
+				}
+				g.must(admin.Reseat(g.within(time.Minute), Reseat{Remove: others[0].member.Name}))
+				g.kill(others[1])
+				g.write(fresh, "three-of-four")
+			})
+		})
+	}
+}
