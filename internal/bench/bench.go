@@ -31,8 +31,9 @@ type Session struct {
 	World *workload.World
 	// Target may be nil for Merge.
 	Target *target.Target
-	// Progress gets progress bars and notes.
+	// Progress gets notes and, if Bars is set, progress bars.
 	Progress io.Writer
+	Bars     bool
 
 	dir   string
 	state *history.State
@@ -104,7 +105,8 @@ func (s *Session) load(ctx context.Context, l target.Load) error {
 		return err
 	}
 	bar := progressbar.NewOptions64(s.World.Estimate(l.Scenario)/int64(l.Part.Of), progressbar.OptionSetWriter(s.Progress),
-		progressbar.OptionSetDescription("loading "+name), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish())
+		progressbar.OptionSetDescription("loading "+name), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetVisibility(s.Bars))
 	var sent atomic.Int64
 	l.Progress = func(tuples int) {
 		// The size is an estimate, and the bar must not fill before the end. A bar that cannot be drawn stops nothing.

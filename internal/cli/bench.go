@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -33,27 +34,7 @@ func newBenchCommand() *cobra.Command {
 			"  pemba bench --key KEY --cluster DIR --check-region us-east --top",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.withSession(cmd, func(s *bench.Session) error {
-				if err := f.config(f.rate).Check(); err != nil {
-					return err
-				}
-				if f.sample > 0 {
-					if err := s.Load(cmd.Context(), f.scenarios, f.part.Part, f.streams); err != nil {
-						return err
-					}
-				}
-				run := func(ctx context.Context) (*report.Report, error) { return s.Run(ctx, *f.config(f.rate)) }
-				if top {
-					run = func(ctx context.Context) (*report.Report, error) {
-						return s.Top(ctx, f.rate, func(rate float64) driver.Config { return *f.config(rate) })
-					}
-				}
-				r, err := run(cmd.Context())
-				if err != nil {
-					return err
-				}
-				return f.print(cmd, r)
-			})
+			return f.withSession(cmd, func(s *bench.Session) error { return f.measure(cmd, s, top) })
 		},
 	}
 	f.registerTarget(cmd)
@@ -65,6 +46,39 @@ func newBenchCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
 	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand())
 	return cmd
+}
+
+// enemyLag is how far one node of each region lags in the new-enemy scenario.
+const enemyLag = 300 * time.Millisecond
+
+// measure loads what is missing, then makes one run or searches for the top rate.
+func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (err error) {
+	ctx, config := cmd.Context(), f.config(f.rate)
+	if err := config.Check(); err != nil {
+		return err
+	}
+	if f.sample > 0 {
+		if err := s.Load(ctx, f.scenarios, f.part.Part, f.streams); err != nil {
+			return err
+		}
+	}
+	defer func() { err = errors.Join(err, f.lag(context.WithoutCancel(ctx), cmd, 0)) }()
+	if err := f.lag(ctx, cmd, enemyLag); err != nil {
+		return err
+	}
+	var r *report.Report
+	if top {
+		if f.brief {
+			s.Progress = io.Discard
+		}
+		r, err = s.Top(ctx, f.rate, f.config)
+	} else {
+		r, err = s.Run(ctx, config)
+	}
+	if err != nil {
+		return err
+	}
+	return f.print(cmd, r)
 }
 
 func newBenchLoadCommand() *cobra.Command {
@@ -102,7 +116,7 @@ func newBenchRunCommand() *cobra.Command {
 				} else if f.part.Of > 1 {
 					return errors.New("a run in several parts needs a common --start")
 				}
-				result, err := driver.Run(cmd.Context(), s.World, s.Target, *config)
+				result, err := driver.Run(cmd.Context(), s.World, s.Target, config)
 				if err != nil {
 					return err
 				}
@@ -217,8 +231,8 @@ func (f *benchFlags) registerTimes(cmd *cobra.Command) {
 }
 
 // config returns the description of a new run at the given rate.
-func (f *benchFlags) config(rate float64) *driver.Config {
-	c := &driver.Config{
+func (f *benchFlags) config(rate float64) driver.Config {
+	c := driver.Config{
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"quillhouse.example/pemba/internal/bench"
 	"quillhouse.example/pemba/internal/bench/driver"
@@ -22,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/bench/target"
 	"quillhouse.example/pemba/internal/bench/workload"
 	"quillhouse.example/pemba/internal/local"
+	"quillhouse.example/pemba/internal/netem"
 )
 
 // benchFlags are the flags that the bench commands share.
@@ -43,11 +46,13 @@ type benchFlags struct {
 	connections, bulk, sample   int
 	warmup, duration, timeout   time.Duration
 
-	json string
+	json  string
+	brief bool
 
 	// open sets these.
 	target  *target.Target
 	servers []driver.Process
+	netem   string
 }
 
 func (f *benchFlags) registerTarget(cmd *cobra.Command) {
@@ -77,6 +82,7 @@ func (f *benchFlags) registerLoad(cmd *cobra.Command) {
 
 func (f *benchFlags) registerOutput(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.json, "json", "", "also write the report, with each second's figures, to this `FILE`; - prints it in place of the table")
+	cmd.Flags().BoolVar(&f.brief, "brief", false, "print one line in place of the table")
 }
 
 func (f *benchFlags) clusterDir() string {
@@ -119,7 +125,28 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	if err != nil {
 		return err
 	}
+	session.Bars = term.IsTerminal(int(os.Stderr.Fd()))
 	return use(session)
+}
+
+// lag sets how far one node of each region lags behind the log, if the scenarios ask for such a node.
+func (f *benchFlags) lag(ctx context.Context, cmd *cobra.Command, delay time.Duration) error {
+	if !slices.Contains(f.scenarios, workload.NewEnemy) {
+		return nil
+	}
+	if f.netem == "" {
+		if delay > 0 {
+			fmt.Fprintln(cmd.ErrOrStderr(), "no node is made to lag, since that needs --cluster")
+		}
+		return nil
+	}
+	for _, region := range f.target.Regions() {
+		nodes := f.target.In(region)
+		if err := (netem.Control{Addr: f.netem, Key: f.target.Key}).Lag(ctx, nodes[len(nodes)-1].Name, delay); err != nil {
+			return fmt.Errorf("set a node's lag: %w", err)
+		}
+	}
+	return nil
 }
 
 // inherit takes what the command line leaves unsaid from the data set that is loaded.
@@ -185,6 +212,7 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.netem = manifest.Netem
 	for _, p := range manifest.Nodes {
 		role := report.RoleOther
 		if p.Role == local.RoleNode {
@@ -204,9 +232,15 @@ func (f *benchFlags) print(cmd *cobra.Command, r *report.Report) error {
 	if err != nil {
 		return err
 	}
-	if f.json == "-" {
+	switch {
+	case f.json == "-":
 		fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
-	} else if r.WriteTable(cmd.OutOrStdout()); f.json != "" {
+	case f.brief:
+		fmt.Fprintln(cmd.OutOrStdout(), r.Line())
+	default:
+		r.WriteTable(cmd.OutOrStdout())
+	}
+	if f.json != "" && f.json != "-" {
 		err = os.WriteFile(f.json, append(text, '\n'), 0o644)
 	}
 	if r.Verification != nil {

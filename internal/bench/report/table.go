@@ -53,8 +53,16 @@ func (r *Report) WriteTable(w io.Writer) {
 
 // Line returns the report's main figures on one line.
 func (r *Report) Line() string {
-	return fmt.Sprintf("%9.0f checks/s: p50 %v ms, %d failed, %.0f a CPU-second, generator %v ms late; %s",
-		r.Settings.Rate, r.Checks.P50, r.Checks.Failed, r.CPU.ChecksPerSecond, r.Lateness.P99, r.verdict())
+	s := r.Settings
+	line := fmt.Sprintf("%s %.0f/s", strings.Join(append([]string{s.Workload}, s.Scenarios...), "+"), s.Rate)
+	if s.Bulk > 0 {
+		line += fmt.Sprintf(" bulk %d", s.Bulk)
+	}
+	line += fmt.Sprintf(": p50 %v, p99 %v, %d failed, %.0f/CPU-s; %s", r.Checks.P50, r.Checks.P99, r.Checks.Failed, r.CPU.ChecksPerSecond, r.verdict())
+	if v := r.Verification; v != nil {
+		line += fmt.Sprintf("; %d verified, %d wrong", v.Compared(), v.Broken())
+	}
+	return line
 }
 
 func (r *Report) verdict() string {
@@ -62,7 +70,7 @@ func (r *Report) verdict() string {
 	if !r.Held {
 		held = "MISSED"
 	}
-	return fmt.Sprintf("p99 <= %v %s (worst: %s, %v)", Target, held, worst.Name, worst.P99)
+	return fmt.Sprintf("%v %s (worst p99: %s, %v)", Target, held, worst.Name, worst.P99)
 }
 
 func (r *Report) verified() string {

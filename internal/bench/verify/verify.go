@@ -65,6 +65,14 @@ func (r *Result) Compared() (n int) {
 	return n
 }
 
+// Broken returns the number of violations.
+func (r *Result) Broken() (n int) {
+	for _, count := range r.Violations {
+		n += count
+	}
+	return n
+}
+
 // Err reports whether a promise was broken.
 func (r *Result) Err() error {
 	if len(r.Violations) == 0 {

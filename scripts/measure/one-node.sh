@@ -1,0 +1,48 @@
+#!/bin/bash
+# One node on four cores. It is restarted before a run of the cold scenario.
+# With ON_DISK=1, its memory and page cache are capped at a tenth of RESIDENT_BYTES a tuple, plus 256 MB.
+#
+#   scripts/measure/one-node.sh "--top --rate 100000" "--top --rate 400000 --bulk 50"
+source "$(dirname "$0")/common.sh"
+: "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}" "${RESIDENT_BYTES:=64}"
+serve=("$PEMBA" serve --data "$WORK/node" --listen "127.0.0.1:$PORT")
+prefix=(taskset -c "$SERVER_CORES")
+
+# cap makes later starts run in a memory cgroup below this script's own.
+cap() {
+	local bytes=$((TUPLES * RESIDENT_BYTES / 10 + 256000000))
+	if [[ -d /sys/fs/cgroup/memory ]]; then
+		cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/pemba-on-disk-$$
+		mkdir "$cgroup"
+		echo "$bytes" >"$cgroup/memory.limit_in_bytes"
+		prefix=(sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$cgroup" "${prefix[@]}")
+	else
+		prefix=(systemd-run --quiet --scope -p "MemoryMax=$bytes" -p MemorySwapMax=0 "${prefix[@]}")
+	fi
+	serve+=(--memory "${MEMORY:-$((bytes / 2 >> 20))MiB}")
+	echo "memory is capped at $((bytes / 1000000)) MB"
+}
+
+restart() {
+	stop
+	if [[ -n ${ON_DISK:-} ]]; then
+		# Pages that are cached already would not count against the cap.
+		sync
+		find "$WORK/node" -type f -exec dd if={} iflag=nocache count=0 status=none \;
+	fi
+	launch node.log "${prefix[@]}" "${serve[@]}"
+	await listening "$PORT"
+}
+
+if ! loaded; then
+	launch node.log "${serve[@]}"
+	await listening "$PORT"
+	bench load --endpoint "127.0.0.1:$PORT"
+	sleep "${SETTLE:-10}"
+	stop
+fi
+if [[ -n ${ON_DISK:-} ]]; then cap; fi
+for flags in "$@"; do
+	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then restart; fi
+	bench --endpoint "127.0.0.1:$PORT" --pid "$pid" $flags
+done
