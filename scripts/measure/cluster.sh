@@ -12,8 +12,7 @@ if [[ -n ${SPREAD:-} ]]; then
 	OTHER_CORES=$SERVER_CORES pins=() regions=()
 else
 	: "${SERVER_CORES:=0-15}" "${OTHER_CORES:=16-23}" "${GENERATOR_CORES:=24-$last_core}"
-	pins=() regions=(--check-region us-east)
-	for node in $(seq "$NODES"); do pins+=(--pin "us-east-$node=$SERVER_CORES"); done
+	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
 
 start() {

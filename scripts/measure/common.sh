@@ -4,7 +4,7 @@ set -euo pipefail
 
 : "${TUPLES:=20000000}" "${SEED:=1}" "${WORKLOAD:=quillhouse}" "${PORT:=17500}"
 export PEMBA_KEY=benchmark
-last_core=$(($(nproc) - 1))
+last_core=$(($(nproc --all) - 1))
 started=()
 
 # WORK keeps the loaded data for the next time. Without it, everything is removed at the end.
