@@ -103,7 +103,7 @@ func (w *world) verify(found []Found, failure error, ids []string, query func(id
 			continue // A wildcard does not answer for a failure in a relationship that could only add to it.
 		}
 		if err != nil || got.Answer != check.Answer(want.Answer) || listed && !slices.Equal(got.Missing, want.Missing) {
-			return fmt.Errorf("%s is %v in %+v, but its check gives %v, %v", id, got.Answer, found, want, err)
+			return errors.Join(fmt.Errorf("%s is %v in %+v, but its check gives %v", id, got.Answer, found, want), err)
 		}
 	}
 	return failure

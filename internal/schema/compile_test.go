@@ -99,7 +99,7 @@ func TestErrorsGivePlaceAndCause(t *testing.T) {
 		return "definition user {}\ndefinition doc {\nrelation own: user\n" + lines + "\n}"
 	}
 	for _, c := range []struct{ text, reason, want string }{
-		{"defintion user {}", parse, "line 1, column 1: expected `definition` or `caveat`, found `defintion`"},
+		{"type user {}", parse, "line 1, column 1: expected `definition` or `caveat`, found `type`"},
 		{"definition user {", parse, "line 1, column 18: expected `relation`, `permission` or `}`, found the end"},
 		{"definition User {}", parse, "line 1, column 12: `User` is not a valid name"},
 		{"definition\u200buser {}", parse, "line 1, column 11: unexpected character U+200B"},

@@ -13,12 +13,12 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/schema"
-	"quillhouse.example/pemba/internal/schema/describe"
 )
 
 var (
 	braceAfterStatement = regexp.MustCompile(`[\w)*.][ \t]*}`)
 	laxSyntax           = regexp.MustCompile(`invalid permission ""|invalid resource id "\*"|a wildcard takes no relation`)
+	wildcardInTheWay    = regexp.MustCompile("^cannot remove allowed type `[^*]*` from .*:\\*")
 	danglingAnd         = regexp.MustCompile(`\band[ \t]*[\n|;]`)
 )
 
@@ -65,6 +65,9 @@ func (d difference) listedAs(ctx context.Context) string {
 		if strings.Contains(theirs.message, "Expected end of statement or definition, found: TokenTypeRightBrace") && braceAfterStatement.MatchString(r.GetSchema()) {
 			return "a closing brace may follow a statement"
 		}
+		if ours.code == codes.OK && wildcardInTheWay.MatchString(theirs.message) {
+			return "a wildcard does not keep its plain type in use"
+		}
 		if ours.reason == "SCHEMA_PARSE_ERROR" && danglingAnd.MatchString(r.GetSchema()) {
 			return "`and` must be followed by `expiration`"
 		}
@@ -97,38 +100,36 @@ func (d difference) hasWildcard(typeName string) bool {
 	return false
 }
 
-// computable explains extra results by SpiceDB's taking every userset of a type to be in the type's
-// wildcard, and in self. Adding what those lead to must give its answer exactly.
+// computable explains a difference by two habits of SpiceDB: it leaves out the permissions that have
+// the relation on the left of an arrow, and takes a type's usersets to be in its wildcard and in self.
+// The schema, read with those habits, must give SpiceDB's answer exactly.
 func (d difference) computable() string {
 	r, ok := d.request.(*v1.ComputablePermissionsRequest)
 	if !ok || d.ours.code != codes.OK || d.theirs.code != codes.OK {
 		return ""
 	}
 	start := schema.Member{Type: r.GetDefinitionName(), Name: r.GetRelationName()}
-	reached, types := map[schema.Member]bool{start: true}, map[string]bool{start.Type: true}
-	for _, p := range d.ours.messages[0].(*v1.ComputablePermissionsResponse).GetPermissions() {
-		reached[schema.Member{Type: p.GetDefinitionName(), Name: p.GetRelationName()}] = true
-	}
-	theirs := map[schema.Member]bool{start: true}
+	theirs, reached := map[schema.Member]bool{start: true}, map[schema.Member]bool{start: true}
 	for _, p := range d.theirs.messages[0].(*v1.ComputablePermissionsResponse).GetPermissions() {
-		theirs[schema.Member{Type: p.GetDefinitionName(), Name: p.GetRelationName()}], types[p.GetDefinitionName()] = true, true
+		theirs[schema.Member{Type: p.GetDefinitionName(), Name: p.GetRelationName()}] = true
 	}
-	for m := range theirs {
-		if m.Name == "" {
-			continue
-		}
-		wildcard := slices.ContainsFunc(d.schema.Member(m).Allowed, func(a schema.Allowed) bool { return a.Wildcard && types[a.Type] })
-		self := d.schema.Member(m).Expr != nil && len(d.schema.PlainSubjects(m)) > 0
-		if !wildcard && !self {
-			continue
-		}
-		reached[m] = true
-		for _, p := range must(describe.Dependents(d.schema, m, "")) {
-			reached[schema.Member{Type: p.GetDefinitionName(), Name: p.GetRelationName()}] = true
+	for queue := []schema.Member{start}; len(queue) > 0; queue = queue[1:] {
+		for _, definition := range d.schema.Definitions {
+			for _, relation := range definition.Relations {
+				m, from := schema.Member{Type: definition.Name, Name: relation.Name}, queue[0]
+				wildcard := slices.ContainsFunc(relation.Allowed, func(a schema.Allowed) bool { return a.Wildcard && a.Type == from.Type })
+				self := relation.Expr != nil && theirs[m] && len(d.schema.PlainSubjects(m)) > 0
+				if !reached[m] && (wildcard || self || slices.Contains(slices.Concat(d.schema.Inputs(m), d.schema.PlainSubjects(m)), from)) {
+					reached[m], queue = true, append(queue, m)
+				}
+			}
 		}
 	}
+	maps.DeleteFunc(reached, func(m schema.Member, _ bool) bool {
+		return m != start && !strings.HasPrefix(m.Type, r.GetOptionalDefinitionNameFilter())
+	})
 	if !maps.Equal(reached, theirs) {
 		return ""
 	}
-	return "ComputablePermissions does not put usersets in wildcards or self"
+	return "ComputablePermissions follows arrows, and not wildcards or self"
 }
