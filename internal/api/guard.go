@@ -126,12 +126,15 @@ func (s *Server) admit(ctx context.Context, method string) error {
 }
 
 func (s *Server) authorize(ctx context.Context, method string) error {
-	var header string
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		header = values[0]
-	}
-	_, err := s.Keys.Authorize(header, method)
+	_, err := s.Keys.Authorize(authorizationOf(ctx), method)
 	return err
+}
+
+func authorizationOf(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+		return values[0]
+	}
+	return ""
 }
 
 // finish gives a handler's error its code. It turns a panic into an error, because a client would

@@ -19,16 +19,12 @@ import (
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/gateway"
 	"quillhouse.example/pemba/internal/lookup"
+	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/write"
 )
-
-// Checker answers checks. *check.Engine implements it.
-type Checker interface {
-	Check(context.Context, *replica.Snapshot, check.Request) (check.Result, error)
-}
 
 // Importer commits a stream of new relationships, which next ends with io.EOF. *bulk.Importer implements it.
 type Importer interface {
@@ -39,7 +35,8 @@ type Importer interface {
 type Config struct {
 	Replica  *replica.Replica
 	Feed     write.Log
-	Checker  Checker
+	Checker  *check.Engine
+	Endpoint *mesh.Endpoint
 	Importer Importer
 	Keys     *auth.Keyring
 	// Meter counts the calls. Nil means one that nobody reads.
@@ -59,6 +56,7 @@ type Server struct {
 	writer  *write.Writer
 	pace    pace
 	lookups *lookup.Engine
+	helpers helpers
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -75,6 +73,7 @@ func New(cfg Config) *Server {
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
 	s.draining, s.drain = context.WithCancel(context.Background())
+	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
 	return s
 }
 

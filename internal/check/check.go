@@ -1,23 +1,32 @@
 // Package check answers "may this subject do this to this object?" at one snapshot.
 //
-// It works as the Zanzibar paper describes. A subproblem is one relation or permission of one object,
-// for one subject at one snapshot. It is sent to the owner of the object's slot, which reads the
-// object's relationships, rewrites it into a formula over further subproblems (formula.go), and sends
-// those on in turn (dispatch.go). Both ends cache results and merge identical work in flight (cache.go).
+// A check is evaluated where it arrives, over lists that name no user's question and no snapshot,
+// so all checks share them. The packages below this one, in the order of their imports:
 //
-// That recursion cannot finish on a cycle. When it meets one, the node that took the check gathers
-// the formulas itself and solves them together (solve.go).
+//	plan      the schema, compiled
+//	list      the form of a list
+//	arena     the table that holds lists
+//	nest      closures of large hierarchies of groups
+//	resident  lists in memory, kept exact by the log
+//	fetch     lists from disk and from other nodes
+//	eval      one pass over the lists at hand
+//
+// This package alternates passes with rounds of fetching until there is an answer.
 package check
 
 import "quillhouse.example/pemba/internal/tuple"
 
-// Request is one check. The caller has validated it against the snapshot's schema.
+// Request is one check. The caller has validated its syntax.
 type Request struct {
 	Resource   tuple.Object
 	Permission string
 	Subject    tuple.Subject
 	// Context holds the request's arguments for conditions.
 	Context map[string]any
+	// Client names who asks, so that one client's flood or costly checks leave room for others.
+	Client string
+	// Trace asks for Result.Trace.
+	Trace bool
 }
 
 // Answer is the outcome of a check.
@@ -38,4 +47,28 @@ type Result struct {
 	Missing []string
 	// Rounds counts the network round trips that the check made one after another.
 	Rounds int
+	Trace  *Step
+}
+
+// Step says whether the subject has one relation or permission on one object, and why.
+type Step struct {
+	Resource     tuple.Object
+	Relation     string
+	IsPermission bool
+	Answer       Answer
+	// Repeat marks a step whose parts are shown where it first occurs.
+	Repeat bool
+	Parts  []*Step
+}
+
+// Outcome is a result, or why there is none.
+type Outcome struct {
+	Result
+	Err error
+}
+
+// Receiver is told of checks that were started.
+type Receiver interface {
+	// Checked is called once for each Start, perhaps before it returns. It must not block.
+	Checked(tag int, o Outcome)
 }

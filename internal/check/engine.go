@@ -4,96 +4,145 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
 
-	"google.golang.org/protobuf/types/known/structpb"
-
+	"quillhouse.example/pemba/internal/check/eval"
+	"quillhouse.example/pemba/internal/check/fetch"
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/replica"
-	"quillhouse.example/pemba/internal/tuple"
 )
 
-const cacheShards = 32
-
-// Config is what an Engine is made from.
+// Config names the parts of a node that the engine uses.
 type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
-	// MemoryBytes bounds the cache of results.
-	MemoryBytes int64
+	// MemoryBytes bounds the lists in memory.
+	MemoryBytes int
+	Logger      *slog.Logger
+	Thresholds  Thresholds
 }
 
-// Engine answers checks, and the subproblems that other nodes send to this one.
+// Thresholds say when a check changes its method. They never change an answer, and tests lower
+// them to take every path on small graphs. A zero field has its default.
+type Thresholds struct {
+	Limits list.Limits
+	// NestSteps is the length past which a walk through groups earns them a closure.
+	NestSteps int
+	// QuickSteps is the length past which a pass leaves the caller's goroutine, and queues.
+	QuickSteps int
+}
+
+// Clients are hashed to lanes, each with its own bounds.
+const lanes = 64
+
+type lane struct {
+	// waiting counts the checks that could not be answered at once and are not over.
+	waiting atomic.Int32
+	// long has room for the long passes that may run at once.
+	long chan struct{}
+}
+
+// Engine answers checks on one node.
 type Engine struct {
-	replica  *replica.Replica
-	endpoint *mesh.Endpoint
-	seed     maphash.Seed
-	caches   [cacheShards]*cache
+	Config
+	cache   *resident.Cache
+	fetcher *fetch.Fetcher
+
+	ctx  context.Context
+	stop context.CancelFunc
+
+	seed          maphash.Seed
+	lanes         [lanes]lane
+	tasks, passes sync.Pool
 }
 
-// New returns an engine that serves its peers on the endpoint.
-func New(config Config) *Engine {
-	e := &Engine{replica: config.Replica, endpoint: config.Endpoint, seed: maphash.MakeSeed()}
-	for i := range e.caches {
-		e.caches[i] = newCache(config.MemoryBytes / cacheShards)
+// New starts an engine, and has it observe the replica.
+func New(cfg Config) *Engine {
+	t := &cfg.Thresholds
+	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 48), cmp.Or(t.QuickSteps, 2048)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed()}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	for i := range e.lanes {
+		e.lanes[i].long = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 	}
-	mesh.Handle(e.endpoint, evaluateMethod, e.serveEvaluate)
-	mesh.Handle(e.endpoint, rewriteMethod, e.serveRewrite)
+	e.tasks.New = func() any { return &task{engine: e} }
+	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
+	e.cache.Reset(cfg.Replica.Head())
+	cfg.Replica.Observe(e.cache)
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache)
 	return e
 }
 
-// query is what all the subproblems of one check share.
-type query struct {
-	Subject  tuple.Subject
-	snapshot *replica.Snapshot
-	context  map[string]any
-	// encodedContext is context as it is sent and as it keys the cache.
-	encodedContext string
+// Close stops the engine.
+func (e *Engine) Close() {
+	e.stop()
+	e.fetcher.Close()
 }
 
-func (q *query) about(goal tuple.Subject) subproblem {
-	return subproblem{Goal: goal, Subject: q.Subject, Revision: q.snapshot.Revision, Context: q.encodedContext}
+// Start begins a check at a snapshot that the node has applied. If all that it needs is in memory,
+// the receiver has its outcome when Start returns.
+func (e *Engine) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
+	e.start(e.ctx, snapshot, r, to, tag)
 }
 
-// Check answers a request at exactly the given snapshot, or fails.
-func (e *Engine) Check(ctx context.Context, snapshot *replica.Snapshot, request Request) (Result, error) {
-	goal := tuple.Subject{Object: request.Resource, Relation: request.Permission}
-	if goal == request.Subject {
-		return Result{Answer: Yes}, nil
-	}
-	arguments, err := structpb.NewStruct(request.Context)
+// Check answers one check.
+func (e *Engine) Check(ctx context.Context, snapshot *replica.Snapshot, r Request) (Result, error) {
+	outcomes, err := e.CheckAll(ctx, snapshot, []Request{r})
 	if err != nil {
 		return Result{}, err
 	}
-	q := &query{Subject: request.Subject, snapshot: snapshot, context: request.Context}
-	if q.encodedContext, err = tuple.EncodeContext(arguments); err != nil {
-		return Result{}, err
-	}
-	o := e.dispatch(ctx, q, goal, nil)
-	if o.Cyclic {
-		o = e.solve(ctx, q, goal)
-	}
-	if failed := cmp.Or(o.Failure, o.Value.Broken); failed != nil {
-		return Result{}, failed
-	}
-	return Result{Answer: o.Value.Answer, Missing: o.Value.Missing, Rounds: o.Rounds}, nil
+	return outcomes[0].Result, outcomes[0].Err
 }
 
-// resume rebuilds the query of a subproblem that a peer sent.
-func (e *Engine) resume(ctx context.Context, s subproblem) (*query, error) {
-	if _, err := e.replica.Await(ctx, s.Revision); err != nil {
-		return nil, err
+// checkWindow is how many checks of one CheckAll are under way at once.
+const checkWindow = 512
+
+// CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
+func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
+	b := &batch{outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	for i := range len(requests) + cap(b.done) {
+		if i >= cap(b.done) {
+			select {
+			case <-b.done:
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-e.ctx.Done():
+				return nil, errStopping()
+			}
+		}
+		if i < len(requests) {
+			e.start(ctx, snapshot, &requests[i], b, i)
+		}
 	}
-	snapshot, err := e.replica.At(ctx, s.Revision)
-	if err != nil {
-		return nil, err
-	}
-	arguments, err := tuple.DecodeContext(s.Context)
-	if err != nil {
-		return nil, err
-	}
-	return &query{Subject: s.Subject, snapshot: snapshot, context: arguments.AsMap(), encodedContext: s.Context}, nil
+	return b.outcomes, nil
 }
 
-func (e *Engine) cacheOf(s subproblem) *cache {
-	return e.caches[maphash.Comparable(e.seed, s)%cacheShards]
+type batch struct {
+	outcomes []Outcome
+	done     chan struct{}
+}
+
+func (b *batch) Checked(tag int, o Outcome) {
+	b.outcomes[tag] = o
+	b.done <- struct{}{}
+}
+
+// Stats describes an engine's memory and traffic.
+type Stats struct {
+	resident.Usage
+	fetch.Counts
+	// Warming is set while the node is reading its lists into memory.
+	Warming bool
+}
+
+// Stats returns the engine's present state.
+func (e *Engine) Stats() Stats {
+	view := e.cache.View(e.Replica.Head())
+	return Stats{Usage: view.Usage(), Counts: e.fetcher.Counts(), Warming: e.fetcher.Warming()}
 }

@@ -69,6 +69,7 @@ func runNode(
 	}
 	c.Version, c.MemoryBytes = version, int64(cmp.Or(file.Memory, config.DefaultMemory(1)))
 	c.History, c.LogTail, c.DeadAfter = file.History, file.LogTail, file.DeadAfter
+	go paceCollector(ctx, c.MemoryBytes)
 	n, err := start(c)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 
 	"quillhouse.example/pemba/internal/auth"
+	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/status"
@@ -28,6 +29,7 @@ type Config struct {
 	Status  *status.Gatherer
 	Meter   *meter.Meter
 	Replica *replica.Replica
+	Engine  *check.Engine
 	// API is the JSON API, which authenticates for itself and takes every path that the console does not.
 	API     http.Handler
 	Serving func() bool

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/meter"
 )
 
@@ -32,6 +33,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectNode(out)
+	c.collectLists(out)
 	c.collectCalls(out)
 	c.collectLog(out)
 }
@@ -67,6 +69,20 @@ func (c collector) collectNode(out samples) {
 	for use, expiry := range c.Expiries {
 		out.add(prometheus.GaugeValue, "certificate_expiry_timestamp_seconds", "When a certificate in use stops being valid.",
 			float64(expiry().Unix()), prometheus.Labels{"use": use})
+	}
+}
+
+func (c collector) collectLists(out samples) {
+	stats := c.Engine.Stats()
+	out.gauge("warming", "1 while the node is reading its relationships into memory.", oneIf(stats.Warming))
+	for kind, usage := range map[string]arena.Usage{"owned": stats.Owned, "copies": stats.Copies} {
+		labels := prometheus.Labels{"kind": kind}
+		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
+		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
+	}
+	for source, n := range map[string]uint64{"disk": stats.Disk, "peer": stats.Remote, "second_peer": stats.Hedged} {
+		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
+			float64(n), prometheus.Labels{"source": source})
 	}
 }
 

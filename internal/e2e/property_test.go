@@ -11,6 +11,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/randomcase"
 	"quillhouse.example/pemba/internal/reference"
 	"quillhouse.example/pemba/internal/testcluster"
@@ -30,7 +33,14 @@ func shapes() map[string]testcluster.Options {
 		"one wide cell":    {Nodes: 5},
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
+		"every closure":    withThresholds(check.Thresholds{NestSteps: 1}),
+		"every probe":      withThresholds(check.Thresholds{NestSteps: 1, QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
 	}
+}
+
+// withThresholds has small graphs take the paths that are meant for large ones.
+func withThresholds(t check.Thresholds) testcluster.Options {
+	return testcluster.Options{Nodes: 3, Configure: func(c *node.Config) { c.Thresholds = t }}
 }
 
 func TestRandomCasesMatchTheReference(t *testing.T) {
@@ -52,6 +62,11 @@ func TestRandomCasesMatchTheReference(t *testing.T) {
 func TestDeepNesting(t *testing.T) {
 	t.Parallel()
 	newReplay(t, testcluster.Options{Nodes: 3}).run(randomcase.Deep(1000), true, false)
+}
+
+func TestMoreThan65535EdgesOnOneRelation(t *testing.T) {
+	t.Parallel()
+	newReplay(t, testcluster.Options{Nodes: 2}).run(randomcase.Wide(), true, false)
 }
 
 // replay plays cases on one cluster, through nodes picked at random.
@@ -92,12 +107,21 @@ func (r *replay) run(c *randomcase.Case, exactMissing, restart bool) {
 		if restart && i == len(c.Steps)/2 {
 			r.restartOne()
 		}
-		r.compare(c, i, history, wire.AtLeast(tokens[i]), exactMissing)
+		if isCompared(c, i) {
+			r.compare(c, i, history, wire.AtLeast(tokens[i]), exactMissing)
+		}
 	}
 	for i, token := range tokens {
-		r.compare(c, i, history, wire.Exactly(token), exactMissing)
+		if isCompared(c, i) {
+			r.compare(c, i, history, wire.Exactly(token), exactMissing)
+		}
 	}
 	removeAll(r.anyClient(), written)
+}
+
+// isCompared leaves out most steps of a long load, at each of which the reference takes seconds.
+func isCompared(c *randomcase.Case, step int) bool {
+	return len(c.Steps) < 100 || step == 20 || step >= len(c.Steps)-2
 }
 
 func (r *replay) restartOne() {

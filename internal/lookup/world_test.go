@@ -104,6 +104,6 @@ func (w *world) Check(_ context.Context, _ *replica.Snapshot, r check.Request) (
 		return check.Result{}, errInjected
 	}
 	w.checks.Add(1)
-	result, err := w.Evaluator.Check(reference.Query(r))
+	result, err := w.Evaluator.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
 	return check.Result{Answer: check.Answer(result.Answer), Missing: result.Missing}, err
 }

@@ -40,8 +40,9 @@ func listenTLS(address string, c *certificate) (net.Listener, error) {
 	if err := c.read(); err != nil {
 		return nil, err
 	}
+	// gRPC clients offer only h2. Browsers and curl offer both, and need HTTP/1.1 here.
 	listener, err := tls.Listen("tcp", address, &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", "h2"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
 	})
 	if err != nil {

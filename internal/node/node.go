@@ -12,14 +12,13 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"quillhouse.example/pemba/internal/api"
 	"quillhouse.example/pemba/internal/auth"
 	"quillhouse.example/pemba/internal/bulk"
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/console"
 	"quillhouse.example/pemba/internal/feed"
+	"quillhouse.example/pemba/internal/front"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
@@ -27,13 +26,6 @@ import (
 	"quillhouse.example/pemba/internal/steward"
 	"quillhouse.example/pemba/internal/voter"
 	"quillhouse.example/pemba/internal/write"
-)
-
-const (
-	maxStreamsPerConnection = 4096
-	streamWorkers           = 256
-	// windowBytes is a fixed HTTP/2 window, which spares gRPC its probing for one.
-	windowBytes = 4 << 20
 )
 
 // Config is what a node is made from.
@@ -48,6 +40,7 @@ type Config struct {
 	Keys     *auth.Keyring
 	// MemoryBytes bounds the caches of the store and the engine together.
 	MemoryBytes int64
+	Thresholds  check.Thresholds
 	Version     string
 	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
@@ -66,7 +59,7 @@ type Node struct {
 	// HTTP serves everything but gRPC: the JSON API and the console.
 	HTTP http.Handler
 
-	server *grpc.Server
+	server *front.Server
 }
 
 // Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
@@ -91,7 +84,7 @@ func (n *Node) assemble(c Config) error {
 	n.closeAtEnd(n.Feed.Close)
 
 	n.Meter = new(meter.Meter)
-	storeBytes := c.MemoryBytes / 2
+	storeBytes := c.MemoryBytes / 4
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, History: c.History,
 		Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
@@ -101,13 +94,16 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.own(n.Replica.Close)
 
-	n.Engine = check.New(check.Config{Replica: n.Replica, Endpoint: endpoint, MemoryBytes: c.MemoryBytes - storeBytes})
+	n.Engine = check.New(check.Config{
+		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds, Logger: c.Logger,
+	})
+	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
 		Endpoint: endpoint, Store: n.Replica.Store(), Replica: n.Replica, Feed: n.Feed,
 		Writer: write.New(n.Replica, n.Feed), Logger: c.Logger,
 	})
 	n.API = api.New(api.Config{
-		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Importer: importer,
+		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
 		Keys: c.Keys, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
 	})
 	n.Steward = steward.New(steward.Config{
@@ -116,7 +112,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
 	n.HTTP = console.New(console.Config{
-		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Replica: n.Replica,
+		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
 	})
 	n.run(n.Replica.Run)
@@ -139,24 +135,17 @@ func (c Config) expiries() console.Expiries {
 }
 
 func (n *Node) serve(listener net.Listener) {
-	n.server = grpc.NewServer(
-		grpc.MaxRecvMsgSize(api.MaxMessageBytes),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.NumStreamWorkers(streamWorkers),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
-		grpc.WaitForHandlers(true),
-	)
+	n.server = front.New(front.Config{Identify: n.API.Identify, MaxMessageBytes: api.MaxMessageBytes, HTTP: n.HTTP})
 	n.API.Register(n.server)
+	n.API.RegisterInline(n.server)
 	n.run(func(context.Context) error { return n.server.Serve(listener) })
-	n.closeAtEnd(n.server.Stop)
+	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
 }
 
 // Drain turns new clients away, and waits until the calls in progress are answered or ctx ends.
 func (n *Node) Drain(ctx context.Context) {
 	n.API.Drain()
-	defer context.AfterFunc(ctx, n.server.Stop)()
-	n.server.GracefulStop()
+	n.server.Stop(ctx)
 }
 
 // nearestFirst returns the voters' addresses, starting with the one in the given region.

@@ -1,0 +1,103 @@
+package arena
+
+import (
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/ident"
+)
+
+// The index is split into shards so that growing one takes microseconds. Each is probed linearly.
+// A cell is: used 1 bit | hash 23 | position 40. The hash also gives the cell's home, so a shard
+// grows without reading records.
+const (
+	shardCount = 1024
+	hashMask   = 1<<23 - 1
+	usedFlag   = 1 << 63
+	cellBytes  = 8
+	firstCells = 4
+)
+
+type shard struct {
+	cells atomic.Pointer[[]atomic.Uint64]
+	count int // Only the writer reads it.
+}
+
+func (t *Table) shard(key ident.ID) *shard { return &t.shards[key.Lo>>32%shardCount] }
+
+func hashOf(word uint64) uint64 { return word >> positionBits & hashMask }
+
+// find returns the key's cell, what it held, and the record there; or a nil record.
+func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
+	loaded := t.shard(key).cells.Load()
+	if loaded == nil {
+		return nil, 0, nil
+	}
+	cells, hash := *loaded, key.Lo&hashMask
+	for i := hash; ; i++ {
+		cell := &cells[i&uint64(len(cells)-1)]
+		word := cell.Load()
+		if word == 0 {
+			return nil, 0, nil
+		}
+		if hashOf(word) == hash {
+			if r := t.record(word & positionMask); r != nil && r.key() == key {
+				return cell, word, r
+			}
+		}
+	}
+}
+
+func (t *Table) insert(key ident.ID, position uint64) {
+	s := t.shard(key)
+	var cells []atomic.Uint64
+	if loaded := s.cells.Load(); loaded != nil {
+		cells = *loaded
+	}
+	if s.count++; s.count*4 > len(cells)*3 {
+		grown := make([]atomic.Uint64, max(2*len(cells), firstCells))
+		for i := range cells {
+			if word := cells[i].Load(); word != 0 {
+				settle(grown, word)
+			}
+		}
+		t.usage.Bytes += (len(grown) - len(cells)) * cellBytes
+		s.cells.Store(&grown)
+		cells = grown
+	}
+	settle(cells, key.Lo&hashMask<<positionBits|position)
+}
+
+func settle(cells []atomic.Uint64, word uint64) {
+	i, mask := hashOf(word), uint64(len(cells)-1)
+	for cells[i&mask].Load() != 0 {
+		i++
+	}
+	cells[i&mask].Store(word)
+}
+
+// cellAt returns the cells of the key's shard and the index of the one that points at position.
+func (t *Table) cellAt(key ident.ID, position uint64) (cells []atomic.Uint64, index uint64, ok bool) {
+	cells = *t.shard(key).cells.Load()
+	mask := uint64(len(cells) - 1)
+	for i := key.Lo & hashMask & mask; ; i = (i + 1) & mask {
+		if word := cells[i].Load(); word == 0 || word&positionMask == position {
+			return cells, i, word != 0
+		}
+	}
+}
+
+// vacate empties a cell, and moves back the cells after it that would otherwise be out of reach.
+func vacate(cells []atomic.Uint64, hole uint64) {
+	mask := uint64(len(cells) - 1)
+	for i := (hole + 1) & mask; ; i = (i + 1) & mask {
+		word := cells[i].Load()
+		if word == 0 {
+			cells[hole].Store(0)
+			return
+		}
+		if (i-hashOf(word))&mask >= (i-hole)&mask {
+			cells[hole].Store(word)
+			hole = i
+		}
+	}
+}

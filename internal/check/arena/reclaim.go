@@ -1,0 +1,58 @@
+package arena
+
+// reclaimsPerChunk bounds the chunks that are sifted for each one filled, and with it the pause.
+const reclaimsPerChunk = 6
+
+// pressure says which current values a reclaimed chunk loses.
+type pressure uint8
+
+const (
+	dropNone pressure = iota
+	dropUnused
+	dropAll
+)
+
+// tidy reclaims chunks while the table is over a limit, or more than a third of it is old versions.
+func (t *Table) tidy() {
+	for i := 0; t.oldest != t.newest; i++ {
+		u := t.usage
+		chunks := int((t.newest - t.oldest) % chunkNumbers)
+		switch {
+		case u.Bytes > t.maxBytes+t.maxBytes/8 || chunks > len(t.ring)*3/4:
+			t.reclaim(dropAll)
+		case i >= reclaimsPerChunk:
+			return
+		case u.Bytes > t.maxBytes || u.Weight > t.maxWeight:
+			t.reclaim(dropUnused)
+		case u.Bytes > u.LiveBytes+u.LiveBytes/2+64*t.chunkBytes:
+			t.reclaim(dropNone)
+		default:
+			return
+		}
+	}
+}
+
+func (t *Table) reclaim(p pressure) {
+	c := t.place(t.oldest).Load()
+	for offset := 0; offset < c.used; {
+		r := record(c.bytes[offset:])
+		key, v := r.key(), r.version()
+		if cells, i, current := t.cellAt(key, c.position(offset)); current {
+			word := cells[i].Load()
+			switch {
+			case p == dropNone:
+				cells[i].Store(word&^positionMask | t.write(key, v, 0))
+			case p == dropUnused && (v.Kept || word&usedFlag != 0):
+				cells[i].Store(word&^(positionMask|usedFlag) | t.write(key, v, 0))
+			default:
+				vacate(cells, i)
+				t.shard(key).count--
+				t.count(v, -1)
+			}
+		}
+		offset += recordBytes(v.Value)
+	}
+	t.place(c.number).Store(nil)
+	t.usage.Bytes -= len(c.bytes)
+	t.oldest = following(t.oldest)
+}

@@ -1,0 +1,194 @@
+package eval
+
+import "slices"
+
+// value is a constant, or the index of the gate that will decide it.
+type value int32
+
+const (
+	no value = iota
+	yes
+	// wanted stands for anything that depends on a list that is not at hand. A pass whose answer is
+	// not a constant and that wants lists is run again, so such values need not be told apart.
+	wanted
+	firstGate
+)
+
+type operator uint8
+
+const (
+	unknownGate operator = iota
+	orGate
+	andGate
+	notGate
+)
+
+// gate reads a and b. A gate with one input has it in both.
+type gate struct {
+	operator operator
+	a, b     value
+}
+
+// doubt is why an unknown gate has no value.
+type doubt struct {
+	gate    value
+	missing []string
+	err     error
+}
+
+// circuit is what remains of a check once every constant has been folded away.
+type circuit struct {
+	gates  []gate
+	doubts []doubt
+}
+
+func (c *circuit) reset() {
+	c.gates, c.doubts = append(c.gates[:0], make([]gate, firstGate)...), c.doubts[:0]
+}
+
+func (c *circuit) add(op operator, a, b value) value {
+	if a == wanted || b == wanted {
+		return wanted
+	}
+	c.gates = append(c.gates, gate{op, a, b})
+	return value(len(c.gates) - 1)
+}
+
+func (c *circuit) or(a, b value) value {
+	switch {
+	case a == no || b == yes:
+		return b
+	case b == no || a == yes:
+		return a
+	}
+	return c.add(orGate, a, b)
+}
+
+func (c *circuit) and(a, b value) value {
+	switch {
+	case a == yes || b == no:
+		return b
+	case b == yes || a == no:
+		return a
+	}
+	return c.add(andGate, a, b)
+}
+
+func (c *circuit) not(a value) value {
+	if a <= yes {
+		return yes - a
+	}
+	return c.add(notGate, a, a)
+}
+
+func (c *circuit) doubt(missing []string, err error) value {
+	g := c.add(unknownGate, no, no)
+	c.doubts = append(c.doubts, doubt{g, missing, err})
+	return g
+}
+
+// openLoop returns a gate that stands for a value that is not known yet; closeLoop supplies it.
+func (c *circuit) openLoop() value         { return c.add(orGate, no, no) }
+func (c *circuit) closeLoop(loop, v value) { c.gates[loop].a, c.gates[loop].b = v, v }
+
+// gatesPerStep is how many gates can be solved in the time of one step of a walk.
+const gatesPerStep = 16
+
+// solve returns each gate's value in the well-founded model. It alternates between what is
+// possibly true, given what is surely so, and the reverse. Cycles take their least fixed point, and
+// a gate that depends on its own negation stays open. It gives up past maxSteps.
+func (c *circuit) solve(maxSteps int) ([]Verdict, bool) {
+	readers := c.readers()
+	surely := make([]bool, len(c.gates))
+	for work := 0; work/gatesPerStep <= maxSteps; work += 2 * len(c.gates) {
+		possibly := c.least(readers, true, surely)
+		next := c.least(readers, false, possibly)
+		if !slices.Equal(next, surely) {
+			surely = next
+			continue
+		}
+		verdicts := make([]Verdict, len(c.gates))
+		for g := range verdicts {
+			if surely[g] {
+				verdicts[g] = Yes
+			} else if possibly[g] {
+				verdicts[g] = Open
+			}
+		}
+		return verdicts, true
+	}
+	return nil, false
+}
+
+// readers lists the gates that read each gate.
+func (c *circuit) readers() [][]value {
+	readers := make([][]value, len(c.gates))
+	for i, g := range c.gates {
+		if g.operator != unknownGate {
+			readers[g.a], readers[g.b] = append(readers[g.a], value(i)), append(readers[g.b], value(i))
+		}
+	}
+	return readers
+}
+
+// least returns the least fixed point if unknown gates are as guessed and negations read assumed.
+func (c *circuit) least(readers [][]value, guess bool, assumed []bool) []bool {
+	holds := make([]bool, len(c.gates))
+	var pending []value
+	for i, g := range c.gates {
+		v := value(i)
+		if v == yes || v >= wanted && (g.operator == unknownGate && guess || g.operator == notGate && !assumed[g.a]) {
+			holds[v], pending = true, append(pending, v)
+		}
+	}
+	for i := 0; i < len(pending); i++ {
+		for _, v := range readers[pending[i]] {
+			if g := c.gates[v]; !holds[v] && (g.operator == orGate || g.operator == andGate && holds[g.a] && holds[g.b]) {
+				holds[v], pending = true, append(pending, v)
+			}
+		}
+	}
+	return holds
+}
+
+// spread marks start, and the open gates that next leads to from it.
+func spread(start value, verdicts []Verdict, next func(value) []value) []bool {
+	marked := make([]bool, len(verdicts))
+	marked[start] = true
+	for pending := []value{start}; len(pending) > 0; pending = pending[1:] {
+		for _, v := range next(pending[0]) {
+			if verdicts[v] == Open && !marked[v] {
+				marked[v], pending = true, append(pending, v)
+			}
+		}
+	}
+	return marked
+}
+
+// openBelow marks the open gates that an open gate depends on.
+func (c *circuit) openBelow(start value, verdicts []Verdict) []bool {
+	return spread(start, verdicts, func(v value) []value { return []value{c.gates[v].a, c.gates[v].b} })
+}
+
+// negationsTried bounds the search for a cycle to name.
+const negationsTried = 256
+
+// negativeCycle marks the gates of a cycle through a negation that keeps root open.
+func (c *circuit) negativeCycle(root value, verdicts []Verdict) []bool {
+	open, readers, tried := c.openBelow(root, verdicts), c.readers(), 0
+	for i, g := range c.gates {
+		if g.operator != notGate || !open[i] {
+			continue
+		}
+		if below := c.openBelow(g.a, verdicts); below[i] {
+			for v, above := range spread(value(i), verdicts, func(v value) []value { return readers[v] }) {
+				below[v] = below[v] && above
+			}
+			return below
+		}
+		if tried++; tried == negationsTried {
+			break
+		}
+	}
+	return open
+}

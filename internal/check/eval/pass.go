@@ -1,0 +1,233 @@
+// Package eval evaluates a check over the lists that are at hand. It never waits.
+//
+// What a pass cannot decide (a list that is not in memory, a condition that lacks context, a cycle)
+// becomes a gate of a small circuit, so it can never be mistaken for "no". Most passes make no gate.
+// If the answer is open for want of lists, the pass names them all, and the caller fetches them in
+// one round and runs another pass.
+package eval
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/ident"
+)
+
+// MaxDepth is the longest chain of relationships that a check follows.
+const MaxDepth = 5000
+
+// maxNesting bounds the stack. A visit below it is postponed until the stack has unwound, which
+// also keeps a walk from wandering through a large cyclic graph until it seems too deep.
+const maxNesting = 256
+
+type postponed struct {
+	visit int32
+	depth int
+}
+
+// ErrTooLong reports a pass that needed more steps than it was allowed.
+var ErrTooLong = errors.New("the pass ran out of steps")
+
+// Query is a check, with its names resolved.
+type Query struct {
+	Resource   ident.ID
+	Permission *plan.Relation
+
+	Subject     ident.ID
+	SubjectType *plan.Type
+	// SubjectRelation is nil for a plain subject.
+	SubjectRelation *plan.Relation
+	SubjectName     string
+
+	Context map[string]any
+	// Trace asks for every step to be kept in Outcome.Visits.
+	Trace bool
+}
+
+// Fetched holds lists that were fetched for one check. It is searched before the cache, so a check
+// makes progress even if the cache keeps nothing.
+type Fetched struct {
+	few   []resident.Reading
+	index map[list.Key]list.List
+}
+
+const fewFetched = 16
+
+// Add adds a list as it is at the check's revision.
+func (f *Fetched) Add(r resident.Reading) {
+	if len(f.few) < fewFetched {
+		f.few = append(f.few, r)
+		return
+	}
+	if f.index == nil {
+		f.index = map[list.Key]list.List{}
+	}
+	f.index[r.Key] = r.List
+}
+
+// Clear forgets every list.
+func (f *Fetched) Clear() {
+	clear(f.few)
+	f.few, f.index = f.few[:0], nil
+}
+
+func (f *Fetched) get(key list.Key) (list.List, bool) {
+	for i := range f.few {
+		if f.few[i].Key == key {
+			return f.few[i].List, true
+		}
+	}
+	if f.index == nil {
+		return nil, false
+	}
+	l, ok := f.index[key]
+	return l, ok
+}
+
+// Verdict is what is known of whether the subject is in a set.
+type Verdict uint8
+
+// The verdicts.
+const (
+	No Verdict = iota
+	Yes
+	Open
+)
+
+// Outcome is the result of a pass. Its slices are valid until the next.
+type Outcome struct {
+	Verdict Verdict
+	// An Open verdict has one of these causes, which are given in order of precedence.
+	Wants []list.Name
+	Err   error
+	// Missing names the context that conditions lacked.
+	Missing []string
+	// Cycle indexes the Visits that depend on their own negation.
+	Cycle []int32
+
+	// Visits is set if the query asked for a trace, or there is a Cycle. The first is the query's own.
+	Visits []Visit
+}
+
+// Visit is the evaluation of one relation of one object.
+type Visit struct {
+	ID       ident.ID
+	Relation *plan.Relation
+	// Parent indexes the visit that led here, which comes earlier.
+	Parent int32
+	// Verdict is set in a trace. Repeat marks a visit whose parts are shown under an earlier one.
+	Verdict Verdict
+	Repeat  bool
+
+	value value
+	busy  bool
+}
+
+// Pass holds the working memory of evaluation. It is reused, by one goroutine at a time.
+type Pass struct {
+	// NestSteps is the length past which a walk through groups is handed to the graph of nests.
+	NestSteps int
+
+	query   *Query
+	view    *resident.View
+	fetched *Fetched
+
+	circuit
+	memo  memo
+	wants []list.Name
+	held  lazyList
+
+	postponed []postponed
+
+	current               int32 // The visit in progress.
+	steps, maxSteps       int
+	depth, nesting        int
+	useNests, withinNests bool
+}
+
+// Run evaluates the query within maxSteps steps, each about one list or relationship.
+func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, maxSteps int) Outcome {
+	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, maxSteps
+	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
+	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
+	p.useNests = view.Nests != nil && q.SubjectRelation == nil && !q.Trace
+	p.reset()
+	p.memo.reset()
+
+	root := p.relation(&object{id: q.Resource}, q.Permission)
+	for i := 0; i < len(p.postponed) && (root > yes || q.Trace) && !p.exhausted(); i++ {
+		next := p.postponed[i]
+		p.depth = next.depth
+		p.visit(&object{id: p.memo.visits[next.visit].ID}, next.visit)
+	}
+	switch {
+	case p.exhausted():
+		return Outcome{Verdict: Open, Err: ErrTooLong}
+	case root <= yes && !q.Trace:
+		return Outcome{Verdict: Verdict(root)}
+	case len(p.wants) > 0 && (root > yes || q.Trace):
+		return p.wanting()
+	}
+	return p.settle(root)
+}
+
+func (p *Pass) exhausted() bool { return p.steps > p.maxSteps }
+
+// wanting also asks for the subject's list if it may be needed, which saves a round later.
+func (p *Pass) wanting() Outcome {
+	if p.query.SubjectType.Holds && p.query.SubjectRelation == nil {
+		p.subjectList()
+	}
+	return Outcome{Verdict: Open, Wants: p.wants}
+}
+
+func (p *Pass) settle(root value) Outcome {
+	verdicts, ok := p.solve(p.maxSteps)
+	if !ok {
+		return Outcome{Verdict: Open, Err: ErrTooLong}
+	}
+	out := Outcome{Verdict: verdicts[root]}
+	if p.query.Trace {
+		out.Visits = p.memo.visits
+		for i := range out.Visits {
+			out.Visits[i].Verdict = verdicts[out.Visits[i].value]
+		}
+	}
+	if out.Verdict != Open {
+		return out
+	}
+	open := p.openBelow(root, verdicts)
+	for _, d := range p.doubts {
+		if open[d.gate] && d.err != nil {
+			return Outcome{Verdict: Open, Err: d.err}
+		}
+		if open[d.gate] {
+			out.Missing = append(out.Missing, d.missing...)
+		}
+	}
+	slices.Sort(out.Missing)
+	if out.Missing = slices.Compact(out.Missing); len(out.Missing) == 0 {
+		out.Visits = p.memo.visits
+		onCycle := p.negativeCycle(root, verdicts)
+		for i, v := range out.Visits {
+			if onCycle[v.value] && !v.Repeat {
+				out.Cycle = append(out.Cycle, int32(i))
+			}
+		}
+	}
+	return out
+}
+
+// TooDeep returns the error of a check that passes MaxDepth.
+func TooDeep() error {
+	return fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
+		"the answer depends on a chain of more than %d relationships; flatten the hierarchy", MaxDepth).
+		With("maximum_depth_allowed", fmt.Sprint(MaxDepth))
+}

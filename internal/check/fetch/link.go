@@ -1,0 +1,293 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
+	"quillhouse.example/pemba/internal/placement"
+)
+
+const (
+	// While a frame is unanswered, requests gather for the next, but for no longer than gatherTime.
+	// So a batch grows with the load, and an idle link adds no delay.
+	gatherTime = 400 * time.Microsecond
+	// A peer is slow if it takes longer than this to answer a frame.
+	nearPatience = 10 * time.Millisecond
+	farPatience  = 500 * time.Millisecond
+
+	watchEvery = 5 * time.Millisecond
+	// A slow peer gets no requests, so it is sent empty frames to learn when it has recovered.
+	pingEvery  = 50 * time.Millisecond
+	redialTime = 250 * time.Millisecond
+	dialTime   = 2 * time.Second
+	// maxPending bounds the requests that one peer has yet to answer.
+	maxPending = 1 << 16
+)
+
+var (
+	errRefused = errors.New("its owner does not serve it at this revision")
+	errSilent  = errors.New("its owner did not answer")
+)
+
+type health int32
+
+const (
+	good health = iota
+	slow
+	down
+)
+
+// link carries this node's requests to one peer.
+type link struct {
+	fetcher  *Fetcher
+	addr     string
+	patience time.Duration
+	state    atomic.Int32
+	wake     chan struct{}
+
+	mu sync.Mutex // Guards the rest.
+	// connected is set from the start of a dial until the stream has failed.
+	connected bool
+	pending   map[uint32]request
+	lastID    uint32
+	outbox    []byte
+	// due is set once the writer has been told to send.
+	due bool
+	// unanswered holds the times at which frames became due that the peer has not acknowledged.
+	unanswered []time.Time
+	lastDue    time.Time
+	lastSweep  time.Time
+}
+
+type request struct {
+	flight *flight
+	sent   time.Time
+}
+
+// link returns the link to a member, and reconnects it if it is time to. The caller holds f.mu.
+func (f *Fetcher) link(m, self *placement.Member) *link {
+	l := f.links[m.Addr]
+	if l == nil {
+		l = &link{fetcher: f, addr: m.Addr, patience: nearPatience, wake: make(chan struct{}, 1), pending: map[uint32]request{}}
+		if m.Region != self.Region {
+			l.patience = farPatience
+		}
+		f.links[m.Addr] = l
+		l.connect()
+	} else if l.health() == down {
+		l.connect()
+	}
+	return l
+}
+
+func (l *link) health() health { return health(l.state.Load()) }
+
+// connect dials, unless that is under way or has just failed. A link stays down until its peer has
+// acknowledged a frame. The caller holds the fetcher's lock.
+func (l *link) connect() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if l.connected || now.Sub(l.lastDue) < redialTime || l.fetcher.ctx.Err() != nil {
+		return
+	}
+	l.connected = true
+	l.makeDue(now)
+	l.fetcher.tasks.Go(func() { l.fail(l.run()) })
+}
+
+// send queues a request, and reports whether it could.
+func (l *link) send(fl *flight, now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.connected || len(l.pending) >= maxPending {
+		return false
+	}
+	l.lastID++
+	l.pending[l.lastID] = request{flight: fl, sent: now}
+	l.outbox = appendRequest(l.outbox, l.lastID, &fl.name, &fl.view)
+	if len(l.unanswered) == 0 || now.Sub(l.lastDue) > gatherTime {
+		l.makeDue(now)
+	}
+	return true
+}
+
+// makeDue has the writer send the outbox, even if it is empty. The caller holds l.mu.
+func (l *link) makeDue(now time.Time) {
+	if l.due {
+		return
+	}
+	l.due, l.lastDue, l.unanswered = true, now, append(l.unanswered, now)
+	signal(l.wake)
+	signal(l.fetcher.active)
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (l *link) run() error {
+	f := l.fetcher
+	dialing, cancel := context.WithTimeout(f.ctx, dialTime)
+	stream, err := f.endpoint.OpenStream(dialing, l.addr, service)
+	cancel()
+	if err != nil {
+		return err
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stream.Close()
+	defer context.AfterFunc(f.ctx, stream.Close)()
+	writer.Go(func() { l.write(stream) })
+
+	var readings []resident.Reading
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		in := reader{rest: frame}
+		if in.byte() == acknowledges {
+			l.acknowledged()
+		}
+		for len(in.rest) > 0 {
+			var id uint32
+			if id, readings = in.response(readings[:0]); in.failed {
+				return errMalformed
+			}
+			l.deliver(id, readings)
+		}
+	}
+}
+
+func (l *link) write(stream *mesh.Stream) {
+	var frame []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-stream.Context().Done():
+			return
+		}
+		l.mu.Lock()
+		due := l.due
+		if due {
+			frame, l.outbox, l.due = l.outbox, frame[:0], false
+		}
+		l.mu.Unlock()
+		if due && stream.Send(frame) != nil {
+			return
+		}
+	}
+}
+
+func (l *link) acknowledged() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.unanswered) == 0 {
+		return
+	}
+	now := time.Now()
+	if now.Sub(l.unanswered[0]) < l.patience {
+		l.state.Store(int32(good))
+	} else {
+		l.state.Store(int32(slow))
+	}
+	l.unanswered = slices.Delete(l.unanswered, 0, 1)
+	if len(l.outbox) > 0 {
+		l.makeDue(now)
+	}
+}
+
+func (l *link) deliver(id uint32, readings []resident.Reading) {
+	l.mu.Lock()
+	r, ok := l.pending[id]
+	delete(l.pending, id)
+	l.mu.Unlock()
+	switch {
+	case !ok:
+	case len(readings) == 0 || readings[0].Key != r.flight.key || readings[0].Through > r.flight.view.Revision:
+		l.fetcher.missed(r.flight, errRefused)
+	default:
+		l.fetcher.landed(r.flight, readings, true)
+	}
+}
+
+// fail sends every request of a broken link elsewhere.
+func (l *link) fail(cause error) {
+	l.mu.Lock()
+	pending := l.pending
+	l.state.Store(int32(down))
+	l.connected, l.due, l.lastDue = false, false, time.Now()
+	l.pending, l.outbox, l.unanswered = map[uint32]request{}, nil, nil
+	l.mu.Unlock()
+	for _, r := range pending {
+		l.fetcher.missed(r.flight, fmt.Errorf("its owner at %s: %w", l.addr, cause))
+	}
+}
+
+// watch hedges the requests of a slow peer, and reports whether the link still needs watching.
+// A peer that answers frames but not some request (its disk is stuck) is found by a rarer sweep.
+func (l *link) watch(now time.Time) bool {
+	l.mu.Lock()
+	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience {
+		l.state.CompareAndSwap(int32(good), int32(slow))
+	}
+	isSlow := l.health() == slow
+	if isSlow && len(l.unanswered) == 0 && now.Sub(l.lastDue) > pingEvery {
+		l.makeDue(now)
+	}
+	var late, lost []*flight
+	if isSlow || now.Sub(l.lastSweep) > regionPatience {
+		l.lastSweep = now
+		for id, r := range l.pending {
+			switch age := now.Sub(r.sent); {
+			case age > flightTimeout:
+				delete(l.pending, id)
+				lost = append(lost, r.flight)
+			case isSlow || age > l.patience+regionPatience:
+				late = append(late, r.flight)
+			}
+		}
+	}
+	busy := isSlow || len(l.pending) > 0 || len(l.unanswered) > 0
+	l.mu.Unlock()
+	for _, fl := range late {
+		l.fetcher.hedge(fl, now)
+	}
+	for _, fl := range lost {
+		l.fetcher.missed(fl, errSilent)
+	}
+	return busy
+}
+
+// watchLinks sleeps while no link has anything outstanding.
+func (f *Fetcher) watchLinks() {
+	for {
+		select {
+		case <-f.active:
+		case <-f.ctx.Done():
+			return
+		}
+		for busy := true; busy && pause.For(f.ctx, watchEvery); {
+			f.mu.Lock()
+			links := slices.Collect(maps.Values(f.links))
+			f.mu.Unlock()
+			busy = false
+			for _, l := range links {
+				busy = l.watch(time.Now()) || busy
+			}
+		}
+	}
+}

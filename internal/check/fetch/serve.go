@@ -1,0 +1,202 @@
+package fetch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/replica"
+)
+
+const (
+	// A list that others lead to comes with those that it leads to, within these bounds.
+	bundleLists = 96
+	bundleBytes = 32 << 10
+	// A frame is sent once it has fullFrameBytes, and a list that no frame can hold is refused.
+	fullFrameBytes = 1 << 20
+	maxListBytes   = mesh.MaxFrameBytes - 2*fullFrameBytes
+	// maxLate bounds the answers from disk that wait for a peer that is not reading.
+	maxLate = 2 * maxPending
+)
+
+// session answers one peer. Lists in memory go back in the frame that acknowledges the request;
+// those from disk follow.
+type session struct {
+	fetcher *Fetcher
+	stream  *mesh.Stream
+	wake    chan struct{}
+
+	mu   sync.Mutex // Guards late.
+	late []lateAnswer
+}
+
+// lateAnswer has a nil type if it is a refusal.
+type lateAnswer struct {
+	id      uint32
+	view    resident.View
+	name    list.Name
+	reading resident.Reading
+}
+
+func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
+	s := &session{fetcher: f, stream: stream, wake: make(chan struct{}, 1)}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stream.Close()
+	writer.Go(func() { s.writeLate(ctx) })
+
+	out := responder{session: s}
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return
+		}
+		out.frame = append(out.frame[:0], acknowledges)
+		head := f.replica.Head()
+		at := *head
+		for in := (reader{rest: frame}); len(in.rest) > 0; {
+			a := in.request()
+			if in.failed {
+				return
+			}
+			at.Revision = min(a.revision, head.Revision)
+			out.answer(&a, &at)
+		}
+		out.flush()
+	}
+}
+
+// responder builds response frames.
+type responder struct {
+	*session
+	frame    []byte
+	readings []resident.Reading
+}
+
+func (out *responder) answer(a *asking, at *replica.Snapshot) {
+	f := out.fetcher
+	if at.SchemaRevision == a.schemaRevision {
+		view := f.cache.View(at)
+		if name, ok := f.resolve(a, view.Plan); ok {
+			if r, ok := view.Get(name.Key()); ok {
+				out.add(a.id, &view, &name, r)
+				return
+			}
+		}
+	}
+	asked := *a
+	if at.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: &asked}) {
+		out.frame = appendResponse(out.frame, a.id, nil)
+	}
+}
+
+// resolve names the list that a request asks for, under the plan of the request's schema.
+func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
+	name := list.Name{Side: a.side, ID: a.object}
+	switch {
+	case a.side < list.Probe && int(a.index) < len(p.Types):
+		name.Type = p.Types[a.index]
+	case a.side == list.Probe && int(a.index) < len(p.Kinds):
+		name.Kind, name.SubjectName = p.Kinds[a.index], a.subjectName
+		name.Type, name.SubjectID = name.Kind.Relation.Type, ident.Of(f.replica.Cluster(), name.Kind.Subject.Name, a.subjectName)
+	}
+	return name, name.Type != nil
+}
+
+func (out *responder) add(id uint32, view *resident.View, name *list.Name, r resident.Reading) {
+	out.readings = append(out.readings[:0], r)
+	switch {
+	case len(r.List) > maxListBytes:
+		out.readings = out.readings[:0]
+	case name.Side == list.Resource && name.Type.Inner:
+		out.bundle(view)
+	}
+	if out.frame = appendResponse(out.frame, id, out.readings); len(out.frame) >= fullFrameBytes {
+		out.flush()
+	}
+}
+
+// bundle adds the lists that the first leads to, so that depth costs the asker no further round.
+// One that is not at hand is fetched and kept for next time.
+func (out *responder) bundle(view *resident.View) {
+	bytes, tried := 0, 0
+	for i := 0; i < len(out.readings); i++ {
+		for name := range onward(view.Plan, out.readings[i].List) {
+			if tried++; tried >= 2*bundleLists || len(out.readings) >= bundleLists {
+				return
+			}
+			if slices.ContainsFunc(out.readings, func(r resident.Reading) bool { return r.Key == name.ID }) {
+				continue
+			}
+			r, ok := view.Get(name.ID)
+			switch {
+			case ok && bytes+len(r.List) <= bundleBytes:
+				bytes += len(r.List)
+				out.readings = append(out.readings, r)
+			case !ok && view.Usage().CanKeep:
+				kept := *view
+				snapshot := *view.Snapshot // The session reuses its own.
+				kept.Snapshot = &snapshot
+				out.fetcher.start(&name, &kept, true, nil)
+			}
+		}
+	}
+}
+
+// flush sends the frame. A failure closes the stream, which ends the session.
+func (out *responder) flush() {
+	_ = out.stream.Send(out.frame)
+	out.frame = append(out.frame[:0], follows)
+}
+
+// answerFromDisk runs on a disk reader.
+func (s *session) answerFromDisk(d *diskReader, a *asking) {
+	f, answer := s.fetcher, lateAnswer{id: a.id}
+	at, err := f.replica.Head(), error(nil)
+	if at.Revision > a.revision {
+		at, err = f.replica.At(f.ctx, a.revision)
+	}
+	if err == nil && at.SchemaRevision == a.schemaRevision {
+		answer.view = f.cache.View(at)
+		if name, ok := f.resolve(a, answer.view.Plan); ok {
+			if answer.reading, err = d.read(&answer.view, &name); err == nil {
+				answer.name = name
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.late = append(s.late, answer); len(s.late) > maxLate {
+		s.stream.Close()
+	}
+	signal(s.wake)
+}
+
+func (s *session) writeLate(ctx context.Context) {
+	out := responder{session: s, frame: []byte{follows}}
+	var answers []lateAnswer
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		answers, s.late = s.late, answers[:0]
+		s.mu.Unlock()
+		for i := range answers {
+			if a := &answers[i]; a.name.Type == nil {
+				out.frame = appendResponse(out.frame, a.id, nil)
+			} else {
+				out.add(a.id, &a.view, &a.name, a.reading)
+			}
+		}
+		clear(answers)
+		out.flush()
+	}
+}

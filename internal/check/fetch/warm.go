@@ -1,0 +1,227 @@
+package fetch
+
+import (
+	"errors"
+	"iter"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/store"
+)
+
+const (
+	// Warming waits until the cache has been left alone for quietTime, since every import empties it.
+	quietTime = 500 * time.Millisecond
+	// Slots are read a few at a time, so that the log cannot move far during a read.
+	warmSlots = 4
+	// After warmEdges a reader lets checks and the log have the processor.
+	warmEdges = 1024
+	warmRest  = 50 * time.Microsecond
+	// Lists above the node's own are fetched in waves, and at most maxAbove of them.
+	aboveWave = 256
+	maxAbove  = 1 << 22
+)
+
+var errFull = errors.New("memory is full")
+
+// Warming reports whether the node is still reading its lists into memory.
+func (f *Fetcher) Warming() bool { return f.warming.Load() }
+
+// keepWarm reads the node's lists into memory, as far as they fit, whenever the cache starts afresh.
+// Checks do not depend on it: they only find more.
+func (f *Fetcher) keepWarm() {
+	var quiet <-chan time.Time
+	for {
+		select {
+		case <-f.cache.Emptied():
+			f.warming.Store(true)
+			quiet = time.After(quietTime)
+		case <-quiet:
+			w := warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
+			if err := w.run(); err != nil && !errors.Is(err, errFull) {
+				quiet = time.After(quietTime)
+			} else {
+				f.warming.Store(false)
+			}
+		case <-f.ctx.Done():
+			return
+		}
+	}
+}
+
+// warmer is one attempt to fill the cache.
+type warmer struct {
+	fetcher *Fetcher
+	first   resident.View
+
+	mu sync.Mutex // Guards seen and above.
+	// above holds the lists of other nodes that this node's own lead to.
+	above []list.Name
+	seen  map[ident.ID]bool
+}
+
+// view returns the cache at the head, unless it has started afresh since the attempt began.
+func (w *warmer) view() (*resident.View, error) {
+	v := w.fetcher.cache.View(w.fetcher.replica.Head())
+	if !v.Follows(&w.first) || v.Plan != w.first.Plan {
+		return nil, resident.ErrBehind
+	}
+	return &v, w.fetcher.ctx.Err()
+}
+
+// run reads first the lists that most checks share, in case not all fit.
+func (w *warmer) run() error {
+	var shared, subjects, leaves []list.Name
+	for _, t := range w.first.Plan.Types {
+		if t.Holds {
+			subjects = append(subjects, list.Name{Side: list.Subject, Type: t})
+		}
+		if t.Listed && t.Inner {
+			shared = append(shared, list.Name{Type: t})
+		} else if t.Listed {
+			leaves = append(leaves, list.Name{Type: t})
+		}
+	}
+	served := slices.Collect(w.fetcher.replica.Routes().Served().All())
+	var readers errgroup.Group
+	var err error
+	readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
+	for _, kind := range slices.Concat(shared, subjects, leaves) {
+		for slots := range slices.Chunk(served, warmSlots) {
+			readers.Go(func() error { return w.read(kind, slots) })
+		}
+		if err = readers.Wait(); err != nil {
+			break
+		}
+	}
+	if err != nil && !errors.Is(err, errFull) {
+		return err
+	}
+	return w.keepAbove()
+}
+
+// read adopts the lists of one side and type in some slots.
+func (w *warmer) read(name list.Name, slots []ident.Slot) error {
+	view, err := w.view()
+	if err != nil {
+		return err
+	}
+	d := diskReader{fetcher: w.fetcher}
+	at, err := d.diskRevision(view)
+	if err != nil {
+		return err
+	}
+	if view.Usage().Full {
+		return errFull
+	}
+	var set ident.SlotSet
+	for _, slot := range slots {
+		set.Add(slot)
+	}
+	edges := 0
+	adopt := func() {
+		r := resident.Reading{Key: name.Key(), List: d.builder.Finish(), From: at, Through: at}
+		view.Adopt(false, r)
+		if name.Side == list.Resource && name.Type.Inner {
+			w.note(view.Plan, r.List)
+		}
+	}
+	err = w.fetcher.replica.Anchors(d.begin(view.Plan, name.Side, name.Type), name.Type.Name, set, at, func(id ident.ID, e *store.Edge) store.Step {
+		if edges > 0 && id != name.ID {
+			adopt()
+		}
+		name.ID = id
+		if edges++; edges%warmEdges == 0 {
+			time.Sleep(warmRest)
+		}
+		return d.add(e)
+	})
+	if err == nil && edges > 0 {
+		adopt()
+	}
+	return err
+}
+
+// note queues the lists of other nodes that a list leads to.
+func (w *warmer) note(p *plan.Plan, l list.List) {
+	routes := w.fetcher.replica.Routes()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name := range onward(p, l) {
+		if !routes.Serves(name.ID.Slot()) && !w.seen[name.ID] && len(w.seen) < maxAbove {
+			w.seen[name.ID], w.above = true, append(w.above, name)
+		}
+	}
+}
+
+// keepAbove fetches and keeps everything that the node's shared lists lead to, such as the
+// ancestors of its folders. Then it can send a whole chain at once.
+func (w *warmer) keepAbove() error {
+	for {
+		view, err := w.view()
+		if err != nil {
+			return err
+		}
+		w.mu.Lock()
+		names := w.above[:min(len(w.above), aboveWave)]
+		w.above = w.above[len(names):]
+		w.mu.Unlock()
+		if len(names) == 0 || !view.Usage().CanKeep {
+			return nil
+		}
+		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(names))}
+		for i := range names {
+			w.fetcher.start(&names[i], view, true, wave)
+		}
+		for range names {
+			select {
+			case <-wave.arrived:
+			case <-w.fetcher.ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+// wave waits for some lists. One that fails is left for a check to fetch.
+type wave struct {
+	warmer  *warmer
+	view    *resident.View
+	arrived chan struct{}
+}
+
+func (w *wave) View() *resident.View { return w.view }
+
+func (w *wave) Arrived(r resident.Reading, _ bool, err error) {
+	if err == nil {
+		w.warmer.note(w.view.Plan, r.List)
+	}
+	w.arrived <- struct{}{}
+}
+
+// onward yields the resource lists that a check may go on to from a resource's list.
+func onward(p *plan.Plan, l list.List) iter.Seq[list.Name] {
+	return func(yield func(list.Name) bool) {
+		for len(l) > 0 {
+			var run list.Run
+			run, l = l.Next()
+			kind := p.Tagged(run.Tag())
+			if kind == nil || !kind.Walked || kind.Wildcard || !kind.Subject.Listed {
+				continue
+			}
+			for i := range run.Len() {
+				if !yield(list.Name{Side: list.Resource, Type: kind.Subject, ID: run.ID(i)}) {
+					return
+				}
+			}
+		}
+	}
+}

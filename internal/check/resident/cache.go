@@ -1,0 +1,162 @@
+// Package resident keeps lists in memory, and keeps them exact by applying the log to them.
+//
+// Invariant: a list that the cache gives for revision r is the one that a disk would give for r.
+// Every node sees every change, so this holds for copies of other nodes' lists too, and a check
+// with a token one millisecond old hits the same cache as one without.
+package resident
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/change"
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/nest"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// Node is what the cache needs to know of the node that it is on.
+type Node interface {
+	Cluster() *ident.Cluster
+	Routes() *replica.Routes
+}
+
+// Cache is a replica.Observer.
+type Cache struct {
+	node     Node
+	maxBytes int
+	limits   list.Limits
+	state    atomic.Pointer[state]
+	emptied  chan struct{}
+
+	mu       sync.Mutex // Guards oldPlans.
+	oldPlans map[tuple.Revision]*plan.Plan
+}
+
+// state is replaced whole whenever a part of it changes.
+type state struct {
+	*generation
+	plan           *plan.Plan
+	schemaRevision tuple.Revision
+	nests          *nest.Graph
+	routes         *replica.Routes
+	// own holds every slot that the node has served during this generation. It only grows, so a
+	// list that stops being maintained among the copies is never looked for there again.
+	own ident.SlotSet
+}
+
+// New returns a cache that stays near maxBytes. It must be Reset before use.
+func New(node Node, maxBytes int, limits list.Limits) *Cache {
+	return &Cache{node: node, maxBytes: maxBytes, limits: limits, emptied: make(chan struct{}, 1), oldPlans: map[tuple.Revision]*plan.Plan{}}
+}
+
+// Limits returns the limits that the cache's lists follow.
+func (c *Cache) Limits() list.Limits { return c.limits }
+
+// Emptied signals that the cache has started afresh, or that the node has gained slots.
+func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
+
+func (c *Cache) signal() {
+	select {
+	case c.emptied <- struct{}{}:
+	default:
+	}
+}
+
+// Reset ends the range of every list.
+func (c *Cache) Reset(head *replica.Snapshot) {
+	routes := c.node.Routes()
+	s := &state{generation: newGeneration(head.Revision, c.maxBytes), routes: routes, own: routes.Served()}
+	s.generation.own = s.own
+	s.setPlan(plan.Compile(head.Schema), head.SchemaRevision)
+	c.state.Store(s)
+	c.signal()
+}
+
+func (s *state) setPlan(p *plan.Plan, revision tuple.Revision) {
+	s.plan, s.schemaRevision, s.nests = p, revision, nest.New(p, s.newest)
+}
+
+// Apply edits the lists that the records touch.
+func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
+	s := c.state.Load()
+	next := s.plan
+	if head.SchemaRevision != s.schemaRevision {
+		next = plan.Compile(head.Schema)
+	}
+	// An import's rows do not pass through the log, so it may have touched any list.
+	if records[len(records)-1].Kind == change.Import || next != s.plan && !next.Keeps(s.plan) {
+		c.Reset(head)
+		return
+	}
+	cluster := c.node.Cluster()
+	for i := range records {
+		s.apply(&records[i], cluster, c.limits)
+	}
+	if routes := c.node.Routes(); routes != s.routes || next != s.plan {
+		changed := *s
+		changed.routes, changed.own = routes, s.own.Union(routes.Served())
+		if next != s.plan {
+			changed.setPlan(next, head.SchemaRevision)
+		}
+		s.setOwn(changed.own)
+		c.state.Store(&changed)
+		if changed.own != s.own {
+			c.signal()
+		}
+	}
+}
+
+func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list.Limits) {
+	var renested []nest.Set
+	s.begin(record.Revision)
+	for i := range record.Updates {
+		u := &record.Updates[i]
+		relation := s.plan.Type(u.Resource.Type).Relation(u.Relation)
+		kind := relation.Kind(u.Subject.Type, u.Subject.Relation, u.Subject.ID == tuple.Wildcard)
+		if kind == nil {
+			continue // The removal of a relationship that the schema no longer allows, and no list holds.
+		}
+		resource, subject := cluster.Of(u.Resource), cluster.Of(u.Subject.Object)
+		edit := func(side list.Side, key list.Key, other ident.ID) {
+			entry := list.Entry{Tag: kind.Tag, ID: other, Payload: u.Payload, Limit: limits.Of(side, kind)}
+			s.edit(key, list.Edit{Entry: entry, Remove: u.Delete})
+		}
+		if kind.Listed() {
+			edit(list.Resource, resource, subject)
+		}
+		if kind.Held {
+			edit(list.Subject, list.SubjectKey(subject), resource)
+		}
+		if !kind.Walked {
+			edit(list.Probe, list.ProbeKey(resource, kind, subject), subject)
+		}
+		if kind.Userset != nil && relation.Nests {
+			renested = append(renested, nest.Set{ID: resource, Relation: relation})
+		}
+	}
+	s.end()
+	for _, set := range renested {
+		s.nests.Touch(set)
+	}
+}
+
+// oldPlansKept bounds the plans that are kept for reads at earlier schemas.
+const oldPlansKept = 16
+
+func (c *Cache) oldPlan(snapshot *replica.Snapshot) *plan.Plan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := c.oldPlans[snapshot.SchemaRevision]
+	if p == nil {
+		if len(c.oldPlans) >= oldPlansKept {
+			clear(c.oldPlans)
+		}
+		p = plan.Compile(snapshot.Schema)
+		c.oldPlans[snapshot.SchemaRevision] = p
+	}
+	return p
+}

@@ -1,0 +1,84 @@
+package resident
+
+import (
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// A span closes at either bound. Two are kept, so edits are remembered for at least spanTime
+// at up to spanEdits in that time.
+const (
+	spanTime  = 2 * time.Second
+	spanEdits = 1 << 19
+)
+
+// recent remembers the last few seconds of edits to every list, whoever holds it. With them a
+// node brings up to date a list from a disk or a peer that is behind it, instead of waiting.
+type recent struct {
+	older, newer span
+	opened       time.Time
+}
+
+// span holds the edits after one revision.
+type span struct {
+	after tuple.Revision
+	// last holds each list's newest edit, as one more than its index in edits.
+	last  map[list.Key]int32
+	edits []pastEdit
+}
+
+type pastEdit struct {
+	list.Edit
+	revision tuple.Revision
+	previous int32
+}
+
+func newRecent(after tuple.Revision) recent {
+	return recent{
+		older:  span{after: after, last: map[list.Key]int32{}},
+		newer:  span{after: after, last: map[list.Key]int32{}},
+		opened: time.Now(),
+	}
+}
+
+// floor returns the revision after which every edit is remembered.
+func (r *recent) floor() tuple.Revision { return r.older.after }
+
+// age forgets the older span if the newer one is due to close. No edit is past applied.
+func (r *recent) age(applied tuple.Revision) {
+	if len(r.newer.edits) < spanEdits && time.Since(r.opened) < spanTime {
+		return
+	}
+	clear(r.older.last)
+	r.older, r.newer = r.newer, span{after: applied, last: r.older.last, edits: r.older.edits[:0]}
+	r.opened = time.Now()
+}
+
+// add notes an edit, and reports whether it is the list's first at that revision.
+func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
+	s := &r.newer
+	previous := s.last[key]
+	s.edits = append(s.edits, pastEdit{Edit: e, revision: revision, previous: previous})
+	s.last[key] = int32(len(s.edits))
+	return previous == 0 || s.edits[previous-1].revision != revision
+}
+
+// between fills an empty slice with a list's edits above one revision and up to another, in order.
+// It also returns the revision of the last, or zero.
+func (r *recent) between(edits []list.Edit, key list.Key, after, through tuple.Revision) (_ []list.Edit, last tuple.Revision) {
+	for _, s := range [...]*span{&r.newer, &r.older} {
+		for i := s.last[key]; i != 0 && s.edits[i-1].revision > after; i = s.edits[i-1].previous {
+			if e := &s.edits[i-1]; e.revision <= through {
+				edits, last = append(edits, e.Edit), max(last, e.revision)
+			}
+		}
+		if s.after <= after {
+			break
+		}
+	}
+	slices.Reverse(edits)
+	return edits, last
+}

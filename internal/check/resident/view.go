@@ -1,0 +1,111 @@
+package resident
+
+import (
+	"quillhouse.example/pemba/internal/check/arena"
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/nest"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/replica"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// View is the cache at one snapshot. It stays exact however far the log moves on.
+type View struct {
+	*replica.Snapshot
+	Plan *plan.Plan
+	// Nests is nil for a snapshot from before the current schema or generation.
+	Nests *nest.Graph
+
+	state *state // Nil for a snapshot from before the current generation.
+}
+
+// Reading is a list with the range of revisions over which it is known to be exact.
+type Reading struct {
+	Key           list.Key
+	List          list.List
+	From, Through tuple.Revision
+}
+
+// View returns the cache at a snapshot that the node has applied.
+func (c *Cache) View(snapshot *replica.Snapshot) View {
+	s := c.state.Load()
+	v := View{Snapshot: snapshot, Plan: s.plan}
+	if snapshot.Revision >= s.since {
+		v.state, v.Nests = s, s.nests
+	}
+	if snapshot.SchemaRevision != s.schemaRevision {
+		v.Plan, v.Nests = c.oldPlan(snapshot), nil
+	}
+	return v
+}
+
+// Get returns a list, if it is in memory.
+func (v *View) Get(key list.Key) (Reading, bool) {
+	if v.state == nil {
+		return Reading{}, false
+	}
+	value, from, ok := v.state.table(&v.state.own, key).Get(key, v.Revision)
+	return Reading{Key: key, List: value, From: from, Through: v.Revision}, ok
+}
+
+// Reaches reports whether Advance can bring a list read at the given revision up to the view's.
+func (v *View) Reaches(through tuple.Revision) bool {
+	if through == v.Revision || v.state == nil {
+		return through == v.Revision
+	}
+	v.state.mu.Lock()
+	defer v.state.mu.Unlock()
+	return through >= v.state.recent.floor()
+}
+
+// Follows reports whether lists that were read for the other view can be advanced to this one.
+func (v *View) Follows(other *View) bool {
+	if v.state == nil || other.state == nil {
+		return v.Revision == other.Revision
+	}
+	return v.state.generation == other.state.generation && v.Revision >= other.Revision
+}
+
+// Advance returns, as it is at the view's revision, a list that was read at or before it.
+func (v *View) Advance(r Reading) (Reading, error) {
+	switch {
+	case r.Through == v.Revision:
+		return r, nil
+	case v.state == nil:
+		return r, ErrBehind
+	}
+	v.state.mu.Lock()
+	defer v.state.mu.Unlock()
+	return v.state.advance(r, v.Revision)
+}
+
+// Adopt copies into memory lists that were read at or before the view's revision, unless they
+// are too old. Copies that it is told to keep are evicted last.
+func (v *View) Adopt(keep bool, readings ...Reading) {
+	if v.state == nil {
+		return
+	}
+	v.state.mu.Lock()
+	defer v.state.mu.Unlock()
+	for _, r := range readings {
+		v.state.adopt(r, keep)
+	}
+}
+
+// Usage is what the cache holds. A weight is a number of relationships.
+type Usage struct {
+	Owned, Copies arena.Usage
+	// Full is set if more owned lists would push others out, and CanKeep if more copies can be kept.
+	Full, CanKeep bool
+}
+
+// Usage returns what the view's generation holds now.
+func (v *View) Usage() Usage {
+	if v.state == nil {
+		return Usage{Full: true}
+	}
+	g := v.state.generation
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Usage{Owned: g.owned.Usage(), Copies: g.copies.Usage(), Full: g.owned.Full(), CanKeep: g.copies.CanKeep()}
+}

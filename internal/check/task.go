@@ -1,0 +1,217 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/check/eval"
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/replica"
+)
+
+const (
+	// MaxSteps bounds the sets and relationships that one check may visit.
+	MaxSteps = 4_000_000
+	// maxWaiting bounds one client's checks that wait for lists or for a long pass.
+	maxWaiting = 1 << 14
+	// maxWants bounds the lists that one round fetches.
+	maxWants = 1 << 13
+	maxTime  = 30 * time.Second
+)
+
+// task is one check. It has no goroutine: whichever one brings its last missing list runs the next pass.
+type task struct {
+	engine *Engine
+	job
+	fetched eval.Fetched
+
+	// mu guards fetched and the rest while a round is under way.
+	mu       sync.Mutex
+	awaited  int
+	remote   bool
+	roundErr error
+}
+
+// job is the part of a task that is new for each check.
+type job struct {
+	ctx      context.Context
+	request  Request
+	query    eval.Query
+	view     resident.View
+	receiver Receiver
+	tag      int
+	rounds   int
+	// lane and since are set once the check has had to wait.
+	lane  *lane
+	since time.Time
+}
+
+func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
+
+func (e *Engine) start(ctx context.Context, snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
+	view := e.cache.View(snapshot)
+	permission, subjectType := view.Plan.Type(r.Resource.Type).Relation(r.Permission), view.Plan.Type(r.Subject.Type)
+	if permission == nil || subjectType == nil || r.Subject.Relation != "" && subjectType.Relation(r.Subject.Relation) == nil {
+		to.Checked(tag, Outcome{Err: snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)})
+		return
+	}
+	cluster := e.Replica.Cluster()
+	t := e.tasks.Get().(*task)
+	t.job = job{ctx: ctx, request: *r, view: view, receiver: to, tag: tag, query: eval.Query{
+		Resource: cluster.Of(r.Resource), Permission: permission,
+		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
+		SubjectRelation: subjectType.Relation(r.Subject.Relation),
+		Context:         r.Context, Trace: r.Trace,
+	}}
+	t.run()
+}
+
+// run makes a quick pass, and hands the check on to a long one if that is not enough.
+func (t *task) run() {
+	quick := !t.query.Trace
+	if quick && t.pass(t.engine.Thresholds.QuickSteps, false) {
+		return
+	}
+	if err := t.mayWait(); err != nil {
+		t.finish(Outcome{Err: err})
+		return
+	}
+	go func() {
+		long := t.lane.long
+		select {
+		case long <- struct{}{}:
+			defer func() { <-long }()
+			t.pass(MaxSteps, true)
+		case <-t.ctx.Done():
+			t.finish(Outcome{Err: t.ctx.Err()})
+		case <-time.After(maxTime - time.Since(t.since)):
+			t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
+		}
+	}()
+}
+
+// pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
+func (t *task) pass(maxSteps int, long bool) bool {
+	p := t.engine.passes.Get().(*eval.Pass)
+	out := t.evaluate(p, maxSteps)
+	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
+	switch {
+	case !long && (tooLong || out.Visits != nil):
+		t.engine.passes.Put(p)
+		return false
+	case tooLong:
+		out.Err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
+			"the answer depends on more than %d sets and relationships", MaxSteps)
+	case len(out.Wants) > 0:
+		if out.Err = t.mayWait(); out.Err == nil {
+			t.fetch(p, out)
+			return true
+		}
+	}
+	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err}
+	if out.Visits != nil {
+		outcome.Trace, outcome.Err = t.explain(&out)
+	}
+	t.engine.passes.Put(p)
+	t.finish(outcome)
+	return true
+}
+
+// evaluate turns a panic into an error, because a client would otherwise retry the check on each
+// node until it had stopped them all.
+func (t *task) evaluate(p *eval.Pass, maxSteps int) (out eval.Outcome) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
+			*p = eval.Pass{NestSteps: p.NestSteps}
+			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
+		}
+	}()
+	return p.Run(&t.query, &t.view, &t.fetched, maxSteps)
+}
+
+func answerOf(v eval.Verdict) Answer {
+	return [...]Answer{eval.No: No, eval.Yes: Yes, eval.Open: Conditional}[v]
+}
+
+// mayWait admits the check to its client's lane, or reports why it cannot go on.
+func (t *task) mayWait() error {
+	if t.lane == nil {
+		t.lane, t.since = &t.engine.lanes[maphash.String(t.engine.seed, t.request.Client)%lanes], time.Now()
+		if t.lane.waiting.Add(1) > maxWaiting {
+			return fault.Unavailable("this node is overloaded: %d checks from this client are waiting", maxWaiting)
+		}
+		return nil
+	}
+	switch {
+	case t.engine.ctx.Err() != nil:
+		return errStopping()
+	case time.Since(t.since) > maxTime:
+		return fault.Unavailable("the check did not end within %v", maxTime)
+	}
+	return t.ctx.Err()
+}
+
+// fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
+func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
+	wants := out.Wants[:min(len(out.Wants), maxWants)]
+	t.awaited, t.remote, t.roundErr = len(wants)+1, false, nil
+	for i := range wants {
+		t.engine.fetcher.Fetch(&wants[i], t)
+	}
+	t.engine.passes.Put(p)
+	t.mu.Lock()
+	t.countDown()
+}
+
+func (t *task) View() *resident.View { return &t.view }
+
+func (t *task) Arrived(r resident.Reading, remote bool, err error) {
+	t.mu.Lock()
+	if t.remote = t.remote || remote; err != nil {
+		t.roundErr = err
+	} else {
+		t.fetched.Add(r)
+	}
+	t.countDown()
+}
+
+// countDown releases t.mu, and goes on with the check if its round is over.
+func (t *task) countDown() {
+	t.awaited--
+	over := t.awaited == 0
+	t.mu.Unlock()
+	if !over {
+		return
+	}
+	if t.remote {
+		t.rounds++
+	}
+	// A list that came too late to be brought up to date is simply wanted again.
+	if t.roundErr != nil && !errors.Is(t.roundErr, resident.ErrBehind) {
+		t.finish(Outcome{Err: t.roundErr})
+		return
+	}
+	t.run()
+}
+
+func (t *task) finish(o Outcome) {
+	if o.Err != nil {
+		o.Result = Result{}
+	}
+	if t.lane != nil {
+		t.lane.waiting.Add(-1)
+		t.fetched.Clear()
+	}
+	receiver, tag := t.receiver, t.tag
+	t.view, t.receiver = resident.View{}, nil // A pooled task must not keep a generation of the cache alive.
+	t.engine.tasks.Put(t)
+	receiver.Checked(tag, o)
+}

@@ -1,0 +1,247 @@
+package front
+
+import (
+	"encoding/binary"
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+const (
+	// A message starts with a byte that says whether it is compressed, and its length.
+	prefixBytes = 5
+	// maxInlineBytes bounds the work of an inline handler. Larger requests go to the ordinary one.
+	maxInlineBytes = 128 << 10
+	// strangerBytes is all that is kept of what an unidentified client sends on a call.
+	strangerBytes = 1 << 10
+	// spareBytes bounds the buffer that a call keeps for its next use.
+	spareBytes = 1 << 10
+)
+
+type stage uint8
+
+const (
+	// gathering calls wait for their whole request, to offer it to an inline handler.
+	gathering stage = iota
+	inlined
+	ordinary
+)
+
+// Call is one call. An inline handler must not use it after ending it.
+type Call struct {
+	conn   *conn
+	id     uint32
+	method *method
+	request
+	client     string
+	identified bool
+
+	// These are guarded by the connection's lock.
+	stage    stage
+	window   int
+	received []byte
+	// requestEnded and closed say that the client will send no more, and that it wants no more.
+	requestEnded, closed bool
+	stream               *stream // Set in the ordinary stage.
+}
+
+// Client returns the name that Identify gave the caller.
+func (call *Call) Client() string { return call.client }
+
+// HasHeader reports whether the request has a header of the application's own with this name.
+func (call *Call) HasHeader(name string) bool {
+	for _, f := range call.extra {
+		if f.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+// Reply ends the call with a message, which it does not keep. It does not block.
+func (call *Call) Reply(message []byte) {
+	c, size := call.conn, prefixBytes+len(message)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case call.closed || c.failed:
+	case size > min(c.window, call.window):
+		call.replyWhenPossible(append(appendPrefix(nil, len(message)), message...))
+		return
+	case size > maxFrameBytes:
+		c.headers(call.id, []byte(okHeaders), false)
+		for rest := append(appendPrefix(nil, len(message)), message...); len(rest) > 0; {
+			rest = call.sendData(rest)
+		}
+		c.headers(call.id, []byte(okTrailers), true)
+	default:
+		c.headers(call.id, []byte(okHeaders), false)
+		c.header(http2.FrameData, 0, call.id, size)
+		c.pending = append(appendPrefix(c.pending, len(message)), message...)
+		c.window -= size
+		c.headers(call.id, []byte(okTrailers), true)
+	}
+	call.release()
+	c.wakeWriter()
+}
+
+// Fail ends the call with an error. It does not block.
+func (call *Call) Fail(s *status.Status) {
+	c := call.conn
+	block := appendStatus([]byte(okHeaders), s)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.end(block)
+	call.release()
+}
+
+func appendPrefix(b []byte, length int) []byte {
+	return binary.BigEndian.AppendUint32(append(b, 0), uint32(length))
+}
+
+// sendData appends one frame of what the windows allow, and returns the rest.
+func (call *Call) sendData(data []byte) []byte {
+	c := call.conn
+	n := min(len(data), maxFrameBytes, c.window, call.window)
+	c.header(http2.FrameData, 0, call.id, n)
+	c.pending = append(c.pending, data[:n]...)
+	c.window, call.window = c.window-n, call.window-n
+	return data[n:]
+}
+
+// end sends the call's last header block.
+func (call *Call) end(block []byte) {
+	if c := call.conn; !call.closed && !c.failed {
+		c.headers(call.id, block, true)
+		if !call.requestEnded {
+			_ = c.framer.WriteRSTStream(call.id, http2.ErrCodeNo)
+		}
+		c.wakeWriter()
+	}
+	call.closed = true
+}
+
+// release forgets a call that has ended. Until then it counts against the connection's limit, even
+// if it was cancelled, so cancelling calls is no way to have more of them running.
+func (call *Call) release() {
+	c := call.conn
+	delete(c.calls, call.id)
+	if call.stage != ordinary && cap(call.received) <= spareBytes {
+		c.spare = append(c.spare, call)
+	}
+}
+
+// cancel notes that the client has given up.
+func (call *Call) cancel() {
+	call.closed = true
+	switch call.stage {
+	case gathering:
+		call.release()
+	case ordinary:
+		call.stream.cancel()
+		call.conn.changed.Broadcast()
+	case inlined:
+	}
+}
+
+func (c *conn) readHeaders(fragment []byte, last bool) error {
+	o := &c.opening
+	if o.encodedBytes += len(fragment) + 1; o.encodedBytes > 2*maxHeaderBytes {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if _, err := c.decoder.Write(fragment); err != nil || last && c.decoder.Close() != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	if !last {
+		return nil
+	}
+	client, identified := c.server.config.Identify(o.authorization)
+	c.client = client
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if o.stream%2 == 0 || o.stream <= c.lastStream {
+		return http2.ConnectionError(http2.ErrCodeProtocol) // gRPC clients send no trailers.
+	}
+	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*maxStreams {
+		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
+	}
+	call := c.open(o)
+	call.client, call.identified = client, identified
+	switch {
+	case o.bytes > maxHeaderBytes:
+		call.refuse(appendStatus([]byte(okHeaders), status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)))
+	case !o.grpc:
+		call.refuse(appendField(nil, ":status", strconv.Itoa(http.StatusUnsupportedMediaType)))
+	case call.method == nil:
+		call.refuse(appendStatus([]byte(okHeaders), status.Newf(codes.Unimplemented, "unknown method %q", o.path)))
+	case call.method.inline == nil || !identified || o.ended:
+		call.startHandler()
+	}
+	return nil
+}
+
+func (c *conn) open(o *opening) *Call {
+	var call *Call
+	if last := len(c.spare) - 1; last >= 0 {
+		call, c.spare = c.spare[last], c.spare[:last]
+	} else {
+		call = new(Call)
+	}
+	extra := append(call.extra[:0], o.extra...)
+	*call = Call{
+		conn: c, id: o.stream, method: c.server.methods[o.path], request: o.request,
+		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
+	}
+	call.extra, c.calls[call.id] = extra, call
+	return call
+}
+
+func (call *Call) refuse(block []byte) {
+	call.end(block)
+	call.release()
+}
+
+// receive takes a frame of data, which counts for length bytes with its padding.
+func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
+	c.mu.Lock()
+	if c.unacked += length; c.unacked >= connWindow/4 {
+		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacked))
+		c.unacked = 0
+	}
+	call := c.calls[id]
+	if call == nil || call.closed || call.requestEnded {
+		c.mu.Unlock()
+		return
+	}
+	if padding := length - len(data); padding > 0 {
+		_ = c.framer.WriteWindowUpdate(id, uint32(padding))
+	}
+	call.requestEnded = ended
+	if call.stage == ordinary {
+		call.stream.receive(data)
+		c.mu.Unlock()
+		return
+	}
+	if len(call.received) > 0 || !ended {
+		call.received = append(call.received, data...)
+		data = call.received
+	}
+	whole := ended && len(data) >= prefixBytes && data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
+	if whole {
+		call.stage = inlined
+		c.mu.Unlock()
+		if call.method.inline(call, string(data[prefixBytes:])) {
+			return
+		}
+		c.mu.Lock()
+	}
+	if ended || len(data) > maxInlineBytes {
+		call.received = append(call.received[:0], data...)
+		call.startHandler()
+	}
+	c.mu.Unlock()
+}

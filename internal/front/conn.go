@@ -1,0 +1,208 @@
+package front
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// maxStreams is what pushes back on a flood: a client may not begin more calls than this.
+	maxStreams     = 4096
+	maxHeaderBytes = 64 << 10
+	// The windows that clients get. Fixed ones need no pings to size them.
+	streamWindow = 1 << 20
+	connWindow   = 16 << 20
+	// HTTP/2's defaults.
+	firstWindow     = 65535
+	maxFrameBytes   = 16384
+	headerTableSize = 4096
+
+	readBytes = 32 << 10
+	// A read that takes waitedTime has waited, and a connection that has not for sliceTime is busy.
+	waitedTime = 40 * time.Microsecond
+	sliceTime  = 500 * time.Microsecond
+)
+
+var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
+
+// conn is one HTTP/2 connection. One goroutine reads it, and runs its inline handlers.
+type conn struct {
+	server   *Server
+	socket   net.Conn
+	ctx      context.Context
+	handlers sync.WaitGroup
+
+	// The reader's own.
+	framer    *http2.Framer
+	decoder   *hpack.Decoder
+	opening   opening
+	unacked   int // Bytes received since the connection's window was last topped up.
+	client    string
+	busySince time.Time
+	turn      *turn
+
+	mu sync.Mutex // Guards the rest, and the state of every call.
+	output
+	calls      map[uint32]*Call
+	spare      []*Call
+	lastStream uint32
+	// finalStream is the last stream that will be served, once the client has been told.
+	finalStream uint32
+	// window is what may be sent on the connection, and newWindow on a new stream.
+	window, newWindow int
+}
+
+func newConn(s *Server, socket net.Conn) *conn {
+	c := &conn{server: s, socket: socket, calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
+	c.init(&c.mu)
+	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(c, readBytes))
+	c.framer.SetReuseFrames()
+	c.framer.SetMaxReadFrameSize(maxFrameBytes)
+	c.decoder = hpack.NewDecoder(headerTableSize, c.opening.add)
+	c.decoder.SetMaxStringLength(maxHeaderBytes)
+	// The framer writes to memory, which cannot fail, here or elsewhere.
+	_ = c.framer.WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes})
+	_ = c.framer.WriteWindowUpdate(0, connWindow-firstWindow)
+	return c
+}
+
+func (c *conn) serve() {
+	ctx, cancel := context.WithCancel(context.Background())
+	c.ctx = ctx
+	c.handlers.Go(c.writeLoop)
+	var err error
+	for err == nil {
+		var frame http2.Frame
+		if frame, err = c.framer.ReadFrame(); err == nil {
+			err = c.handle(frame)
+		} else if streamErr, ok := errors.AsType[http2.StreamError](err); ok {
+			err = http2.ConnectionError(streamErr.Code)
+		}
+	}
+	c.endTurn()
+	c.mu.Lock()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok && c.socket.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
+		_ = c.framer.WriteGoAway(c.lastStream, http2.ErrCode(code), nil)
+		c.flush()
+	}
+	c.fail()
+	c.mu.Unlock()
+	cancel()
+	abort(c.socket)
+	c.handlers.Wait()
+}
+
+// Read is called once all that was read before has been handled, so it first sends the replies.
+func (c *conn) Read(p []byte) (int, error) {
+	c.endTurn()
+	c.mu.Lock()
+	c.readerWillFlush = false
+	c.flush()
+	for len(c.pending) > maxPendingBytes && !c.failed {
+		c.changed.Wait()
+	}
+	c.mu.Unlock()
+
+	before := time.Now()
+	n, err := c.socket.Read(p)
+	switch waited := time.Since(before); {
+	case waited > waitedTime && n < len(p):
+		c.busySince = before.Add(waited)
+	case before.Sub(c.busySince) > sliceTime:
+		c.turn = c.server.turns.take(c.client)
+		c.busySince = before
+	}
+	c.mu.Lock()
+	c.readerWillFlush = true
+	c.mu.Unlock()
+	return n, err
+}
+
+func (c *conn) endTurn() {
+	if c.turn != nil {
+		c.turn.end()
+		c.turn = nil
+	}
+}
+
+func (c *conn) handle(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.HeadersFrame:
+		c.opening.begin(f.StreamID, f.StreamEnded())
+		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.ContinuationFrame:
+		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
+	case *http2.DataFrame:
+		c.receive(f.StreamID, f.Data(), int(f.Length), f.StreamEnded())
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch f := frame.(type) {
+	case *http2.RSTStreamFrame:
+		if call := c.calls[f.StreamID]; call != nil {
+			call.cancel()
+		}
+	case *http2.WindowUpdateFrame:
+		if f.StreamID == 0 {
+			c.window += int(f.Increment)
+		} else if call := c.calls[f.StreamID]; call != nil {
+			call.window += int(f.Increment)
+		}
+		c.changed.Broadcast()
+	case *http2.SettingsFrame:
+		return c.applySettings(f)
+	case *http2.PingFrame:
+		if !f.IsAck() {
+			return c.framer.WritePing(true, f.Data)
+		}
+		if f.Data == drainPing && c.finalStream == math.MaxInt32 {
+			c.finalStream = c.lastStream
+			return c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
+		}
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return nil
+}
+
+func (c *conn) applySettings(f *http2.SettingsFrame) error {
+	if f.IsAck() {
+		return nil
+	}
+	if err := f.ForeachSetting(http2.Setting.Valid); err != nil {
+		return err
+	}
+	if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
+		for _, call := range c.calls {
+			call.window += int(size) - c.newWindow
+		}
+		c.newWindow = int(size)
+		c.changed.Broadcast()
+	}
+	if _, ok := f.Value(http2.SettingHeaderTableSize); ok {
+		c.tableResized = true
+	}
+	return c.framer.WriteSettingsAck()
+}
+
+// drain asks the client to begin no more calls. Those on their way are still served: the last
+// stream is named only once the client has answered a ping. It closes the connection when it is done.
+func (c *conn) drain() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
+	_ = c.framer.WritePing(false, drainPing)
+	c.wakeWriter()
+}

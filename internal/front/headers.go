@@ -1,0 +1,149 @@
+package front
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// opening gathers the headers that open a stream.
+type opening struct {
+	stream uint32
+	ended  bool
+	// encodedBytes and bytes measure the headers before and after decoding.
+	encodedBytes, bytes int
+
+	path string
+	grpc bool
+	request
+}
+
+// request is what a call keeps of its headers.
+type request struct {
+	authorization, timeout, encoding string
+	// extra holds the application's own headers.
+	extra []hpack.HeaderField
+}
+
+func (o *opening) begin(stream uint32, ended bool) {
+	*o = opening{stream: stream, ended: ended, request: request{extra: o.extra[:0]}}
+}
+
+func (o *opening) add(f hpack.HeaderField) {
+	if o.bytes += int(f.Size()); o.bytes > maxHeaderBytes {
+		return
+	}
+	switch f.Name {
+	case ":method", ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding", "accept-encoding":
+	case ":path":
+		o.path = f.Value
+	case "content-type":
+		o.grpc = strings.HasPrefix(f.Value, "application/grpc")
+	case "authorization":
+		o.authorization = f.Value
+	case "grpc-timeout":
+		o.timeout = f.Value
+	case "grpc-encoding":
+		o.encoding = f.Value
+	default:
+		o.extra = append(o.extra, f)
+	}
+}
+
+func (r *request) metadata() metadata.MD {
+	md := metadata.MD{}
+	if r.authorization != "" {
+		md.Set("authorization", r.authorization)
+	}
+	for _, f := range r.extra {
+		if strings.HasSuffix(f.Name, "-bin") {
+			decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(f.Value, "="))
+			if err != nil {
+				continue
+			}
+			f.Value = string(decoded)
+		}
+		md.Append(f.Name, f.Value)
+	}
+	return md
+}
+
+// parseTimeout reads a grpc-timeout header. Zero means none, as does one of more than a year.
+func parseTimeout(text string) (time.Duration, error) {
+	if text == "" {
+		return 0, nil
+	}
+	units := [...]time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond, time.Microsecond, time.Nanosecond}
+	unit := strings.IndexByte("HMSmun", text[len(text)-1])
+	count, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
+	switch {
+	case unit < 0 || err != nil:
+		return 0, fmt.Errorf("the grpc-timeout header %q is malformed", text)
+	case time.Duration(count) > 365*24*time.Hour/units[unit]:
+		return 0, nil
+	}
+	return max(time.Duration(count)*units[unit], 1), nil
+}
+
+// Responses use no dynamic table, so the same bytes serve every connection.
+const (
+	emptyTable = 0x20
+	// :status 200 and content-type by their static indexes; then grpc-status by name.
+	okHeaders  = "\x88\x0f\x10\x10application/grpc"
+	okTrailers = "\x00\x0bgrpc-status\x010"
+)
+
+func appendField(block []byte, name, value string) []byte {
+	block = append(block, 0)
+	for _, text := range [...]string{name, value} {
+		const longLength = 127
+		if block = append(block, byte(min(len(text), longLength))); len(text) >= longLength {
+			block = binary.AppendUvarint(block, uint64(len(text)-longLength))
+		}
+		block = append(block, text...)
+	}
+	return block
+}
+
+func appendMetadata(block []byte, md metadata.MD) []byte {
+	for name, values := range md {
+		for _, value := range values {
+			if strings.HasSuffix(name, "-bin") {
+				value = base64.RawStdEncoding.EncodeToString([]byte(value))
+			}
+			block = appendField(block, name, value)
+		}
+	}
+	return block
+}
+
+// Some clients refuse more than 8 KiB of trailers, and would then lose the code too.
+const (
+	maxStatusMessageBytes = 2048
+	maxStatusDetailsBytes = 3900
+)
+
+func appendStatus(block []byte, s *status.Status) []byte {
+	block = appendField(block, "grpc-status", strconv.Itoa(int(s.Code())))
+	p := s.Proto()
+	if len(p.GetMessage()) > maxStatusMessageBytes {
+		p.Message = p.Message[:maxStatusMessageBytes] + "..."
+	}
+	if p.GetMessage() != "" {
+		p.Message = strings.ToValidUTF8(p.Message, "?")
+		block = appendField(block, "grpc-message", strings.ReplaceAll(url.PathEscape(p.Message), "%20", " "))
+	}
+	if details, err := proto.Marshal(p); err == nil && len(p.GetDetails()) > 0 && len(details) <= maxStatusDetailsBytes {
+		block = appendField(block, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(details))
+	}
+	return block
+}

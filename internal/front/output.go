@@ -1,0 +1,106 @@
+package front
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"golang.org/x/net/http2"
+)
+
+// Past maxPendingBytes, streams and the reader wait for the client to read.
+const maxPendingBytes = 256 << 10
+
+// output holds the frames that are yet to be written. It is guarded by the connection's lock.
+type output struct {
+	pending, written []byte
+	// changed is signalled when there may be room to send, or the connection has failed.
+	changed sync.Cond
+	wake    chan struct{}
+	// While either of these is set, whatever is appended will be sent without waking the writer.
+	readerWillFlush, flushing bool
+	failed                    bool
+	// tableResized is set until a header block has acknowledged the client's new table size.
+	tableResized bool
+}
+
+func (o *output) init(mu *sync.Mutex) { o.changed.L, o.wake = mu, make(chan struct{}, 1) }
+
+// Write lets the framer append to the output.
+func (o *output) Write(p []byte) (int, error) {
+	o.pending = append(o.pending, p...)
+	return len(p), nil
+}
+
+// header begins a frame whose payload the caller appends.
+func (o *output) header(kind http2.FrameType, flags http2.Flags, stream uint32, length int) {
+	o.pending = append(o.pending, byte(length>>16), byte(length>>8), byte(length), byte(kind), byte(flags))
+	o.pending = binary.BigEndian.AppendUint32(o.pending, stream)
+}
+
+// headers appends a header block.
+func (o *output) headers(stream uint32, block []byte, endStream bool) {
+	if o.tableResized {
+		o.tableResized, block = false, append([]byte{emptyTable}, block...)
+	}
+	kind, flags := http2.FrameHeaders, http2.Flags(0)
+	if endStream {
+		flags = http2.FlagHeadersEndStream
+	}
+	for ; len(block) > maxFrameBytes; kind, flags = http2.FrameContinuation, 0 {
+		o.header(kind, flags, stream, maxFrameBytes)
+		o.pending, block = append(o.pending, block[:maxFrameBytes]...), block[maxFrameBytes:]
+	}
+	o.header(kind, flags|http2.FlagHeadersEndHeaders, stream, len(block))
+	o.pending = append(o.pending, block...)
+}
+
+func (o *output) wakeWriter() {
+	if o.readerWillFlush || o.flushing {
+		return
+	}
+	select {
+	case o.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (o *output) fail() {
+	o.failed, o.pending = true, nil
+	o.changed.Broadcast()
+}
+
+// flush writes what is pending, unless another goroutine is doing so. It releases c.mu meanwhile.
+// What gathers during the write is left to the writer, so that a reader gets back to reading.
+func (c *conn) flush() {
+	if c.flushing || c.failed || len(c.pending) == 0 {
+		return
+	}
+	c.flushing, c.written, c.pending = true, c.pending, c.written[:0]
+	c.mu.Unlock()
+	_, err := c.socket.Write(c.written)
+	if err != nil {
+		abort(c.socket)
+	}
+	c.mu.Lock()
+	if c.flushing = false; err != nil {
+		c.fail()
+	}
+	c.changed.Broadcast()
+	if len(c.pending) > 0 {
+		c.wakeWriter()
+	}
+}
+
+// writeLoop sends what other goroutines append while the reader is waiting.
+func (c *conn) writeLoop() {
+	for {
+		select {
+		case <-c.wake:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		c.flush()
+		c.mu.Unlock()
+	}
+}

@@ -1,0 +1,286 @@
+package front
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+var errHeadersSent = errors.New("the response's headers have been sent")
+
+// stream is a call as an ordinary handler sees it: a grpc.ServerStream.
+type stream struct {
+	call    *Call
+	ctx     context.Context
+	cancel  context.CancelFunc
+	arrived chan struct{}
+
+	// These are guarded by the connection's lock.
+	header, trailer metadata.MD
+	headerSent      bool
+	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
+	unacked int
+	// overran is set once a stranger has sent more than is kept.
+	overran bool
+}
+
+func (call *Call) makeOrdinary() *stream {
+	s := &stream{call: call, arrived: make(chan struct{}, 1)}
+	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
+	call.stage, call.stream = ordinary, s
+	return s
+}
+
+// startHandler runs the method's ordinary handler. The caller holds the connection's lock.
+func (call *Call) startHandler() {
+	s := call.makeOrdinary()
+	call.conn.handlers.Go(func() { s.finish(s.handle()) })
+}
+
+// replyWhenPossible sends an inline handler's reply once the client has room for it. The goroutine
+// ends with the connection, and runs no handler that a stop must wait for.
+func (call *Call) replyWhenPossible(data []byte) {
+	s := call.makeOrdinary()
+	go func() { s.finish(s.send(data, false)) }()
+}
+
+func (s *stream) handle() error {
+	timeout, err := parseTimeout(s.call.timeout)
+	if err != nil {
+		return status.Error(codes.Internal, err.Error())
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		s.ctx, cancel = context.WithTimeout(s.ctx, timeout)
+		defer cancel()
+	}
+	s.ctx = grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(s.ctx, s.call.metadata()), transport{s})
+	m := s.call.method
+	if m.stream != nil {
+		return m.stream(m.service, s)
+	}
+	response, err := m.unary(m.service, s.ctx, s.RecvMsg, nil)
+	if errors.Is(err, io.EOF) {
+		return status.Error(codes.Internal, "the request has no message")
+	} else if err != nil {
+		return err
+	}
+	return s.sendMessage(response, false)
+}
+
+func (s *stream) finish(err error) {
+	st, ok := status.FromError(err)
+	if !ok {
+		st = status.FromContextError(err)
+	}
+	call, c := s.call, s.call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var block []byte
+	if len(s.header) > 0 {
+		s.sendHeader()
+	} else if !s.headerSent {
+		block = []byte(okHeaders)
+	}
+	call.end(appendMetadata(appendStatus(block, st), s.trailer))
+	call.release()
+	s.cancel()
+	c.changed.Broadcast()
+}
+
+// receive queues data for the handler. The caller holds the connection's lock.
+func (s *stream) receive(data []byte) {
+	call := s.call
+	switch size := len(call.received) + len(data); {
+	case s.overran || !call.identified && size > strangerBytes:
+		s.overran = true
+	case size+s.unacked > streamWindow:
+		_ = call.conn.framer.WriteRSTStream(call.id, http2.ErrCodeFlowControl)
+		call.cancel()
+	default:
+		call.received = append(call.received, data...)
+	}
+	select {
+	case s.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// read appends the next n bytes of the request. It returns io.EOF if the request has ended instead.
+func (s *stream) read(b []byte, n int) ([]byte, error) {
+	call, c := s.call, s.call.conn
+	for {
+		c.mu.Lock()
+		taken := min(n, len(call.received))
+		b, call.received, n = append(b, call.received[:taken]...), call.received[taken:], n-taken
+		ended, overran := call.requestEnded, s.overran
+		if s.unacked += taken; s.unacked >= streamWindow/4 && !ended && !call.closed {
+			_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
+			s.unacked = 0
+			c.wakeWriter()
+		}
+		c.mu.Unlock()
+		switch {
+		case overran:
+			return nil, status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
+		case n == 0:
+			return b, nil
+		case ended:
+			return b, io.EOF
+		}
+		select {
+		case <-s.arrived:
+		case <-s.ctx.Done():
+			return nil, status.FromContextError(s.ctx.Err()).Err()
+		}
+	}
+}
+
+func (s *stream) RecvMsg(m any) error {
+	limit := s.call.conn.server.config.MaxMessageBytes
+	if !s.call.identified {
+		limit = strangerBytes
+	}
+	prefix, err := s.read(nil, prefixBytes)
+	var message []byte
+	if err == nil {
+		size := int(binary.BigEndian.Uint32(prefix[1:]))
+		if size > limit {
+			return tooLarge(limit)
+		}
+		message, err = s.read(make([]byte, 0, min(size, streamWindow)), size)
+	}
+	switch {
+	case errors.Is(err, io.EOF) && len(prefix) > 0:
+		return status.Error(codes.Internal, "the request ended in the middle of a message")
+	case err != nil:
+		return err
+	case prefix[0] != 0:
+		if message, err = s.decompress(message, limit); err != nil {
+			return err
+		}
+	}
+	if err := proto.Unmarshal(message, m.(proto.Message)); err != nil {
+		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
+	}
+	return nil
+}
+
+func tooLarge(limit int) error {
+	return status.Errorf(codes.ResourceExhausted, "the request's message is larger than the maximum of %d bytes", limit)
+}
+
+func (s *stream) decompress(message []byte, limit int) ([]byte, error) {
+	if s.call.encoding != "gzip" {
+		return nil, status.Errorf(codes.Unimplemented, "messages compressed with %q are not supported; use gzip", s.call.encoding)
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(message))
+	if err == nil {
+		message, err = io.ReadAll(io.LimitReader(reader, int64(limit)+1))
+	}
+	switch {
+	case err != nil:
+		return nil, status.Errorf(codes.InvalidArgument, "the request is not valid gzip: %v", err)
+	case len(message) > limit:
+		return nil, tooLarge(limit)
+	}
+	return message, nil
+}
+
+func (s *stream) SendMsg(m any) error { return s.sendMessage(m, true) }
+
+// generated is a message with vtprotobuf's marshalling, as all of authzed-go's are.
+type generated interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
+func (s *stream) sendMessage(m any, wake bool) (err error) {
+	var data []byte
+	if fast, ok := m.(generated); ok {
+		data = make([]byte, prefixBytes+fast.SizeVT())
+		_, err = fast.MarshalToSizedBufferVT(data[prefixBytes:])
+	} else {
+		data, err = proto.MarshalOptions{}.MarshalAppend(make([]byte, prefixBytes), m.(proto.Message))
+	}
+	if err != nil {
+		return status.Errorf(codes.Internal, "the response cannot be encoded: %v", err)
+	}
+	appendPrefix(data[:0], len(data)-prefixBytes)
+	return s.send(data, wake)
+}
+
+// send waits for room as needed. Without wake, the last frame is left for the trailers to send.
+func (s *stream) send(data []byte, wake bool) error {
+	call, c := s.call, s.call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.sendHeader()
+	for len(data) > 0 {
+		switch {
+		case call.closed || c.failed:
+			return status.Error(codes.Canceled, "the client has gone")
+		case c.window > 0 && call.window > 0 && len(c.pending) < maxPendingBytes/2:
+			data = call.sendData(data)
+		default:
+			c.wakeWriter()
+			c.changed.Wait()
+		}
+	}
+	if wake {
+		c.wakeWriter()
+	}
+	return nil
+}
+
+func (s *stream) sendHeader() {
+	if c := s.call.conn; !s.headerSent && !s.call.closed && !c.failed {
+		c.headers(s.call.id, appendMetadata([]byte(okHeaders), s.header), false)
+	}
+	s.headerSent = true
+}
+
+func (s *stream) Context() context.Context { return s.ctx }
+
+func (s *stream) SetHeader(md metadata.MD) error {
+	s.call.conn.mu.Lock()
+	defer s.call.conn.mu.Unlock()
+	if s.headerSent {
+		return errHeadersSent
+	}
+	s.header = metadata.Join(s.header, md)
+	return nil
+}
+
+func (s *stream) SendHeader(md metadata.MD) error {
+	if err := s.SetHeader(md); err != nil {
+		return err
+	}
+	return s.send(nil, true)
+}
+
+func (s *stream) SetTrailer(md metadata.MD) {
+	s.call.conn.mu.Lock()
+	defer s.call.conn.mu.Unlock()
+	s.trailer = metadata.Join(s.trailer, md)
+}
+
+// transport is the stream as grpc.SetHeader and its kin see it.
+type transport struct{ *stream }
+
+func (t transport) Method() string { return t.call.method.name }
+
+func (t transport) SetTrailer(md metadata.MD) error {
+	t.stream.SetTrailer(md)
+	return nil
+}
