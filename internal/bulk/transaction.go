@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/store"
 	"quillhouse.example/pemba/internal/tuple"
@@ -38,9 +39,7 @@ type againError struct{ error }
 func (tx *transaction) commit(ctx context.Context) (revision tuple.Revision, err error) {
 	slices.Sort(tx.fingerprints)
 	for try := range maxAttempts {
-		select {
-		case <-time.After(time.Duration(try) * retryPause):
-		case <-ctx.Done():
+		if !pause.For(ctx, time.Duration(try)*retryPause) {
 			return 0, ctx.Err()
 		}
 		if revision, err = tx.attempt(ctx); !errors.As(err, new(againError)) {

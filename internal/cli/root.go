@@ -55,6 +55,7 @@ func newRoot() *cobra.Command {
 
 	// Working with data.
 	root.AddCommand(newValidateCommand())
+	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
 
 	// Measuring and testing it.
 	root.AddCommand(newBenchCommand())

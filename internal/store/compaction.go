@@ -45,9 +45,9 @@ func (c *compactions) hold(layers int) {
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
 	c.db, c.wake, c.stop = db, make(chan struct{}, 1), make(chan struct{})
 	c.granting.Go(func() {
-		for ticks := time.Tick(time.Second); ; c.grant() {
+		for ; ; c.grant() {
 			select {
-			case <-ticks:
+			case <-time.After(time.Second):
 			case <-c.wake:
 			case <-c.stop:
 				return

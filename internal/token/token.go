@@ -63,6 +63,15 @@ func Append(dst []byte, c *ident.Cluster, rev tuple.Revision) []byte {
 	return encoding.AppendEncode(dst, sign(c, appendHeader(raw[:0], tokenFormat, c, rev)))
 }
 
+// Issuer returns the name of the cluster that a token claims to come from, for tools that lack its keys.
+func Issuer(text string) ([]byte, error) {
+	raw, err := encoding.DecodeString(text)
+	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
+		return nil, errors.New("the server's tokens are not Pemba's")
+	}
+	return raw[nameAt:headerBytes], nil
+}
+
 // Decode returns the revision of one of this cluster's tokens. It allocates only on failure.
 func Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
 	text = strings.TrimSpace(text)

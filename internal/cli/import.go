@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/archive"
+)
+
+func newImportCommand() *cobra.Command {
+	var f importFlags
+	cmd := &cobra.Command{
+		Use:   "import FILE...",
+		Short: "Load relationships from files",
+		Long: "Load files of relationships, one a line, as in doc:plan#viewer@user:ana. Blank lines and lines that start with //\n" +
+			"are skipped. A name that ends in .gz is unzipped, and - is standard input. The cluster must have its schema.\n\n" +
+			"Each chunk of about 500,000 rows is imported whole or not at all. After a failure, --resume does the rest.",
+		Example: "  pemba import relationships.txt.gz --key secret\n  pemba import part-*.txt --endpoint east-1:50051,east-2:50051 --resume",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, names []string) error {
+			var files []archive.File
+			for _, name := range names {
+				reader := cmd.InOrStdin()
+				if name != "-" {
+					file, err := os.Open(name)
+					if err != nil {
+						return err
+					}
+					defer file.Close()
+					reader = file
+				}
+				files = append(files, archive.File{Name: name, Reader: reader})
+			}
+			return f.run(cmd, -1, func(im *archive.Importer) (archive.Totals, error) { return im.Import(cmd.Context(), files...) })
+		},
+	}
+	f.register(cmd)
+	cmd.Flags().BoolVar(&f.importer.Overwrite, "overwrite", false, "replace relationships that exist or are repeated, rather than stop at one")
+	return cmd
+}
+
+// nodesFlags name the nodes that a long job spreads over and fails over to.
+type nodesFlags struct {
+	clientFlags
+	endpoints []string
+}
+
+func (f *nodesFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringSliceVar(&f.endpoints, "endpoint", []string{defaultEndpoint}, "`HOST:PORT` of any node, or of several")
+	f.registerSecurity(cmd)
+}
+
+// with runs a job on connections to the nodes.
+func (f *nodesFlags) with(job func([]grpc.ClientConnInterface) error) error {
+	if len(f.endpoints) == 0 {
+		return errors.New("--endpoint must name a node")
+	}
+	var nodes []grpc.ClientConnInterface
+	for _, f.endpoint = range f.endpoints {
+		conn, err := f.dial()
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		nodes = append(nodes, conn)
+	}
+	return job(nodes)
+}
+
+// importFlags are those that import and restore share.
+type importFlags struct {
+	nodesFlags
+	importer archive.Importer
+}
+
+func (f *importFlags) register(cmd *cobra.Command) {
+	f.nodesFlags.register(cmd)
+	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to import at once")
+	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "skip what an unfinished run of this command on this machine has imported")
+}
+
+// run runs an import of the given number of rows, or -1 if that is unknown, and reports how it went.
+func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importer) (archive.Totals, error)) error {
+	if f.importer.Streams < 1 {
+		return errors.New("--streams must be at least 1")
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return fmt.Errorf("find where to note progress: %w", err)
+	}
+	return f.with(func(nodes []grpc.ClientConnInterface) error {
+		bar, start := newRowsBar(cmd.ErrOrStderr(), "importing", rows), time.Now()
+		f.importer.Nodes, f.importer.LedgerDir = nodes, filepath.Join(cache, "pemba")
+		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Imported + t.Skipped) }
+		totals, err := do(&f.importer)
+		_ = bar.Finish()
+		if err != nil && totals != (archive.Totals{}) {
+			return fmt.Errorf("%w\n%d rows are imported; run again with --resume for the rest", err, totals.Imported+totals.Skipped)
+		} else if err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "Imported %d relationships in %v.\n", totals.Imported, time.Since(start).Round(100*time.Millisecond))
+		if totals.Overwritten > 0 {
+			fmt.Fprintf(out, "%d of them were written over whatever was there.\n", totals.Overwritten)
+		}
+		if totals.Skipped > 0 {
+			fmt.Fprintf(out, "Skipped %d that an earlier run imported.\n", totals.Skipped)
+		}
+		return nil
+	})
+}
+
+// newRowsBar shows progress through a number of rows, or -1 if that is unknown.
+func newRowsBar(w io.Writer, doing string, rows int) *progressbar.ProgressBar {
+	return progressbar.NewOptions(cmp.Or(rows, -1), progressbar.OptionSetWriter(w), progressbar.OptionSetDescription(doing),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"),
+		progressbar.OptionThrottle(time.Second), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
+}
