@@ -181,5 +181,5 @@ func fleeting(r *random, k *kind) Object {
 
 // madeLike returns the kind of the objects that writes make on the model of k.
 func madeLike(k *kind) *kind {
-	return &kind{typeName: k.typeName, uuid: k.uuid, count: func(int, int) int { return 0 }}
+	return &kind{typeName: k.typeName, uuid: k.uuid, count: perDivision(0)}
 }

@@ -22,7 +22,7 @@ func (w *World) Contexts() []map[string]any {
 // source is a stream of checks on one kind of resource.
 type source struct {
 	resources *kind
-	// A scenario's source takes a share of all checks, or perSecond of them and at most that share.
+	// Any source but the first takes a share of all checks, or perSecond of them and at most that share.
 	share, perSecond float64
 	// allowed is the share of checks whose user is found by a walk from the resource. The others are
 	// from strangers: of the organization's other division with probability apart, else of the same.
@@ -111,7 +111,7 @@ func (w *World) Traffic(scenarios []string, rate float64) (*Traffic, error) {
 	t := &Traffic{World: w, scenarios: scenarios, shares: make([]float64, len(w.sources))}
 	t.uniform = t.Has(Cold)
 	for i, s := range w.sources {
-		if !t.Has(s.resources.scenario) {
+		if scenario := s.resources.scenario; scenario != "" && !t.Has(scenario) {
 			continue
 		}
 		t.shares[i] = s.share

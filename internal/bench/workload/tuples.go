@@ -36,7 +36,7 @@ func (w *World) Spell(t Tuple) tuple.Tuple {
 		Subject: tuple.Subject{Object: w.Name(t.Subject), Relation: f.subjectRelation},
 	}}
 	if w.payload != nil {
-		spelled.Payload = w.payload(f.relation, f.subjectRelation, mix(mix(uint64(t.Resource))+uint64(t.Subject)))
+		spelled.Payload = w.payload(spelled.Key, mix(mix(uint64(t.Resource))+uint64(t.Subject)))
 	}
 	return spelled
 }

@@ -31,7 +31,7 @@ func near(t *testing.T, what string, got, want, tolerance float64) {
 // Every tuple must be distinct, since an import creates; fit the schema; and be found again by a point lookup.
 func TestDataIsImportableAndCanBeLookedUp(t *testing.T) {
 	for _, name := range Names() {
-		w := newWorld(t, name, 60_000)
+		w := newWorld(t, name, 150_000)
 		compiled, err := schema.Compile(w.Schema())
 		if err != nil {
 			t.Fatal(err)

@@ -34,7 +34,7 @@ type design struct {
 	permissions []permission
 	// contexts, if any, are the caveat contexts that checks carry, and payload gives a tuple's caveat.
 	contexts []map[string]any
-	payload  func(relation, subjectRelation string, draw uint64) tuple.Payload
+	payload  func(k tuple.Key, draw uint64) tuple.Payload
 	// kinds starts with the users.
 	kinds []*kind
 	// sources starts with the ordinary checks.
@@ -79,6 +79,8 @@ func perUser(n float64) func(int, int) int {
 	return func(_, users int) int { return max(1, int(n*float64(users))) }
 }
 
+func perDivision(n int) func(int, int) int { return func(int, int) int { return n } }
+
 // perOrg places one object in the first division of each organization.
 func perOrg(division, _ int) int { return 1 - division%2 }
 
@@ -103,7 +105,7 @@ const (
 
 func designs() map[string]func(Spec) design {
 	return map[string]func(Spec) design{
-		"quillhouse": quillhouse,
+		"quillhouse": quillhouse, "conditional": conditional, "records": records, "roles": roles, "library": library,
 	}
 }
 
