@@ -101,10 +101,11 @@ func (w *World) Write(e Edit) Write {
 	r := random(mix(e.Draw ^ w.key))
 	for range tries {
 		q := w.question(&r, a.source.hot(&r, false))
-		write, ok := Write{}, true
 		if a.operation == create {
-			write = w.create(&r, a, q)
-		} else if write, ok = w.change(&r, a, q); !ok {
+			return w.create(&r, a, q)
+		}
+		write, ok := w.change(&r, a, q)
+		if !ok {
 			continue
 		}
 		for i := range write.Updates {

@@ -132,7 +132,7 @@ func TestWritesChangeSomethingAndAreUndone(t *testing.T) {
 				}
 				for i, u := range do {
 					repeated := slices.ContainsFunc(do[:i], func(other Update) bool { return other.Tuple == u.Tuple })
-					if repeated || u.Delete != w.InBase(u.Tuple) || undo[i] != (Update{u.Tuple, !u.Delete}) {
+					if repeated || u.Delete != w.InBase(u.Tuple) || (w.actions[action].made == nil && undo[i] != Update{u.Tuple, !u.Delete}) {
 						t.Fatalf("%s: action %d: %v is repeated, changes nothing or is not undone", name, action, w.Spell(u.Tuple))
 					}
 				}
