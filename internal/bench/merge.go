@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/bench/history"
 	"quillhouse.example/pemba/internal/bench/report"
 	"quillhouse.example/pemba/internal/bench/target"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // Merge adds up the results of one run's machines, and verifies their records together against the state
@@ -63,10 +64,8 @@ func MachineCPU(ctx context.Context, from time.Time, length time.Duration, role 
 		return nil, errors.New("the measured seconds have already begun")
 	}
 	for i, at := range []time.Time{from, from.Add(length)} {
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, time.Until(at)) {
 			return nil, ctx.Err()
-		case <-time.After(time.Until(at)):
 		}
 		var err error
 		if times[i], err = cpu.Machine(); err != nil {

@@ -22,7 +22,7 @@ const (
 func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) driver.Config) (*report.Report, error) {
 	var held, missed *report.Report
 	rate := guess
-	for range maxSteps {
+	for step := range maxSteps {
 		r, err := s.Run(ctx, at(rate))
 		if err != nil {
 			return nil, err
@@ -33,6 +33,8 @@ func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) 
 		}
 		if r.Held {
 			held = r
+		} else if step == 0 {
+			continue // The first run may only have filled caches.
 		} else {
 			missed = r
 		}

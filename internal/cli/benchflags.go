@@ -175,7 +175,7 @@ func (f *benchFlags) open() error {
 		if n.Options, err = f.security.dialOptions(n.Addr); err != nil {
 			return err
 		}
-		if f.security.usesTLS(n.Addr) {
+		if n.TLS = f.security.usesTLS(n.Addr); n.TLS {
 			if f.client == driver.Lean {
 				return errors.New("the lean client does not speak TLS; pass --plaintext, or --client grpc-go")
 			}

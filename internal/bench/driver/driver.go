@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -17,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/bench/cpu"
 	"quillhouse.example/pemba/internal/bench/history"
 	"quillhouse.example/pemba/internal/bench/report"
 	"quillhouse.example/pemba/internal/bench/target"
 	"quillhouse.example/pemba/internal/bench/workload"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // Config describes one generator's part of a run.
@@ -117,10 +116,7 @@ func (r *run) now() time.Duration { return time.Since(r.origin) }
 // sleepUntil reports false if the context ends first.
 func (r *run) sleepUntil(ctx context.Context, t time.Duration) bool {
 	if wait := t - r.now(); wait > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		}
+		pause.For(ctx, wait)
 	}
 	return ctx.Err() == nil
 }
@@ -149,6 +145,9 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if err := r.greet(ctx, slices.Concat(r.checked, writer.nodes)); err != nil {
 		return nil, err
 	}
+	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
+		r.awaitWarm(ctx)
+	}
 	senders, err := r.connect(ctx)
 	if err != nil {
 		return nil, err
@@ -173,13 +172,13 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if r.traffic.Has(workload.NewEnemy) {
 		running.Go(func() { writer.enemies(ctx) })
 	}
-	usage := r.measureCPU(ctx)
+	usage, nodes := r.observe(ctx)
 	running.Wait()
 	if err := r.audit(ctx); err != nil {
 		return nil, err
 	}
 	measurement := r.meter.Measurement(c.Part)
-	measurement.Usage = usage
+	measurement.Usage, measurement.Nodes = usage, nodes
 	return &Result{r.record, measurement}, nil
 }
 
@@ -231,24 +230,4 @@ func (r *run) greet(ctx context.Context, nodes []*target.Node) (err error) {
 		})
 	}
 	return group.Wait()
-}
-
-// measureCPU returns the CPU time taken in the measured seconds, at their end.
-func (r *run) measureCPU(ctx context.Context) []report.Usage {
-	host, _ := os.Hostname() // A generator's name is only a label.
-	processes := append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator})
-	var pids []int
-	for _, p := range r.Servers {
-		pids = append(pids, p.PID)
-	}
-	read := func(at time.Duration) []time.Duration {
-		r.sleepUntil(ctx, at)
-		return append(cpu.Trees(pids), cpu.Self())
-	}
-	before, after := read(time.Duration(r.Warmup)*time.Second), read(r.length)
-	var usage []report.Usage
-	for i, p := range processes {
-		usage = append(usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: max(0, after[i]-before[i]).Seconds()})
-	}
-	return usage
 }

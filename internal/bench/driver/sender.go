@@ -16,6 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/bench/history"
 	"quillhouse.example/pemba/internal/bench/report"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // channel is one connection of a client. Only its sender calls it, and no method but Close blocks.
@@ -147,15 +148,15 @@ func (s *sender) send(ctx context.Context) {
 		if len(s.unsent) > 0 {
 			wake = min(wake, now+100*time.Microsecond)
 		}
-		pause(wake - s.now())
+		nap(wake - s.now())
 	}
 }
 
-// pause sleeps in the kernel, because an idle Go program's timers fire only on whole milliseconds.
-func pause(d time.Duration) {
+// nap sleeps in the kernel, because an idle Go program's timers fire only on whole milliseconds.
+func nap(d time.Duration) {
 	if d > 0 {
 		timeout := unix.NsecToTimeval(d.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interruption only ends the pause early.
+		_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interruption only ends the nap early.
 	}
 }
 
@@ -232,7 +233,7 @@ func (s *sender) redial(ctx context.Context, l *line) {
 			l.dialed <- c
 			return
 		}
-		s.sleepUntil(ctx, s.now()+redialPause)
+		pause.For(ctx, redialPause)
 	}
 }
 

@@ -3,6 +3,7 @@ package report
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,16 @@ const (
 	RoleGenerator = "generator"
 )
 
+// Node is what a Pemba node said of itself.
+type Node struct {
+	// Rounds counts the checks of the measured seconds by their network rounds.
+	Rounds map[string]float64 `json:"checks_by_rounds"`
+	// Owned and Copies count the relationships in memory at the end, once for each side that is there.
+	Owned      float64 `json:"owned_relationships"`
+	OwnedBytes float64 `json:"owned_bytes"`
+	Copies     float64 `json:"copied_relationships"`
+}
+
 // Measurement is the counts from one machine, or from several added together.
 type Measurement struct {
 	Settings Settings
@@ -66,6 +77,7 @@ type Measurement struct {
 	// Failures counts failed calls, warm-up included, under a description of each kind.
 	Failures map[string]uint64
 	Usage    []Usage
+	Nodes    map[string]Node
 }
 
 // Cell is the latencies of one series' calls that were due in one second, in one region.
@@ -103,8 +115,9 @@ func (m *Measurement) Add(other *Measurement) error {
 	m.Cells = append(m.Cells, other.Cells...)
 	m.Usage = append(m.Usage, other.Usage...)
 	if m.Failures == nil {
-		m.Failures = map[string]uint64{}
+		m.Failures, m.Nodes = map[string]uint64{}, map[string]Node{}
 	}
+	maps.Copy(m.Nodes, other.Nodes)
 	for kind, n := range other.Failures {
 		m.Failures[kind] += n
 	}

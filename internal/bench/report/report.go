@@ -25,10 +25,13 @@ type Report struct {
 	RegionWrites    []Row   `json:"region_writes"`
 	AllowedShare    float64 `json:"allowed_share"`
 	// Lateness is the part of the latency that is the generator's own.
-	Lateness     Row               `json:"generator_lateness"`
-	CPU          CPU               `json:"cpu"`
-	Failures     map[string]uint64 `json:"failures"`
-	Verification *verify.Result    `json:"verification"`
+	Lateness Row `json:"generator_lateness"`
+	CPU      CPU `json:"cpu"`
+	// Rounds is the share of checks that took each number of network rounds, if the nodes said.
+	Rounds       map[string]float64 `json:"share_by_rounds"`
+	Nodes        map[string]Node    `json:"nodes"`
+	Failures     map[string]uint64  `json:"failures"`
+	Verification *verify.Result     `json:"verification"`
 }
 
 // Latency summarizes some calls.
@@ -92,6 +95,7 @@ func New(m *Measurement, verification *verify.Result) *Report {
 			add(&r.RegionClasses, m.row(region+", "+class.String(), region, is(Series(class))))
 		}
 	}
+	r.Nodes, r.Rounds = m.Nodes, m.rounds()
 	r.AllowedShare = float64(allowed) / float64(max(1, r.Checks.Answered))
 	r.Held = r.Checks.Answered > 0 && r.Worst().P99 <= targetMillis
 	r.CPU = m.cpu(r.Checks.PerSecond + r.FullyConsistent.PerSecond)
@@ -137,6 +141,20 @@ func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
 
 func (h *histogram) summary() Latency {
 	return Latency{h.count() - h[failedBucket], h[failedBucket], h.quantile(0.5), h.quantile(0.99), h.quantile(0.999)}
+}
+
+func (m *Measurement) rounds() map[string]float64 {
+	shares, total := map[string]float64{}, 0.0
+	for _, node := range m.Nodes {
+		for rounds, n := range node.Rounds {
+			shares[rounds] += n
+			total += n
+		}
+	}
+	for rounds := range shares {
+		shares[rounds] /= max(1, total)
+	}
+	return shares
 }
 
 func (m *Measurement) cpu(checksPerSecond float64) CPU {

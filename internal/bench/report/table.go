@@ -41,6 +41,7 @@ func (r *Report) WriteTable(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	r.writeNodes(w)
 	fmt.Fprintf(w, "generator: %.2f cores, %v ms late at p99; %.0f%% of checks allowed\n", r.CPU.GeneratorCores, r.Lateness.P99, 100*r.AllowedShare)
 	fmt.Fprintln(w, r.verdict())
 	fmt.Fprintln(w, r.verified())
@@ -51,6 +52,27 @@ func (r *Report) WriteTable(w io.Writer) {
 	}
 }
 
+func (r *Report) writeNodes(w io.Writer) {
+	if len(r.Nodes) == 0 {
+		return
+	}
+	var most, all Node
+	for _, node := range r.Nodes {
+		most.Owned, most.Copies = max(most.Owned, node.Owned), max(most.Copies, node.Copies)
+		all.Owned, all.OwnedBytes = all.Owned+node.Owned, all.OwnedBytes+node.OwnedBytes
+	}
+	fmt.Fprintf(w, "network rounds: %s\n", r.rounds())
+	fmt.Fprintf(w, "in one node's memory, at most: %.0f owned relationships (%.1f bytes each), %.0f copies\n", most.Owned, all.OwnedBytes/max(1, all.Owned), most.Copies)
+}
+
+func (r *Report) rounds() string {
+	var shares []string
+	for _, rounds := range slices.Sorted(maps.Keys(r.Rounds)) {
+		shares = append(shares, fmt.Sprintf("%s: %.2f%%", rounds, 100*r.Rounds[rounds]))
+	}
+	return strings.Join(shares, ", ")
+}
+
 // Line returns the report's main figures on one line.
 func (r *Report) Line() string {
 	s := r.Settings
@@ -59,6 +81,9 @@ func (r *Report) Line() string {
 		line += fmt.Sprintf(" bulk %d", s.Bulk)
 	}
 	line += fmt.Sprintf(": p50 %v, p99 %v, %d failed, %.0f/CPU-s; %s", r.Checks.P50, r.Checks.P99, r.Checks.Failed, r.CPU.ChecksPerSecond, r.verdict())
+	if len(r.Nodes) > 1 {
+		line += "; rounds " + r.rounds()
+	}
 	if v := r.Verification; v != nil {
 		line += fmt.Sprintf("; %d verified, %d wrong", v.Compared(), v.Broken())
 	}

@@ -17,14 +17,16 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/bench/history"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
 // Node is one address that serves the API.
 type Node struct {
 	Name, Region, Addr string
-	// Options holds the transport security and the credentials for Addr.
+	// Options holds the transport security and the credentials for Addr, and TLS says whether they encrypt.
 	Options []grpc.DialOption
+	TLS     bool
 
 	conn *grpc.ClientConn
 }
@@ -105,10 +107,8 @@ func (t *Target) retry(ctx context.Context, nodes []*Node, timeout time.Duration
 		if code := status.Code(err); attempt == attempts || (code != codes.Unavailable && code != codes.DeadlineExceeded) {
 			return fmt.Errorf("%s: %w", node.Addr, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !pause.For(ctx, retryPause) {
 			return ctx.Err()
-		case <-time.After(retryPause):
 		}
 	}
 }
