@@ -64,7 +64,7 @@ type Engine struct {
 // New starts an engine, and has it observe the replica.
 func New(cfg Config) *Engine {
 	t := &cfg.Thresholds
-	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 48), cmp.Or(t.QuickSteps, 2048)
+	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 512), cmp.Or(t.QuickSteps, 2048)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed()}
 	e.ctx, e.stop = context.WithCancel(context.Background())

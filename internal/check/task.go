@@ -173,12 +173,16 @@ func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
 
 func (t *task) View() *resident.View { return &t.view }
 
-func (t *task) Arrived(r resident.Reading, remote bool, err error) {
+func (t *task) Arrived(readings []resident.Reading, remote bool, err error) {
 	t.mu.Lock()
 	if t.remote = t.remote || remote; err != nil {
 		t.roundErr = err
-	} else {
-		t.fetched.Add(r)
+	}
+	for i := range readings {
+		// A list that came too late to be brought up to date is simply wanted again.
+		if r, err := t.view.Advance(readings[i]); err == nil {
+			t.fetched.Add(r.Key, r.List)
+		}
 	}
 	t.countDown()
 }
@@ -194,8 +198,7 @@ func (t *task) countDown() {
 	if t.remote {
 		t.rounds++
 	}
-	// A list that came too late to be brought up to date is simply wanted again.
-	if t.roundErr != nil && !errors.Is(t.roundErr, resident.ErrBehind) {
+	if t.roundErr != nil {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}

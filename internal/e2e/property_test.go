@@ -33,7 +33,7 @@ func shapes() map[string]testcluster.Options {
 		"one wide cell":    {Nodes: 5},
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
-		"every closure":    withThresholds(check.Thresholds{NestSteps: 1}),
+		"every closure":    withThresholds(check.Thresholds{NestSteps: 2}),
 		"every probe":      withThresholds(check.Thresholds{NestSteps: 1, QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
 	}
 }

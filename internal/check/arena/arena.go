@@ -100,9 +100,12 @@ func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
 // Full reports whether more values would soon push others out.
 func (t *Table) Full() bool { return t.usage.Bytes > t.maxBytes/10*9 }
 
-// CanKeep reports whether there is room for more Kept values, which may take two thirds of the table.
+// Crowded reports whether the table is near either of its limits.
+func (t *Table) Crowded() bool { return t.Full() || t.usage.Weight > t.maxWeight/10*9 }
+
+// CanKeep reports whether there is room for more Kept values, which may take three quarters of the table.
 func (t *Table) CanKeep() bool {
-	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/3*2
+	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
 }
 
 // bytesPerWeight is a generous guess, which makes the limit on bytes a limit on Kept values too.
@@ -122,6 +125,29 @@ func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, bo
 		return nil, 0, false
 	}
 	return r.value(), r.from(), true
+}
+
+// Prefetch starts to bring the keys' values into the processor's cache. A lookup waits for memory
+// twice; here the waits of all the keys overlap. The result means nothing, but keeps the loads alive.
+func Prefetch(keys []ident.ID, tableOf func(ident.ID) *Table) (sink byte) {
+	const batch = 16
+	var tables [batch]*Table
+	var words [batch]uint64
+	for ; len(keys) > 1; keys = keys[min(len(keys), batch):] {
+		some := keys[:min(len(keys), batch)]
+		for i, key := range some {
+			tables[i], words[i] = tableOf(key), 0
+			if cells := tables[i].shard(key).cells.Load(); cells != nil {
+				words[i] = (*cells)[key.Lo&hashMask&uint64(len(*cells)-1)].Load()
+			}
+		}
+		for i := range some {
+			if r := tables[i].record(words[i] & positionMask); r != nil {
+				sink += r[0] + r[headerBytes-1]
+			}
+		}
+	}
+	return sink
 }
 
 // Newest returns the key's current version.

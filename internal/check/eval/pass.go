@@ -51,46 +51,6 @@ type Query struct {
 	Trace bool
 }
 
-// Fetched holds lists that were fetched for one check. It is searched before the cache, so a check
-// makes progress even if the cache keeps nothing.
-type Fetched struct {
-	few   []resident.Reading
-	index map[list.Key]list.List
-}
-
-const fewFetched = 16
-
-// Add adds a list as it is at the check's revision.
-func (f *Fetched) Add(r resident.Reading) {
-	if len(f.few) < fewFetched {
-		f.few = append(f.few, r)
-		return
-	}
-	if f.index == nil {
-		f.index = map[list.Key]list.List{}
-	}
-	f.index[r.Key] = r.List
-}
-
-// Clear forgets every list.
-func (f *Fetched) Clear() {
-	clear(f.few)
-	f.few, f.index = f.few[:0], nil
-}
-
-func (f *Fetched) get(key list.Key) (list.List, bool) {
-	for i := range f.few {
-		if f.few[i].Key == key {
-			return f.few[i].List, true
-		}
-	}
-	if f.index == nil {
-		return nil, false
-	}
-	l, ok := f.index[key]
-	return l, ok
-}
-
 // Verdict is what is known of whether the subject is in a set.
 type Verdict uint8
 
@@ -132,7 +92,7 @@ type Visit struct {
 
 // Pass holds the working memory of evaluation. It is reused, by one goroutine at a time.
 type Pass struct {
-	// NestSteps is the length past which a walk through groups is handed to the graph of nests.
+	// NestSteps is the length past which a walk through flat sets is handed to the graph of nests.
 	NestSteps int
 
 	query   *Query
@@ -145,11 +105,11 @@ type Pass struct {
 	held  lazyList
 
 	postponed []postponed
+	flat      flatWalk
 
-	current               int32 // The visit in progress.
-	steps, maxSteps       int
-	depth, nesting        int
-	useNests, withinNests bool
+	current         int32 // The visit in progress.
+	steps, maxSteps int
+	depth, nesting  int
 }
 
 // Run evaluates the query within maxSteps steps, each about one list or relationship.
@@ -157,7 +117,7 @@ func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, maxSteps int
 	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, maxSteps
 	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
-	p.useNests = view.Nests != nil && q.SubjectRelation == nil && !q.Trace
+	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
 	p.reset()
 	p.memo.reset()
 

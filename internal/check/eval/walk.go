@@ -2,7 +2,6 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/check/list"
-	"quillhouse.example/pemba/internal/check/nest"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/schema"
@@ -52,8 +51,18 @@ func (p *Pass) subjectList() (list.List, bool) {
 
 // relation evaluates whether the subject is in one relation or permission of an object.
 func (p *Pass) relation(o *object, r *plan.Relation) value {
+	// Neither of these can lead back here, so they need not be remembered.
 	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) && !p.query.Trace {
-		return p.direct(o, r) // It leads nowhere, so it is not worth remembering.
+		return p.direct(o, r)
+	}
+	if r.Nests && p.flat.usable && !p.exhausted() {
+		v := p.direct(o, r)
+		if v == yes {
+			return yes
+		}
+		if below, ok := p.below(o, r); ok {
+			return p.or(v, below)
+		}
 	}
 	if p.steps++; p.exhausted() {
 		return wanted
@@ -277,51 +286,8 @@ func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
 	return l.list.Find(kind.Tag), l.found
 }
 
-// usersets evaluates whether the subject is in a userset that the relation names. Small
-// hierarchies are walked. One that proves large is handed to the graph of nests for next time.
+// usersets evaluates whether the subject is in a userset that the relation names.
 func (p *Pass) usersets(o *object, r *plan.Relation) value {
-	count := 0
-	for _, kind := range r.Usersets {
-		run, ok := p.resourceRun(o, kind)
-		if !ok {
-			return wanted
-		}
-		count += run.Len()
-	}
-	if count == 0 {
-		return no
-	}
-	// A resource that merely names a few large groups gets no closure: theirs serve every such resource.
-	if !p.useNests || !r.Nests || !r.Flat && count <= p.NestSteps {
-		return p.walkUsersets(o, r)
-	}
-	set := nest.Set{ID: o.id, Relation: r}
-	if p.view.Nests.Knows(set) {
-		held, ok := p.subjectList()
-		if !ok {
-			return wanted
-		}
-		switch holds, sure := p.view.Nests.Holds(set, held, p.view.Revision, p.view.Time); {
-		case holds:
-			return yes
-		case sure:
-			return no
-		}
-		p.useNests = false
-	}
-	if p.withinNests || !p.useNests {
-		return p.walkUsersets(o, r)
-	}
-	p.withinNests = true
-	before := p.steps
-	v := p.walkUsersets(o, r)
-	if p.withinNests = false; p.steps-before > p.NestSteps {
-		p.view.Nests.Learn(set)
-	}
-	return v
-}
-
-func (p *Pass) walkUsersets(o *object, r *plan.Relation) value {
 	v := no
 	for i := 0; i < len(r.Usersets) && v != yes; i++ {
 		v = p.or(v, p.any(o, r.Usersets[i], r.Usersets[i].Userset))

@@ -35,8 +35,9 @@ var errNoSource = errors.New("no node that holds it can be reached")
 type Waiter interface {
 	// View returns the snapshot at which the list is wanted.
 	View() *resident.View
-	// Arrived is called once for each Fetch, and must not block. It may be called before Fetch returns.
-	Arrived(r resident.Reading, remote bool, err error)
+	// Arrived is called once for each Fetch, perhaps before it returns, and must not block. It gets
+	// the list, and then any that came with it. They must be advanced to the view.
+	Arrived(readings []resident.Reading, remote bool, err error)
 }
 
 // Fetcher fetches lists for this node's checks, and serves its own to other nodes.
@@ -142,7 +143,7 @@ func (f *Fetcher) start(name *list.Name, view *resident.View, keep bool, w Waite
 func (f *Fetcher) proceed(fl *flight, now time.Time) {
 	age := now.Sub(fl.started)
 	if age > flightTimeout || f.ctx.Err() != nil {
-		f.finish(fl, resident.Reading{}, false, fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err))
+		f.finish(fl, nil, false, fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err))
 		return
 	}
 	defer f.mu.Unlock()
@@ -224,35 +225,32 @@ func (f *Fetcher) missed(fl *flight, err error) {
 
 // landed takes a source's answer: the list, and then any others that came with it.
 func (f *Fetcher) landed(fl *flight, readings []resident.Reading, remote bool) {
-	r, err := fl.view.Advance(readings[0])
-	if err != nil {
+	var err error
+	switch readings[0], err = fl.view.Advance(readings[0]); {
+	case err != nil:
 		f.missed(fl, err)
 		return
-	}
-	if remote {
-		fl.view.Adopt(fl.keep, readings...)
+	case remote && fl.keep:
+		fl.view.Adopt(true, readings...)
+	case remote:
+		fl.view.Offer(readings)
 	}
 	f.mu.Lock()
 	if fl.done {
 		f.mu.Unlock()
 		return
 	}
-	f.finish(fl, r, remote, nil)
+	f.finish(fl, readings, remote, nil)
 }
 
 // finish tells the waiters. It releases f.mu.
-func (f *Fetcher) finish(fl *flight, r resident.Reading, remote bool, err error) {
+func (f *Fetcher) finish(fl *flight, readings []resident.Reading, remote bool, err error) {
 	fl.done = true
 	if f.flights[fl.key] == fl {
 		delete(f.flights, fl.key)
 	}
 	f.mu.Unlock()
 	for _, w := range fl.waiters {
-		if err != nil {
-			w.Arrived(r, remote, err)
-			continue
-		}
-		advanced, err := w.View().Advance(r)
-		w.Arrived(advanced, remote, err)
+		w.Arrived(readings, remote, err)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A list that others lead to comes with those that it leads to, within these bounds.
-	bundleLists = 96
+	bundleLists = 250
 	bundleBytes = 32 << 10
 	// A frame is sent once it has fullFrameBytes, and a list that no frame can hold is refused.
 	fullFrameBytes = 1 << 20
@@ -76,6 +76,10 @@ type responder struct {
 	*session
 	frame    []byte
 	readings []resident.Reading
+	// keys and types name the lists that a bundle should have.
+	keys  []list.Key
+	types []*plan.Type
+	sink  byte
 }
 
 func (out *responder) answer(a *asking, at *replica.Snapshot) {
@@ -121,30 +125,40 @@ func (out *responder) add(id uint32, view *resident.View, name *list.Name, r res
 	}
 }
 
-// bundle adds the lists that the first leads to, so that depth costs the asker no further round.
-// One that is not at hand is fetched and kept for next time.
+// bundle adds the lists that the first leads to, level by level, so that depth costs the asker no
+// further round. One that is not at hand is fetched and kept for next time.
 func (out *responder) bundle(view *resident.View) {
-	bytes, tried := 0, 0
-	for i := 0; i < len(out.readings); i++ {
-		for name := range onward(view.Plan, out.readings[i].List) {
-			if tried++; tried >= 2*bundleLists || len(out.readings) >= bundleLists {
-				return
-			}
-			if slices.ContainsFunc(out.readings, func(r resident.Reading) bool { return r.Key == name.ID }) {
-				continue
-			}
-			r, ok := view.Get(name.ID)
-			switch {
-			case ok && bytes+len(r.List) <= bundleBytes:
-				bytes += len(r.List)
-				out.readings = append(out.readings, r)
-			case !ok && view.Usage().CanKeep:
-				kept := *view
-				snapshot := *view.Snapshot // The session reuses its own.
-				kept.Snapshot = &snapshot
-				out.fetcher.start(&name, &kept, true, nil)
+	var filter [16]uint64
+	out.keys, out.types = append(out.keys[:0], out.readings[0].Key), append(out.types[:0], nil)
+	for read, expanded, bytes := 1, 0, 0; expanded < len(out.readings); {
+		for ; expanded < len(out.readings); expanded++ {
+			for name := range onward(view.Plan, out.readings[expanded].List) {
+				if len(out.keys) == bundleLists {
+					break
+				}
+				word, bit := &filter[name.ID.Lo/64%16], uint64(1)<<(name.ID.Lo%64)
+				if *word&bit == 0 || !slices.Contains(out.keys, name.ID) {
+					*word |= bit
+					out.keys, out.types = append(out.keys, name.ID), append(out.types, name.Type)
+				}
 			}
 		}
+		for out.sink += view.Prefetch(out.keys[read:]); read < len(out.keys); read++ {
+			if r, ok := view.Get(out.keys[read]); !ok {
+				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.keys[read]}, view)
+			} else if bytes+len(r.List) <= bundleBytes {
+				bytes, out.readings = bytes+len(r.List), append(out.readings, r)
+			}
+		}
+	}
+}
+
+// keep fetches a list in the background, if there is room to keep it.
+func (f *Fetcher) keep(name *list.Name, view *resident.View) {
+	if view.Usage().CanKeep {
+		kept, snapshot := *view, *view.Snapshot // The session reuses its snapshot.
+		kept.Snapshot = &snapshot
+		f.start(name, &kept, true, nil)
 	}
 }
 

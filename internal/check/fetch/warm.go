@@ -200,9 +200,9 @@ type wave struct {
 
 func (w *wave) View() *resident.View { return w.view }
 
-func (w *wave) Arrived(r resident.Reading, _ bool, err error) {
+func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) {
 	if err == nil {
-		w.warmer.note(w.view.Plan, r.List)
+		w.warmer.note(w.view.Plan, readings[0].List)
 	}
 	w.arrived <- struct{}{}
 }

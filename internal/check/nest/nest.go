@@ -23,6 +23,8 @@ const (
 	maxClosures     = 1 << 13
 )
 
+const rootWords = 1 << 10
+
 // Set is one relation of one object.
 type Set struct {
 	ID       ident.ID
@@ -60,6 +62,8 @@ type Graph struct {
 	plan  *plan.Plan
 	lists Lists
 	used  atomic.Bool
+	// roots is a filter of the IDs that were given to Learn, which readers consult without the lock.
+	roots [rootWords]atomic.Uint64
 
 	mu           sync.RWMutex // Guards the rest.
 	numbers      map[Set]int32
@@ -95,7 +99,7 @@ func (g *Graph) Touch(s Set) {
 	}
 }
 
-// Learn adds a set whose relation Nests, so that Holds answers for it and for those below it.
+// Learn adds a set whose relation Nests.
 func (g *Graph) Learn(root Set) {
 	g.used.Store(true)
 	g.mu.Lock()
@@ -104,15 +108,20 @@ func (g *Graph) Learn(root Set) {
 		clear(g.numbers)
 		clear(g.closures)
 		g.vertices, g.closureBytes = nil, 0
+		for i := range g.roots {
+			g.roots[i].Store(0)
+		}
 	}
+	g.roots[root.ID.Lo>>6%rootWords].Or(1 << (root.ID.Lo & 63))
 	g.number(root)
 }
 
-// Knows reports whether the graph has met the set.
+// Knows reports whether the set was learned. It may also be true of a set below one that was.
 func (g *Graph) Knows(s Set) bool {
-	if !g.used.Load() {
-		return false
-	}
+	return g.used.Load() && g.roots[s.ID.Lo>>6%rootWords].Load()&(1<<(s.ID.Lo&63)) != 0 && g.has(s)
+}
+
+func (g *Graph) has(s Set) bool {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	_, known := g.numbers[s]

@@ -165,5 +165,22 @@ func markFlat(relations []*Relation) {
 	}
 	for _, r := range relations {
 		r.Nests = len(r.Usersets) > 0 && !slices.ContainsFunc(r.Usersets, func(k *Kind) bool { return !k.Userset.Flat })
+		for _, k := range r.Usersets {
+			if k.Userset.Flat && k.Userset.Parts == nil {
+				k.Userset.Parts = partsOf(k.Userset)
+			}
+		}
 	}
+}
+
+func partsOf(r *Relation) []*Relation {
+	named, seen := []*Relation{r}, map[*Relation]bool{r: true}
+	for i := 0; i < len(named); i++ {
+		named[i].Expr.Walk(func(e *Expr) {
+			if e.Ref != nil && !seen[e.Ref] {
+				named, seen[e.Ref] = append(named, e.Ref), true
+			}
+		})
+	}
+	return slices.DeleteFunc(named, func(part *Relation) bool { return part.Expr != nil })
 }

@@ -43,6 +43,8 @@ type Relation struct {
 	Flat bool
 	// Nests is set if it has usersets and all of them are Flat.
 	Nests bool
+	// Parts is set if it is Flat and a userset names it. It holds the relations of the same object whose union it is.
+	Parts []*Relation
 }
 
 // Tag stands for a Kind inside lists. It is derived from the kind's name, so that lists outlive

@@ -70,7 +70,7 @@ func (c *Cache) signal() {
 func (c *Cache) Reset(head *replica.Snapshot) {
 	routes := c.node.Routes()
 	s := &state{generation: newGeneration(head.Revision, c.maxBytes), routes: routes, own: routes.Served()}
-	s.generation.own = s.own
+	s.setOwn(s.own)
 	s.setPlan(plan.Compile(head.Schema), head.SchemaRevision)
 	c.state.Store(s)
 	c.signal()

@@ -3,6 +3,7 @@ package resident
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/check/list"
@@ -10,12 +11,12 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// Copies of other nodes' lists get a quarter of the memory, and at most a third as many
-// relationships as the node's own lists hold, so that what a node needs follows what it owns.
+// Copies of other nodes' lists get a quarter of the memory, and hold less than a tenth of all
+// relationships, as estimated from the node's own.
 const (
-	copiesMemoryShare = 4
-	ownedPerCopy      = 3
-	leastCopies       = 100_000
+	copiesMemoryShare    = 4
+	relationshipsPerCopy = 11
+	leastCopies          = 100_000
 )
 
 // ErrBehind reports a list that was read too long ago to be brought up to the wanted revision.
@@ -25,12 +26,17 @@ var ErrBehind = errors.New("the list's source is too far behind the log")
 type generation struct {
 	since         tuple.Revision
 	owned, copies *arena.Table
+	// edited holds, for each hash of a key, the last revision that edited a list with that hash.
+	// It shows without the lock that a list is unchanged, as nearly every fetched one is.
+	edited [1 << 13]atomic.Uint64
 
 	// mu guards the rest, and writing to the tables. since <= recent.floor() <= applied.
-	mu      sync.Mutex
-	applied tuple.Revision
-	own     ident.SlotSet
-	recent  recent
+	mu       sync.Mutex
+	applied  tuple.Revision
+	own      ident.SlotSet
+	ownSlots int
+	recent   recent
+	wanted   doorkeeper
 	// touched holds the lists that the record being applied edits.
 	touched []list.Key
 	edits   []list.Edit
@@ -54,7 +60,7 @@ func (g *generation) table(own *ident.SlotSet, key list.Key) *arena.Table {
 func (g *generation) setOwn(own ident.SlotSet) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.own = own
+	g.own, g.ownSlots = own, own.Len()
 }
 
 func (g *generation) newest(key list.Key) (list.List, tuple.Revision, bool) {
@@ -73,8 +79,17 @@ func (g *generation) begin(revision tuple.Revision) {
 
 func (g *generation) edit(key list.Key, e list.Edit) {
 	if g.recent.add(key, g.applied, e) {
+		g.lastEdit(key).Store(uint64(g.applied))
 		g.touched = append(g.touched, key)
 	}
+}
+
+func (g *generation) lastEdit(key list.Key) *atomic.Uint64 {
+	return &g.edited[key.Lo%uint64(len(g.edited))]
+}
+
+func (g *generation) unchanged(r *Reading) bool {
+	return r.Through >= g.since && g.lastEdit(r.Key).Load() <= uint64(r.Through)
 }
 
 func (g *generation) end() {
@@ -88,12 +103,14 @@ func (g *generation) end() {
 		}
 	}
 	g.touched = g.touched[:0]
-	g.copies.LimitWeight(max(g.owned.Usage().Weight/ownedPerCopy, leastCopies))
+	everything := g.owned.Usage().Weight * ident.Slots / max(g.ownSlots, 1)
+	g.copies.LimitWeight(max(everything/relationshipsPerCopy, leastCopies))
 }
 
 // advance returns a list as it is at a later revision.
 func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
-	if r.Through == to {
+	if r.Through == to || g.unchanged(&r) {
+		r.Through = to
 		return r, nil
 	}
 	if r.Through < g.recent.floor() {

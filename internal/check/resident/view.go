@@ -48,6 +48,14 @@ func (v *View) Get(key list.Key) (Reading, bool) {
 	return Reading{Key: key, List: value, From: from, Through: v.Revision}, ok
 }
 
+// Prefetch makes Get of each of the keys quicker, if it follows soon.
+func (v *View) Prefetch(keys []list.Key) byte {
+	if v.state == nil {
+		return 0
+	}
+	return arena.Prefetch(keys, func(key list.Key) *arena.Table { return v.state.table(&v.state.own, key) })
+}
+
 // Reaches reports whether Advance can bring a list read at the given revision up to the view's.
 func (v *View) Reaches(through tuple.Revision) bool {
 	if through == v.Revision || v.state == nil {
@@ -73,6 +81,9 @@ func (v *View) Advance(r Reading) (Reading, error) {
 		return r, nil
 	case v.state == nil:
 		return r, ErrBehind
+	case v.state.unchanged(&r):
+		r.Through = v.Revision
+		return r, nil
 	}
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
@@ -89,6 +100,21 @@ func (v *View) Adopt(keep bool, readings ...Reading) {
 	defer v.state.mu.Unlock()
 	for _, r := range readings {
 		v.state.adopt(r, keep)
+	}
+}
+
+// Offer adopts a copy of another node's list, and those that came with it, if there is room or it
+// has been offered before.
+func (v *View) Offer(readings []Reading) {
+	if v.state == nil {
+		return
+	}
+	v.state.mu.Lock()
+	defer v.state.mu.Unlock()
+	if !v.state.copies.Crowded() || v.state.wanted.admits(readings[0].Key) {
+		for _, r := range readings {
+			v.state.adopt(r, false)
+		}
 	}
 }
 

@@ -1,0 +1,55 @@
+package eval
+
+import "quillhouse.example/pemba/internal/check/list"
+
+// Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
+// check makes progress even if the cache keeps nothing. The zero value is empty.
+type Fetched struct {
+	entries []fetchedEntry
+	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
+	cells []int32
+}
+
+type fetchedEntry struct {
+	key  list.Key
+	list list.List
+}
+
+const fetchedCells = 64
+
+func (f *Fetched) cell(key list.Key) *int32 {
+	for i := key.Lo; ; i++ {
+		if c := &f.cells[i&uint64(len(f.cells)-1)]; *c == 0 || f.entries[*c-1].key == key {
+			return c
+		}
+	}
+}
+
+// Add adds a list as it is at the check's revision.
+func (f *Fetched) Add(key list.Key, l list.List) {
+	if 2*len(f.entries) >= len(f.cells) {
+		f.cells = append(f.cells[:0], make([]int32, max(4*len(f.cells), fetchedCells))...)
+		for i, e := range f.entries {
+			*f.cell(e.key) = int32(i + 1)
+		}
+	}
+	if c := f.cell(key); *c == 0 {
+		f.entries = append(f.entries, fetchedEntry{key, l})
+		*c = int32(len(f.entries))
+	}
+}
+
+// Clear forgets every list.
+func (f *Fetched) Clear() {
+	clear(f.entries)
+	f.entries, f.cells = f.entries[:0], f.cells[:0]
+}
+
+func (f *Fetched) get(key list.Key) (list.List, bool) {
+	if len(f.entries) > 0 {
+		if c := *f.cell(key); c != 0 {
+			return f.entries[c-1].list, true
+		}
+	}
+	return nil, false
+}
