@@ -70,7 +70,7 @@ type inlineCall struct {
 
 func (m *inlineMethod) start(call *front.Call, message string) bool {
 	c := m.calls.Get().(*inlineCall)
-	if call.HasHeader(string(requestmeta.RequestServerVersion)) || !c.accept(message) {
+	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
 		m.calls.Put(c)
 		return false
 	}

@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"quillhouse.example/pemba/internal/check/eval"
 	"quillhouse.example/pemba/internal/check/fetch"
@@ -37,16 +37,6 @@ type Thresholds struct {
 	QuickSteps int
 }
 
-// Clients are hashed to lanes, each with its own bounds.
-const lanes = 64
-
-type lane struct {
-	// waiting counts the checks that could not be answered at once and are not over.
-	waiting atomic.Int32
-	// long has room for the long passes that may run at once.
-	long chan struct{}
-}
-
 // Engine answers checks on one node.
 type Engine struct {
 	Config
@@ -56,6 +46,7 @@ type Engine struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
+	started       time.Time
 	seed          maphash.Seed
 	lanes         [lanes]lane
 	tasks, passes sync.Pool
@@ -66,7 +57,7 @@ func New(cfg Config) *Engine {
 	t := &cfg.Thresholds
 	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 512), cmp.Or(t.QuickSteps, 2048)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed()}
+	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	for i := range e.lanes {
 		e.lanes[i].long = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
@@ -88,7 +79,7 @@ func (e *Engine) Close() {
 // Start begins a check at a snapshot that the node has applied. If all that it needs is in memory,
 // the receiver has its outcome when Start returns.
 func (e *Engine) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
-	e.start(e.ctx, snapshot, r, to, tag)
+	e.start(e.ctx, snapshot, r, to, tag, false)
 }
 
 // Check answers one check.
@@ -101,7 +92,7 @@ func (e *Engine) Check(ctx context.Context, snapshot *replica.Snapshot, r Reques
 }
 
 // checkWindow is how many checks of one CheckAll are under way at once.
-const checkWindow = 512
+const checkWindow = 128
 
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
@@ -117,7 +108,7 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 			}
 		}
 		if i < len(requests) {
-			e.start(ctx, snapshot, &requests[i], b, i)
+			e.start(ctx, snapshot, &requests[i], b, i, true)
 		}
 	}
 	return b.outcomes, nil

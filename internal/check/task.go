@@ -3,7 +3,6 @@ package check
 import (
 	"context"
 	"errors"
-	"hash/maphash"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -19,8 +18,6 @@ import (
 const (
 	// MaxSteps bounds the sets and relationships that one check may visit.
 	MaxSteps = 4_000_000
-	// maxWaiting bounds one client's checks that wait for lists or for a long pass.
-	maxWaiting = 1 << 14
 	// maxWants bounds the lists that one round fetches.
 	maxWants = 1 << 13
 	maxTime  = 30 * time.Second
@@ -50,12 +47,14 @@ type job struct {
 	rounds   int
 	// lane and since are set once the check has had to wait.
 	lane  *lane
-	since time.Time
+	since time.Duration
+	// paced is set if the caller limits how many checks it has under way.
+	paced bool
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
 
-func (e *Engine) start(ctx context.Context, snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
+func (e *Engine) start(ctx context.Context, snapshot *replica.Snapshot, r *Request, to Receiver, tag int, paced bool) {
 	view := e.cache.View(snapshot)
 	permission, subjectType := view.Plan.Type(r.Resource.Type).Relation(r.Permission), view.Plan.Type(r.Subject.Type)
 	if permission == nil || subjectType == nil || r.Subject.Relation != "" && subjectType.Relation(r.Subject.Relation) == nil {
@@ -64,7 +63,7 @@ func (e *Engine) start(ctx context.Context, snapshot *replica.Snapshot, r *Reque
 	}
 	cluster := e.Replica.Cluster()
 	t := e.tasks.Get().(*task)
-	t.job = job{ctx: ctx, request: *r, view: view, receiver: to, tag: tag, query: eval.Query{
+	t.job = job{ctx: ctx, request: *r, view: view, receiver: to, tag: tag, paced: paced, query: eval.Query{
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
@@ -91,7 +90,7 @@ func (t *task) run() {
 			t.pass(MaxSteps, true)
 		case <-t.ctx.Done():
 			t.finish(Outcome{Err: t.ctx.Err()})
-		case <-time.After(maxTime - time.Since(t.since)):
+		case <-time.After(maxTime + t.since - t.engine.clock()):
 			t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
 		}
 	}()
@@ -144,16 +143,13 @@ func answerOf(v eval.Verdict) Answer {
 // mayWait admits the check to its client's lane, or reports why it cannot go on.
 func (t *task) mayWait() error {
 	if t.lane == nil {
-		t.lane, t.since = &t.engine.lanes[maphash.String(t.engine.seed, t.request.Client)%lanes], time.Now()
-		if t.lane.waiting.Add(1) > maxWaiting {
-			return fault.Unavailable("this node is overloaded: %d checks from this client are waiting", maxWaiting)
-		}
-		return nil
+		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
+		return t.lane.enter(t.since, t.paced)
 	}
 	switch {
 	case t.engine.ctx.Err() != nil:
 		return errStopping()
-	case time.Since(t.since) > maxTime:
+	case t.engine.clock()-t.since > maxTime:
 		return fault.Unavailable("the check did not end within %v", maxTime)
 	}
 	return t.ctx.Err()
@@ -210,7 +206,7 @@ func (t *task) finish(o Outcome) {
 		o.Result = Result{}
 	}
 	if t.lane != nil {
-		t.lane.waiting.Add(-1)
+		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.fetched.Clear()
 	}
 	receiver, tag := t.receiver, t.tag
