@@ -62,7 +62,7 @@ const (
 type Node struct {
 	// Rounds counts the checks of the measured seconds by their network rounds.
 	Rounds map[string]float64 `json:"checks_by_rounds"`
-	// Owned and Copies count the relationships in memory at the end, once for each side that is there.
+	// Owned and Copies count the relationships in memory at the end.
 	Owned      float64 `json:"owned_relationships"`
 	OwnedBytes float64 `json:"owned_bytes"`
 	Copies     float64 `json:"copied_relationships"`
