@@ -23,7 +23,7 @@ const (
 	// waitForNode is how often a check looks again while no node is up.
 	waitForNode = 10 * time.Millisecond
 	// maxCheckBytes is well above any check that a node accepts.
-	maxCheckBytes = 32 << 10
+	maxCheckBytes = checkstream.BatchBytes / 2
 )
 
 // Object names one thing, such as {"doc", "plan"}.

@@ -15,8 +15,10 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// A client keeps streams to one cell, and to this many nodes beyond it, so that they stay few in any cluster.
+// A client's streams stay few in any cluster.
 const (
+	// wantedNodes is how many nodes a client would share its checks between. It takes whole cells until it has them.
+	wantedNodes    = 8
 	sparesAtHome   = 4
 	sparesInRegion = 2
 )
@@ -141,8 +143,8 @@ func (d *directory) choose(home string) (cell, spares, far []string) {
 			far = append(far, d.some(d.addrs(region.Members), sparesInRegion)...)
 			continue
 		}
-		for i := 0; i < len(region.Cells) && len(cell) == 0; i++ {
-			cell = d.addrs(region.Cells[(d.seed+i)%len(region.Cells)].Current().Members())
+		for i := 0; i < len(region.Cells) && len(cell) < wantedNodes; i++ {
+			cell = append(cell, d.addrs(region.Cells[(d.seed+i)%len(region.Cells)].Current().Members())...)
 		}
 		spares = d.some(slices.DeleteFunc(d.addrs(region.Members), func(addr string) bool { return slices.Contains(cell, addr) }), sparesAtHome)
 	}

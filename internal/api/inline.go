@@ -96,27 +96,37 @@ func (c *inlineCall) accept(message string) bool {
 	if !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
 		return false
 	}
-	if c.snapshot = r.Head(); c.snapshot.Schema == nil {
+	if c.snapshot = r.Head(); !c.server.readyFor(c.message.Token, c.snapshot) {
 		return false
 	}
-	if c.message.Token != "" {
-		if revision, err := token.Decode(r.Cluster(), c.message.Token); err != nil || revision > c.snapshot.Revision {
+	for i := range c.message.Items {
+		if !prepare(&c.message.Items[i]) {
 			return false
 		}
 	}
-	for i := range c.message.Items {
-		item := &c.message.Items[i]
-		c.request = requestOf(item, "")
-		if validateCheck(&c.request) != nil || item.Subject.ID == tuple.Wildcard {
+	return true
+}
+
+// readyFor reports whether a check with the given token, or none, can start at a snapshot.
+func (s *Server) readyFor(text string, snapshot *replica.Snapshot) bool {
+	if snapshot.Schema == nil || text == "" {
+		return snapshot.Schema != nil
+	}
+	revision, err := token.Decode(s.Replica.Cluster(), text)
+	return err == nil && revision <= snapshot.Revision
+}
+
+// prepare decodes a check's context, and reports whether the check is valid.
+func prepare(item *wire.Check) bool {
+	if request := requestOf(item, ""); validateCheck(&request) != nil || item.Subject.ID == tuple.Wildcard {
+		return false
+	}
+	if item.Context != "" {
+		var arguments structpb.Struct
+		if len(item.Context) > maxRequestContextBytes || proto.Unmarshal([]byte(item.Context), &arguments) != nil {
 			return false
 		}
-		if item.Context != "" {
-			var arguments structpb.Struct
-			if len(item.Context) > maxRequestContextBytes || proto.Unmarshal([]byte(item.Context), &arguments) != nil {
-				return false
-			}
-			item.Arguments = arguments.AsMap()
-		}
+		item.Arguments = arguments.AsMap()
 	}
 	return true
 }

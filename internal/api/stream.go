@@ -4,24 +4,25 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"sync"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/checkstream"
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/front"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/tuple"
-	"quillhouse.example/pemba/internal/wire"
 )
 
-// maxStreamChecks is how many of a stream's checks may be unanswered before it is no longer read.
-const maxStreamChecks = 4096
+const (
+	// maxStreamChecks is how many of a stream's checks may be unanswered before it is no longer read.
+	maxStreamChecks = 4096
+	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
+	checksPerTurn = 256
+)
 
 func checkStreamService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
@@ -41,6 +42,11 @@ type checkStream struct {
 	stream grpc.ServerStream
 	ctx    context.Context
 	checks *meter.Method
+	// Only the reader uses these. queries holds the batch being started.
+	takeTurn  func() (end func())
+	sinceTurn int
+	client    string
+	queries   []checkstream.Query
 	// ready wakes the sender, and sent the reader.
 	ready, sent chan struct{}
 	// placement is the revision of the last directory sent. Only the sender uses it.
@@ -51,6 +57,7 @@ type checkStream struct {
 	open, gathered int
 	messages       [][]byte
 	lastToken      string // in the last message
+	starting       bool
 }
 
 // streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere.
@@ -58,7 +65,8 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	c := &checkStream{Server: s, stream: stream, ctx: ctx, ready: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
-	c.checks = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName)
+	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
+	c.takeTurn = front.Turns(ctx)
 	if err := c.send(); err != nil {
 		return err
 	}
@@ -94,12 +102,10 @@ func (c *checkStream) read() (err error) {
 		if err := c.authorize(c.ctx, checkstream.Method); err != nil { // The key may have been withdrawn.
 			return err
 		}
-		if err := checkstream.ReadQueries(message.GetValue(), c.start); err != nil {
+		if err := c.startBatch(message.GetValue()); err != nil {
 			return invalid(err)
 		}
-		if len(message.GetValue()) == 0 {
-			c.reply(nil)
-		}
+		c.awaitOpenBelow(maxStreamChecks)
 	}
 }
 
@@ -118,72 +124,45 @@ func (c *checkStream) awaitOpenBelow(limit int) {
 	}
 }
 
-func (c *checkStream) start(q *checkstream.Query) {
-	c.awaitOpenBelow(maxStreamChecks)
+// expect counts checks that are about to start. Until the returned function is called, replies
+// gather without waking the sender. A batch of no checks is a ping, and gets a message of no replies.
+func (c *checkStream) expect(checks int) (started func()) {
 	c.mu.Lock()
-	c.open++
-	c.mu.Unlock()
-	query := *q
-	go func() {
-		response, err := c.answer(&query)
-		c.reply(replyOf(query.ID, response, err))
-	}()
-}
-
-func (c *checkStream) answer(q *checkstream.Query) (_ *v1.CheckPermissionResponse, err error) {
-	defer count(c.checks, time.Now(), &err)
-	defer c.finish(checkstream.Method, &err)
-	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
-	if q.FullyConsistent {
-		request.Consistency = wire.Latest()
-	} else if q.Token != "" {
-		request.Consistency = wire.AtLeast(&v1.ZedToken{Token: q.Token})
-	}
-	if request.Context, err = tuple.DecodeContext(q.Context); err != nil {
-		return nil, invalid(err)
-	}
-	return c.CheckPermission(c.ctx, request)
-}
-
-func replyOf(id uint64, response *v1.CheckPermissionResponse, err error) *checkstream.Reply {
-	r := &checkstream.Reply{ID: id, Token: response.GetCheckedAt().GetToken(), Missing: response.GetPartialCaveatInfo().GetMissingRequiredContext()}
-	switch {
-	case err != nil:
-		status := statusOf(err)
-		r.Code, r.Message = status.Code(), status.Message()
-		for _, detail := range status.Details() {
-			if info, ok := detail.(*errdetails.ErrorInfo); ok {
-				r.Reason = strings.TrimPrefix(info.GetReason(), "ERROR_REASON_")
-			}
+	defer c.mu.Unlock()
+	c.open, c.starting = c.open+checks, true
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.starting = false; checks == 0 {
+			c.lastMessage()
 		}
-	case response.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
-		r.Outcome = checkstream.Allowed
-	case response.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
-		r.Outcome = checkstream.Conditional
-	default:
-		r.Outcome = checkstream.Denied
+		if len(c.messages) > 0 {
+			wake(c.ready)
+		}
 	}
-	return r
 }
 
-// reply queues a reply or, for nil, a sign of life.
+// lastMessage returns the message that replies are being added to. The caller holds c.mu.
+func (c *checkStream) lastMessage() *[]byte {
+	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
+		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
+		if !c.starting {
+			wake(c.ready)
+		}
+	}
+	return &c.messages[len(c.messages)-1]
+}
+
 func (c *checkStream) reply(r *checkstream.Reply) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
-		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
-		wake(c.ready)
-	}
-	if r == nil {
-		return
-	}
+	message := c.lastMessage()
 	if r.Token == c.lastToken {
 		r.Token = ""
 	} else if r.Token != "" {
 		c.lastToken = r.Token
 	}
-	last := &c.messages[len(c.messages)-1]
-	*last = checkstream.AppendReply(*last, r)
+	*message = checkstream.AppendReply(*message, r)
 	c.gathered++
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // BatchBytes is where either end cuts a message.
-const BatchBytes = 64 << 10
+const BatchBytes = 32 << 10
 
 // The first byte of a node's message.
 const (

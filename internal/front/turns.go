@@ -1,9 +1,12 @@
 package front
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"sync"
+
+	"google.golang.org/grpc"
 )
 
 // turns keeps a client that floods from starving other clients, and the log.
@@ -22,6 +25,17 @@ type turns struct {
 type turn struct {
 	home           chan *turn
 	reader, writer *os.File
+}
+
+// Turns returns the way to wait for a turn, for a stream's handler that does much work for little
+// input. The context is the stream's. Under any other server than this one, there is no waiting.
+func Turns(ctx context.Context) (take func() (end func())) {
+	t, ok := grpc.ServerTransportStreamFromContext(ctx).(transport)
+	if !ok {
+		return func() func() { return func() {} }
+	}
+	turns, client := &t.call.conn.server.turns, t.call.Client()
+	return func() func() { return turns.take(client).end }
 }
 
 // take waits for one of the client's turns.
@@ -79,10 +93,11 @@ func (t *turns) close() {
 	defer t.mu.Unlock()
 	for _, free := range t.clients {
 		for range cap(free) {
-			if next := <-free; next.reader != nil {
+			next := <-free
+			if next.reader != nil {
 				_, _ = next.reader.Close(), next.writer.Close()
 			}
+			defer next.end() // A stream's goroutine may still be waiting.
 		}
 	}
-	t.clients = nil
 }

@@ -77,6 +77,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a run measures at least 1 s, and lasts at most %d s with its warm-up", maxSeconds)
 	case c.Bulk < 0 || c.Bulk > maxBulk:
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
+	case c.Bulk > 0 && c.Client == Stream:
+		return errors.New("the stream client makes its own batches, and sends no bulk calls")
 	case c.Connections < 1 || c.Connections > 1024:
 		return errors.New("a generator has from 1 to 1,024 connections to each node")
 	case c.Part < 0 || c.Part >= c.Generators:

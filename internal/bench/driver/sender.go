@@ -16,6 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/bench/history"
 	"quillhouse.example/pemba/internal/bench/report"
+	"quillhouse.example/pemba/internal/bench/target"
 	"quillhouse.example/pemba/internal/pause"
 )
 
@@ -41,10 +42,13 @@ const (
 	Lean = "lean"
 	// Standard is grpc-go with the generated stubs, as an application would use.
 	Standard = "grpc-go"
+	// Stream is Pemba's Go client, which batches checks and routes them itself. Its "connections" are whole
+	// clients, and are counted for each region.
+	Stream = "stream"
 )
 
 func clients() map[string]dialer {
-	return map[string]dialer{Lean: dialLean, Standard: dialStandard}
+	return map[string]dialer{Lean: dialLean, Standard: dialStandard, Stream: dialStream}
 }
 
 // Clients lists the clients.
@@ -86,7 +90,11 @@ type sender struct {
 
 // connect opens every connection, and deals them out to senders.
 func (r *run) connect(ctx context.Context) ([]*sender, error) {
-	lines := len(r.checked) * r.Connections
+	dialed := r.checked
+	if r.Client == Stream {
+		dialed = slices.CompactFunc(slices.Clone(dialed), func(a, b *target.Node) bool { return a.Region == b.Region })
+	}
+	lines := len(dialed) * r.Connections
 	checks := r.Rate / float64(r.Generators)
 	perLine := checks / float64(r.items*lines)
 	senders := make([]*sender, min(lines, 1+int(checks/checksPerSender), max(1, runtime.GOMAXPROCS(0)/2)))
@@ -96,7 +104,7 @@ func (r *run) connect(ctx context.Context) ([]*sender, error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	for i := range lines {
-		s, l := senders[i%len(senders)], &line{endpoint: r.endpoint(r.checked[i/r.Connections]), dialed: make(chan channel, 1)}
+		s, l := senders[i%len(senders)], &line{endpoint: r.endpoint(dialed[i/r.Connections]), dialed: make(chan channel, 1)}
 		s.lines, s.perSecond = append(s.lines, l), s.perSecond+perLine
 		group.Go(func() (err error) {
 			l.channel, err = s.dial(groupCtx, l)
