@@ -78,9 +78,10 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 	c.call, c.started = call, time.Now()
 	c.outcomes = append(c.outcomes[:0], make([]check.Outcome, len(items))...)
 	c.awaited.Store(int32(len(items)) + 1)
+	batch := call.Batch().(*check.Batch)
 	for i := range items {
 		c.request = requestOf(&items[i], call.Client())
-		m.server.Checker.Start(c.snapshot, &c.request, c, i)
+		batch.Start(c.snapshot, &c.request, c, i)
 	}
 	c.countDown()
 	return true

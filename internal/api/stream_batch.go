@@ -37,12 +37,14 @@ func (c *checkStream) startBatch(message []byte) error {
 	fresh := c.Replica.Fresh()
 	head := c.Replica.Head()
 	b := &streamBatch{checkStream: c, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
+	batch := c.Checker.NewBatch()
+	defer batch.Flush()
 	for i := range c.queries {
 		q := &c.queries[i]
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
 		if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
 			request := requestOf(&item, c.client)
-			c.Checker.Start(head, &request, b, int(q.ID))
+			batch.Start(head, &request, b, int(q.ID))
 		} else {
 			go b.checkSlowly(*q)
 		}

@@ -69,6 +69,6 @@ type Outcome struct {
 
 // Receiver is told of checks that were started.
 type Receiver interface {
-	// Checked is called once for each Start, perhaps before it returns. It must not block.
+	// Checked is called once for each Batch.Start, perhaps before it returns. It must not block.
 	Checked(tag int, o Outcome)
 }

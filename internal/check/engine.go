@@ -46,10 +46,10 @@ type Engine struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	started       time.Time
-	seed          maphash.Seed
-	lanes         [lanes]lane
-	tasks, passes sync.Pool
+	started               time.Time
+	seed                  maphash.Seed
+	lanes                 [lanes]lane
+	tasks, passes, scouts sync.Pool
 }
 
 // New starts an engine, and has it observe the replica.
@@ -64,9 +64,10 @@ func New(cfg Config) *Engine {
 	}
 	e.tasks.New = func() any { return &task{engine: e} }
 	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
+	e.scouts.New = func() any { return new(resident.Scout) }
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
-	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache)
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll)
 	return e
 }
 
@@ -74,12 +75,6 @@ func New(cfg Config) *Engine {
 func (e *Engine) Close() {
 	e.stop()
 	e.fetcher.Close()
-}
-
-// Start begins a check at a snapshot that the node has applied. If all that it needs is in memory,
-// the receiver has its outcome when Start returns.
-func (e *Engine) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
-	e.start(e.ctx, snapshot, r, to, tag, false)
 }
 
 // Check answers one check.
@@ -96,32 +91,34 @@ const checkWindow = 128
 
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
-	b := &batch{outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
-	for i := range len(requests) + cap(b.done) {
-		if i >= cap(b.done) {
-			select {
-			case <-b.done:
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			case <-e.ctx.Done():
-				return nil, errStopping()
+	all := &gathering{outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	batch := Batch{engine: e, ctx: ctx, paced: true}
+	for started, ended := 0, 0; ended < len(requests); ended++ {
+		if started-ended <= checkWindow/2 {
+			for ; started < len(requests) && started-ended < checkWindow; started++ {
+				batch.Start(snapshot, &requests[started], all, started)
 			}
+			batch.Flush()
 		}
-		if i < len(requests) {
-			e.start(ctx, snapshot, &requests[i], b, i, true)
+		select {
+		case <-all.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-e.ctx.Done():
+			return nil, errStopping()
 		}
 	}
-	return b.outcomes, nil
+	return all.outcomes, nil
 }
 
-type batch struct {
+type gathering struct {
 	outcomes []Outcome
 	done     chan struct{}
 }
 
-func (b *batch) Checked(tag int, o Outcome) {
-	b.outcomes[tag] = o
-	b.done <- struct{}{}
+func (g *gathering) Checked(tag int, o Outcome) {
+	g.outcomes[tag] = o
+	g.done <- struct{}{}
 }
 
 // Stats describes an engine's memory and traffic.

@@ -48,34 +48,35 @@ type job struct {
 	// lane and since are set once the check has had to wait.
 	lane  *lane
 	since time.Duration
-	// paced is set if the caller limits how many checks it has under way.
 	paced bool
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
 
-func (e *Engine) start(ctx context.Context, snapshot *replica.Snapshot, r *Request, to Receiver, tag int, paced bool) {
+func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) {
 	view := e.cache.View(snapshot)
 	permission, subjectType := view.Plan.Type(r.Resource.Type).Relation(r.Permission), view.Plan.Type(r.Subject.Type)
 	if permission == nil || subjectType == nil || r.Subject.Relation != "" && subjectType.Relation(r.Subject.Relation) == nil {
-		to.Checked(tag, Outcome{Err: snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)})
-		return
+		return nil, snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)
 	}
 	cluster := e.Replica.Cluster()
 	t := e.tasks.Get().(*task)
-	t.job = job{ctx: ctx, request: *r, view: view, receiver: to, tag: tag, paced: paced, query: eval.Query{
+	t.job = job{request: *r, view: view, query: eval.Query{
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
 		Context:         r.Context, Trace: r.Trace,
 	}}
-	t.run()
+	return t, nil
 }
 
 // run makes a quick pass, and hands the check on to a long one if that is not enough.
 func (t *task) run() {
-	quick := !t.query.Trace
-	if quick && t.pass(t.engine.Thresholds.QuickSteps, false) {
+	if t.roundErr != nil {
+		t.finish(Outcome{Err: t.roundErr})
+		return
+	}
+	if !t.query.Trace && t.pass(t.engine.Thresholds.QuickSteps, false) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
@@ -158,18 +159,20 @@ func (t *task) mayWait() error {
 // fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
 func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
 	wants := out.Wants[:min(len(out.Wants), maxWants)]
-	t.awaited, t.remote, t.roundErr = len(wants)+1, false, nil
+	t.awaited, t.remote = len(wants)+1, false
 	for i := range wants {
 		t.engine.fetcher.Fetch(&wants[i], t)
 	}
 	t.engine.passes.Put(p)
 	t.mu.Lock()
-	t.countDown()
+	if t.countDown() {
+		t.run()
+	}
 }
 
 func (t *task) View() *resident.View { return &t.view }
 
-func (t *task) Arrived(readings []resident.Reading, remote bool, err error) {
+func (t *task) Arrived(readings []resident.Reading, remote bool, err error) bool {
 	t.mu.Lock()
 	if t.remote = t.remote || remote; err != nil {
 		t.roundErr = err
@@ -180,25 +183,16 @@ func (t *task) Arrived(readings []resident.Reading, remote bool, err error) {
 			t.fetched.Add(r.Key, r.List)
 		}
 	}
-	t.countDown()
+	return t.countDown()
 }
 
-// countDown releases t.mu, and goes on with the check if its round is over.
-func (t *task) countDown() {
-	t.awaited--
-	over := t.awaited == 0
-	t.mu.Unlock()
-	if !over {
-		return
-	}
-	if t.remote {
+// countDown releases t.mu, and reports whether the round is over.
+func (t *task) countDown() bool {
+	defer t.mu.Unlock()
+	if t.awaited--; t.awaited == 0 && t.remote {
 		t.rounds++
 	}
-	if t.roundErr != nil {
-		t.finish(Outcome{Err: t.roundErr})
-		return
-	}
-	t.run()
+	return t.awaited == 0
 }
 
 func (t *task) finish(o Outcome) {
@@ -208,6 +202,7 @@ func (t *task) finish(o Outcome) {
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.fetched.Clear()
+		t.roundErr = nil
 	}
 	receiver, tag := t.receiver, t.tag
 	t.view, t.receiver = resident.View{}, nil // A pooled task must not keep a generation of the cache alive.

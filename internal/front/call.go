@@ -51,6 +51,9 @@ type Call struct {
 // Client returns the name that Identify gave the caller.
 func (call *Call) Client() string { return call.client }
 
+// Batch returns the connection's batch, for use until the inline handler returns.
+func (call *Call) Batch() Batch { return call.conn.batch }
+
 // HasHeader reports whether the request has a header of the application's own with this name.
 func (call *Call) HasHeader(name string) bool {
 	for _, f := range call.extra {

@@ -44,6 +44,7 @@ type conn struct {
 	framer    *http2.Framer
 	decoder   *hpack.Decoder
 	opening   opening
+	batch     Batch
 	unacked   int // Bytes received since the connection's window was last topped up.
 	client    string
 	busySince time.Time
@@ -61,7 +62,7 @@ type conn struct {
 }
 
 func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
+	c := &conn{server: s, socket: socket, batch: s.config.NewBatch(), calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
 	c.init(&c.mu)
 	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(c, readBytes))
 	c.framer.SetReuseFrames()
@@ -90,6 +91,7 @@ func (c *conn) serve() {
 			err = http2.ConnectionError(streamErr.Code)
 		}
 	}
+	c.batch.Flush()
 	c.endTurn()
 	c.mu.Lock()
 	if code, ok := errors.AsType[http2.ConnectionError](err); ok && c.socket.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
@@ -105,6 +107,7 @@ func (c *conn) serve() {
 
 // Read is called once all that was read before has been handled, so it first sends the replies.
 func (c *conn) Read(p []byte) (int, error) {
+	c.batch.Flush()
 	c.endTurn()
 	c.mu.Lock()
 	c.readerWillFlush = false

@@ -31,6 +31,15 @@ const (
 
 type text = wrapperspb.StringValue
 
+type replies []func()
+
+func (r *replies) Flush() {
+	for _, reply := range *r {
+		reply()
+	}
+	*r = nil
+}
+
 // echoServer answers with the request. Words in it choose how.
 type echoServer struct {
 	*Server
@@ -41,6 +50,7 @@ type echoServer struct {
 func newEchoServer() *echoServer {
 	s := &echoServer{entered: make(chan struct{}, 1), release: make(chan struct{}), Server: New(Config{
 		Identify:        func(authorization string) (string, bool) { return authorization, authorization != "" },
+		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }),
 	})}
@@ -52,7 +62,8 @@ func newEchoServer() *echoServer {
 	s.RegisterInline(echoMethod, func(call *Call, message string) bool {
 		switch {
 		case strings.Contains(message, "now"):
-			call.Reply([]byte(message))
+			batch := call.Batch().(*replies)
+			*batch = append(*batch, func() { call.Reply([]byte(message)) })
 		case strings.Contains(message, "later"):
 			go call.Reply([]byte(message))
 		case strings.Contains(message, "fail"):

@@ -28,11 +28,16 @@ type Config struct {
 	// Identify names the client that sent an authorization header, or reports that it is a stranger.
 	// Strangers get no inline handler and little memory; it is the handlers that refuse them.
 	Identify func(authorization string) (client string, ok bool)
+	// NewBatch returns what a connection's inline handlers may gather their work in.
+	NewBatch func() Batch
 	// MaxMessageBytes is the size of the largest request message.
 	MaxMessageBytes int
 	// HTTP serves the connections that do not begin as HTTP/2.
 	HTTP http.Handler
 }
+
+// Batch holds work that inline handlers have put off. It is flushed before its connection waits.
+type Batch interface{ Flush() }
 
 // InlineHandler starts a unary call, or returns false to leave it to the ordinary handler. It must
 // not block. If it returns true, it must end the call exactly once, then or later.

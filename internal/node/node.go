@@ -84,7 +84,8 @@ func (n *Node) assemble(c Config) error {
 	n.closeAtEnd(n.Feed.Close)
 
 	n.Meter = new(meter.Meter)
-	storeBytes := c.MemoryBytes / 4
+	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
+	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, History: c.History,
 		Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
@@ -135,7 +136,10 @@ func (c Config) expiries() console.Expiries {
 }
 
 func (n *Node) serve(listener net.Listener) {
-	n.server = front.New(front.Config{Identify: n.API.Identify, MaxMessageBytes: api.MaxMessageBytes, HTTP: n.HTTP})
+	n.server = front.New(front.Config{
+		Identify: n.API.Identify, NewBatch: func() front.Batch { return n.Engine.NewBatch() },
+		MaxMessageBytes: api.MaxMessageBytes, HTTP: n.HTTP,
+	})
 	n.API.Register(n.server)
 	n.API.RegisterInline(n.server)
 	n.run(func(context.Context) error { return n.server.Serve(listener) })

@@ -45,6 +45,8 @@ type Version struct {
 type chunk struct {
 	number uint32
 	bytes  []byte
+	// filled is set once nothing more will be written.
+	filled atomic.Bool
 	used   int // Only the writer reads it.
 }
 
@@ -119,35 +121,12 @@ func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, bo
 		cell.CompareAndSwap(word, word|usedFlag)
 	}
 	for r != nil && r.from() > at {
-		r = t.record(r.older())
+		r, _ = t.record(r.older())
 	}
 	if r == nil {
 		return nil, 0, false
 	}
 	return r.value(), r.from(), true
-}
-
-// Prefetch starts to bring the keys' values into the processor's cache. A lookup waits for memory
-// twice; here the waits of all the keys overlap. The result means nothing, but keeps the loads alive.
-func Prefetch(keys []ident.ID, tableOf func(ident.ID) *Table) (sink byte) {
-	const batch = 16
-	var tables [batch]*Table
-	var words [batch]uint64
-	for ; len(keys) > 1; keys = keys[min(len(keys), batch):] {
-		some := keys[:min(len(keys), batch)]
-		for i, key := range some {
-			tables[i], words[i] = tableOf(key), 0
-			if cells := tables[i].shard(key).cells.Load(); cells != nil {
-				words[i] = (*cells)[key.Lo&hashMask&uint64(len(*cells)-1)].Load()
-			}
-		}
-		for i := range some {
-			if r := tables[i].record(words[i] & positionMask); r != nil {
-				sink += r[0] + r[headerBytes-1]
-			}
-		}
-	}
-	return sink
 }
 
 // Newest returns the key's current version.
@@ -186,13 +165,14 @@ func (t *Table) place(number uint32) *atomic.Pointer[chunk] {
 	return &t.ring[int(number)&(len(t.ring)-1)]
 }
 
-func (t *Table) record(position uint64) record {
+// record returns the record at a position and the rest of its chunk, or nil if that is gone.
+func (t *Table) record(position uint64) (record, *chunk) {
 	number := uint32(position >> offsetBits)
 	c := t.place(number).Load()
 	if position == 0 || c == nil || c.number != number {
-		return nil
+		return nil, nil
 	}
-	return c.bytes[position%(1<<offsetBits)*alignBytes:]
+	return c.bytes[position%(1<<offsetBits)*alignBytes:], c
 }
 
 // following returns the number of the next chunk. Zero is skipped, so that no position is zero.
@@ -210,6 +190,7 @@ func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
 	size := recordBytes(v.Value)
 	c := t.place(t.newest).Load()
 	if c.used+size > len(c.bytes) {
+		c.filled.Store(true)
 		c = t.addChunk(size)
 	}
 	word := older | uint64(v.Weight)<<positionBits

@@ -6,11 +6,11 @@ import (
 	"quillhouse.example/pemba/internal/ident"
 )
 
-// The index is split into shards so that growing one takes microseconds. Each is probed linearly.
+// The index is split into shards so that growing one is a short pause. Each is probed linearly.
 // A cell is: used 1 bit | hash 23 | position 40. The hash also gives the cell's home, so a shard
 // grows without reading records.
 const (
-	shardCount = 1024
+	shardCount = 256
 	hashMask   = 1<<23 - 1
 	usedFlag   = 1 << 63
 	cellBytes  = 8
@@ -40,7 +40,7 @@ func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
 			return nil, 0, nil
 		}
 		if hashOf(word) == hash {
-			if r := t.record(word & positionMask); r != nil && r.key() == key {
+			if r, _ := t.record(word & positionMask); r != nil && r.key() == key {
 				return cell, word, r
 			}
 		}

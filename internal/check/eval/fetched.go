@@ -1,6 +1,10 @@
 package eval
 
-import "quillhouse.example/pemba/internal/check/list"
+import (
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/check/resident"
+)
 
 // Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
 // check makes progress even if the cache keeps nothing. The zero value is empty.
@@ -15,7 +19,10 @@ type fetchedEntry struct {
 	list list.List
 }
 
-const fetchedCells = 64
+const (
+	fetchedCells   = 64
+	announcedBytes = 1 << 10
+)
 
 func (f *Fetched) cell(key list.Key) *int32 {
 	for i := key.Lo; ; i++ {
@@ -36,6 +43,15 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 	if c := f.cell(key); *c == 0 {
 		f.entries = append(f.entries, fetchedEntry{key, l})
 		*c = int32(len(f.entries))
+	}
+}
+
+// Announce tells a scout where the next pass may go from the resource's list, if that was fetched.
+func (f *Fetched) Announce(scout *resident.Scout, resource list.Key, p *plan.Plan) {
+	if l, ok := f.get(resource); ok && len(f.entries) <= 2 && len(l) < announcedBytes {
+		for _, id := range l.Onward(p) {
+			scout.Walk(id)
+		}
 	}
 }
 

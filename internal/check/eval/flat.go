@@ -1,6 +1,7 @@
 package eval
 
 import (
+	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/nest"
 	"quillhouse.example/pemba/internal/check/plan"
@@ -23,9 +24,9 @@ type flatWalk struct {
 	ids       []ident.ID
 	relations []*plan.Relation
 	// filter has a bit for each object in the subject's list, once filtered is set.
-	filter   [filterWords]uint64
-	filtered bool
-	sink     byte
+	filter     [filterWords]uint64
+	filtered   bool
+	prefetcher arena.Prefetcher
 }
 
 func (f *flatWalk) bit(id ident.ID) (*uint64, uint64) {
@@ -122,7 +123,7 @@ func (p *Pass) search(held list.List) (value, bool) {
 				return yes, true
 			}
 		}
-		for f.sink += p.view.Prefetch(f.ids[next:level]); next < level && len(f.ids) <= p.NestSteps; next++ {
+		for p.view.Prefetch(&f.prefetcher, f.ids[next:level]); next < level && len(f.ids) <= p.NestSteps; next++ {
 			switch p.expand(nest.Set{ID: f.ids[next], Relation: f.relations[next]}, held) {
 			case yes:
 				return yes, true

@@ -50,7 +50,7 @@ func (f *Fetcher) readDisk() {
 		} else if r, err := d.read(&job.flight.view, &job.flight.name); err != nil {
 			f.missed(job.flight, err)
 		} else {
-			f.landed(job.flight, []resident.Reading{r}, false)
+			f.resume(f.landed(nil, job.flight, []resident.Reading{r}, false))
 		}
 	}
 }

@@ -36,8 +36,9 @@ type Waiter interface {
 	// View returns the snapshot at which the list is wanted.
 	View() *resident.View
 	// Arrived is called once for each Fetch, perhaps before it returns, and must not block. It gets
-	// the list, and then any that came with it. They must be advanced to the view.
-	Arrived(readings []resident.Reading, remote bool, err error)
+	// the list, and then any that came with it. They must be advanced to the view. It
+	// reports whether the waiter now has all that it waited for, and is to be resumed.
+	Arrived(readings []resident.Reading, remote bool, err error) bool
 }
 
 // Fetcher fetches lists for this node's checks, and serves its own to other nodes.
@@ -45,6 +46,7 @@ type Fetcher struct {
 	replica  *replica.Replica
 	endpoint *mesh.Endpoint
 	cache    *resident.Cache
+	resume   func([]Waiter)
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -84,10 +86,10 @@ type flight struct {
 	done   bool
 }
 
-// New starts a fetcher. The cache must already observe the replica.
-func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache) *Fetcher {
+// New starts a fetcher. The cache must already observe the replica. Waiters are resumed in batches, as they become ready.
+func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache, resume func([]Waiter)) *Fetcher {
 	f := &Fetcher{
-		replica: r, endpoint: endpoint, cache: cache,
+		replica: r, endpoint: endpoint, cache: cache, resume: resume,
 		diskJobs: make(chan diskJob, diskQueue), active: make(chan struct{}, 1),
 		flights: map[list.Key]*flight{}, links: map[string]*link{},
 	}
@@ -143,7 +145,8 @@ func (f *Fetcher) start(name *list.Name, view *resident.View, keep bool, w Waite
 func (f *Fetcher) proceed(fl *flight, now time.Time) {
 	age := now.Sub(fl.started)
 	if age > flightTimeout || f.ctx.Err() != nil {
-		f.finish(fl, nil, false, fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err))
+		err := fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err)
+		f.resume(f.finish(nil, fl, nil, false, err))
 		return
 	}
 	defer f.mu.Unlock()
@@ -224,12 +227,13 @@ func (f *Fetcher) missed(fl *flight, err error) {
 }
 
 // landed takes a source's answer: the list, and then any others that came with it.
-func (f *Fetcher) landed(fl *flight, readings []resident.Reading, remote bool) {
+// It appends to ready the waiters that the caller must resume.
+func (f *Fetcher) landed(ready []Waiter, fl *flight, readings []resident.Reading, remote bool) []Waiter {
 	var err error
 	switch readings[0], err = fl.view.Advance(readings[0]); {
 	case err != nil:
 		f.missed(fl, err)
-		return
+		return ready
 	case remote && fl.keep:
 		fl.view.Adopt(true, readings...)
 	case remote:
@@ -238,19 +242,22 @@ func (f *Fetcher) landed(fl *flight, readings []resident.Reading, remote bool) {
 	f.mu.Lock()
 	if fl.done {
 		f.mu.Unlock()
-		return
+		return ready
 	}
-	f.finish(fl, readings, remote, nil)
+	return f.finish(ready, fl, readings, remote, nil)
 }
 
 // finish tells the waiters. It releases f.mu.
-func (f *Fetcher) finish(fl *flight, readings []resident.Reading, remote bool, err error) {
+func (f *Fetcher) finish(ready []Waiter, fl *flight, readings []resident.Reading, remote bool, err error) []Waiter {
 	fl.done = true
 	if f.flights[fl.key] == fl {
 		delete(f.flights, fl.key)
 	}
 	f.mu.Unlock()
 	for _, w := range fl.waiters {
-		w.Arrived(readings, remote, err)
+		if w.Arrived(readings, remote, err) {
+			ready = append(ready, w)
+		}
 	}
+	return ready
 }

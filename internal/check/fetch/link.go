@@ -153,6 +153,7 @@ func (l *link) run() error {
 	writer.Go(func() { l.write(stream) })
 
 	var readings []resident.Reading
+	var ready []Waiter
 	for {
 		frame, err := stream.Recv()
 		if err != nil {
@@ -164,10 +165,16 @@ func (l *link) run() error {
 		}
 		for len(in.rest) > 0 {
 			var id uint32
-			if id, readings = in.response(readings[:0]); in.failed {
-				return errMalformed
+			if id, readings = in.response(readings[:0]); !in.failed {
+				ready = l.deliver(ready, id, readings)
 			}
-			l.deliver(id, readings)
+			if len(ready) >= resident.ScoutBatch || len(in.rest) == 0 {
+				f.resume(ready)
+				ready = ready[:0]
+			}
+		}
+		if in.failed {
+			return errMalformed
 		}
 	}
 }
@@ -210,7 +217,7 @@ func (l *link) acknowledged() {
 	}
 }
 
-func (l *link) deliver(id uint32, readings []resident.Reading) {
+func (l *link) deliver(ready []Waiter, id uint32, readings []resident.Reading) []Waiter {
 	l.mu.Lock()
 	r, ok := l.pending[id]
 	delete(l.pending, id)
@@ -220,8 +227,9 @@ func (l *link) deliver(id uint32, readings []resident.Reading) {
 	case len(readings) == 0 || readings[0].Key != r.flight.key || readings[0].Through > r.flight.view.Revision:
 		l.fetcher.missed(r.flight, errRefused)
 	default:
-		l.fetcher.landed(r.flight, readings, true)
+		ready = l.fetcher.landed(ready, r.flight, readings, true)
 	}
+	return ready
 }
 
 // fail sends every request of a broken link elsewhere.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
@@ -51,6 +52,8 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 	writer.Go(func() { s.writeLate(ctx) })
 
 	out := responder{session: s}
+	var asked []asking
+	var scout resident.Scout
 	for {
 		frame, err := stream.Recv()
 		if err != nil {
@@ -58,14 +61,20 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 		}
 		out.frame = append(out.frame[:0], acknowledges)
 		head := f.replica.Head()
-		at := *head
+		at, view := *head, f.cache.View(head)
 		for in := (reader{rest: frame}); len(in.rest) > 0; {
-			a := in.request()
+			for asked = asked[:0]; len(in.rest) > 0 && len(asked) < resident.ScoutBatch; {
+				asked = append(asked, in.request())
+				asked[len(asked)-1].announce(&scout, view.Plan)
+			}
 			if in.failed {
 				return
 			}
-			at.Revision = min(a.revision, head.Revision)
-			out.answer(&a, &at)
+			scout.Run(&view)
+			for i := range asked {
+				at.Revision = min(asked[i].revision, head.Revision)
+				out.answer(&asked[i], &at)
+			}
 		}
 		out.flush()
 	}
@@ -77,9 +86,9 @@ type responder struct {
 	frame    []byte
 	readings []resident.Reading
 	// keys and types name the lists that a bundle should have.
-	keys  []list.Key
-	types []*plan.Type
-	sink  byte
+	keys       []list.Key
+	types      []*plan.Type
+	prefetcher arena.Prefetcher
 }
 
 func (out *responder) answer(a *asking, at *replica.Snapshot) {
@@ -96,6 +105,18 @@ func (out *responder) answer(a *asking, at *replica.Snapshot) {
 	asked := *a
 	if at.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: &asked}) {
 		out.frame = appendResponse(out.frame, a.id, nil)
+	}
+}
+
+// announce tells a scout what answering will read. It need not be right.
+func (a *asking) announce(scout *resident.Scout, p *plan.Plan) {
+	switch {
+	case a.side == list.Subject:
+		scout.Read(list.SubjectKey(a.object))
+	case int(a.index) < len(p.Types) && p.Types[a.index].Inner:
+		scout.Walk(a.object)
+	default:
+		scout.Read(a.object)
 	}
 }
 
@@ -132,18 +153,18 @@ func (out *responder) bundle(view *resident.View) {
 	out.keys, out.types = append(out.keys[:0], out.readings[0].Key), append(out.types[:0], nil)
 	for read, expanded, bytes := 1, 0, 0; expanded < len(out.readings); {
 		for ; expanded < len(out.readings); expanded++ {
-			for name := range onward(view.Plan, out.readings[expanded].List) {
+			for next, id := range out.readings[expanded].List.Onward(view.Plan) {
 				if len(out.keys) == bundleLists {
 					break
 				}
-				word, bit := &filter[name.ID.Lo/64%16], uint64(1)<<(name.ID.Lo%64)
-				if *word&bit == 0 || !slices.Contains(out.keys, name.ID) {
+				word, bit := &filter[id.Lo/64%16], uint64(1)<<(id.Lo%64)
+				if *word&bit == 0 || !slices.Contains(out.keys, id) {
 					*word |= bit
-					out.keys, out.types = append(out.keys, name.ID), append(out.types, name.Type)
+					out.keys, out.types = append(out.keys, id), append(out.types, next)
 				}
 			}
 		}
-		for out.sink += view.Prefetch(out.keys[read:]); read < len(out.keys); read++ {
+		for view.Prefetch(&out.prefetcher, out.keys[read:]); read < len(out.keys); read++ {
 			if r, ok := view.Get(out.keys[read]); !ok {
 				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.keys[read]}, view)
 			} else if bytes+len(r.List) <= bundleBytes {

@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"errors"
-	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -155,9 +154,9 @@ func (w *warmer) note(p *plan.Plan, l list.List) {
 	routes := w.fetcher.replica.Routes()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for name := range onward(p, l) {
-		if !routes.Serves(name.ID.Slot()) && !w.seen[name.ID] && len(w.seen) < maxAbove {
-			w.seen[name.ID], w.above = true, append(w.above, name)
+	for next, id := range l.Onward(p) {
+		if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
+			w.seen[id], w.above = true, append(w.above, list.Name{Type: next, ID: id})
 		}
 	}
 }
@@ -200,28 +199,10 @@ type wave struct {
 
 func (w *wave) View() *resident.View { return w.view }
 
-func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) {
+func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) bool {
 	if err == nil {
 		w.warmer.note(w.view.Plan, readings[0].List)
 	}
 	w.arrived <- struct{}{}
-}
-
-// onward yields the resource lists that a check may go on to from a resource's list.
-func onward(p *plan.Plan, l list.List) iter.Seq[list.Name] {
-	return func(yield func(list.Name) bool) {
-		for len(l) > 0 {
-			var run list.Run
-			run, l = l.Next()
-			kind := p.Tagged(run.Tag())
-			if kind == nil || !kind.Walked || kind.Wildcard || !kind.Subject.Listed {
-				continue
-			}
-			for i := range run.Len() {
-				if !yield(list.Name{Side: list.Resource, Type: kind.Subject, ID: run.ID(i)}) {
-					return
-				}
-			}
-		}
-	}
+	return false
 }

@@ -10,7 +10,7 @@ package list
 
 import (
 	"encoding/binary"
-	"sort"
+	"iter"
 
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/ident"
@@ -68,6 +68,25 @@ func (l List) Count() (count int) {
 	return count
 }
 
+// Onward yields the objects whose lists a check may go on to from a resource's list.
+func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Type, ident.ID] {
+	return func(yield func(*plan.Type, ident.ID) bool) {
+		for len(l) > 0 {
+			var run Run
+			run, l = l.Next()
+			kind := p.Tagged(run.Tag())
+			if kind == nil || !kind.Walked || kind.Wildcard || !kind.Subject.Listed {
+				continue
+			}
+			for i := range run.Len() {
+				if !yield(kind.Subject, run.ID(i)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Tag returns the kind of a run that came from Next.
 func (r Run) Tag() plan.Tag { return plan.Tag(le.Uint32(r)) }
 
@@ -97,7 +116,14 @@ func (r Run) ID(i int) ident.ID {
 // Search returns the position at which id is, or would be.
 func (r Run) Search(id ident.ID) (int, bool) {
 	count := r.Len()
-	i := sort.Search(count, func(i int) bool { return compare(r.ID(i), id) >= 0 })
+	i := 0
+	for end := count; i < end; {
+		if middle := (i + end) / 2; compare(r.ID(middle), id) < 0 {
+			i = middle + 1
+		} else {
+			end = middle
+		}
+	}
 	return i, i < count && r.ID(i) == id
 }
 

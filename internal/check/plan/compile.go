@@ -47,7 +47,7 @@ func (p *Plan) addKind(r *Relation, a schema.Allowed) {
 	for k.Tag = Tag(crc32.ChecksumIEEE([]byte(k.String()))); p.tags[k.Tag] != nil; {
 		k.Tag++
 	}
-	p.Kinds, p.tags[k.Tag] = append(p.Kinds, k), k
+	p.Kinds, p.tags[k.Tag], p.quickTags[uint8(k.Tag)] = append(p.Kinds, k), k, k
 	if k.Userset != nil {
 		r.Usersets = append(r.Usersets, k)
 	} else {

@@ -14,6 +14,8 @@ type Plan struct {
 
 	types map[string]*Type
 	tags  map[Tag]*Kind
+	// quickTags holds some of tags, by their low bits.
+	quickTags [256]*Kind
 }
 
 // Type is a type of object.
@@ -87,7 +89,12 @@ type Step struct {
 func (p *Plan) Type(name string) *Type { return p.types[name] }
 
 // Tagged returns the kind with the given tag, or nil.
-func (p *Plan) Tagged(tag Tag) *Kind { return p.tags[tag] }
+func (p *Plan) Tagged(tag Tag) *Kind {
+	if k := p.quickTags[uint8(tag)]; k != nil && k.Tag == tag {
+		return k
+	}
+	return p.tags[tag]
+}
 
 // Relation returns the named relation or permission, or nil. A nil type has none.
 func (t *Type) Relation(name string) *Relation {

@@ -49,11 +49,14 @@ func (v *View) Get(key list.Key) (Reading, bool) {
 }
 
 // Prefetch makes Get of each of the keys quicker, if it follows soon.
-func (v *View) Prefetch(keys []list.Key) byte {
-	if v.state == nil {
-		return 0
+func (v *View) Prefetch(p *arena.Prefetcher, keys []list.Key) {
+	if v.state == nil || len(keys) < 2 {
+		return
 	}
-	return arena.Prefetch(keys, func(key list.Key) *arena.Table { return v.state.table(&v.state.own, key) })
+	for _, key := range keys {
+		p.Add(v.state.table(&v.state.own, key), key)
+	}
+	p.Flush()
 }
 
 // Reaches reports whether Advance can bring a list read at the given revision up to the view's.

@@ -1,0 +1,64 @@
+package check
+
+import (
+	"context"
+
+	"quillhouse.example/pemba/internal/check/fetch"
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/replica"
+)
+
+// Batch starts checks a few dozen at a time, so that their waits for memory overlap. One goroutine
+// uses it, and must call Flush before it waits for anything.
+type Batch struct {
+	engine *Engine
+	ctx    context.Context
+	// paced is set if the caller limits how many checks it has under way.
+	paced bool
+	tasks []fetch.Waiter
+}
+
+// NewBatch returns an empty batch.
+func (e *Engine) NewBatch() *Batch { return &Batch{engine: e, ctx: e.ctx} }
+
+// Start adds a check at a snapshot that the node has applied. If all that it needs is in memory,
+// the receiver has its outcome by the end of the next Flush.
+func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
+	t, err := b.engine.newTask(snapshot, r)
+	if err != nil {
+		to.Checked(tag, Outcome{Err: err})
+		return
+	}
+	t.ctx, t.paced, t.receiver, t.tag = b.ctx, b.paced, to, tag
+	if b.tasks = append(b.tasks, t); len(b.tasks) == resident.ScoutBatch {
+		b.Flush()
+	}
+}
+
+// Flush runs the checks that have been added.
+func (b *Batch) Flush() {
+	b.engine.runAll(b.tasks)
+	b.tasks = b.tasks[:0]
+}
+
+// runAll makes a pass over each of some tasks.
+func (e *Engine) runAll(tasks []fetch.Waiter) {
+	if len(tasks) > 1 {
+		scout := e.scouts.Get().(*resident.Scout)
+		for _, waiter := range tasks {
+			t := waiter.(*task)
+			if t.lane == nil {
+				scout.Read(list.SubjectKey(t.query.Subject))
+				scout.Walk(t.query.Resource)
+			} else {
+				t.fetched.Announce(scout, t.query.Resource, t.view.Plan)
+			}
+		}
+		scout.Run(tasks[0].View())
+		e.scouts.Put(scout)
+	}
+	for _, t := range tasks {
+		t.(*task).run()
+	}
+}
