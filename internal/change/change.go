@@ -52,8 +52,8 @@ type Proposal struct {
 	ID RequestID
 	// ReadAt is the snapshot that the proposal was prepared at. The log rejects it if a later record
 	// changed the schema or one of the things below, or if ReadAt is older than the window over which
-	// the log remembers conflicts and ids. A Placement body depends on the placement instead of the
-	// schema, and an Import body on both.
+	// the log remembers ids. A Placement body depends on the placement instead of the schema, and an
+	// Import body on both. A change of leader since ReadAt counts as a change to all the things below.
 	ReadAt tuple.Revision
 	// Reads conflict with any update that they match.
 	Reads []tuple.Filter
@@ -65,7 +65,7 @@ type Proposal struct {
 	// conflicts with any record of that time or later.
 	Until tuple.Time
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
-	// and once committed they count as updates themselves. Only voters see them.
+	// and once committed they count as updates themselves. Only the leader sees them.
 	Creates []uint64
 	Body
 }

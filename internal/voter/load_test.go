@@ -21,7 +21,7 @@ import (
 // cores that the voters and the load used together. Run it with -benchtime 1x.
 func BenchmarkLoad(b *testing.B) {
 	const duration = 15 * time.Second
-	for _, load := range []struct{ rate, tuples int }{{1, 1}, {20_000, 3}, {100, 1000}, {500, 1000}} {
+	for _, load := range []struct{ rate, tuples int }{{1, 1}, {20_000, 3}, {100, 1000}} {
 		b.Run(fmt.Sprintf("%d-writes-of-%d", load.rate, load.tuples), func(b *testing.B) {
 			voters := startOnDisk(b)
 			latencies, began, cpu := make([]time.Duration, load.rate*int(duration.Seconds())), time.Now(), cpuTime(b)

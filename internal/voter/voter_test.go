@@ -79,9 +79,9 @@ func TestOnlyOneOfRivalCreatesCommits(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
 		readAt := g.write(g.hosts[0], "first")
 		errs := make(chan error)
-		for _, h := range g.hosts {
+		for i, h := range g.hosts {
 			p := touch(h, "same")
-			p.ID[15], p.ReadAt, p.Absent = h.member.Name[0]+h.member.Name[4], readAt, []change.Absent{{Filter: keyOf("same").Filter()}}
+			p.ID[15], p.ReadAt, p.Absent = byte(i), readAt, []change.Absent{{Filter: keyOf("same").Filter()}}
 			go func() {
 				_, err := h.Propose(g.within(time.Second), p)
 				errs <- err

@@ -1,8 +1,8 @@
 // Package sequence turns proposals into numbered records, and keeps the state that those records add up to.
 //
 // The leader resolves proposals before it appends them, so a Raft entry holds finished records and the
-// verdicts on the proposals that produced none. A verdict counts only once its entry is committed, and it
-// is a function of the records before it, so every later leader gives another copy of the proposal the same.
+// verdicts on the proposals that produced none. A verdict counts only once its entry is committed, and no
+// later leader accepts another copy of a proposal that was rejected.
 // The package uses no disk, clock or network.
 package sequence
 
@@ -14,12 +14,15 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-const batchVersion = 1
+const batchVersion = 2
 
 // Batch is the content of one Raft entry.
 type Batch struct {
 	// After is the revision before the batch's first record.
 	After tuple.Revision
+	// Time is that of the batch's last record, or of the one before it. Plain is set if no record changes any more of the State.
+	Time  tuple.Time
+	Plain bool
 	// Horizon is the oldest ReadAt that the log accepts from here on. It never decreases.
 	Horizon tuple.Revision
 	// Trimmed is the revision through which the log may be cut. It never decreases.
@@ -27,8 +30,6 @@ type Batch struct {
 	// IDs holds the id of each record's proposal, or zero if the leader made the record itself.
 	IDs      []change.RequestID
 	Verdicts []Verdict
-	// Creates holds the fingerprints of each Import record, in order.
-	Creates [][]uint64
 	// Records is a run of encoded records.
 	Records []byte
 }
@@ -69,8 +70,11 @@ func (b *Batch) Last() tuple.Revision { return b.After + tuple.Revision(len(b.ID
 // Encode returns the batch as a Raft entry holds it.
 func (b *Batch) Encode() []byte {
 	data := make([]byte, 0, 64+16*len(b.IDs)+len(b.Records))
-	data = append(data, batchVersion)
-	for _, n := range []uint64{uint64(b.After), uint64(b.Horizon), uint64(b.Trimmed), uint64(len(b.IDs)), uint64(len(b.Verdicts)), uint64(len(b.Creates))} {
+	data = append(data, batchVersion, 0)
+	if b.Plain {
+		data[1] = 1
+	}
+	for _, n := range []uint64{uint64(b.After), uint64(b.Time), uint64(b.Horizon), uint64(b.Trimmed), uint64(len(b.IDs)), uint64(len(b.Verdicts))} {
 		data = binary.BigEndian.AppendUint64(data, n)
 	}
 	for _, id := range b.IDs {
@@ -79,12 +83,6 @@ func (b *Batch) Encode() []byte {
 	for _, v := range b.Verdicts {
 		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Outcome)), uint64(v.Revision))
 	}
-	for _, creates := range b.Creates {
-		data = binary.BigEndian.AppendUint64(data, uint64(len(creates)))
-		for _, fingerprint := range creates {
-			data = binary.BigEndian.AppendUint64(data, fingerprint)
-		}
-	}
 	return append(data, b.Records...)
 }
 
@@ -92,21 +90,18 @@ func (b *Batch) Encode() []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	if v := r.take(1)[0]; v != batchVersion && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only version %d: upgrade it", v, batchVersion)
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only version %d", v, batchVersion)
 	}
-	b := &Batch{After: tuple.Revision(r.number()), Horizon: tuple.Revision(r.number()), Trimmed: tuple.Revision(r.number())}
-	b.IDs, b.Verdicts, b.Creates = make([]change.RequestID, r.count()), make([]Verdict, r.count()), make([][]uint64, r.count())
+	b := &Batch{
+		Plain: r.take(1)[0] == 1, After: tuple.Revision(r.number()), Time: tuple.Time(r.number()),
+		Horizon: tuple.Revision(r.number()), Trimmed: tuple.Revision(r.number()),
+	}
+	b.IDs, b.Verdicts = make([]change.RequestID, r.count()), make([]Verdict, r.count())
 	for i := range b.IDs {
 		b.IDs[i] = r.id()
 	}
 	for i := range b.Verdicts {
 		b.Verdicts[i] = Verdict{ID: r.id(), Outcome: Outcome(r.take(1)[0]), Revision: tuple.Revision(r.number())}
-	}
-	for i := range b.Creates {
-		b.Creates[i] = make([]uint64, r.count())
-		for j := range b.Creates[i] {
-			b.Creates[i][j] = r.number()
-		}
 	}
 	if r.short {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)

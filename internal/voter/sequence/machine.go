@@ -15,7 +15,8 @@ type State struct {
 	Trimmed tuple.Revision
 }
 
-func (s *State) advance(r *change.Record) {
+// advance applies a record, and reports whether it changed only the revision and the time.
+func (s *State) advance(r *change.Record) (plain bool) {
 	s.Revision, s.Time = r.Revision, r.Time
 	switch r.Kind {
 	case change.Genesis:
@@ -24,7 +25,10 @@ func (s *State) advance(r *change.Record) {
 		s.SchemaRevision, s.SchemaText = r.Revision, strings.Clone(r.Text)
 	case change.Placement:
 		s.PlacementRevision, s.Placement = r.Revision, r.Data
+	default:
+		return true
 	}
+	return false
 }
 
 // Machine applies committed batches on every voter.
@@ -46,22 +50,20 @@ func NewMachine(from State) *Machine {
 // Apply applies the next batch. It reports whether the window turned, which makes the state after the batch
 // a good one to start from later.
 func (m *Machine) Apply(b *Batch) (turned bool, err error) {
-	records, err := change.DecodeRecords(b.Records)
-	if err != nil {
-		return false, err
+	if b.After != m.Revision {
+		return false, fmt.Errorf("the log is broken: revision %d is followed by %d", m.Revision, b.After+1)
 	}
-	if b.After != m.Revision || len(records) != len(b.IDs) {
-		return false, fmt.Errorf("the log is broken: revision %d is followed by %d records after %d", m.Revision, len(records), b.After)
-	}
-	creates := b.Creates
-	for i := range records {
-		var created []uint64
-		if records[i].Kind == change.Import {
-			created, creates = creates[0], creates[1:]
+	if !b.Plain {
+		records, err := change.DecodeRecords(b.Records)
+		if err != nil {
+			return false, err
 		}
-		m.advance(&records[i])
-		m.window.add(b.IDs[i], &records[i], created)
+		for i := range records {
+			m.advance(&records[i])
+		}
 	}
+	m.Revision, m.Time = b.Last(), b.Time
+	m.window.add(b)
 	m.Horizon, m.Trimmed = b.Horizon, b.Trimmed
 	m.window.forget(m.Horizon)
 	return m.window.turn(&m.Checkpoint), nil

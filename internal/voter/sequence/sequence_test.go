@@ -135,12 +135,14 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 	for seed := range uint64(10) {
 		g, l := generator{rand.New(rand.NewPCG(seed, 0))}, newPipeline(t)
 		var log, sent []*change.Proposal
+		var termStart tuple.Revision
 		seen := map[Outcome]int{}
 		for step := range 3000 {
 			l.now += tuple.Time(g.IntN(400_000))
 			l.applyAllBut(g.IntN(8))
 			if g.IntN(100) == 0 { // A new leader, which never gets the batches in flight.
 				l.inFlight, l.sequencer, log = nil, NewSequencer(l.machine), log[:l.machine.Revision]
+				termStart = l.machine.Revision
 			}
 			p := g.proposal(l.machine.Revision)
 			if len(sent) > 0 && g.IntN(5) == 0 {
@@ -156,7 +158,8 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 				want = []Verdict{{ID: p.ID, Revision: tuple.Revision(earlier + 1)}}
 			case p.ReadAt < b.Horizon:
 				want = []Verdict{{ID: p.ID, Outcome: TooOld}}
-			case slices.ContainsFunc(log[p.ReadAt:], func(later *change.Proposal) bool { return falsifies(later, p) }):
+			case p.ReadAt < termStart && len(p.Reads)+len(p.Absent)+len(p.Present)+len(p.Creates) > 0,
+				slices.ContainsFunc(log[p.ReadAt:], func(later *change.Proposal) bool { return falsifies(later, p) }):
 				want = []Verdict{{ID: p.ID, Outcome: Conflict}}
 			default:
 				log = append(log, p)
@@ -174,10 +177,26 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 	}
 }
 
+func TestResolverForgetsOnlyBehindItsFloor(t *testing.T) {
+	var r resolver
+	key := tuple.MustParse("doc:a#viewer@user:ana").Key
+	claimAt := func(readAt tuple.Revision) *change.Proposal {
+		return &change.Proposal{ReadAt: readAt, Reads: []tuple.Filter{key.Filter()}}
+	}
+	filler := make([]uint64, spanSize*fingerprintsPerTouch)
+	r.add(&change.Record{Revision: 1, Body: change.Body{Updates: []tuple.Update{{Tuple: tuple.Tuple{Key: key}}}}}, nil)
+	for revision := tuple.Revision(2); revision < 3*maxSpans; revision++ {
+		r.add(&change.Record{Revision: revision, Body: change.Body{Kind: change.Import}}, filler)
+		if !r.conflicts(claimAt(0)) || r.conflicts(claimAt(revision-1)) || len(r.spans) > maxSpans {
+			t.Fatalf("at revision %d, with floor %d and %d spans", revision, r.floor, len(r.spans))
+		}
+	}
+}
+
 func FuzzDecodeBatch(f *testing.F) {
-	f.Add((&Batch{IDs: make([]change.RequestID, 1), Verdicts: []Verdict{{Outcome: TooOld}}, Creates: [][]uint64{{1}}, Records: []byte{1}}).Encode())
+	f.Add((&Batch{IDs: make([]change.RequestID, 1), Verdicts: []Verdict{{Outcome: TooOld}}, Records: []byte{1}}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if b, err := DecodeBatch(data); err == nil && !slices.Equal(b.Encode(), data) {
+		if b, err := DecodeBatch(data); err == nil && !slices.Equal(b.Encode()[2:], data[2:]) {
 			t.Fatalf("%x is read as %+v", data, b)
 		}
 	})

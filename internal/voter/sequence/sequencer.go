@@ -9,17 +9,21 @@ import (
 // Sequencer fills batches for one term's leader. It runs ahead of the machine by the batches in flight,
 // and is thrown away with them when the term ends. Every batch that it returns must be appended, in order.
 type Sequencer struct {
-	machine *Machine
-	state   State
-	// ahead covers at least the records that the machine has not applied.
-	ahead window
-	batch Batch
+	machine  *Machine
+	state    State
+	resolver resolver
+	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
+	unapplied map[change.RequestID]tuple.Revision
+	order     []change.RequestID
+	batch     Batch
 	// now is the time of the batch's records.
 	now tuple.Time
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
-func NewSequencer(m *Machine) *Sequencer { return &Sequencer{machine: m, state: m.State} }
+func NewSequencer(m *Machine) *Sequencer {
+	return &Sequencer{machine: m, state: m.State, resolver: resolver{floor: m.Revision}, unapplied: map[change.RequestID]tuple.Revision{}}
+}
 
 // Revision returns the last revision given out.
 func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
@@ -28,14 +32,16 @@ func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
 func (s *Sequencer) Begin(now tuple.Time) {
 	s.now = max(s.state.Time, now)
 	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
-	s.ahead.forget(s.machine.Revision)
-	s.ahead.turn(&s.state.Checkpoint)
-	s.batch = Batch{After: s.state.Revision, Records: s.batch.Records[:0]}
+	s.resolver.forget(s.state.Horizon)
+	for ; len(s.order) > int(s.state.Revision-s.machine.Revision); s.order = s.order[1:] {
+		delete(s.unapplied, s.order[0])
+	}
+	s.batch = Batch{After: s.state.Revision, Plain: true, Records: s.batch.Records[:0]}
 }
 
 // Finish returns the batch, encoded.
 func (s *Sequencer) Finish() []byte {
-	s.batch.Horizon, s.batch.Trimmed = s.state.Horizon, s.state.Trimmed
+	s.batch.Time, s.batch.Horizon, s.batch.Trimmed = s.state.Time, s.state.Horizon, s.state.Trimmed
 	return s.batch.Encode()
 }
 
@@ -50,7 +56,7 @@ func (s *Sequencer) Tick() { s.add(&change.Proposal{Body: change.Body{Kind: chan
 // Propose adds a proposal's record, or a verdict on it.
 func (s *Sequencer) Propose(p *change.Proposal) {
 	verdict := Verdict{ID: p.ID}
-	switch revision, repeated := s.committedAt(p.ID); {
+	switch revision, repeated := s.committedAt(p); {
 	case repeated:
 		verdict.Revision = revision
 	case p.ReadAt < s.state.Horizon:
@@ -73,11 +79,11 @@ func (s *Sequencer) Trim(id change.RequestID, through, placement tuple.Revision)
 	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
 }
 
-func (s *Sequencer) committedAt(id change.RequestID) (tuple.Revision, bool) {
-	if revision, ok := s.machine.window.committedAt(id); ok {
+func (s *Sequencer) committedAt(p *change.Proposal) (tuple.Revision, bool) {
+	if revision, ok := s.unapplied[p.ID]; ok {
 		return revision, true
 	}
-	return s.ahead.committedAt(id)
+	return s.machine.window.committedAt(p)
 }
 
 func (s *Sequencer) conflicts(p *change.Proposal) bool {
@@ -87,23 +93,14 @@ func (s *Sequencer) conflicts(p *change.Proposal) bool {
 	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {
 		return true
 	}
-	if p.Until != 0 && p.Until <= s.state.Time {
-		return true
-	}
-	q := inquiry{readAt: p.ReadAt, claims: claimsOf(p), creates: p.Creates}
-	if len(q.claims) == 0 && len(q.creates) == 0 {
-		return false
-	}
-	return s.machine.window.conflicts(&q, 0) || s.ahead.conflicts(&q, s.machine.Revision)
+	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
 }
 
 func (s *Sequencer) add(p *change.Proposal) {
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
-	s.state.advance(&r)
-	s.ahead.add(p.ID, &r, p.Creates)
+	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
+	s.resolver.add(&r, p.Creates)
+	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
 	s.batch.IDs = append(s.batch.IDs, p.ID)
 	s.batch.Records = change.AppendRecord(s.batch.Records, &r)
-	if p.Kind == change.Import {
-		s.batch.Creates = append(s.batch.Creates, p.Creates)
-	}
 }

@@ -38,7 +38,7 @@ type head [2]uint64
 
 const headBytes = 16
 
-// touch is one update as the window remembers it. It has no pointers, and it is lossy in one direction only:
+// touch is one update as the resolver remembers it. It has no pointers, and it is lossy in one direction only:
 // a claim that matches the update always matches the touch.
 type touch struct {
 	revision    tuple.Revision
@@ -135,7 +135,7 @@ func headOf(id string) head {
 	return head{binary.BigEndian.Uint64(b[:8]), binary.BigEndian.Uint64(b[8:])}
 }
 
-// hash is FNV-1a, never zero. It has no random seed, because every voter must reach the same verdicts.
+// hash is FNV-1a, and never zero. It takes no random seed, so that a simulation's seed decides its conflicts.
 func hash(s string) uint32 {
 	h := uint32(2166136261)
 	for i := range len(s) {
