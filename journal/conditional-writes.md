@@ -41,8 +41,9 @@ only a failure pays for the trip and is evaluated again. The same loop covers a 
 read at all.
 
 One case slipped past the first reasoning: a witness can expire, and no record marks that. A stale node would let a
-write through on the strength of a relationship that had gone. An expiring witness now forces the fully consistent
-attempt. Expiry is thus judged at an instant inside the call, which may be up to one round trip before the commit.
+write through on the strength of a relationship that had gone. The first fix sent such a write to the fully consistent
+attempt, but the witness could still expire between that snapshot and the commit. The proposal now carries the earliest
+expiry among its witnesses, and the log rejects it from that time on.
 
 ## Scans that outlast the log's memory
 

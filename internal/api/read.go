@@ -5,6 +5,7 @@ import (
 	"context"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/replica"
@@ -85,23 +86,32 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 }
 
 // scan visits the view's matches of a filter, up to limit unless that is zero. Only a read that needs
-// more than one page is paced, so a short one never queues behind long ones.
+// more than one page is paced, so a short one never queues behind long ones. It fetches each page while
+// it visits the one before.
 func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit int, visit func(tuple.Tuple) error) error {
 	if err := v.Schema.CheckFilter(filter); err != nil {
 		return err
 	}
-	after := replica.Cursor(v.after)
-	page := func() error {
-		tuples, next, err := s.Replica.Scan(ctx, v.Snapshot, filter, after, cmp.Or(limit, scanPage))
+	visitAll := func(tuples []tuple.Tuple) (err error) {
 		for i := 0; err == nil && i < len(tuples); i++ {
 			err = visit(tuples[i])
 		}
-		after = next
 		return err
 	}
-	err := page()
+	tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, replica.Cursor(v.after), cmp.Or(limit, scanPage))
 	for err == nil && limit == 0 && after != "" {
-		err = s.pace.page(ctx, page)
+		err = s.pace.page(ctx, func() error {
+			fetched := tuples
+			var fetch errgroup.Group
+			fetch.Go(func() (err error) {
+				tuples, after, err = s.Replica.Scan(ctx, v.Snapshot, filter, after, scanPage)
+				return err
+			})
+			return cmp.Or(visitAll(fetched), fetch.Wait())
+		})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return visitAll(tuples)
 }

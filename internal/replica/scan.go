@@ -16,6 +16,8 @@ const (
 	scanMethod = "replica.scan"
 	// maxPageBytes ends one node's page early, so that large contexts cannot outgrow a frame.
 	maxPageBytes = 4 << 20
+	// growAfterRows is the count at which a page looks likely to fill, and gets all its room at once.
+	growAfterRows = 32
 )
 
 // Cursor is a place in the scan of one filter, valid on any node. The empty cursor is the start or, as a result, the end.
@@ -45,7 +47,11 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 		}
 	}
 	sources, err := r.openSources(ctx, request)
-	var tuples []tuple.Tuple
+	inHand := 0
+	for _, s := range sources {
+		inHand += len(s.rows)
+	}
+	tuples := make([]tuple.Tuple, 0, min(inHand, limit))
 	for last := request.After; err == nil && len(sources) > 0; {
 		if len(tuples) >= limit {
 			return tuples, Cursor(last), nil
@@ -141,6 +147,9 @@ func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage,
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
 		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position store.Position, t tuple.Tuple) bool {
 			if !t.ExpiredAt(request.Now) {
+				if page.Count == growAfterRows {
+					page.Rows = slices.Grow(page.Rows, min(len(page.Rows)*request.Limit/growAfterRows, maxPageBytes))
+				}
 				page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, position), t)
 				page.Count++
 				page.More = page.Count >= request.Limit || len(page.Rows) >= maxPageBytes

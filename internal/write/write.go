@@ -62,26 +62,25 @@ func New(graph Graph, log Log) *Writer { return &Writer{graph: graph, log: log} 
 // attempt is one try at a change.
 type attempt struct {
 	snap *replica.Snapshot
-	// current says that snap holds every write acknowledged before the request arrived.
-	current bool
 	// proposal is what the try fills in.
 	proposal change.Proposal
 }
 
 // commit calls prepare at newer and newer snapshots, until the log commits its proposal or it fails at a
-// current one. An attempt is repeated only after a definite rejection: a write whose outcome is unknown
+// current one: any but the first, since those hold every write acknowledged before the request arrived.
+// An attempt is repeated only after a definite rejection: a write whose outcome is unknown
 // could, if repeated, undo a later one.
 func (w *Writer) commit(ctx context.Context, prepare func(*attempt) error) (tuple.Revision, error) {
 	snap := w.graph.Head()
 	for try := range maxAttempts {
-		a := attempt{snap: snap, current: try > 0, proposal: change.Proposal{ReadAt: snap.Revision}}
+		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision}}
 		err := prepare(&a)
 		if err == nil {
 			rev, err := w.propose(ctx, a.proposal)
 			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
 				return rev, err
 			}
-		} else if a.current {
+		} else if try > 0 {
 			return 0, err
 		}
 		if snap, err = w.newer(ctx, try); err != nil {
