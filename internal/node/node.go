@@ -40,8 +40,10 @@ type Config struct {
 	Keys     *auth.Keyring
 	// MemoryBytes bounds the caches of the store and the engine together.
 	MemoryBytes int64
-	Thresholds  check.Thresholds
-	Version     string
+	// ColumnBlocks is the store's.
+	ColumnBlocks bool
+	Thresholds   check.Thresholds
+	Version      string
 	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
 }
@@ -87,8 +89,8 @@ func (n *Node) assemble(c Config) error {
 	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
 	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
 	n.Replica, err = replica.Open(replica.Config{
-		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, History: c.History,
-		Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
+		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, ColumnBlocks: c.ColumnBlocks,
+		History: c.History, Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
 	})
 	if err != nil {
 		return err

@@ -49,8 +49,9 @@ type Config struct {
 	Initial []placement.Member
 	FS      vfs.FS
 	Dir     string
-	// MemoryBytes is the store's budget.
-	MemoryBytes int64
+	// MemoryBytes and ColumnBlocks are the store's.
+	MemoryBytes  int64
+	ColumnBlocks bool
 	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.
 	History  time.Duration
 	Endpoint *mesh.Endpoint

@@ -42,7 +42,7 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
 	}
 	// Rows share long runs of key with their neighbours, which only the older block format exploits.
-	o.Experimental.EnableColumnarBlocks = func() bool { return false }
+	o.Experimental.EnableColumnarBlocks = func() bool { return config.ColumnBlocks }
 	// If the write-ahead log named a table that is damaged, Open would try to flush it for ever.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.ReadSamplingMultiplier = -1

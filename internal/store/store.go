@@ -42,7 +42,10 @@ type Config struct {
 	Dir string
 	// MemoryBytes is the budget for the block cache and write buffers. Zero means 64 MiB.
 	MemoryBytes int64
-	Logger      *slog.Logger
+	// ColumnBlocks writes tables in Pebble's larger, columnar format. It is for use under testing/synctest:
+	// the writer of the usual format pools channels across stores, and a channel must stay in its bubble.
+	ColumnBlocks bool
+	Logger       *slog.Logger
 }
 
 // Store is one node's disk.

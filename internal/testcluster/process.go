@@ -66,6 +66,9 @@ func (p *Process) Start() {
 
 func (p *Process) clock() time.Time { return time.Now().Add(time.Duration(p.Skew.Load())) }
 
+// synctestYear is where the clock of a synctest bubble starts.
+const synctestYear = 2000
+
 func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	c := p.cluster
 	keys, err := auth.NewKeyring(Key, "")
@@ -79,6 +82,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
 		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: "0.0.0-test",
+		ColumnBlocks: time.Now().Year() == synctestYear,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
