@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -33,9 +34,20 @@ func (r *Replica) Lookup(resourceType string, resource ident.ID, relation string
 	return payload, found, nil
 }
 
-// Anchors is store.Anchors, for served slots. After an error, what was visited must be discarded.
+// Anchors is store.Anchors, for served slots. It visits only whole slots, so after an error no more than the
+// last anchor visited is incomplete.
 func (r *Replica) Anchors(side store.Side, anchorType string, slots ident.SlotSet, at tuple.Revision, visit func(ident.ID, *store.Edge) store.Step) error {
-	return r.readSlots(slots, at, func() error { return r.store.Anchors(side, anchorType, slots, at, visit) })
+	routes := r.Routes()
+	return r.readSlots(slots, at, func() (broken error) {
+		err := r.store.Anchors(side, anchorType, slots, at, func(anchor ident.ID, e *store.Edge) store.Step {
+			if !r.router.kept(routes, anchor.Slot()) {
+				broken = ErrNotServed
+				return store.Stop
+			}
+			return visit(anchor, e)
+		})
+		return cmp.Or(broken, err)
+	})
 }
 
 // readSlots runs a read of the store, and fails it unless the slots were served throughout.
