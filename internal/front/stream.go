@@ -28,6 +28,10 @@ type stream struct {
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD
 	headerSent      bool
+	// unsent is the rest of the message that is being sent.
+	unsent []byte
+	// finished is set once the handler has returned, though another of its goroutines may still be sending.
+	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
 	unacked int
 	// overran is set once a stranger has sent more than is kept.
@@ -86,6 +90,12 @@ func (s *stream) finish(err error) {
 	call, c := s.call, s.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s.finished = true; len(s.unsent) > 0 {
+		// The sender is let go now, but a client reads the status only after a whole message.
+		s.cancel()
+		c.changed.Broadcast()
+		s.sendRest(func() bool { return false })
+	}
 	var block []byte
 	if len(s.header) > 0 {
 		s.sendHeader()
@@ -222,25 +232,39 @@ func (s *stream) sendMessage(m any, wake bool) (err error) {
 
 // send waits for room as needed. Without wake, the last frame is left for the trailers to send.
 func (s *stream) send(data []byte, wake bool) error {
-	call, c := s.call, s.call.conn
+	c := s.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.sendHeader()
-	for len(data) > 0 {
-		switch {
-		case call.closed || c.failed:
-			return status.Error(codes.Canceled, "the client has gone")
-		case c.window > 0 && call.window > 0 && len(c.pending) < maxPendingBytes/2:
-			data = call.sendData(data)
-		default:
-			c.wakeWriter()
-			c.changed.Wait()
-		}
+	if !s.finished {
+		s.sendHeader()
+		s.unsent = data
+	}
+	if s.finished || !s.sendRest(func() bool { return s.finished }) {
+		return status.Error(codes.Canceled, "the call has ended")
 	}
 	if wake {
 		c.wakeWriter()
 	}
 	return nil
+}
+
+// sendRest reports whether it sent all that is unsent before the client went or giveUp said so.
+func (s *stream) sendRest(giveUp func() bool) bool {
+	call, c := s.call, s.call.conn
+	for !giveUp() {
+		switch {
+		case len(s.unsent) == 0:
+			return true
+		case call.closed || c.failed:
+			return false
+		case c.window > 0 && call.window > 0 && len(c.pending) < maxPendingBytes/2:
+			s.unsent = call.sendData(s.unsent)
+		default:
+			c.wakeWriter()
+			c.changed.Wait()
+		}
+	}
+	return false
 }
 
 func (s *stream) sendHeader() {
