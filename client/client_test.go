@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -17,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/wire"
 )
@@ -35,7 +35,8 @@ const docs = 40
 // simulate runs a test on a cluster with fake time, in which ana may view the even documents.
 // The client is told of one node.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *client.Client)) {
-	bubble.Run(t, func(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, o)
 		admin := cluster.Nodes[0].Client()
 		admin.MustWriteSchema(schema)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -16,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/api"
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/wire"
@@ -41,7 +41,8 @@ var sharded = testcluster.Options{Nodes: 3}
 
 // simulate runs a test on a fake clock, with a client of the first node of a cluster that has the schema.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *testcluster.Client)) {
-	bubble.Run(t, func(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, o)
 		client := cluster.Nodes[0].Client()
 		client.MustWriteSchema(documents)

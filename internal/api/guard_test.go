@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -18,7 +19,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/auth"
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/wire"
@@ -88,7 +88,8 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 }
 
 func TestVersionAndReflection(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{}).Nodes[0].Client()
 		var header, trailer metadata.MD
 		ctx := metadata.AppendToOutgoingContext(t.Context(), "io.spicedb.requestversion", "1")

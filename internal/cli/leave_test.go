@@ -3,15 +3,15 @@ package cli
 import (
 	"strings"
 	"testing"
+	"testing/synctest"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/steward"
 	"quillhouse.example/pemba/internal/testcluster"
 )
 
 func TestLeaveWaitsUntilADeadNodesSlotsAreCopied(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{Nodes: 4, Cells: 2})
 		heir, dead := c.Nodes[0], c.Nodes[2]
 		ledger := testcluster.NewLedger(heir)

@@ -5,16 +5,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/testcluster"
 )
 
 func TestAnyProcessIsASeedAndIsNeededOnlyOnce(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		c := testcluster.Start(t, testcluster.Options{Regions: 3})
 		for _, seed := range []*testcluster.Process{c.Nodes[1], c.Voters[1]} {
 			host := node.Host{FS: vfs.NewMem(), Dir: "data", Network: c.Network.Host("joiner"), Logger: slog.New(slog.DiscardHandler)}

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/testcluster"
@@ -16,7 +16,8 @@ import (
 
 // simulate runs a test against a cluster on a simulated clock.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
-	bubble.Run(t, func(t *testing.T) { test(t, testcluster.Start(t, o)) })
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, testcluster.Start(t, o)) })
 }
 
 func snapshotAt(t *testing.T, p *testcluster.Process, revision tuple.Revision) *replica.Snapshot {

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/testcluster"
 )
@@ -145,7 +145,7 @@ func TestAFullDiskStopsOnlyItsNode(t *testing.T) {
 }
 
 func TestADiskOfAnotherClusterIsRefused(t *testing.T) {
-	bubble.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		other := testcluster.Start(t, testcluster.Options{})
 		testcluster.NewLedger(other.Nodes[0]).Write(20)
 		other.Nodes[0].Stop()

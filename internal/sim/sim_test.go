@@ -11,12 +11,12 @@ import (
 	"syscall"
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/node"
 	"quillhouse.example/pemba/internal/testcluster"
 )
@@ -31,7 +31,7 @@ func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		passed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
-			bubble.Run(t, func(t *testing.T) { simulate(t, seed) })
+			synctest.Test(t, func(t *testing.T) { simulate(t, seed) })
 		})
 		if !passed {
 			t.Errorf("seed %d failed; to run it again: go test ./internal/sim -first %d -seeds 1 -v", seed, seed)

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/bubble"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/node"
@@ -22,8 +22,9 @@ const deadAfter = 20 * time.Second
 
 // simulate runs a test on a simulated clock, against a cluster that keeps next to none of its log.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *testcluster.Ledger)) {
+	t.Parallel()
 	o.Configure = func(c *node.Config) { c.LogTail, c.DeadAfter = time.Second, deadAfter }
-	bubble.Run(t, func(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		c := testcluster.Start(t, o)
 		ledger := testcluster.NewLedger(c.Nodes[0])
 		ledger.Write(10)
