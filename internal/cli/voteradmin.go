@@ -84,7 +84,11 @@ func newVoterOverrideCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
 		leader, err := admin.Override(ctx, acceptLoss)
-		return fmt.Sprintf("The log runs, led by %s.", leader.Name), err
+		outcome := fmt.Sprintf("The log runs, led by %s.", leader.Name)
+		if acceptLoss {
+			outcome += " Restart every node: one that holds a write which the log has lost will say so, and must be emptied."
+		}
+		return outcome, err
 	})
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on even though most voters have lost their data, and perhaps the newest writes")
 	return cmd

@@ -173,5 +173,5 @@ func (c *Client) admit(addr string, name clusterName) error {
 }
 
 func errForeign(addr string) error {
-	return fault.Unavailable("%s belongs to another cluster than the node that called it", addr)
+	return fault.Unavailable("%s belongs to another cluster than the node that called it, or its log has lost records: restart the node", addr)
 }

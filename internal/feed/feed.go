@@ -33,7 +33,7 @@ const (
 // batchBytes is about the most that is read from the log, sent or delivered at once.
 const batchBytes = 1 << 20
 
-// clusterName is ident.Cluster.Name, or zero while it is unknown.
+// clusterName is the voters' Lineage, or zero while it is unknown.
 type clusterName = [8]byte
 
 // request is what every call to a voter carries. Each method uses the fields that it needs.

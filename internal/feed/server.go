@@ -36,11 +36,10 @@ type Server struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	cluster atomic.Pointer[clusterName]
-	window  window
-	probes  merger
-	hold    atomic.Int64 // a time.Duration
-	alone   atomic.Bool
+	window window
+	probes merger
+	hold   atomic.Int64 // a time.Duration
+	alone  atomic.Bool
 }
 
 // Serve offers a log on an endpoint until Close.
@@ -58,7 +57,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter) *Server {
 	mesh.Handle(endpoint, reachMethod, s.reach)
 	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {
 		defer context.AfterFunc(s.ctx, stream.Close)()
-		push(ctx, stream, &s.window, s.clusterName)
+		push(ctx, stream, &s.window, s.log.Lineage)
 	})
 	s.running.Go(s.pump)
 	s.running.Go(s.keepMeasuring)
@@ -71,20 +70,9 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-func (s *Server) clusterName() clusterName {
-	if name := s.cluster.Load(); name != nil {
-		return *name
-	}
-	checkpoint := s.log.Checkpoint()
-	if checkpoint.Revision > 0 {
-		s.cluster.Store(&checkpoint.Cluster.Name)
-	}
-	return checkpoint.Cluster.Name
-}
-
 func (s *Server) handle(method string, answer func(context.Context, request) (reply, error)) {
 	mesh.Handle(s.endpoint, method, func(ctx context.Context, req request) (reply, error) {
-		name := s.clusterName()
+		name := s.log.Lineage()
 		switch {
 		case s.ctx.Err() != nil || name == clusterName{}:
 			return reply{}, fault.Unavailable("the log voter at %s is starting or stopping", s.endpoint.Addr())
@@ -92,7 +80,7 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 			return reply{}, errForeign(s.endpoint.Addr())
 		}
 		r, err := answer(ctx, req)
-		r.Cluster = name
+		r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
 		return r, err
 	})
 }

@@ -94,8 +94,36 @@ func (f *follower) resume(ctx context.Context) error {
 				"restore the voters' data, or empty this directory to follow the log as it is", f.config.Dir, onDisk.Revision, committed)
 		}
 	}
+	if err := f.matchLog(ctx, onDisk); err != nil {
+		return err
+	}
 	f.disk.announce()
 	return f.jump(onDisk)
+}
+
+// matchLog checks that the disk's last record is the log's, and not one that the log lost before it used the
+// revision again. Two such records never bear the same time.
+func (f *follower) matchLog(ctx context.Context, onDisk change.Checkpoint) error {
+	matches, err := persist(ctx, func(ctx context.Context) (matches bool, _ error) {
+		errSeen := errors.New("the record has been seen")
+		err := f.log.Follow(ctx, onDisk.Revision-1, func(records []change.Record) error {
+			matches = records[0].Time == onDisk.Time
+			return errSeen
+		})
+		switch {
+		case errors.Is(err, change.ErrTrimmed):
+			return true, nil // The disk is at the trim, where the log was durable, or is about to be discarded.
+		case errors.Is(err, errSeen):
+			return matches, nil
+		default:
+			return false, err
+		}
+	})
+	if err == nil && !matches {
+		return fmt.Errorf("the data in %s ends with a revision %d that is not the log's, so the log has lost records: "+
+			"restore the voters' data, or empty this directory to follow the log as it is", f.config.Dir, onDisk.Revision)
+	}
+	return err
 }
 
 // startOver discards the disk, which the log has moved past, and follows from the log's present.

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -113,6 +114,14 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 	if len(voters) == 0 {
 		return leader, a.errNoVoter()
 	}
+	rank := func(s Status) int {
+		if s.Recovering {
+			return 1
+		}
+		return 0
+	}
+	// Those that vote already hear first, so that whichever comes to lead knows of a loss.
+	slices.SortStableFunc(voters, func(a, b Status) int { return cmp.Compare(rank(a), rank(b)) })
 	for _, s := range voters {
 		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
 			return leader, err

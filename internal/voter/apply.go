@@ -91,6 +91,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		return err
 	}
 	c.batchTerm = e.GetTerm()
+	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
 	c.tail.append(batch, c.machine.State, c.appliedIndex)
 	if len(c.pending) > 0 {

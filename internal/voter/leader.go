@@ -84,6 +84,9 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 	if before == 0 {
 		s.Genesis(newCluster())
 	}
+	if c.lossAccepted && c.recordedAt.IsZero() {
+		s.Break()
+	}
 	for size := 0; len(c.queue) > 0 && size < maxMessageBytes; {
 		r := c.queue[0]
 		c.queue[0], c.queue = request{}, c.queue[1:]

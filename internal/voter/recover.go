@@ -28,6 +28,9 @@ type recovering struct {
 	lingerTicks int
 	// overridden is set once the operator has accepted the word of any majority.
 	overridden bool
+	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
+	lossAccepted   bool
+	acceptedInTerm uint64
 }
 
 func (c *core) suspect() {
@@ -145,7 +148,7 @@ func (c *core) checkCaughtUp() {
 // override has a suspect take the word of whichever majority is present. If too few of them have their data
 // for that to be safe, even supposing that no disk is old, the operator must have accepted the loss.
 func (c *core) override(acceptLoss bool) error {
-	if c.standing == recovery.Sound {
+	if c.leader != raft.None {
 		return nil
 	}
 	s := c.gather()
@@ -153,9 +156,12 @@ func (c *core) override(acceptLoss bool) error {
 		return fault.New(codes.FailedPrecondition, "", "voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
 			"under the names of lost ones, and run this again", c.self.Name, s.Present(), s.Voters, s.Quorum())
 	}
-	if _, last := s.Floor(); s.Intact() < s.Quorum() && recovery.Founding.Before(last) && !acceptLoss {
-		return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
-			"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
+	if term, last := s.Floor(); s.Intact() < s.Quorum() && recovery.Founding.Before(last) {
+		if !acceptLoss {
+			return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
+				"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
+		}
+		c.lossAccepted, c.acceptedInTerm = true, term
 	}
 	c.overridden = true
 	return nil

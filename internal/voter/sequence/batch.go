@@ -16,6 +16,12 @@ import (
 
 const batchVersion = 2
 
+// The bits of the byte after the version.
+const (
+	plainFlag = 1 << iota
+	breakFlag
+)
+
 // Batch is the content of one Raft entry.
 type Batch struct {
 	// After is the revision before the batch's first record.
@@ -23,6 +29,8 @@ type Batch struct {
 	// Time is that of the batch's last record, or of the one before it. Plain is set if no record changes any more of the State.
 	Time  tuple.Time
 	Plain bool
+	// Break is set on the first batch after an operator has accepted that committed records may be lost.
+	Break bool
 	// Horizon is the oldest ReadAt that the log accepts from here on. It never decreases.
 	Horizon tuple.Revision
 	// Trimmed is the revision through which the log may be cut. It never decreases.
@@ -72,7 +80,10 @@ func (b *Batch) Encode() []byte {
 	data := make([]byte, 0, 64+16*len(b.IDs)+len(b.Records))
 	data = append(data, batchVersion, 0)
 	if b.Plain {
-		data[1] = 1
+		data[1] |= plainFlag
+	}
+	if b.Break {
+		data[1] |= breakFlag
 	}
 	for _, n := range []uint64{uint64(b.After), uint64(b.Time), uint64(b.Horizon), uint64(b.Trimmed), uint64(len(b.IDs)), uint64(len(b.Verdicts))} {
 		data = binary.BigEndian.AppendUint64(data, n)
@@ -92,8 +103,9 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	if v := r.take(1)[0]; v != batchVersion && !r.short {
 		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only version %d", v, batchVersion)
 	}
+	flags := r.take(1)[0]
 	b := &Batch{
-		Plain: r.take(1)[0] == 1, After: tuple.Revision(r.number()), Time: tuple.Time(r.number()),
+		Plain: flags&plainFlag != 0, Break: flags&breakFlag != 0, After: tuple.Revision(r.number()), Time: tuple.Time(r.number()),
 		Horizon: tuple.Revision(r.number()), Trimmed: tuple.Revision(r.number()),
 	}
 	b.IDs, b.Verdicts = make([]change.RequestID, r.count()), make([]Verdict, r.count())

@@ -13,6 +13,8 @@ type State struct {
 	change.Checkpoint
 	Horizon tuple.Revision
 	Trimmed tuple.Revision
+	// BrokenAt is the time of the last break, or zero. Revisions from before it may have been used again.
+	BrokenAt tuple.Time
 }
 
 // advance applies a record, and reports whether it changed only the revision and the time.
@@ -63,6 +65,9 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 		}
 	}
 	m.Revision, m.Time = b.Last(), b.Time
+	if b.Break {
+		m.BrokenAt = b.Time
+	}
 	m.window.add(b)
 	m.Horizon, m.Trimmed = b.Horizon, b.Trimmed
 	m.window.forget(m.Horizon)

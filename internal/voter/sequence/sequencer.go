@@ -50,6 +50,9 @@ func (s *Sequencer) Genesis(cluster ident.Cluster) {
 	s.add(&change.Proposal{Body: change.Body{Kind: change.Genesis, Cluster: &cluster}})
 }
 
+// Break marks the batch as the first after a possible loss of committed records.
+func (s *Sequencer) Break() { s.batch.Break = true }
+
 // Tick adds a record that only carries the time.
 func (s *Sequencer) Tick() { s.add(&change.Proposal{Body: change.Body{Kind: change.Tick}}) }
 
