@@ -89,7 +89,7 @@ func load(b *testing.B) *Store {
 		timed(&applying, func() { applyOne(s, change.Body{Kind: change.Import, Data: share.ID.RecordData()}) })
 		must(s.Sync())
 	}
-	time.Sleep(holdFor)
+	time.Sleep(holdFor + time.Second)
 	for idle := 0; idle < 5; idle++ {
 		if time.Sleep(100 * time.Millisecond); s.db.Metrics().Compact.NumInProgress > 0 {
 			idle = 0
@@ -155,12 +155,6 @@ func BenchmarkStore(b *testing.B) {
 		}
 		check(s.Apply(batch, ident.AllSlots()))
 	}
-	b.Run("Apply", func(b *testing.B) {
-		for n := 0; b.Loop(); n++ {
-			apply(n)
-		}
-		b.ReportMetric(float64(b.N*60)/b.Elapsed().Seconds(), "tuples/s")
-	})
 	b.Run("EdgesBesideWrites", func(b *testing.B) {
 		var writer sync.WaitGroup
 		defer writer.Wait()
@@ -177,5 +171,11 @@ func BenchmarkStore(b *testing.B) {
 			}
 		})
 		readDocs(b)
+	})
+	b.Run("Apply", func(b *testing.B) {
+		for n := 0; b.Loop(); n++ {
+			apply(n)
+		}
+		b.ReportMetric(float64(b.N*60)/b.Elapsed().Seconds(), "tuples/s")
 	})
 }
