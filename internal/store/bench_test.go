@@ -17,7 +17,7 @@ import (
 
 var (
 	benchTuples = flag.Int("tuples", 2_000_000, "relationships in the benchmarks' store")
-	benchImport = flag.Int("import", 125_000, "relationships in each of their imports")
+	benchImport = flag.Int("import", 250_000, "relationships in each of their imports")
 	benchMemory = flag.Int64("memory", 1<<30, "their store's memory budget, in bytes")
 )
 

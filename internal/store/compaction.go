@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,11 +28,12 @@ type compactions struct {
 	db         pebble.DBForCompaction
 	wake, stop chan struct{}
 	granting   sync.WaitGroup
+	// lastImport is when rows of an import last arrived or were applied, or nil.
+	lastImport atomic.Pointer[time.Time]
 
-	mu        sync.Mutex // guards the fields below
-	running   int
-	heldUntil time.Time
-	draining  bool
+	mu       sync.Mutex // guards the fields below
+	running  int
+	draining bool
 }
 
 // hold is called as an import arrives, with the depth of Pebble's level 0.
@@ -39,7 +41,14 @@ func (c *compactions) hold(layers int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.draining = layers >= maxHeldLayers || c.draining && layers > fewLayers
-	c.heldUntil = time.Now().Add(holdFor)
+	c.noteImport()
+}
+
+func (c *compactions) noteImport() { c.lastImport.Store(new(time.Now())) }
+
+func (c *compactions) importedWithin(d time.Duration) bool {
+	last := c.lastImport.Load()
+	return last != nil && time.Since(*last) < d
 }
 
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
@@ -76,7 +85,7 @@ func (c *compactions) grant() {
 func (c *compactions) reserve() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.failure.Err() != nil || c.running >= c.db.GetAllowedWithoutPermission() || !c.draining && time.Now().Before(c.heldUntil) {
+	if c.failure.Err() != nil || c.running >= c.db.GetAllowedWithoutPermission() || !c.draining && c.importedWithin(holdFor) {
 		return false
 	}
 	c.running++
@@ -111,5 +120,9 @@ func (g grant) Done() {
 	g.from.release()
 	g.from.UpdateGetAllowedWithoutPermission()
 }
+
+// ImportedWithin reports whether rows of a large import arrived, or were applied, within the given time.
+// More are then likely to follow, so work that each import undoes had better wait.
+func (s *Store) ImportedWithin(d time.Duration) bool { return s.compactions.importedWithin(d) }
 
 func (s *Store) holdCompactions() { s.compactions.hold(int(s.db.Metrics().Levels[0].Sublevels)) }

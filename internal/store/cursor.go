@@ -14,8 +14,9 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// stepsBeforeSeek is how many rows a cursor steps over before it seeks past the rest.
-const stepsBeforeSeek = 8
+// stepsBeforeSeek is how many rows a cursor steps over before it seeks past the rest. A step moves
+// within one table, but a seek searches every layer of the tree.
+const stepsBeforeSeek = 48
 
 // cursor reads rows as of one revision.
 type cursor struct {
@@ -41,8 +42,17 @@ type cursor struct {
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
-// read returns a cursor over the keys from lower to before upper, which must be closed. Nil is no bound.
-func (s *Store) read(at tuple.Revision, lower, upper []byte) (*cursor, error) {
+// within limits a cursor to the keys from lower to before upper.
+func within(lower, upper []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
+}
+
+// expectingNothing is for a cursor whose anchors are mostly absent. Only such a cursor consults the
+// bloom filters of the last level, which are large, and would crowd a small cache.
+func expectingNothing() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: true} }
+
+// read returns a cursor, which must be closed. The options may be nil.
+func (s *Store) read(at tuple.Revision, options *pebble.IterOptions) (*cursor, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -50,7 +60,7 @@ func (s *Store) read(at tuple.Revision, lower, upper []byte) (*cursor, error) {
 		s.gate.leave()
 		return nil, fmt.Errorf("%w: asked for %d, applied %d", ErrNotApplied, at, applied)
 	}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: true})
+	it, err := s.db.NewIter(options)
 	if err != nil {
 		s.gate.leave()
 		return nil, s.failure.Check(err)
@@ -63,8 +73,8 @@ func (s *Store) read(at tuple.Revision, lower, upper []byte) (*cursor, error) {
 
 // readAt is read for a snapshot that must be whole. Oldest rises before anything is removed, so it is
 // checked once the iterator has fixed what it sees.
-func (s *Store) readAt(at tuple.Revision, lower, upper []byte) (*cursor, error) {
-	c, err := s.read(at, lower, upper)
+func (s *Store) readAt(at tuple.Revision, options *pebble.IterOptions) (*cursor, error) {
+	c, err := s.read(at, options)
 	if err != nil {
 		return nil, err
 	}
@@ -149,8 +159,7 @@ func (c *cursor) resolve() bool {
 			c.target = appendVersion(append(c.target[:0], c.position...), writtenAt(c.at))
 			c.seek(c.target)
 		default:
-			c.target = past(append(c.target[:0], c.position...))
-			c.seek(c.target)
+			c.skip(c.position)
 		}
 		if !c.valid {
 			// After an error the version that counts may be the one not read.
@@ -172,12 +181,21 @@ func (c *cursor) visitEdges(visit func(*Edge) Step) {
 		switch visit(&c.edge) {
 		case Next:
 		case SkipRun:
-			if c.valid && bytes.HasPrefix(c.it.Key(), run) {
-				c.target = past(append(c.target[:0], run...))
-				c.seek(c.target)
-			}
+			c.skip(run)
 		case Stop:
 			return
+		}
+	}
+}
+
+// skip passes over the rows whose keys start with prefix, which ends with a name.
+func (c *cursor) skip(prefix []byte) {
+	for steps := 0; c.valid && bytes.HasPrefix(c.it.Key(), prefix); steps++ {
+		if steps < stepsBeforeSeek {
+			c.valid = c.it.Next()
+		} else {
+			c.target = past(append(c.target[:0], prefix...))
+			c.seek(c.target)
 		}
 	}
 }

@@ -67,7 +67,7 @@ func (s *Store) SetState(state []byte) error {
 
 // get returns a copy of a key's value, or nil.
 func (s *Store) get(key []byte) (value []byte, _ error) {
-	c, err := s.read(0, nil, nil)
+	c, err := s.read(0, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -99,8 +99,10 @@ func (w *world) tuple() tuple.Tuple {
 		t.Caveat, t.Context = "weekday", fmt.Sprint(w.random.Int(), "\x00")
 	case 2:
 		t.Expires = w.time(w.head()) + tuple.Time(w.random.IntN(300))
-	case 3:
+	case 3, 4:
 		t.Key = tuple.MustParse("doc:a#own@doc:b").Key // Many versions of one relationship.
+	case 5:
+		t.Key = tuple.MustParse(fmt.Sprint("doc:a#own@doc:", w.random.IntN(99))).Key // A long run.
 	}
 	return t
 }

@@ -19,6 +19,7 @@ const (
 
 func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions) *pebble.Options {
 	memory := cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	memTable := min(max(memory/8, 256<<10), 64<<20)
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
 	comparer.Compare, comparer.Equal = bytes.Compare, bytes.Equal
@@ -27,14 +28,16 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// Pebble takes its write buffers out of the cache's budget.
 		CacheSize:                   memory,
-		MemTableSize:                uint64(min(max(memory/8, 256<<10), 64<<20)),
+		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       200,
-		LBaseMaxBytes:               64 << 20,
-		FlushSplitBytes:             tableBytes,
-		MaxOpenFiles:                16384,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		// A shallow tree: level 0 is merged when it is six layers deep, into a level that may be large.
+		// A load is then rewritten once, where it would be rewritten at each level that it sank through.
+		L0CompactionThreshold:      12,
+		L0StopWritesThreshold:      200,
+		LBaseMaxBytes:              max(24*memTable, 128<<20),
+		FlushSplitBytes:            tableBytes,
+		MaxOpenFiles:               16384,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	failure.Watch(o, config.FS, config.Logger)
 	// Pebble takes the rows of one prefix for versions of one key, and would store all values but the first apart.
@@ -45,12 +48,13 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 	o.Experimental.EnableColumnarBlocks = func() bool { return config.ColumnBlocks }
 	// If the write-ahead log named a table that is damaged, Open would try to flush it for ever.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	o.Experimental.L0CompactionConcurrency = 2
 	o.Experimental.ReadSamplingMultiplier = -1
 	for i := range o.Levels {
 		o.TargetFileSizes[i] = tableBytes
 		o.Levels[i] = pebble.LevelOptions{
-			BlockSize:      4 << 10,
-			IndexBlockSize: 256 << 10,
+			BlockSize:      8 << 10,
+			IndexBlockSize: 16 << 10,
 			FilterPolicy:   bloom.FilterPolicy(10),
 			Compression: func() *sstable.CompressionProfile {
 				return sstable.SnappyCompression

@@ -23,7 +23,7 @@ const (
 // Edges visits the relationships stored under one anchor, expired ones included.
 // After an error, what was visited must be discarded.
 func (s *Store) Edges(side Side, anchorType string, anchor ident.ID, at tuple.Revision, visit func(*Edge) Step) error {
-	c, err := s.readAt(at, nil, nil)
+	c, err := s.readAt(at, nil)
 	if err != nil {
 		return err
 	}
@@ -35,7 +35,7 @@ func (s *Store) Edges(side Side, anchorType string, anchor ident.ID, at tuple.Re
 
 // Lookup reads one relationship from its resource's slot, whether or not it has expired.
 func (s *Store) Lookup(resourceType string, resource ident.ID, relation string, subject tuple.Subject, at tuple.Revision) (tuple.Payload, bool, error) {
-	c, err := s.readAt(at, nil, nil)
+	c, err := s.readAt(at, nil)
 	if err != nil {
 		return tuple.Payload{}, false, err
 	}
@@ -62,7 +62,7 @@ func (c *cursor) find(position Position) (tuple.Payload, bool) {
 // in order of ID, expired ones included. Passes over different slots can run in parallel.
 func (s *Store) Anchors(side Side, anchorType string, slots ident.SlotSet, at tuple.Revision, visit func(ident.ID, *Edge) Step) error {
 	start := appendType(nil, side, anchorType)
-	c, err := s.readAt(at, start, past(bytes.Clone(start)))
+	c, err := s.readAt(at, within(start, past(bytes.Clone(start))))
 	if err != nil {
 		return err
 	}
@@ -139,7 +139,7 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 		}
 		from = past(bytes.Clone(after))
 	}
-	c, err := s.readAt(at, start, prefixEnd(start))
+	c, err := s.readAt(at, within(start, prefixEnd(start)))
 	if err != nil {
 		return err
 	}

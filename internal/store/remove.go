@@ -19,7 +19,7 @@ const sweepBatch = 16384
 func (s *Store) Drop(slots ident.SlotSet) error {
 	s.removeMu.Lock()
 	defer s.removeMu.Unlock()
-	c, err := s.read(0, rowsStart, rowsEnd)
+	c, err := s.read(0, within(rowsStart, rowsEnd))
 	if err != nil {
 		return err
 	}
@@ -94,7 +94,7 @@ func (s *Store) sweep(from []byte, below tuple.Revision, now tuple.Time, slots *
 	s.removeMu.Lock()
 	defer s.removeMu.Unlock()
 	// A Reset since the last batch has lowered Oldest.
-	c, err := s.read(min(below, s.Oldest()), from, rowsEnd)
+	c, err := s.read(min(below, s.Oldest()), within(from, rowsEnd))
 	if err != nil {
 		return nil, err
 	}

@@ -64,12 +64,16 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 		return s.shareTable(staged.tag, staged.Tables-1)
 	}}
 	var key []byte
-	_, err = receive(ctx, recv, func(position, value []byte) error {
+	noting := func() ([]byte, error) {
+		s.compactions.noteImport()
+		return recv()
+	}
+	_, err = receive(ctx, noting, func(position, value []byte) error {
 		if !isSound(position, value, &share.Slots) {
 			return errBadTransfer
 		}
 		key = appendVersion(append(key[:0], position...), staged.tag)
-		return tables.add(key, value)
+		return tables.addToColumn(key, value)
 	})
 	if err = cmp.Or(err, tables.finish()); err == nil {
 		err = s.failure.Check(s.writeManifest(staged))
@@ -92,7 +96,7 @@ func (s *Store) FindExisting(ctx context.Context, id ImportID, slots ident.SlotS
 	if share == nil || slots.Minus(share.Slots).Len() > 0 {
 		return nil, errNotStaged
 	}
-	c, err := s.readAt(at, nil, nil)
+	c, err := s.readAt(at, expectingNothing())
 	if err != nil {
 		return nil, err
 	}
@@ -170,7 +174,7 @@ func (s *Store) copyShare(share *stagedShare, slots ident.SlotSet, tables *table
 			if !slots.Has(anchorOf(key).Slot()) {
 				return nil
 			}
-			return tables.add(key, value)
+			return tables.addToColumn(key, value)
 		})
 		return errors.Join(err, tables.finish())
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/ident"
 )
 
 // tableWriter writes sorted rows as synced tables that Pebble can take in without rewriting them.
@@ -18,8 +21,42 @@ type tableWriter struct {
 	// newPath names each table.
 	newPath func() string
 	current *sstable.Writer
-	rows    int
-	paths   []string
+	// rows counts those of the current table.
+	rows  int
+	paths []string
+
+	// The column of the last row.
+	columnType []byte
+	column     ident.Slot
+}
+
+// Tables end where the anchor's type or the quarter of the slots changes, unless they would be tiny. The
+// tables of many imports then stack up in columns, which Pebble merges one by one, each in a single pass.
+// Tables that ended anywhere would overlap like bricks, and be merged a few layers at a time.
+const (
+	slotsInColumn = ident.Slots / 4
+	minTableRows  = 8192
+)
+
+// endColumn ends the current table if the key belongs to another column.
+func (w *tableWriter) endColumn(key []byte) error {
+	n := typeLen(key)
+	column := anchorOf(key).Slot() / slotsInColumn
+	if column == w.column && bytes.Equal(key[:n], w.columnType) {
+		return nil
+	}
+	if w.column, w.columnType = column, append(w.columnType[:0], key[:n]...); w.rows < minTableRows {
+		return nil
+	}
+	return w.finish()
+}
+
+// addToColumn is add for tables that Pebble will ingest.
+func (w *tableWriter) addToColumn(key, value []byte) error {
+	if err := w.endColumn(key); err != nil {
+		return err
+	}
+	return w.add(key, value)
 }
 
 func (w *tableWriter) add(key, value []byte) error {
@@ -49,7 +86,7 @@ func (w *tableWriter) finish() error {
 		return nil
 	}
 	err := w.current.Close()
-	w.current = nil
+	w.current, w.rows = nil, 0
 	return w.store.failure.Check(err)
 }
 

@@ -35,7 +35,7 @@ func (s *Store) commitTag(tag version, revision tuple.Revision) error {
 }
 
 func (s *Store) loadImports() error {
-	c, err := s.read(0, importTags.key(0), importTags.end())
+	c, err := s.read(0, within(importTags.key(0), importTags.end()))
 	if err != nil {
 		return err
 	}

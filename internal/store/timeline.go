@@ -31,7 +31,7 @@ func batchLen(encodedTimes []byte) uint64 {
 
 // TimeAt returns the log's time at a revision.
 func (s *Store) TimeAt(at tuple.Revision) (tuple.Time, error) {
-	c, err := s.readAt(at, times.key(uint64(at)), times.end())
+	c, err := s.readAt(at, within(times.key(uint64(at)), times.end()))
 	if err != nil {
 		return 0, err
 	}
@@ -102,7 +102,7 @@ func (s *Store) inForce(of series, at tuple.Revision) (tuple.Revision, []byte, e
 
 // latest returns the last entry of a series at or before a revision.
 func (s *Store) latest(of series, at tuple.Revision) (revision tuple.Revision, value []byte, _ error) {
-	c, err := s.read(0, of.key(0), of.key(uint64(at)+1))
+	c, err := s.read(0, within(of.key(0), of.key(uint64(at)+1)))
 	if err != nil {
 		return 0, nil, err
 	}

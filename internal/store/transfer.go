@@ -42,7 +42,7 @@ func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) erro
 }
 
 func (s *Store) export(ctx context.Context, lower, upper []byte, send func([]byte) error, fill func(*cursor, *frameWriter)) (Span, error) {
-	c, err := s.read(s.Applied(), lower, upper)
+	c, err := s.read(s.Applied(), within(lower, upper))
 	if err != nil {
 		return Span{}, err
 	}

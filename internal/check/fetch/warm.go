@@ -19,6 +19,8 @@ import (
 const (
 	// Warming waits until the cache has been left alone for quietTime, since every import empties it.
 	quietTime = 500 * time.Millisecond
+	// During a load, the rows of the next import arrive within loadGap of the last.
+	loadGap = 2 * time.Second
 	// Slots are read a few at a time, so that the log cannot move far during a read.
 	warmSlots = 4
 	// After warmEdges a reader lets checks and the log have the processor.
@@ -44,6 +46,10 @@ func (f *Fetcher) keepWarm() {
 			f.warming.Store(true)
 			quiet = time.After(quietTime)
 		case <-quiet:
+			if f.replica.Store().ImportedWithin(loadGap) {
+				quiet = time.After(quietTime)
+				continue
+			}
 			w := warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
 			if err := w.run(); err != nil && !errors.Is(err, errFull) {
 				quiet = time.After(quietTime)
