@@ -20,7 +20,7 @@ func (p *Placement) edit(change func(*Member) (keep bool), added ...Member) (*Pl
 	return New(members)
 }
 
-// Join adds a node to its cell's target table. If the node is a member already, Join records its addresses
+// Join adds a node to its cell's target table. If the node is a member already, Join records where it runs
 // and takes back any verdict that it has failed.
 func (p *Placement) Join(node Member) (*Placement, error) {
 	if old := p.Member(node.Name); old != nil {
@@ -30,15 +30,14 @@ func (p *Placement) Join(node Member) (*Placement, error) {
 	if region == nil {
 		region = &Region{}
 	}
-	neighbour := slices.IndexFunc(region.Members, func(m *Member) bool { return node.Machine != "" && m.Machine == node.Machine })
-	switch {
-	case node.Cell == AnyCell && neighbour >= 0:
-		node.Cell = region.Members[neighbour].Cell
-	case node.Cell == AnyCell:
+	if node.Cell == AnyCell {
 		node.Cell = region.neediestCell()
-	case neighbour >= 0 && region.Members[neighbour].Cell != node.Cell:
-		return nil, fmt.Errorf("machine %q already runs %s in cell %d; with a node in cell %d too, losing it could lose "+
-			"both of the region's copies of a slot", node.Machine, region.Members[neighbour].Name, region.Members[neighbour].Cell, node.Cell)
+		if neighbour := region.neighbour(node); neighbour != nil {
+			node.Cell = neighbour.Cell
+		}
+	}
+	if err := region.checkMachine(node); err != nil {
+		return nil, err
 	}
 	node.State = Joining
 	return p.edit(func(*Member) bool { return true }, node)
@@ -48,9 +47,14 @@ func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {
 	if old.Region != node.Region {
 		return nil, fmt.Errorf("region %q already has a node named %q: choose another name", old.Region, node.Name)
 	}
+	if node.Cell = old.Cell; node.Machine != old.Machine && node.Addr != old.Addr {
+		if err := p.Region(node.Region).checkMachine(node); err != nil {
+			return nil, err
+		}
+	}
 	return p.edit(func(m *Member) bool {
 		if m.Name == node.Name {
-			m.Addr, m.API = node.Addr, node.API
+			m.Machine, m.Addr, m.API = node.Machine, node.Addr, node.API
 			switch m.State {
 			case Failed:
 				m.State = Active
@@ -60,6 +64,25 @@ func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {
 		}
 		return true
 	})
+}
+
+// neighbour returns another member on the node's machine, or nil.
+func (r *Region) neighbour(node Member) *Member {
+	for _, m := range r.Members {
+		if node.Machine != "" && m.Machine == node.Machine && m.Name != node.Name {
+			return m
+		}
+	}
+	return nil
+}
+
+// checkMachine refuses to let the node's machine into a second cell.
+func (r *Region) checkMachine(node Member) error {
+	if other := r.neighbour(node); other != nil && other.Cell != node.Cell {
+		return fmt.Errorf("machine %q already runs %s in cell %d; with a node in cell %d too, losing it could lose "+
+			"both of the region's copies of a slot", node.Machine, other.Name, other.Cell, node.Cell)
+	}
+	return nil
 }
 
 // neediestCell returns a new cell until the region has two, and then the narrowest.

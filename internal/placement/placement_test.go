@@ -131,6 +131,9 @@ func TestAMachineStaysInOneCell(t *testing.T) {
 	if _, err := p.Join(Member{Name: "c", Region: "east", Machine: "m1", Cell: 1 - cellOf["m1"]}); err == nil {
 		t.Error("a machine was allowed into a second cell")
 	}
+	if _, err := p.Join(Member{Name: "n-0", Region: "east", Machine: "m1", Addr: "moved"}); err == nil {
+		t.Error("a node was allowed to move to a machine of another cell")
+	}
 }
 
 func TestRefusals(t *testing.T) {

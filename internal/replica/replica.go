@@ -146,11 +146,11 @@ func (r *Replica) AwaitRoutes(ctx context.Context, known *Routes) (*Routes, erro
 	return r.Routes(), err
 }
 
-// Ready reports whether the node can answer: it is fresh, and either has its slots or has others to ask.
+// Ready reports whether clients should use the node: it is a fresh member, and has every slot or others to ask.
 func (r *Replica) Ready() bool {
 	if !r.Fresh() || r.store.Err() != nil {
 		return false
 	}
 	routes := r.Routes()
-	return len(routes.Placement.Members()) > 1 || routes.served == ident.AllSlots()
+	return routes.Placement.Member(routes.Self.Name) != nil && (len(routes.Placement.Members()) > 1 || routes.served == ident.AllSlots())
 }

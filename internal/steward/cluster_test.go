@@ -2,6 +2,7 @@ package steward_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -237,5 +238,23 @@ func TestImportsDuringAMove(t *testing.T) {
 		c.AwaitSettled()
 		ledger.Import(11_000) // The sources still linger on the slots that moved.
 		ledger.Verify(joiner)
+	})
+}
+
+func TestManyNodesJoinAtOnce(t *testing.T) {
+	options := testcluster.Options{Regions: 3, Delays: true}
+	simulate(t, options, func(t *testing.T, c *testcluster.Cluster, ledger *testcluster.Ledger) {
+		start := time.Now()
+		for i := range 12 {
+			c.AddNode(fmt.Sprint("joiner-", i), c.Nodes[i%3].Region, placement.AnyCell)
+		}
+		c.AwaitSettled()
+		t.Log("settled after", time.Since(start))
+		for _, region := range placementOf(c).Regions() {
+			if len(region.Members) != 5 || len(region.Cells) != 2 || len(region.Cells[0].Members) != 3 {
+				t.Errorf("%s has %d nodes in %d cells", region.Name, len(region.Members), len(region.Cells))
+			}
+		}
+		ledger.Verify(c.Nodes[len(c.Nodes)-3:]...)
 	})
 }
