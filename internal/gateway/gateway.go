@@ -5,10 +5,7 @@
 package gateway
 
 import (
-	"bufio"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -17,6 +14,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 const healthPath = "/healthz"
@@ -37,7 +35,8 @@ type Config struct {
 func New(cfg Config) http.Handler {
 	conn := newLoopback()
 	cfg.Register(conn)
-	mux := runtime.NewServeMux(runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)))
+	codec := newMarshaler(apiFiles()...)
+	mux := runtime.NewServeMux(runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)), runtime.WithMarshalerOption(runtime.MIMEWildcard, codec))
 	ctx := context.Background() // Registering uses no context, and cannot fail for a client.
 	_ = v1.RegisterPermissionsServiceHandlerClient(ctx, mux, v1.NewPermissionsServiceClient(conn))
 	_ = v1.RegisterSchemaServiceHandlerClient(ctx, mux, v1.NewSchemaServiceClient(conn))
@@ -47,8 +46,7 @@ func New(cfg Config) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != healthPath {
 			if err := cfg.Authenticate(r.Header.Get("Authorization")); err != nil {
-				_, marshaler := runtime.MarshalerForRequest(mux, r)
-				runtime.HTTPError(r.Context(), mux, marshaler, w, r, err)
+				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return
 			}
 		}
@@ -56,68 +54,13 @@ func New(cfg Config) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 		r.Body = io.NopCloser(withoutBOM(x))
 		mux.ServeHTTP(x, r)
-		_ = x.control.SetWriteDeadline(time.Now().Add(cfg.IdleTimeout)) // For what is still buffered.
+		_ = x.drain() // Nobody is left to tell.
 	})
 }
 
-// exchange stands between grpc-gateway and one request's body and response. It bounds what the client
-// may send and how long it may stall. It also holds back the flush that follows each streamed message
-// until the next one is not ready, so that a long stream is not one system call a row.
-type exchange struct {
-	http.ResponseWriter
-	control *http.ResponseController
-	body    io.Reader
-	cfg     *Config
-
-	// messageBytes counts what was read since the last whole message.
-	messageBytes int64
-	unflushed    bool
-}
-
-type exchangeKey struct{}
-
-func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
-
-func (x *exchange) Read(p []byte) (int, error) {
-	if x.messageBytes > x.cfg.MaxMessageBytes {
-		return 0, fmt.Errorf("a message is larger than the limit of %d bytes", x.cfg.MaxMessageBytes)
+func apiFiles() []protoreflect.FileDescriptor {
+	return []protoreflect.FileDescriptor{
+		v1.File_authzed_api_v1_permission_service_proto, v1.File_authzed_api_v1_schema_service_proto,
+		v1.File_authzed_api_v1_watch_service_proto, v1.File_authzed_api_v1_experimental_service_proto,
 	}
-	// Deadlines fail only where the transport has none. One left set would end a long response.
-	_ = x.control.SetReadDeadline(time.Now().Add(x.cfg.IdleTimeout))
-	n, err := x.body.Read(p)
-	if err == nil || errors.Is(err, io.EOF) {
-		_ = x.control.SetReadDeadline(time.Time{})
-	}
-	x.messageBytes += int64(n)
-	return n, err
-}
-
-func (x *exchange) Write(p []byte) (int, error) {
-	_ = x.control.SetWriteDeadline(time.Now().Add(x.cfg.IdleTimeout))
-	return x.ResponseWriter.Write(p)
-}
-
-// Flush only notes that there is something to flush.
-func (x *exchange) Flush() { x.unflushed = true }
-
-// pause sends what has been written, before a wait for more.
-func (x *exchange) pause() error {
-	if !x.unflushed {
-		return nil
-	}
-	x.unflushed = false
-	err := x.control.Flush()
-	_ = x.control.SetWriteDeadline(time.Time{})
-	return err
-}
-
-// withoutBOM drops the byte order mark that some editors put at the start of a JSON file.
-func withoutBOM(body io.Reader) io.Reader {
-	const mark = "\ufeff"
-	buffered := bufio.NewReaderSize(body, len(mark))
-	start, err := buffered.Peek(len(mark))
-	if err == nil && string(start) == mark {
-		_, _ = buffered.Discard(len(mark)) // They are buffered.
-	}
-	return buffered
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -11,8 +12,13 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// queuedReplies lets a handler run ahead of the JSON encoder. A reply may be a few megabytes.
-const queuedReplies = 16
+// queueLength is how many replies a method's handler may run ahead of the JSON encoder.
+func queueLength(method string) int {
+	if strings.Contains(method, "Export") || strings.Contains(method, "Watch") {
+		return 16 // Each may be a few megabytes.
+	}
+	return 256
+}
 
 // stream is one streaming call, whose handler runs on its own goroutine until it returns or the HTTP request ends.
 type stream struct {
@@ -33,7 +39,7 @@ type stream struct {
 func startStream(ctx context.Context, method string, handler func(grpc.ServerStream) error) clientEnd {
 	s := &stream{
 		call: &call{method: method}, exchange: exchangeOf(ctx),
-		requests: make(chan any, 1), replies: make(chan any, queuedReplies), begun: make(chan struct{}),
+		requests: make(chan any, 1), replies: make(chan any, queueLength(method)), begun: make(chan struct{}),
 	}
 	s.closeRequests = sync.OnceFunc(func() { close(s.requests) })
 	s.begin = sync.OnceFunc(func() { close(s.begun) })
