@@ -143,8 +143,8 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 	if err != nil {
 		return err
 	}
-	c.slots = &slots
-	side, _ := scanSide(f)
+	side, anchor := scanSide(f)
+	c.slots, c.oneAnchor = &slots, anchor.ID != "" && slots.Has(anchorOf(start).Slot())
 	for c.seek(from); ctx.Err() == nil && c.next(); {
 		if !c.edge.mayMatch(side, &f) {
 			continue
