@@ -45,7 +45,7 @@ func newServeCommand() *cobra.Command {
 // registerServingFlags adds the flags of every command that serves clients.
 func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 	flags := cmd.Flags()
-	flags.StringVar(&file.Clients.Key, "key", "", "read-write key for clients (default $"+keyVariable+")")
+	flags.StringVar(&file.Clients.Key, "key", "", "read-write key for clients (default $"+keyVariable+", unless there are --keys)")
 	flags.StringVar(&file.Clients.Keys, "keys", "", "`FILE` of named keys, which may change while the node runs")
 	flags.StringVar(&file.Clients.TLSCert, "tls-cert", "", "PEM `FILE` of the certificate for clients, which may change too")
 	flags.StringVar(&file.Clients.TLSKey, "tls-key", "", "PEM `FILE` of its private key")
@@ -57,9 +57,12 @@ func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 func runNode(
 	ctx context.Context, start func(node.Config) (*node.Node, error), c node.Config, listen string, file config.Cluster,
 ) (err error) {
-	key := strings.TrimSpace(cmp.Or(file.Clients.Key, os.Getenv(keyVariable)))
+	key := strings.TrimSpace(file.Clients.Key)
+	// Beside a key file, the variable is the operator's own key for other commands, and must stay revocable.
 	if key == "" && file.Clients.Keys == "" {
-		return errors.New("clients need a key: pass --key or --keys, or set " + keyVariable)
+		if key = strings.TrimSpace(os.Getenv(keyVariable)); key == "" {
+			return errors.New("clients need a key: pass --key or --keys, or set " + keyVariable)
+		}
 	}
 	if c.Keys, err = auth.NewKeyring(key, file.Clients.Keys); err != nil {
 		return err
