@@ -10,7 +10,9 @@ groups:
           summary: Too few voters work, so writes fail and nodes refuse checks.
 
       - alert: PembaRegionNotServing
-        expr: max by (region) (pemba_serving * on (instance) group_left (region) pemba_node_info) == 0
+        expr: >
+          count by (region) (last_over_time(pemba_node_info[6h]))
+          unless count by (region) (pemba_node_info and on (instance) pemba_serving == 1)
         for: 30s
         labels: {severity: critical}
         annotations:

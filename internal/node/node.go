@@ -65,11 +65,15 @@ type Node struct {
 }
 
 // Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
-func Start(c Config) (*Node, error) { return (&Node{process: newProcess()}).start(c) }
+func Start(c Config) (*Node, error) { return (&Node{process: newProcess()}).start(c, 0) }
 
-func (n *Node) start(c Config) (*Node, error) {
+// start leaves clients in the listener's queue until the node can answer, or the given time has passed.
+func (n *Node) start(c Config, hold time.Duration) (*Node, error) {
 	if err := n.assemble(c); err != nil {
 		return nil, errors.Join(err, c.Listener.Close(), n.Close())
+	}
+	for end := time.Now().Add(hold); time.Now().Before(end) && !n.API.Serving() && n.ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
 	}
 	n.serve(c.Listener)
 	return n, nil

@@ -2,11 +2,15 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/voter"
 )
+
+// singleStart is how long a single node keeps its first clients waiting, since they have no other node to try.
+const singleStart = 3 * time.Second
 
 // StartSingle starts a whole cluster of one voter and one node in this process. They meet on a network
 // in memory, so only the listener takes a port. It sets the config's members and network itself.
@@ -28,5 +32,5 @@ func StartSingle(c Config) (*Node, error) {
 	n := &Node{process: newProcess()}
 	n.own(v.Close)
 	n.failWith(v.Done(), v.Err)
-	return n.start(c)
+	return n.start(c, singleStart)
 }

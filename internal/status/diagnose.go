@@ -83,6 +83,8 @@ func diagnose(r *Report) []string {
 
 func diagnoseLog(r *Report) []string {
 	problems := []string{}
+	var reasons []string
+	idle := map[string][]string{} // the voters that give each reason
 	voters, serving := 0, 0
 	for _, region := range r.Regions {
 		v := region.Voter
@@ -94,16 +96,22 @@ func diagnoseLog(r *Report) []string {
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
 		case !v.Serving:
-			problems = append(problems, fmt.Sprintf("Voter %s does not vote: %s.", v.Name, strings.TrimSuffix(v.Problem, ".")))
+			reason := strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1)
+			if idle[reason] = append(idle[reason], v.Name); len(idle[reason]) == 1 {
+				reasons = append(reasons, reason)
+			}
 		default:
 			serving++
 		}
 	}
+	for _, reason := range reasons {
+		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(idle[reason]), reason))
+	}
 	var summary string
 	switch majority := voters/2 + 1; {
 	case serving < majority:
-		summary = fmt.Sprintf("%s reaches %d working voters of %d, and the log needs %d. Unless it is the one cut off, "+
-			"writes fail and every node refuses checks.", r.SeenFrom, serving, voters, majority)
+		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
+			"writes fail and every node refuses checks.", serving, voters, majority, r.SeenFrom)
 	case r.Leader == "":
 		summary = "The log has no leader. Writes wait for the election, which takes a few seconds."
 	case serving == majority && serving < voters:

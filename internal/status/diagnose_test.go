@@ -41,9 +41,14 @@ func TestDiagnose(t *testing.T) {
 		"one voter":    {loseVoters(1), []string{"e-log does not answer"}},
 		"two voters":   {loseVoters(2), []string{"losing one more", "d-log", "e-log"}},
 		"three voters": {loseVoters(3), []string{"the log needs 3", "c-log", "d-log", "e-log"}},
-		"an election":  {func(r *Report) { r.Leader = "" }, []string{"no leader"}},
-		"many nodes":   {loseNodes(7), []string{"b-5 and 2 more: No answer"}},
-		"a region":     {loseNodes(8), []string{"No node of b"}},
+		"one reason twice": {func(r *Report) {
+			for _, region := range r.Regions[3:] {
+				region.Voter.Serving, region.Voter.Problem = false, "voter "+region.Voter.Name+" has restarted"
+			}
+		}, []string{"losing one more", "d-log, e-log: Not voting, as the voter has restarted"}},
+		"an election": {func(r *Report) { r.Leader = "" }, []string{"no leader"}},
+		"many nodes":  {loseNodes(7), []string{"b-5 and 2 more: No answer"}},
+		"a region":    {loseNodes(8), []string{"No node of b"}},
 		"worst first": {func(r *Report) {
 			r.Regions[0].Nodes[0].LagMillis = 3000
 			r.Regions[2].Nodes[0].FreeBytes = 1
