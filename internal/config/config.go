@@ -77,12 +77,13 @@ func Load(path string) (Cluster, error) {
 	if err != nil {
 		return c, err
 	}
+	text = bytes.ReplaceAll(text, []byte("\u00a0"), []byte(" ")) // as pasted from a web page
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	if err := decoder.Decode(&c); errors.Is(err, io.EOF) {
 		return c, fmt.Errorf("%s is empty", path)
 	} else if err != nil {
-		return c, fmt.Errorf("%s: %w", path, err)
+		return c, fmt.Errorf("%s: %w%s", path, err, hint(text))
 	}
 	for _, p := range []*string{&c.Data, &c.Credentials, &c.Clients.Keys, &c.Clients.TLSCert, &c.Clients.TLSKey} {
 		if *p != "" && !filepath.IsAbs(*p) {
@@ -90,6 +91,19 @@ func Load(path string) (Cluster, error) {
 		}
 	}
 	return c, nil
+}
+
+// hint names the common causes that YAML's own errors do not.
+func hint(text []byte) string {
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		switch line = bytes.TrimLeft(line, " "); {
+		case bytes.HasPrefix(line, []byte("\t")):
+			return fmt.Sprintf("; line %d is indented with a tab, and YAML needs spaces", i+1)
+		case bytes.HasPrefix(line, []byte("```")):
+			return fmt.Sprintf("; line %d is a Markdown fence, so remove it", i+1)
+		}
+	}
+	return ""
 }
 
 // Save writes a config file that only its owner can read, since it may hold a key.

@@ -48,6 +48,7 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 		"byte order mark": "\ufeff" + sample,
 		"blank lines":     "\n" + strings.ReplaceAll(sample, "\n", "\n\n"),
 		"trailing spaces": strings.ReplaceAll(sample, "\n", " \t\n"),
+		"no-break spaces": strings.ReplaceAll(sample, " ", "\u00a0"),
 		"no last newline": strings.TrimSpace(sample),
 	} {
 		if got, err := load(t, dir, text); err != nil || !reflect.DeepEqual(got, want) {
@@ -60,6 +61,8 @@ func TestMistakesAreNamed(t *testing.T) {
 	for _, c := range []struct{ old, mistake, want string }{
 		{sample, "", "is empty"},
 		{"memory", "memroy", "line 3: field memroy"},
+		{"  key", "\tkey", "line 5 is indented with a tab"},
+		{"data", "```yaml\ndata", "line 1 is a Markdown fence"},
 		{"1.5 GiB", "4096", "not a size"},
 		{"east-1", "east-log", "two processes are named"},
 		{"east-1", "../up", "name of a folder"},
