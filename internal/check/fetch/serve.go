@@ -174,12 +174,12 @@ func (out *responder) bundle(view *resident.View) {
 	}
 }
 
-// keep fetches a list in the background, if there is room to keep it.
-func (f *Fetcher) keep(name *list.Name, view *resident.View) {
-	if view.Usage().CanKeep {
-		kept, snapshot := *view, *view.Snapshot // The session reuses its snapshot.
-		kept.Snapshot = &snapshot
-		f.start(name, &kept, true, nil)
+// keep fetches a list in the background, if it is missing at the head and there is room to keep it.
+// At an older view a list may be missing for ever, and the owners of a cycle would ask each other for it without end.
+func (f *Fetcher) keep(name *list.Name, asked *resident.View) {
+	head := f.cache.View(f.replica.Head())
+	if _, held := head.Get(name.Key()); !held && head.Plan == asked.Plan && head.Usage().CanKeep {
+		f.start(name, &head, true, nil)
 	}
 }
 
