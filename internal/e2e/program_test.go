@@ -109,13 +109,14 @@ func startLocal(t *testing.T, dir string, args ...string) (*program, *local.Mani
 	return p, manifest
 }
 
-// freePorts returns the first of 1,000 ports. It keeps a listener on the port before them, so that
-// other runs of these tests on the machine choose other ranges.
+// freePorts returns a base port for a few ports, or for a small local cluster. Those use three short runs
+// of their 1,000 ports, so that they can interleave. It keeps a listener on the port before the
+// base, so that other tests on the machine choose another.
 func freePorts(t *testing.T) int {
 	t.Helper()
-	const first, ranges = 28000, 4
+	const first, stride, ranges = 31000, 30, 16
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		base := first + 1001*rand.IntN(ranges)
+		base := first + stride*rand.IntN(ranges)
 		if claim, err := net.Listen("tcp", loopback(base-1)); err == nil {
 			t.Cleanup(func() { claim.Close() })
 			return base
