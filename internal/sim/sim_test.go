@@ -94,12 +94,27 @@ func (w *world) startCluster() {
 }
 
 func (w *world) fillable(fs vfs.FS, name string) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if full := w.fullDisk.Load(); full != nil && *full == name && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
 		}
 		return nil
-	}))
+	})
+	return failingFS{errorfs.Wrap(fs, injector), injector}
+}
+
+// failingFS makes recycled journal files fail too, which errorfs leaves alone.
+type failingFS struct {
+	vfs.FS
+	injector errorfs.Injector
+}
+
+func (fs failingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(from, to, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(file, fs.injector), nil
 }
 
 // note adds a line to the story that is printed if the seed fails.
