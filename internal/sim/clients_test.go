@@ -228,7 +228,7 @@ func (w *world) checkSomething(random *rand.Rand, client *testcluster.Client) {
 	case kind < 7:
 		op.consistency = wire.Latest()
 	}
-	w.check(op, client, between(random, 200*time.Millisecond, 2*time.Second))
+	w.check(op, client, pick(random, 200*time.Millisecond, time.Second, 6*time.Second)) // The last outlasts the service's own limits.
 }
 
 func (w *world) check(op *check, client *testcluster.Client, timeout time.Duration) {
