@@ -109,6 +109,7 @@ func (check *Check) query() (checkstream.Query, error) {
 type call struct {
 	ctx      context.Context
 	query    checkstream.Query
+	hash     uint64 // of the resource
 	expires  time.Time
 	refusals int
 	done     func(Result, error)
@@ -126,7 +127,15 @@ func (c *Client) send(k *call) {
 		return
 	}
 	routes := c.routes.Load()
-	for l := range routes.preferred(routes.owner(k.query.Resource), k.refusals) {
+	k.hash = c.slots.hash(k.query.Resource)
+	first := int(k.hash >> 33)
+	if routes.sharded {
+		slot, known := c.slots.get(k.hash)
+		if k.query.WantsSlot = !known; known {
+			first = routes.owner(first, slot)
+		}
+	}
+	for l := range routes.preferred(first, k.refusals) {
 		if l.enqueue(k) {
 			return
 		}
@@ -167,6 +176,9 @@ func (c *Client) gaveUp(err error) error {
 
 // settle ends a call with its reply, or tries elsewhere after a refusal.
 func (c *Client) settle(k *call, r *checkstream.Reply) {
+	if r.HasSlot {
+		c.slots.put(k.hash, r.Slot)
+	}
 	if r.Outcome != checkstream.Failed {
 		c.finish(k, Result{Allowed: r.Outcome == checkstream.Allowed, Missing: r.Missing, Token: Token(r.Token)}, nil)
 	} else if k.refusals++; r.Code == codes.Unavailable && k.refusals < maxRefusals {

@@ -48,6 +48,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	routes   atomic.Pointer[routes]
+	slots    slots
 	inFlight atomic.Int32
 	// trouble is why a node last could not be used.
 	trouble atomic.Pointer[error]
@@ -68,7 +69,7 @@ func New(config Config) (*Client, error) {
 	case config.Plaintext && config.TLS != nil:
 		return nil, errors.New("pemba: set either TLS or Plaintext")
 	}
-	c := &Client{config: config, nodes: map[string]*node{}, directory: newDirectory()}
+	c := &Client{config: config, nodes: map[string]*node{}, directory: newDirectory(), slots: newSlots()}
 	c.config.Endpoints = nil
 	for _, endpoint := range config.Endpoints {
 		endpoint = strings.TrimSpace(endpoint)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/wire"
 )
@@ -143,6 +144,26 @@ func TestEachCheckOfABatchHasItsOwnAnswer(t *testing.T) {
 		time.Sleep(time.Minute) // Longer than a node lets a stream idle.
 		if result, err := c.Check(t.Context(), view(0)); !result.Allowed {
 			t.Errorf("after idling: %v", err)
+		}
+	})
+}
+
+func TestARepeatedResourceGoesToItsOwner(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 4, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		for doc := range docs {
+			check := func() {
+				if _, err := c.Check(t.Context(), view(doc)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			check()
+			replica := cluster.Nodes[0].Node.Replica
+			name := replica.Routes().Owners(ident.Of(replica.Cluster(), "doc", fmt.Sprint(doc)).Slot())[0].Name
+			owner := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(p *testcluster.Process) bool { return p.Name == name })]
+			before := owner.Node.Meter.Totals().ByRounds
+			if check(); owner.Node.Meter.Totals().ByRounds == before {
+				t.Errorf("the second check of doc %d did not go to %s", doc, name)
+			}
 		}
 	})
 }

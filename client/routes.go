@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"hash/fnv"
 	"iter"
 	"math/rand/v2"
 	"slices"
 
 	"quillhouse.example/pemba/internal/checkstream"
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/placement"
-	"quillhouse.example/pemba/internal/tuple"
 )
 
 // A client's streams stay few in any cluster.
@@ -38,8 +37,13 @@ func newDirectory() directory { return directory{seed: rand.IntN(1 << 20)} }
 
 // routes ranks the nodes that a client uses. It is immutable.
 type routes struct {
-	// cell shares the checks, spares are the rest of the home region, and far are elsewhere or unknown.
-	cell, spares, far []*node
+	// usual share the checks, spares are the rest of the home region, and far are elsewhere or unknown.
+	usual, spares, far []*node
+	// tables are those of the usual nodes' cells, and places finds their members among those nodes.
+	tables []*placement.Table
+	places map[*placement.Member]int
+	// sharded is set if some node lacks some slot.
+	sharded bool
 }
 
 // learn takes in a node's directory.
@@ -76,7 +80,17 @@ func (c *Client) reroute() (err error) {
 		return nil
 	}
 	home := c.home()
-	cell, spares, far := c.directory.choose(home)
+	next := &routes{tables: c.directory.tables(home), places: map[*placement.Member]int{}}
+	var usual []string
+	for _, table := range next.tables {
+		next.sharded = next.sharded || len(table.Members()) > 1
+		for _, m := range table.Members() {
+			if next.places[m] = len(usual); c.directory.reaches(m) {
+				usual = append(usual, m.API)
+			}
+		}
+	}
+	spares, far := c.directory.others(home, usual)
 	for _, addr := range c.config.Endpoints {
 		if n := c.nodes[addr]; n != nil && home != "" && n.region == home {
 			spares = append(spares, addr)
@@ -95,8 +109,7 @@ func (c *Client) reroute() (err error) {
 		}
 		return nodes
 	}
-	next := &routes{cell: use(cell), spares: use(spares), far: use(far)}
-	if err != nil {
+	if next.usual, next.spares, next.far = use(usual), use(spares), use(far); err != nil {
 		return err
 	}
 	c.routes.Store(next)
@@ -133,32 +146,44 @@ func (c *Client) nodeAt(addr string) (*node, error) {
 	return n, nil
 }
 
-// choose returns the addresses for each rank of routes.
-func (d *directory) choose(home string) (cell, spares, far []string) {
-	if d.placement == nil {
-		return nil, nil, nil
+// tables returns those of the cells that this client uses at home.
+func (d *directory) tables(home string) (tables []*placement.Table) {
+	if d.placement == nil || d.placement.Region(home) == nil {
+		return nil
 	}
-	for _, region := range d.placement.Regions() {
-		if region.Name != home {
-			far = append(far, d.some(d.addrs(region.Members), sparesInRegion)...)
-			continue
+	cells := d.placement.Region(home).Cells
+	for i, nodes := 0, 0; i < len(cells) && nodes < wantedNodes; i++ {
+		if table := cells[(d.seed+i)%len(cells)].Current(); len(table.Members()) > 0 {
+			tables, nodes = append(tables, table), nodes+len(table.Members())
 		}
-		for i := 0; i < len(region.Cells) && len(cell) < wantedNodes; i++ {
-			cell = append(cell, d.addrs(region.Cells[(d.seed+i)%len(region.Cells)].Current().Members())...)
-		}
-		spares = d.some(slices.DeleteFunc(d.addrs(region.Members), func(addr string) bool { return slices.Contains(cell, addr) }), sparesAtHome)
 	}
-	return cell, spares, far
+	return tables
 }
 
-// addrs leaves out addresses that would name this machine rather than the node's.
-func (d *directory) addrs(members []*placement.Member) (addrs []string) {
-	for _, m := range members {
-		if m.API != "" && m.State != placement.Out && (d.viaLoopback || !isLoopback(m.API)) {
-			addrs = append(addrs, m.API)
+// others returns the addresses to turn to when the usual ones fail.
+func (d *directory) others(home string, usual []string) (spares, far []string) {
+	if d.placement == nil {
+		return nil, nil
+	}
+	for _, region := range d.placement.Regions() {
+		var addrs []string
+		for _, m := range region.Members {
+			if d.reaches(m) && !slices.Contains(usual, m.API) {
+				addrs = append(addrs, m.API)
+			}
+		}
+		if region.Name == home {
+			spares = d.some(addrs, sparesAtHome)
+		} else {
+			far = append(far, d.some(addrs, sparesInRegion)...)
 		}
 	}
-	return addrs
+	return spares, far
+}
+
+// reaches is false for an address that would name this machine rather than the member's.
+func (d *directory) reaches(m *placement.Member) bool {
+	return m.API != "" && m.State != placement.Out && (d.viaLoopback || !isLoopback(m.API))
 }
 
 // some returns a few addresses from all along a list, and so from different cells.
@@ -170,18 +195,16 @@ func (d *directory) some(addrs []string, count int) (chosen []string) {
 	return chosen
 }
 
-// owner returns the place in the cell of the node that should get the checks of a resource.
-func (r *routes) owner(resource tuple.Object) int {
-	hash := fnv.New32a()
-	_, _ = hash.Write([]byte(resource.ID))
-	return int(hash.Sum32() >> 4)
+// owner returns the place among the usual nodes of a slot's owner, in the cell that a number picks.
+func (r *routes) owner(pick int, slot ident.Slot) int {
+	return r.places[r.tables[pick%len(r.tables)].Owner(slot)]
 }
 
 // preferred yields the links that are up, best first. Each refusal moves the start one rank further away.
 func (r *routes) preferred(first, refusals int) iter.Seq[*link] {
 	return func(yield func(*link) bool) {
 		for rank := range 3 {
-			nodes, start := r.cell, first+refusals
+			nodes, start := r.usual, first+refusals
 			switch (rank + refusals) % 3 {
 			case 1:
 				nodes = r.spares

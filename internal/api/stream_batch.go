@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/checkstream"
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/token"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/wire"
@@ -20,6 +21,14 @@ type streamBatch struct {
 	arrived time.Time
 	// token names the snapshot of the checks that could start at once.
 	token string
+	asked []asked
+}
+
+// asked is what a reply needs from its query.
+type asked struct {
+	id      uint64
+	slot    ident.Slot
+	hasSlot bool
 }
 
 // startBatch starts the valid checks that need not wait at the node's head, without a goroutine.
@@ -37,33 +46,37 @@ func (c *checkStream) startBatch(message []byte) error {
 	fresh := c.Replica.Fresh()
 	head := c.Replica.Head()
 	b := &streamBatch{checkStream: c, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
+	b.asked = make([]asked, len(c.queries))
 	batch := c.Checker.NewBatch()
 	defer batch.Flush()
 	for i := range c.queries {
 		q := &c.queries[i]
+		if b.asked[i] = (asked{id: q.ID, hasSlot: q.WantsSlot}); q.WantsSlot {
+			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
+		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
 		if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
 			request := requestOf(&item, c.client)
-			batch.Start(head, &request, b, int(q.ID))
+			batch.Start(head, &request, b, i)
 		} else {
-			go b.checkSlowly(*q)
+			go b.checkSlowly(i, *q)
 		}
 	}
 	return nil
 }
 
-// Checked takes the outcome of the query whose id is the tag.
-func (b *streamBatch) Checked(tag int, o check.Outcome) {
+// Checked takes the outcome of a query.
+func (b *streamBatch) Checked(i int, o check.Outcome) {
 	b.count(&o)
-	b.answer(uint64(tag), permissionshipOf(o.Answer), o.Missing, b.token, o.Err)
+	b.answer(b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err)
 }
 
-func (b *streamBatch) checkSlowly(q checkstream.Query) {
+func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
 	var response *v1.CheckPermissionResponse
 	var err error
 	defer func() {
 		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
-		b.answer(q.ID, response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
+		b.answer(b.asked[i], response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()
 	defer b.finish(checkstream.Method, &err)
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
@@ -78,12 +91,12 @@ func (b *streamBatch) checkSlowly(q checkstream.Query) {
 	}
 }
 
-func (b *streamBatch) answer(id uint64, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) {
-	r := checkstream.Reply{ID: id, Outcome: checkstream.Denied, Token: at}
+func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) {
+	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
 	switch {
 	case err != nil:
 		status := statusOf(err)
-		r = checkstream.Reply{ID: id, Code: status.Code(), Message: status.Message()}
+		r = checkstream.Reply{ID: to.id, Code: status.Code(), Message: status.Message()}
 		for _, detail := range status.Details() {
 			if info, ok := detail.(*errdetails.ErrorInfo); ok {
 				r.Reason = strings.TrimPrefix(info.GetReason(), "ERROR_REASON_")

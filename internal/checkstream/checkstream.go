@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -44,15 +45,28 @@ type Query struct {
 	FullyConsistent bool
 	// Context is a marshalled google.protobuf.Struct, or empty.
 	Context string
+	// WantsSlot asks where the resource is kept, so that its later checks can go straight to its owner.
+	WantsSlot bool
+}
+
+// The flags of a query, and the one that a reply may add to its outcome.
+const (
+	fullyConsistent = 1 << iota
+	wantsSlot
+	hasSlot = 0x80
+)
+
+func flag(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
 }
 
 // AppendQuery appends a query to a client's message.
 func AppendQuery(b []byte, q *Query) []byte {
-	var full byte
-	if q.FullyConsistent {
-		full = 1
-	}
-	b = tuple.AppendKey(append(binary.AppendUvarint(b, q.ID), full), q.Key)
+	flags := flag(q.FullyConsistent, fullyConsistent) | flag(q.WantsSlot, wantsSlot)
+	b = tuple.AppendKey(append(binary.AppendUvarint(b, q.ID), flags), q.Key)
 	return tuple.AppendString(tuple.AppendString(b, q.Token), q.Context)
 }
 
@@ -61,9 +75,10 @@ func ReadQueries(message []byte, visit func(*Query)) error {
 	var q Query
 	for d := tuple.NewDecoder(string(message)); d.Len() > 0; visit(&q) {
 		q.ID = d.Uvarint()
-		full := d.Byte()
-		q.FullyConsistent, q.Key, q.Token, q.Context = full == 1, d.Key(), d.Text(), d.Text()
-		if d.Err() != nil || full > 1 {
+		flags := d.Byte()
+		q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
+		q.Key, q.Token, q.Context = d.Key(), d.Text(), d.Text()
+		if d.Err() != nil || flags&^(fullyConsistent|wantsSlot) != 0 {
 			return ErrMalformed
 		}
 	}
@@ -88,6 +103,9 @@ const (
 type Reply struct {
 	ID      uint64
 	Outcome Outcome
+	// Slot is the resource's, if HasSlot.
+	Slot    ident.Slot
+	HasSlot bool
 	// Token names the snapshot that answered. A node may leave it empty to repeat the message's last one.
 	Token   string
 	Missing []string
@@ -98,7 +116,10 @@ type Reply struct {
 
 // AppendReply appends a reply to a node's message, which begins with RepliesFollow.
 func AppendReply(b []byte, r *Reply) []byte {
-	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome))
+	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot))
+	if r.HasSlot {
+		b = binary.AppendUvarint(b, uint64(r.Slot))
+	}
 	if r.Outcome == Failed {
 		return tuple.AppendString(tuple.AppendString(append(b, byte(r.Code)), r.Reason), r.Message)
 	}
@@ -117,7 +138,10 @@ func ReadReplies(body []byte, visit func(*Reply)) error {
 	var r Reply
 	var token string
 	for d := tuple.NewDecoder(string(body)); d.Len() > 0; visit(&r) {
-		r = Reply{ID: d.Uvarint(), Outcome: Outcome(d.Byte())}
+		id, outcome := d.Uvarint(), d.Byte()
+		if r = (Reply{ID: id, Outcome: Outcome(outcome &^ hasSlot), HasSlot: outcome&hasSlot != 0}); r.HasSlot {
+			r.Slot = ident.Slot(d.Uvarint() % ident.Slots)
+		}
 		if r.Outcome == Failed {
 			r.Code, r.Reason, r.Message = codes.Code(d.Byte()), d.Text(), d.Text()
 		} else if r.Token = d.Text(); r.Token == "" {
