@@ -164,6 +164,7 @@ func (s *Server) propose(ctx context.Context, req request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
+	s.holdAcknowledgement(ctx)
 	return reply{Revision: revision}, nil
 }
 
