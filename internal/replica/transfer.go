@@ -20,7 +20,7 @@ const exportService = "replica.export"
 
 const (
 	exportBytesPerSecond = 48 << 20
-	exportBurstBytes     = 4 << 20
+	exportBurstBytes     = 512 << 10
 	// connectTimeout is how long a receiver waits to learn whether a peer is there.
 	connectTimeout = 2 * time.Second
 	// stallTimeout ends a transfer from a peer that is alive but sends nothing, as with a hung disk.
