@@ -157,10 +157,7 @@ func treeMessage(tree *lookup.Tree) *v1.PermissionRelationshipTree {
 	case schema.OpExclude:
 		set.Operation = v1.AlgebraicSubjectSet_OPERATION_EXCLUSION
 	default:
-		leaf := &v1.DirectSubjectSet{}
-		for _, subject := range tree.Subjects {
-			leaf.Subjects = append(leaf.Subjects, wire.Subject(subject))
-		}
+		leaf := &v1.DirectSubjectSet{Subjects: wire.Subjects(tree.Subjects)}
 		message.TreeType = &v1.PermissionRelationshipTree_Leaf{Leaf: leaf}
 		return message
 	}

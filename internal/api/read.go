@@ -13,8 +13,12 @@ import (
 	"quillhouse.example/pemba/internal/wire"
 )
 
-// scanPage is the most relationships that a long read asks the replica for at once.
-const scanPage = 1000
+// A long read asks the replica for firstScanRows, to answer soon, and then for as many as it has had, up to
+// maxScanRows. That is a whole page of an export, so that one is fetched while the last is being sent.
+const (
+	firstScanRows = 1250
+	maxScanRows   = maxExportPage
+)
 
 // ReadRelationships streams the relationships that match a filter, each with a cursor.
 func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
@@ -98,13 +102,13 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 		}
 		return err
 	}
-	tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, replica.Cursor(v.after), cmp.Or(limit, scanPage))
-	for err == nil && limit == 0 && after != "" {
+	tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, replica.Cursor(v.after), cmp.Or(limit, firstScanRows))
+	for seen := len(tuples); err == nil && limit == 0 && after != ""; seen += len(tuples) {
 		err = s.pace.page(ctx, func() error {
 			fetched := tuples
 			var fetch errgroup.Group
 			fetch.Go(func() (err error) {
-				tuples, after, err = s.Replica.Scan(ctx, v.Snapshot, filter, after, scanPage)
+				tuples, after, err = s.Replica.Scan(ctx, v.Snapshot, filter, after, min(seen, maxScanRows))
 				return err
 			})
 			return cmp.Or(visitAll(fetched), fetch.Wait())

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -137,6 +138,7 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 		if err := x.count(ctx, len(l.rows)); err != nil {
 			return nil, err
 		}
+		subjects = slices.Grow(subjects, len(l.rows))
 		for _, r := range l.rows {
 			subjects = append(subjects, tuple.Subject{Object: l.far(r), Relation: l.leads})
 		}

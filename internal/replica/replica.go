@@ -99,7 +99,7 @@ func Open(config Config) (*Replica, error) {
 	if r.disk, err = newDisk(r.store, &r.router, r.logger); err != nil {
 		return nil, cmp.Or(err, r.store.Close())
 	}
-	mesh.Handle(config.Endpoint, scanMethod, r.scanLocal)
+	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	config.Endpoint.HandleStream(exportService, r.export)
 	return r, nil

@@ -108,12 +108,8 @@ func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*sour
 	}
 	var sources []*source
 	for _, part := range parts {
-		s := &source{rows: make([]row, 0, part.value.Count)}
-		decoder := tuple.NewDecoder(string(part.value.Rows))
-		for decoder.Len() > 0 {
-			s.rows = append(s.rows, row{position: store.Position(decoder.Text()), tuple: decoder.Tuple()})
-		}
-		if err := decoder.Finish(); err != nil {
+		s := &source{}
+		if s.rows, err = part.value.rows(); err != nil {
 			return nil, err
 		}
 		if part.value.More {
@@ -140,20 +136,44 @@ type scanPage struct {
 	Rows  []byte // each a position and a tuple
 	Count int
 	More  bool // never set on an empty page
+	// local takes the place of Rows in a page from this node's own disk.
+	local []row
+}
+
+func (p *scanPage) rows() ([]row, error) {
+	rows := slices.Grow(p.local, p.Count)
+	decoder := tuple.NewDecoder(string(p.Rows))
+	for decoder.Len() > 0 {
+		rows = append(rows, row{position: store.Position(decoder.Text()), tuple: decoder.Tuple()})
+	}
+	return rows, decoder.Finish()
+}
+
+func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage, error) {
+	page, err := r.scanLocal(ctx, request)
+	for _, row := range page.local {
+		page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, row.position), row.tuple)
+	}
+	return scanPage{Rows: page.Rows, Count: len(page.local), More: page.More}, err
 }
 
 func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage, error) {
 	var page scanPage
+	var positions []byte
+	sizeBytes := 0
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
 		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position store.Position, t tuple.Tuple) bool {
-			if !t.ExpiredAt(request.Now) {
-				if page.Count == growAfterRows {
-					page.Rows = slices.Grow(page.Rows, min(len(page.Rows)*request.Limit/growAfterRows, maxPageBytes))
-				}
-				page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, position), t)
-				page.Count++
-				page.More = page.Count >= request.Limit || len(page.Rows) >= maxPageBytes
+			if t.ExpiredAt(request.Now) {
+				return true
 			}
+			if len(page.local) == growAfterRows {
+				rest := min(request.Limit, maxPageBytes*growAfterRows/sizeBytes)
+				page.local, positions = slices.Grow(page.local, rest), make([]byte, 0, rest*len(position))
+			}
+			positions = append(positions, position...)
+			page.local = append(page.local, row{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
+			sizeBytes += len(position) + t.SizeBytes() + len(t.Context)
+			page.More = len(page.local) >= request.Limit || sizeBytes >= maxPageBytes
 			return !page.More
 		})
 	})

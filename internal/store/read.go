@@ -145,11 +145,12 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 	}
 	side, anchor := scanSide(f)
 	c.slots, c.oneAnchor = &slots, anchor.ID != "" && slots.Has(anchorOf(start).Slot())
+	var t tuple.Tuple
 	for c.seek(from); ctx.Err() == nil && c.next(); {
 		if !c.edge.mayMatch(side, &f) {
 			continue
 		}
-		if t := c.edge.tuple(c.position); f.Matches(t.Key) && !visit(c.position, t) {
+		if c.edge.overwrite(&t, c.position); f.Matches(t.Key) && !visit(c.position, t) {
 			break
 		}
 	}

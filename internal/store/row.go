@@ -190,11 +190,25 @@ func cutString(b []byte) (s, rest []byte, ok bool) {
 }
 
 // tuple returns the whole relationship, given the position that e was decoded from.
-func (e *Edge) tuple(position Position) tuple.Tuple {
-	t := tuple.Tuple{Payload: e.Payload}
-	t.Relation, t.Subject.Relation = string(e.Relation), string(e.SubjectRelation)
-	anchor, peer := Side(position[0]).ends(&t.Key)
-	*anchor = tuple.Object{Type: string(position[1 : typeLen(position)-1]), ID: string(e.AnchorID)}
-	*peer = tuple.Object{Type: string(e.PeerType), ID: string(e.PeerID)}
+func (e *Edge) tuple(position Position) (t tuple.Tuple) {
+	e.overwrite(&t, position)
 	return t
+}
+
+// overwrite makes t the whole relationship. It keeps the names that t already has right, so that a scan
+// allocates little more than one id a row.
+func (e *Edge) overwrite(t *tuple.Tuple, position Position) {
+	set := func(name *string, to []byte) {
+		if *name != string(to) {
+			*name = string(to)
+		}
+	}
+	anchor, peer := Side(position[0]).ends(&t.Key)
+	set(&anchor.Type, position[1:typeLen(position)-1])
+	set(&anchor.ID, e.AnchorID)
+	set(&t.Relation, e.Relation)
+	set(&t.Subject.Relation, e.SubjectRelation)
+	set(&peer.Type, e.PeerType)
+	set(&peer.ID, e.PeerID)
+	t.Payload = e.Payload
 }

@@ -20,6 +20,18 @@ func Subject(s tuple.Subject) *v1.SubjectReference {
 	return &v1.SubjectReference{Object: Object(s.Object), OptionalRelation: s.Relation}
 }
 
+// Subjects converts many subjects with three allocations.
+func Subjects(subjects []tuple.Subject) []*v1.SubjectReference {
+	n := len(subjects)
+	pointers, refs, objects := make([]*v1.SubjectReference, n), make([]v1.SubjectReference, n), make([]v1.ObjectReference, n)
+	for i, s := range subjects {
+		objects[i].ObjectType, objects[i].ObjectId = s.Type, s.ID
+		refs[i].Object, refs[i].OptionalRelation = &objects[i], s.Relation
+		pointers[i] = &refs[i]
+	}
+	return pointers
+}
+
 // Relationship converts a tuple. The message and its parts are one allocation.
 func Relationship(t tuple.Tuple) (*v1.Relationship, error) {
 	parts := new(struct {
