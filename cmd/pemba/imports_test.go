@@ -20,7 +20,7 @@ var layers = []struct{ name, packages string }{
 	{"operations", "check lookup write bulk status"},
 	{"services", "api console"},
 	{"assembly", "node"},
-	{"tools", "client reference scenario randomcase netem local demo backup bench chaos testcluster sim e2e tools"},
+	{"tools", "client reference scenario randomcase netem local demo archive bench chaos testcluster sim e2e tools examples"},
 	{"commands", "cli cmd"},
 }
 

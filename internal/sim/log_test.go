@@ -69,7 +69,7 @@ func (l *logRecord) add(voter string, encoded []byte) {
 			l.t.Errorf("P1: %s has committed %+v in place of %+v", voter, r, known)
 		}
 		// A voter reads another's clock only to within half of their round trip.
-		if ahead := r.Time.UTC().Sub(time.Now()); ahead > time.Second && !l.t.Failed() {
+		if ahead := time.Until(r.Time.UTC()); ahead > time.Second && !l.t.Failed() {
 			l.t.Errorf("expiry: the time of revision %d is %v ahead", r.Revision, ahead)
 		}
 		l.records[r.Revision], l.head = r, max(l.head, r.Revision)
