@@ -68,7 +68,7 @@ func run(ctx context.Context, endpoint, key string, spec workload.Spec, samples,
 		return err
 	}
 	for range huge {
-		if err := c.listLarge(ctx, world, world.Name(traffic.Query(rand.Uint64()).Subject)); err != nil {
+		if err := c.listLarge(ctx, world, world.Name(traffic.Query(spec.Seed).Subject)); err != nil {
 			return err
 		}
 	}
@@ -112,7 +112,20 @@ func (c client) listLarge(ctx context.Context, world *workload.World, user tuple
 	return errors.Join(
 		timed("LookupSubjects of the huge group", func() (int, error) { return c.subjects(ctx, first["group"], "member", 0) }),
 		timed("LookupSubjects of a document that it can view", func() (int, error) { return c.subjects(ctx, first["doc"], "view", 0) }),
-		timed("LookupResources of all that a user can view", func() (int, error) { return c.resources(ctx, "doc", "view", user, 0) }))
+		timed("LookupResources of all that a user can view", func() (int, error) { return c.resources(ctx, "doc", "view", user, 0) }),
+		timed("The same in pages of 100", func() (int, error) { return c.pagedResources(ctx, user, 100) }))
+}
+
+func (c client) pagedResources(ctx context.Context, user tuple.Object, limit int) (total int, err error) {
+	request := &v1.LookupResourcesRequest{
+		ResourceObjectType: "doc", Permission: "view", Subject: wire.Subject(tuple.Subject{Object: user}), OptionalLimit: uint32(limit),
+	}
+	for n := limit; err == nil && n == limit; total += n {
+		var last *v1.LookupResourcesResponse
+		n, last, err = drain(c.LookupResources(ctx, request))
+		request.OptionalCursor = last.GetAfterResultCursor()
+	}
+	return total, err
 }
 
 func (c client) resources(ctx context.Context, typeName, permission string, user tuple.Object, limit uint32) (int, error) {
@@ -127,11 +140,18 @@ func (c client) subjects(ctx context.Context, resource tuple.Object, permission 
 	}))
 }
 
-func count[T any](stream grpc.ServerStreamingClient[T], err error) (n int, _ error) {
-	for ; err == nil; n++ {
-		if _, err = stream.Recv(); errors.Is(err, io.EOF) {
-			return n, nil
-		}
-	}
+func count[T any](stream grpc.ServerStreamingClient[T], err error) (int, error) {
+	n, _, err := drain(stream, err)
 	return n, err
+}
+
+func drain[T any](stream grpc.ServerStreamingClient[T], err error) (n int, last *T, _ error) {
+	for ; err == nil; n++ {
+		var message *T
+		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return n, last, nil
+		}
+		last = message
+	}
+	return n, last, err
 }
