@@ -65,7 +65,6 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 				return err
 			}
 			if emitted++; emitted == page.Limit {
-				a.steps, a.position = 0, 0 // No walk is worth keeping.
 				e.park(key, a)
 				return nil
 			}

@@ -172,7 +172,6 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 			return nil, err
 		}
 		item := sifted{seen.id, yes}
-		seen.class = append(seen.class, seen.id...) // Each id is a class of its own.
 		if seen.role&sufficient == 0 {
 			item.result = s.answers[string(seen.class)]
 		}
