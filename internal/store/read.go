@@ -20,7 +20,7 @@ const (
 	Stop
 )
 
-// Edges visits the relationships stored under one anchor, expired ones included.
+// Edges visits the relationships stored under one anchor in order of relation, expired ones included.
 // After an error, what was visited must be discarded.
 func (s *Store) Edges(side Side, anchorType string, anchor ident.ID, at tuple.Revision, visit func(*Edge) Step) error {
 	c, err := s.readAt(at, nil)

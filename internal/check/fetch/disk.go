@@ -90,7 +90,7 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	if name.Side == list.Probe {
 		err = d.probe(name, at)
 	} else {
-		err = d.fetcher.replica.Edges(d.begin(view.Plan, name.Side, name.Type), name.Type.Name, name.ID, at, d.add)
+		err = d.fetcher.replica.Edges(d.begin(view.Plan, name.Side, name.Type), name.Type.Name, name.ID, at, d.addUntilLast)
 	}
 	r := resident.Reading{Key: name.Key(), List: slices.Clone(d.builder.Finish()), From: at, Through: at}
 	if err != nil {
@@ -116,6 +116,15 @@ func (d *diskReader) begin(p *plan.Plan, side list.Side, anchor *plan.Type) stor
 		return store.BySubject
 	}
 	return store.ByResource
+}
+
+// addUntilLast is add for the edges of one anchor. They come in order of relation, and most of a
+// subject's are usually not in its list, so it stops after the last relation that can be.
+func (d *diskReader) addUntilLast(e *store.Edge) store.Step {
+	if d.side == list.Subject && e.NewRun && string(e.Relation) > d.anchor.LastHeld {
+		return store.Stop
+	}
+	return d.add(e)
 }
 
 // add puts an edge in the list being built, if it belongs there.

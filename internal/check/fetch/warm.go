@@ -5,10 +5,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
@@ -23,9 +25,10 @@ const (
 	loadGap = 2 * time.Second
 	// Slots are read a few at a time, so that the log cannot move far during a read.
 	warmSlots = 4
-	// After warmEdges a reader lets checks and the log have the processor.
-	warmEdges = 1024
-	warmRest  = 50 * time.Microsecond
+	// A reader looks at the clock after warmEdges, and between turns lets checks and the log have the processor.
+	warmEdges                 = 128
+	warmRest                  = 50 * time.Microsecond
+	shortestTurn, longestTurn = 500 * time.Microsecond, 20 * time.Millisecond
 	// Lists above the node's own are fetched in waves, and at most maxAbove of them.
 	aboveWave = 256
 	maxAbove  = 1 << 22
@@ -95,26 +98,34 @@ func (w *warmer) run() error {
 			leaves = append(leaves, list.Name{Type: t})
 		}
 	}
-	served := slices.Collect(w.fetcher.replica.Routes().Served().All())
-	var readers errgroup.Group
-	var err error
-	readers.SetLimit(max(runtime.GOMAXPROCS(0)/2, 1))
-	for _, kind := range slices.Concat(shared, subjects, leaves) {
-		for slots := range slices.Chunk(served, warmSlots) {
-			readers.Go(func() error { return w.read(kind, slots) })
-		}
-		if err = readers.Wait(); err != nil {
-			break
-		}
-	}
+	err := w.readAll(slices.Concat(shared, subjects, leaves))
 	if err != nil && !errors.Is(err, errFull) {
 		return err
 	}
 	return w.keepAbove()
 }
 
+// readAll reads each kind of list in turn, on every processor.
+func (w *warmer) readAll(kinds []list.Name) error {
+	parts := slices.Collect(slices.Chunk(slices.Collect(w.fetcher.replica.Routes().Served().All()), warmSlots))
+	var taken atomic.Int64
+	readers, failed := errgroup.WithContext(w.fetcher.ctx)
+	for range runtime.GOMAXPROCS(0) {
+		readers.Go(func() error {
+			var rests rests
+			for n := int(taken.Add(1) - 1); n < len(kinds)*len(parts) && failed.Err() == nil; n = int(taken.Add(1) - 1) {
+				if err := w.read(kinds[n/len(parts)], parts[n%len(parts)], &rests); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
+}
+
 // read adopts the lists of one side and type in some slots.
-func (w *warmer) read(name list.Name, slots []ident.Slot) error {
+func (w *warmer) read(name list.Name, slots []ident.Slot, rests *rests) error {
 	view, err := w.view()
 	if err != nil {
 		return err
@@ -131,38 +142,76 @@ func (w *warmer) read(name list.Name, slots []ident.Slot) error {
 	for _, slot := range slots {
 		set.Add(slot)
 	}
+	var readings []resident.Reading
+	var lists []byte
 	edges := 0
-	adopt := func() {
-		r := resident.Reading{Key: name.Key(), List: d.builder.Finish(), From: at, Through: at}
-		view.Adopt(false, r)
-		if name.Side == list.Resource && name.Type.Inner {
-			w.note(view.Plan, r.List)
-		}
+	finish := func() {
+		start := len(lists)
+		lists = append(lists, d.builder.Finish()...)
+		readings = append(readings, resident.Reading{Key: name.Key(), List: lists[start:], From: at, Through: at})
 	}
 	err = w.fetcher.replica.Anchors(d.begin(view.Plan, name.Side, name.Type), name.Type.Name, set, at, func(id ident.ID, e *store.Edge) store.Step {
 		if edges > 0 && id != name.ID {
-			adopt()
+			finish()
 		}
 		name.ID = id
 		if edges++; edges%warmEdges == 0 {
-			time.Sleep(warmRest)
+			rests.offer()
 		}
 		return d.add(e)
 	})
-	if err == nil && edges > 0 {
-		adopt()
+	if err != nil || edges == 0 {
+		return err
 	}
-	return err
+	finish()
+	adoptAll(view, readings, rests)
+	if name.Side == list.Resource && name.Type.Inner {
+		w.note(view.Plan, readings...)
+	}
+	return nil
 }
 
-// note queues the lists of other nodes that a list leads to.
-func (w *warmer) note(p *plan.Plan, l list.List) {
+// adoptAll adopts lists in batches, whose waits for memory overlap.
+func adoptAll(view *resident.View, readings []resident.Reading, rests *rests) {
+	var prefetcher arena.Prefetcher
+	var keys []list.Key
+	for batch := range slices.Chunk(readings, resident.ScoutBatch) {
+		keys = keys[:0]
+		for i := range batch {
+			keys = append(keys, batch[i].Key)
+		}
+		view.Prefetch(&prefetcher, keys)
+		view.Adopt(false, batch...)
+		rests.offer()
+	}
+}
+
+// rests shares a processor between warming and everything else.
+//
+// A reader that rested for a moment after each short turn would starve under a flood of checks, which is
+// when it is needed most: a list costs a check ten times what it costs warming. So after a rest that
+// lasted long, because others had work to do, the reader takes a turn as long.
+type rests struct{ next time.Time }
+
+func (r *rests) offer() {
+	start := time.Now()
+	if start.Before(r.next) {
+		return
+	}
+	time.Sleep(warmRest)
+	r.next = time.Now().Add(min(max(time.Since(start), shortestTurn), longestTurn))
+}
+
+// note queues the lists of other nodes that some lists lead to.
+func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
 	routes := w.fetcher.replica.Routes()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for next, id := range l.Onward(p) {
-		if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
-			w.seen[id], w.above = true, append(w.above, list.Name{Type: next, ID: id})
+	for i := range readings {
+		for next, id := range readings[i].List.Onward(p) {
+			if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
+				w.seen[id], w.above = true, append(w.above, list.Name{Type: next, ID: id})
+			}
 		}
 	}
 }
@@ -207,7 +256,7 @@ func (w *wave) View() *resident.View { return w.view }
 
 func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) bool {
 	if err == nil {
-		w.warmer.note(w.view.Plan, readings[0].List)
+		w.warmer.note(w.view.Plan, readings[0])
 	}
 	w.arrived <- struct{}{}
 	return false

@@ -131,7 +131,9 @@ func (p *Plan) chooseHomes(relations []*Relation) {
 	}
 	for _, k := range p.Kinds {
 		k.Subject.Inner = k.Subject.Inner || k.Userset != nil
-		k.Subject.Holds = k.Subject.Holds || k.Held
+		if k.Held {
+			k.Subject.Holds, k.Subject.LastHeld = true, max(k.Subject.LastHeld, k.Relation.Name)
+		}
 		k.Relation.Type.Listed = k.Relation.Type.Listed || k.Listed()
 	}
 }

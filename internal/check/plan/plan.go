@@ -25,6 +25,8 @@ type Type struct {
 	Relations []*Relation
 	// Listed is set if its objects have lists as resources, and Holds if they have lists as subjects.
 	Listed, Holds bool
+	// LastHeld is the greatest name of a relation that its lists as subjects hold.
+	LastHeld string
 	// Inner is set if a check can reach its objects from other objects.
 	Inner bool
 
