@@ -100,7 +100,7 @@ func (w *world) fillable(fs vfs.FS, name string) vfs.FS {
 		}
 		return nil
 	})
-	return failingFS{errorfs.Wrap(fs, injector), injector}
+	return failingFS{errorfs.Wrap(fs, &injector), &injector} // Pebble compares files, so it must be comparable.
 }
 
 // failingFS makes recycled journal files fail too, which errorfs leaves alone.
