@@ -212,6 +212,9 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		}
 		r.contexts = append(r.contexts, encoded)
 	}
+	// Growing these during the run would hold up the replies that wait for their lock.
+	r.record.Checks = make([]history.Check, 0, int(1.1*min(float64(c.Sample), c.Rate*r.length.Seconds()))/c.Generators)
+	r.record.Writes = make(history.Writes, 0, int(1.1*(c.WriteRate+300)*r.length.Seconds())/c.Generators)
 	r.sampled = uint64(min(1, float64(c.Sample)/(c.Rate*r.length.Seconds())) * (1 << 63))
 	return r, nil
 }

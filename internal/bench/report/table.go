@@ -80,7 +80,8 @@ func (r *Report) Line() string {
 	if s.Bulk > 0 {
 		line += fmt.Sprintf(" bulk %d", s.Bulk)
 	}
-	line += fmt.Sprintf(": p50 %v, p99 %v, %d failed, %.0f/CPU-s; %s", r.Checks.P50, r.Checks.P99, r.Checks.Failed, r.CPU.ChecksPerSecond, r.verdict())
+	line += fmt.Sprintf(": p50 %v, p99 %v, %d failed, %.0f/CPU-s, generator late %v; %s",
+		r.Checks.P50, r.Checks.P99, r.Checks.Failed, r.CPU.ChecksPerSecond, r.Lateness.P99, r.verdict())
 	if len(r.Nodes) > 1 {
 		line += "; rounds " + r.rounds()
 	}

@@ -3,7 +3,9 @@ package target
 import (
 	"bufio"
 	"context"
+	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -14,15 +16,21 @@ type Metrics map[string]float64
 
 // Metrics reads what a Pemba node says about itself. It is empty for any other server, and for one behind TLS.
 func (t *Target) Metrics(ctx context.Context, n *Node) Metrics {
-	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Addr+"/metrics", nil)
-	if err != nil || n.TLS {
+	if n.TLS {
 		return nil
 	}
-	request.Header.Set("Authorization", "Bearer "+t.Key)
-	// The default transport would send the key through any proxy that the environment names.
-	reply, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	// An http.Transport would log a complaint about every server that speaks only HTTP/2.
+	deadline := time.Now().Add(3 * time.Second)
+	conn, err := (&net.Dialer{Deadline: deadline}).DialContext(ctx, "tcp", n.Addr)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	request := &http.Request{URL: &url.URL{Host: n.Addr, Path: "/metrics"}, Header: http.Header{"Authorization": {"Bearer " + t.Key}}}
+	if conn.SetDeadline(deadline) != nil || request.Write(conn) != nil {
+		return nil
+	}
+	reply, err := http.ReadResponse(bufio.NewReader(conn), request)
 	if err != nil {
 		return nil
 	}
