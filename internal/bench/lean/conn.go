@@ -96,6 +96,7 @@ func Dial[T any](ctx context.Context, config Config[T]) (*Conn[T], error) {
 		calls:   make([]pending[T], 1<<bits.Len(uint(config.Capacity-1))),
 		maxOpen: math.MaxInt, window: defaultWindow,
 	}
+	clear(c.calls) // Takes the page faults before any call is timed.
 	c.framer, c.controller = http2.NewFramer(&c.out, nil), http2.NewFramer(&c.control, nil)
 	c.write = c.writeSome
 	if c.raw, err = c.socket.SyscallConn(); err != nil {

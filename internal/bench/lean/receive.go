@@ -154,6 +154,7 @@ func (r *receiver[T]) data(h http2.FrameHeader, payload []byte) error {
 func (r *receiver[T]) headerBlock(h http2.FrameHeader, payload []byte) error {
 	if h.Type == http2.FrameHeaders {
 		r.status, r.ending = codes.Unknown, h.Flags.Has(http2.FlagHeadersEndStream)
+		r.decoder.SetEmitEnabled(r.ending)
 	}
 	if _, err := r.decoder.Write(payload); err != nil || !h.Flags.Has(http2.FlagHeadersEndHeaders) {
 		return err
