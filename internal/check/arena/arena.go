@@ -20,15 +20,16 @@ import (
 const (
 	headerBytes   = 36
 	alignBytes    = 4
-	offsetBits    = 15
+	offsetBits    = 21
 	positionBits  = 40
 	maxChunkBytes = alignBytes << offsetBits
-	minChunkBytes = 512
 	chunkNumbers  = 1 << (positionBits - offsetBits)
 	positionMask  = 1<<positionBits - 1
 	maxWeight     = 1<<23 - 1
 	keptFlag      = 1 << 63
 )
+
+const chunksPerTable = 24
 
 var le = binary.LittleEndian
 
@@ -47,7 +48,8 @@ type chunk struct {
 	bytes  []byte
 	// filled is set once nothing more will be written.
 	filled atomic.Bool
-	used   int // Only the writer reads it.
+	// Only the writer reads these. Records before sifted have been moved or evicted.
+	used, sifted int
 }
 
 type record []byte
@@ -72,9 +74,11 @@ type Table struct {
 	shards [shardCount]shard
 	ring   []atomic.Pointer[chunk]
 
-	chunkBytes, maxBytes, maxWeight int
-	oldest, newest                  uint32 // Chunk numbers, modulo chunkNumbers.
-	usage                           Usage
+	maxBytes, maxWeight int
+	// stride is how much is written between calls of tidy, and how much it sifts at a time.
+	stride, written int
+	oldest, newest  uint32 // Chunk numbers, modulo chunkNumbers.
+	usage           Usage
 }
 
 // Usage is what a table holds.
@@ -87,8 +91,8 @@ type Usage struct {
 // New returns a table that stays near maxBytes, and has no limit on weight.
 func New(maxBytes int) *Table {
 	t := &Table{maxBytes: maxBytes, maxWeight: int(^uint(0) >> 1), oldest: 1}
-	t.chunkBytes = min(max(maxBytes/32, minChunkBytes), maxChunkBytes)
-	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(2*maxBytes/t.chunkBytes+64)))
+	t.stride = min(max(maxBytes/64, 512), 64<<10)
+	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(2*maxBytes/maxChunkBytes+512)))
 	t.addChunk(0)
 	return t
 }
@@ -140,15 +144,14 @@ func (t *Table) Newest(key ident.ID) (Version, bool) {
 // Put copies in a version that directly follows the key's current one, if it has one.
 func (t *Table) Put(key ident.ID, v Version) {
 	v.Weight = min(v.Weight, maxWeight)
-	before := t.newest
 	if cell, word, r := t.find(key); r != nil {
 		t.count(r.version(), -1)
-		cell.Store(word&^positionMask | t.write(key, v, word&positionMask))
+		cell.Store(cellOf(key, v, t.write(key, v, word&positionMask)) | word&usedFlag)
 	} else {
-		t.insert(key, t.write(key, v, 0))
+		t.insert(key, cellOf(key, v, t.write(key, v, 0)))
 	}
 	t.count(v, 1)
-	if t.newest != before {
+	if t.written += recordBytes(v.Value); t.written >= t.stride {
 		t.tidy()
 	}
 }
@@ -178,9 +181,13 @@ func (t *Table) record(position uint64) (record, *chunk) {
 // following returns the number of the next chunk. Zero is skipped, so that no position is zero.
 func following(number uint32) uint32 { return max((number+1)%chunkNumbers, 1) }
 
+// addChunk makes chunks grow with the table, so that there are few enough to stay in the processor's cache.
 func (t *Table) addChunk(atLeastBytes int) *chunk {
 	t.newest = following(t.newest)
-	c := &chunk{number: t.newest, bytes: make([]byte, max(atLeastBytes, t.chunkBytes))}
+	c := &chunk{number: t.newest, bytes: make([]byte, max(atLeastBytes, t.stride, min(t.usage.Bytes/chunksPerTable, maxChunkBytes)))}
+	if len(c.bytes) >= maxChunkBytes/2 {
+		useHugePages(c.bytes)
+	}
 	t.place(c.number).Store(c)
 	t.usage.Bytes += len(c.bytes)
 	return c
@@ -189,7 +196,7 @@ func (t *Table) addChunk(atLeastBytes int) *chunk {
 func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
 	size := recordBytes(v.Value)
 	c := t.place(t.newest).Load()
-	if c.used+size > len(c.bytes) {
+	if c.used+size > len(c.bytes) || c.used >= maxChunkBytes {
 		c.filled.Store(true)
 		c = t.addChunk(size)
 	}

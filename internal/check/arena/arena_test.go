@@ -11,6 +11,8 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
+const largeBytes = 130 << 10
+
 func keyOf(n int) ident.ID {
 	r := rand.NewPCG(uint64(n), 0)
 	// Few shards and hashes, so that probes collide and cells move.
@@ -21,7 +23,7 @@ func keyOf(n int) ident.ID {
 func valueOf(n int, from tuple.Revision) []byte {
 	size := (n + int(from)) % 90
 	if from%5000 == 0 {
-		size = maxChunkBytes + 1
+		size = largeBytes
 	}
 	return bytes.Repeat([]byte{byte(n) ^ byte(from)}, size)
 }
@@ -65,7 +67,7 @@ func TestReadersSeeTheRightVersionOrNone(t *testing.T) {
 			if present != usage.Weight || maxBytes == 64<<20 && present != keys {
 				t.Errorf("%d of %d keys are present, and the table counts %d", present, keys, usage.Weight)
 			}
-			if bound := min(maxBytes, 8<<20)*5/4 + 3*maxChunkBytes; usage.Bytes > bound {
+			if bound := min(maxBytes, 10<<20)*5/4 + 3*largeBytes; usage.Bytes > bound {
 				t.Errorf("the table holds %d bytes, over %d", usage.Bytes, bound)
 			}
 		})

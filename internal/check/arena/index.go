@@ -7,12 +7,13 @@ import (
 )
 
 // The index is split into shards so that growing one is a short pause. Each is probed linearly.
-// A cell is: used 1 bit | hash 23 | position 40. The hash also gives the cell's home, so a shard
-// grows without reading records.
+// A cell is: used 1 bit | long 1 | hash 22 | position 40. The hash also gives the cell's home, so a
+// shard grows without reading records. Long tells the prefetcher that a record is over a cache line.
 const (
 	shardCount = 256
-	hashMask   = 1<<23 - 1
+	hashMask   = 1<<22 - 1
 	usedFlag   = 1 << 63
+	longFlag   = 1 << 62
 	cellBytes  = 8
 	firstCells = 4
 )
@@ -25,6 +26,14 @@ type shard struct {
 func (t *Table) shard(key ident.ID) *shard { return &t.shards[key.Lo>>32%shardCount] }
 
 func hashOf(word uint64) uint64 { return word >> positionBits & hashMask }
+
+func cellOf(key ident.ID, v Version, position uint64) uint64 {
+	word := key.Lo&hashMask<<positionBits | position
+	if recordBytes(v.Value) > cacheLineBytes {
+		word |= longFlag
+	}
+	return word
+}
 
 // find returns the key's cell, what it held, and the record there; or a nil record.
 func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
@@ -47,7 +56,7 @@ func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
 	}
 }
 
-func (t *Table) insert(key ident.ID, position uint64) {
+func (t *Table) insert(key ident.ID, word uint64) {
 	s := t.shard(key)
 	var cells []atomic.Uint64
 	if loaded := s.cells.Load(); loaded != nil {
@@ -56,15 +65,15 @@ func (t *Table) insert(key ident.ID, position uint64) {
 	if s.count++; s.count*4 > len(cells)*3 {
 		grown := make([]atomic.Uint64, max(2*len(cells), firstCells))
 		for i := range cells {
-			if word := cells[i].Load(); word != 0 {
-				settle(grown, word)
+			if old := cells[i].Load(); old != 0 {
+				settle(grown, old)
 			}
 		}
 		t.usage.Bytes += (len(grown) - len(cells)) * cellBytes
 		s.cells.Store(&grown)
 		cells = grown
 	}
-	settle(cells, key.Lo&hashMask<<positionBits|position)
+	settle(cells, word)
 }
 
 func settle(cells []atomic.Uint64, word uint64) {

@@ -9,7 +9,7 @@ import (
 const (
 	prefetchBatch  = 32
 	cacheLineBytes = 64
-	// The start of a value is prefetched without knowing its length, which would mean waiting for it.
+	// A long record gets prefetchLines. To learn its length would mean waiting for it.
 	prefetchLines = 3
 )
 
@@ -50,26 +50,28 @@ func (p *Prefetcher) Flush() {
 	}
 	n = 0
 	for i, t := range p.tables[:p.count] {
-		r := t.likely(p.keys[i])
-		for at := 0; at < min(len(r), prefetchLines*cacheLineBytes); at += cacheLineBytes {
-			lines[n] = &r[at]
-			n++
+		if r := t.likely(p.keys[i]); r != nil {
+			lines[n], lines[n+1], lines[n+2] = &r[0], &r[len(r)/2], &r[len(r)-1]
+			n += prefetchLines
 		}
-		p.tables[i] = nil
 	}
 	for _, line := range lines[:n] {
 		sink += uint64(*line)
 	}
+	clear(p.tables[:p.count])
 	p.count, p.sink = 0, sink
 }
 
-// likely returns the first record that the index files under the key's hash, without reading it.
+// likely returns the start of the first record that the index files under the key's hash, without reading it.
 func (t *Table) likely(key ident.ID) record {
 	loaded := t.shard(key).cells.Load()
 	for i := key.Lo & hashMask; loaded != nil; i++ {
 		if word := (*loaded)[i&uint64(len(*loaded)-1)].Load(); word == 0 || hashOf(word) == key.Lo&hashMask {
 			if r, c := t.record(word & positionMask); c != nil && c.filled.Load() {
-				return r
+				if word&longFlag == 0 {
+					return r[:min(len(r), headerBytes+12)]
+				}
+				return r[:min(len(r), (prefetchLines-1)*cacheLineBytes+1)]
 			}
 			break // It is absent, or so new that it is cached, and what follows it may be being written.
 		}

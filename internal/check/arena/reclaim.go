@@ -1,7 +1,7 @@
 package arena
 
-// reclaimsPerChunk bounds the chunks that are sifted for each one filled, and with it the pause.
-const reclaimsPerChunk = 6
+// siftsPerStride bounds what is sifted for each stride that is written, and with it the pause.
+const siftsPerStride = 6
 
 // pressure says which current values a reclaimed chunk loses.
 type pressure uint8
@@ -14,17 +14,19 @@ const (
 
 // tidy reclaims chunks while the table is over a limit, or more than a third of it is old versions.
 func (t *Table) tidy() {
+	sifts := siftsPerStride * t.written / t.stride
+	t.written = 0
 	for i := 0; t.oldest != t.newest; i++ {
 		u := t.usage
 		chunks := int((t.newest - t.oldest) % chunkNumbers)
 		switch {
 		case u.Bytes > t.maxBytes+t.maxBytes/8 || chunks > len(t.ring)*3/4:
 			t.reclaim(dropAll)
-		case i >= reclaimsPerChunk:
+		case i >= sifts:
 			return
 		case u.Bytes > t.maxBytes || u.Weight > t.maxWeight:
 			t.reclaim(dropUnused)
-		case u.Bytes > u.LiveBytes+u.LiveBytes/2+64*t.chunkBytes:
+		case u.Bytes > u.LiveBytes+u.LiveBytes/2+128*t.stride:
 			t.reclaim(dropNone)
 		default:
 			return
@@ -32,12 +34,13 @@ func (t *Table) tidy() {
 	}
 }
 
+// reclaim sifts one stride of the oldest chunk, and frees the chunk if that was its last.
 func (t *Table) reclaim(p pressure) {
 	c := t.place(t.oldest).Load()
-	for offset := 0; offset < c.used; {
-		r := record(c.bytes[offset:])
+	for end := min(c.sifted+t.stride, c.used); c.sifted < end; {
+		r := record(c.bytes[c.sifted:])
 		key, v := r.key(), r.version()
-		if cells, i, current := t.cellAt(key, c.position(offset)); current {
+		if cells, i, current := t.cellAt(key, c.position(c.sifted)); current {
 			word := cells[i].Load()
 			switch {
 			case p == dropNone:
@@ -50,7 +53,10 @@ func (t *Table) reclaim(p pressure) {
 				t.count(v, -1)
 			}
 		}
-		offset += recordBytes(v.Value)
+		c.sifted += recordBytes(v.Value)
+	}
+	if c.sifted < c.used {
+		return
 	}
 	t.place(c.number).Store(nil)
 	t.usage.Bytes -= len(c.bytes)

@@ -20,6 +20,8 @@ type lazyList struct {
 type object struct {
 	id ident.ID
 	lazyList
+	// tags has a bit for each run in the list, since most that are sought are absent.
+	tags uint64
 }
 
 func (p *Pass) lookUp(key list.Key) lazyList {
@@ -36,8 +38,16 @@ func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 		if o.lazyList = p.lookUp(o.id); !o.found {
 			p.wants = append(p.wants, list.Name{Side: list.Resource, Type: kind.Relation.Type, ID: o.id})
 		}
+		for rest := o.list; len(rest) > 0; {
+			var run list.Run
+			run, rest = rest.Next()
+			o.tags |= 1 << (run.Tag() % 64)
+		}
 	}
-	return o.list.Find(kind.Tag), o.found
+	if o.tags&(1<<(kind.Tag%64)) == 0 {
+		return nil, o.found
+	}
+	return o.list.Find(kind.Tag), true
 }
 
 func (p *Pass) subjectList() (list.List, bool) {
@@ -51,6 +61,9 @@ func (p *Pass) subjectList() (list.List, bool) {
 
 // relation evaluates whether the subject is in one relation or permission of an object.
 func (p *Pass) relation(o *object, r *plan.Relation) value {
+	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.flat.usable {
+		return no // The object has no such relationships.
+	}
 	// Neither of these can lead back here, so they need not be remembered.
 	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) && !p.query.Trace {
 		return p.direct(o, r)

@@ -79,11 +79,10 @@ type flight struct {
 	waiters []Waiter
 	first   [1]Waiter
 	// asked has a bit for each source that was asked in this turn, and open counts those yet to answer.
-	asked  uint64
-	open   int
-	hedged time.Time
-	err    error
-	done   bool
+	asked uint64
+	open  int
+	err   error
+	done  bool
 }
 
 // New starts a fetcher. The cache must already observe the replica. Waiters are resumed in batches, as they become ready.
@@ -209,8 +208,7 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 func (f *Fetcher) hedge(fl *flight, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !fl.done && fl.open > 0 && now.Sub(fl.hedged) > regionPatience && f.ask(fl, now) {
-		fl.hedged = now
+	if !fl.done && fl.open > 0 && f.ask(fl, now) {
 		f.counts.hedged.Add(1)
 	}
 }

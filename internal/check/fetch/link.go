@@ -65,7 +65,9 @@ type link struct {
 	// unanswered holds the times at which frames became due that the peer has not acknowledged.
 	unanswered []time.Time
 	lastDue    time.Time
-	lastSweep  time.Time
+	// These belong to watch.
+	lastSweep time.Time
+	wasSlow   bool
 }
 
 type request struct {
@@ -245,8 +247,8 @@ func (l *link) fail(cause error) {
 	}
 }
 
-// watch hedges the requests of a slow peer, and reports whether the link still needs watching.
-// A peer that answers frames but not some request (its disk is stuck) is found by a rarer sweep.
+// watch hedges the requests of a peer that has become slow, and reports whether the link still needs watching.
+// Requests that are late for other reasons, such as a stuck disk, are found by a rarer sweep.
 func (l *link) watch(now time.Time) bool {
 	l.mu.Lock()
 	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience {
@@ -257,7 +259,7 @@ func (l *link) watch(now time.Time) bool {
 		l.makeDue(now)
 	}
 	var late, lost []*flight
-	if isSlow || now.Sub(l.lastSweep) > regionPatience {
+	if isSlow && !l.wasSlow || now.Sub(l.lastSweep) > regionPatience {
 		l.lastSweep = now
 		for id, r := range l.pending {
 			switch age := now.Sub(r.sent); {
@@ -269,6 +271,7 @@ func (l *link) watch(now time.Time) bool {
 			}
 		}
 	}
+	l.wasSlow = isSlow
 	busy := isSlow || len(l.pending) > 0 || len(l.unanswered) > 0
 	l.mu.Unlock()
 	for _, fl := range late {

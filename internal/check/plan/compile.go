@@ -135,6 +135,12 @@ func (p *Plan) chooseHomes(relations []*Relation) {
 			k.Subject.Holds, k.Subject.LastHeld = true, max(k.Subject.LastHeld, k.Relation.Name)
 		}
 		k.Relation.Type.Listed = k.Relation.Type.Listed || k.Listed()
+		k.Relation.Tags |= 1 << (k.Tag % 64)
+	}
+	for _, k := range p.Kinds {
+		if !k.Listed() {
+			k.Relation.Tags = 0
+		}
 	}
 }
 

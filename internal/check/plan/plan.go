@@ -42,6 +42,8 @@ type Relation struct {
 	Expr  *Expr
 	// Direct holds the kinds with plain or wildcard subjects, and Usersets the others.
 	Direct, Usersets []*Kind
+	// Tags has bit Tag%64 set for each of its kinds, if they are all Listed. Otherwise it is zero.
+	Tags uint64
 	// Flat is set if its members are exactly the subjects that are Held by it or by the sets
 	// below it: no arrow, intersection, exclusion or wildcard lies on the way.
 	Flat bool
