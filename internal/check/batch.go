@@ -42,23 +42,31 @@ func (b *Batch) Flush() {
 	b.tasks = b.tasks[:0]
 }
 
-// runAll makes a pass over each of some tasks.
+// runAll takes some tasks as far as they can go, in two stages that each begin with a scout: as far
+// as the groups that they name, and then, for those still open, into the groups. It reorders them.
 func (e *Engine) runAll(tasks []fetch.Waiter) {
-	if len(tasks) > 1 {
-		scout := e.scouts.Get().(*resident.Scout)
-		for _, waiter := range tasks {
-			t := waiter.(*task)
-			if t.lane == nil {
-				scout.Read(list.SubjectKey(t.query.Subject))
-				scout.Walk(t.query.Resource)
-			} else {
-				t.fetched.Announce(scout, t.query.Resource, t.view.Plan)
-			}
-		}
-		scout.Run(tasks[0].View())
-		e.scouts.Put(scout)
+	if len(tasks) == 0 {
+		return
 	}
+	scout, view := e.scouts.Get().(*resident.Scout), *tasks[0].View()
+	for _, waiter := range tasks {
+		if t := waiter.(*task); t.lane == nil {
+			scout.Read(list.SubjectKey(t.query.Subject))
+			scout.Walk(t.query.Resource)
+		} else {
+			t.fetched.Announce(scout, t.query.Resource, t.view.Plan)
+		}
+	}
+	scout.Run(&view, false)
+	open := tasks[:0]
 	for _, t := range tasks {
+		if !t.(*task).glance(scout) {
+			open = append(open, t)
+		}
+	}
+	scout.Run(&view, true)
+	e.scouts.Put(scout)
+	for _, t := range open {
 		t.(*task).run()
 	}
 }

@@ -70,13 +70,19 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 	return t, nil
 }
 
+// glance makes a shallow pass, and reports whether that ended the check or started a round. If not,
+// it tells the scout where the check goes next.
+func (t *task) glance(scout *resident.Scout) bool {
+	return t.roundErr == nil && !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Shallow: true}, scout)
+}
+
 // run makes a quick pass, and hands the check on to a long one if that is not enough.
 func (t *task) run() {
 	if t.roundErr != nil {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if !t.query.Trace && t.pass(t.engine.Thresholds.QuickSteps, false) {
+	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps}, nil) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
@@ -88,7 +94,7 @@ func (t *task) run() {
 		select {
 		case long <- struct{}{}:
 			defer func() { <-long }()
-			t.pass(MaxSteps, true)
+			t.pass(eval.Effort{Steps: MaxSteps}, nil)
 		case <-t.ctx.Done():
 			t.finish(Outcome{Err: t.ctx.Err()})
 		case <-time.After(maxTime + t.since - t.engine.clock()):
@@ -98,12 +104,15 @@ func (t *task) run() {
 }
 
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
-func (t *task) pass(maxSteps int, long bool) bool {
+func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
 	p := t.engine.passes.Get().(*eval.Pass)
-	out := t.evaluate(p, maxSteps)
+	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {
-	case !long && (tooLong || out.Visits != nil):
+	case effort.Steps < MaxSteps && (tooLong || out.Visits != nil || out.Unread != nil):
+		for _, key := range out.Unread {
+			scout.Walk(key)
+		}
 		t.engine.passes.Put(p)
 		return false
 	case tooLong:
@@ -126,7 +135,7 @@ func (t *task) pass(maxSteps int, long bool) bool {
 
 // evaluate turns a panic into an error, because a client would otherwise retry the check on each
 // node until it had stopped them all.
-func (t *task) evaluate(p *eval.Pass, maxSteps int) (out eval.Outcome) {
+func (t *task) evaluate(p *eval.Pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
@@ -134,7 +143,7 @@ func (t *task) evaluate(p *eval.Pass, maxSteps int) (out eval.Outcome) {
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
 		}
 	}()
-	return p.Run(&t.query, &t.view, &t.fetched, maxSteps)
+	return p.Run(&t.query, &t.view, &t.fetched, effort)
 }
 
 func answerOf(v eval.Verdict) Answer {

@@ -19,10 +19,7 @@ type fetchedEntry struct {
 	list list.List
 }
 
-const (
-	fetchedCells   = 64
-	announcedBytes = 1 << 10
-)
+const fetchedCells = 64
 
 func (f *Fetched) cell(key list.Key) *int32 {
 	for i := key.Lo; ; i++ {
@@ -48,10 +45,8 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 
 // Announce tells a scout where the next pass may go from the resource's list, if that was fetched.
 func (f *Fetched) Announce(scout *resident.Scout, resource list.Key, p *plan.Plan) {
-	if l, ok := f.get(resource); ok && len(f.entries) <= 2 && len(l) < announcedBytes {
-		for _, id := range l.Onward(p) {
-			scout.Walk(id)
-		}
+	if l, ok := f.get(resource); ok && len(f.entries) <= 2 {
+		scout.WalkFrom(l, p, false)
 	}
 }
 

@@ -19,7 +19,8 @@ const (
 // no memory of its path, and goes level by level, which lets a level's cache misses overlap.
 // It gives up on anything else that it meets, and the general walk takes over.
 type flatWalk struct {
-	usable bool
+	usable, shallow bool
+	unread          []ident.ID
 	// ids and relations are the queue of sets.
 	ids       []ident.ID
 	relations []*plan.Relation
@@ -122,6 +123,10 @@ func (p *Pass) search(held list.List) (value, bool) {
 			if word, bit := f.bit(f.ids[i]); *word&bit != 0 && p.isHeld(held, f.ids[i], f.relations[i]) {
 				return yes, true
 			}
+		}
+		if f.shallow {
+			f.unread = append(f.unread, f.ids...)
+			return wanted, true
 		}
 		for p.view.Prefetch(&f.prefetcher, f.ids[next:level]); next < level && len(f.ids) <= p.NestSteps; next++ {
 			switch p.expand(nest.Set{ID: f.ids[next], Relation: f.relations[next]}, held) {

@@ -65,8 +65,10 @@ const (
 type Outcome struct {
 	Verdict Verdict
 	// An Open verdict has one of these causes, which are given in order of precedence.
-	Wants []list.Name
-	Err   error
+	// Unread holds groups that a shallow pass left out.
+	Unread []list.Key
+	Wants  []list.Name
+	Err    error
 	// Missing names the context that conditions lacked.
 	Missing []string
 	// Cycle indexes the Visits that depend on their own negation.
@@ -112,9 +114,19 @@ type Pass struct {
 	depth, nesting  int
 }
 
-// Run evaluates the query within maxSteps steps, each about one list or relationship.
-func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, maxSteps int) Outcome {
-	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, maxSteps
+// Effort bounds a pass.
+type Effort struct {
+	// Steps are each about one list or relationship.
+	Steps int
+	// Shallow keeps the pass from reading the lists of groups, which are most of what a check can
+	// read. Most checks that succeed are decided by the subject's own sets, without them.
+	Shallow bool
+}
+
+// Run evaluates the query.
+func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effort) Outcome {
+	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, effort.Steps
+	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]
 	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
@@ -132,6 +144,8 @@ func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, maxSteps int
 		return Outcome{Verdict: Open, Err: ErrTooLong}
 	case root <= yes && !q.Trace:
 		return Outcome{Verdict: Verdict(root)}
+	case len(p.flat.unread) > 0:
+		return Outcome{Verdict: Open, Unread: p.flat.unread}
 	case len(p.wants) > 0 && (root > yes || q.Trace):
 		return p.wanting()
 	}

@@ -70,7 +70,7 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 			if in.failed {
 				return
 			}
-			scout.Run(&view)
+			scout.Run(&view, true)
 			for i := range asked {
 				at.Revision = min(asked[i].revision, head.Revision)
 				out.answer(&asked[i], &at)
@@ -160,7 +160,7 @@ func (out *responder) bundle(view *resident.View) {
 				word, bit := &filter[id.Lo/64%16], uint64(1)<<(id.Lo%64)
 				if *word&bit == 0 || !slices.Contains(out.keys, id) {
 					*word |= bit
-					out.keys, out.types = append(out.keys, id), append(out.types, next)
+					out.keys, out.types = append(out.keys, id), append(out.types, next.Subject)
 				}
 			}
 		}

@@ -210,7 +210,7 @@ func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
 	for i := range readings {
 		for next, id := range readings[i].List.Onward(p) {
 			if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
-				w.seen[id], w.above = true, append(w.above, list.Name{Type: next, ID: id})
+				w.seen[id], w.above = true, append(w.above, list.Name{Type: next.Subject, ID: id})
 			}
 		}
 	}

@@ -68,9 +68,9 @@ func (l List) Count() (count int) {
 	return count
 }
 
-// Onward yields the objects whose lists a check may go on to from a resource's list.
-func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Type, ident.ID] {
-	return func(yield func(*plan.Type, ident.ID) bool) {
+// Onward yields the objects whose lists a check may go on to from a resource's list, and by which kind.
+func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Kind, ident.ID] {
+	return func(yield func(*plan.Kind, ident.ID) bool) {
 		for len(l) > 0 {
 			var run Run
 			run, l = l.Next()
@@ -79,7 +79,7 @@ func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Type, ident.ID] {
 				continue
 			}
 			for i := range run.Len() {
-				if !yield(kind.Subject, run.ID(i)) {
+				if !yield(kind, run.ID(i)) {
 					return
 				}
 			}

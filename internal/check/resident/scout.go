@@ -3,14 +3,15 @@ package resident
 import (
 	"quillhouse.example/pemba/internal/check/arena"
 	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
 )
 
 const (
 	// ScoutBatch is how many checks are worth scouting for together.
 	ScoutBatch = 32
 	// A scout goes at most scoutFanOut ways from one list, and to scoutLists for each that it starts from.
-	scoutFanOut = 24
-	scoutLists  = 48
+	scoutFanOut = 64
+	scoutLists  = 32
 )
 
 // Scout runs ahead of a batch of checks, and brings the lists that they will probably read into the
@@ -43,8 +44,21 @@ func (s *Scout) Walk(key list.Key) {
 	}
 }
 
-// Run empties the queues.
-func (s *Scout) Run(v *View) {
+// WalkFrom queues the lists that a resource's list leads to.
+func (s *Scout) WalkFrom(l list.List, p *plan.Plan, groups bool) {
+	ways := 0
+	for kind, id := range l.Onward(p) {
+		if ways++; ways > scoutFanOut {
+			return
+		}
+		if groups || kind.Userset == nil || !kind.Relation.Nests {
+			s.Walk(id)
+		}
+	}
+}
+
+// Run empties the queues. Without groups, it keeps out of the usersets of relations that Nest.
+func (s *Scout) Run(v *View, groups bool) {
 	v.Prefetch(&s.prefetcher, s.read)
 	limit := scoutLists * len(s.walk)
 	for next := 0; len(s.walk)-next > 1 && next < limit; {
@@ -52,13 +66,7 @@ func (s *Scout) Run(v *View) {
 		v.Prefetch(&s.prefetcher, level)
 		for _, key := range level {
 			r, _ := v.Get(key)
-			ways := 0
-			for _, id := range r.List.Onward(v.Plan) {
-				if s.Walk(id); ways == scoutFanOut {
-					break
-				}
-				ways++
-			}
+			s.WalkFrom(r.List, v.Plan, groups)
 		}
 		next += len(level)
 	}
