@@ -42,22 +42,35 @@ func (f *Fetcher) Warming() bool { return f.warming.Load() }
 // keepWarm reads the node's lists into memory, as far as they fit, whenever the cache starts afresh.
 // Checks do not depend on it: they only find more.
 func (f *Fetcher) keepWarm() {
+	// A node that has just started has nothing to wait for.
+	wait := 10 * time.Millisecond
 	var quiet <-chan time.Time
+	// warm is the view at which the last attempt that succeeded began, while what it read is still there.
+	var warm resident.View
 	for {
 		select {
 		case <-f.cache.Emptied():
 			f.warming.Store(true)
-			quiet = time.After(quietTime)
+			quiet, wait = time.After(wait), quietTime
+			if head := f.cache.View(f.replica.Head()); warm.Snapshot != nil && !continues(&head, &warm) {
+				warm = resident.View{}
+			}
 		case <-quiet:
-			if f.replica.Store().ImportedWithin(loadGap) {
+			w := &warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
+			// The cache hears of a head before it is published, and has no nesting for the one before.
+			if w.first.Nests == nil || f.replica.Store().ImportedWithin(loadGap) {
 				quiet = time.After(quietTime)
 				continue
 			}
-			w := warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
-			if err := w.run(); err != nil && !errors.Is(err, errFull) {
+			slots := w.first.Owned().Intersect(f.replica.Routes().Served())
+			if warm.Snapshot != nil && continues(&w.first, &warm) {
+				slots = slots.Minus(warm.Owned())
+			}
+			if err := w.run(slots); err != nil && !errors.Is(err, errFull) {
 				quiet = time.After(quietTime)
 			} else {
 				f.warming.Store(false)
+				warm = w.first
 			}
 		case <-f.ctx.Done():
 			return
@@ -76,17 +89,22 @@ type warmer struct {
 	seen  map[ident.ID]bool
 }
 
+// continues reports whether what was read for an earlier view is still in the cache at a later one.
+func continues(later, earlier *resident.View) bool {
+	return later.Follows(earlier) && later.Plan == earlier.Plan
+}
+
 // view returns the cache at the head, unless it has started afresh since the attempt began.
 func (w *warmer) view() (*resident.View, error) {
 	v := w.fetcher.cache.View(w.fetcher.replica.Head())
-	if !v.Follows(&w.first) || v.Plan != w.first.Plan {
+	if !continues(&v, &w.first) {
 		return nil, resident.ErrBehind
 	}
 	return &v, w.fetcher.ctx.Err()
 }
 
 // run reads first the lists that most checks share, in case not all fit.
-func (w *warmer) run() error {
+func (w *warmer) run(slots ident.SlotSet) error {
 	var shared, subjects, leaves []list.Name
 	for _, t := range w.first.Plan.Types {
 		if t.Holds {
@@ -98,7 +116,7 @@ func (w *warmer) run() error {
 			leaves = append(leaves, list.Name{Type: t})
 		}
 	}
-	err := w.readAll(slices.Concat(shared, subjects, leaves))
+	err := w.readAll(slices.Concat(shared, subjects, leaves), slots)
 	if err != nil && !errors.Is(err, errFull) {
 		return err
 	}
@@ -106,8 +124,8 @@ func (w *warmer) run() error {
 }
 
 // readAll reads each kind of list in turn, on every processor.
-func (w *warmer) readAll(kinds []list.Name) error {
-	parts := slices.Collect(slices.Chunk(slices.Collect(w.fetcher.replica.Routes().Served().All()), warmSlots))
+func (w *warmer) readAll(kinds []list.Name, slots ident.SlotSet) error {
+	parts := slices.Collect(slices.Chunk(slices.Collect(slots.All()), warmSlots))
 	var taken atomic.Int64
 	readers, failed := errgroup.WithContext(w.fetcher.ctx)
 	for range runtime.GOMAXPROCS(0) {

@@ -5,6 +5,7 @@ import (
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/nest"
 	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -67,6 +68,14 @@ func (v *View) Reaches(through tuple.Revision) bool {
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
 	return through >= v.state.recent.floor()
+}
+
+// Owned returns the slots whose lists the view keeps as the node's own.
+func (v *View) Owned() ident.SlotSet {
+	if v.state == nil {
+		return ident.SlotSet{}
+	}
+	return v.state.own
 }
 
 // Follows reports whether lists that were read for the other view can be advanced to this one.
