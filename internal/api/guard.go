@@ -65,8 +65,7 @@ func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHa
 		if err := s.admit(stream.Context(), method); err != nil {
 			return err
 		}
-		timed := timedStream{ServerStream: stream, idle: time.NewTimer(idleTimeout)}
-		timed.idle.Stop()
+		timed := &timedStream{ServerStream: stream}
 		done := make(chan error, 1)
 		go func() {
 			var err error
@@ -74,13 +73,13 @@ func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHa
 			defer s.finish(method, &err)
 			err = handler(impl, timed)
 		}()
-		select {
-		case err := <-done:
+		idle, err := timed.await(done)
+		switch {
+		case !idle:
 			return err
-		case <-timed.idle.C:
-			if method == v1.WatchService_Watch_FullMethodName {
-				return fault.New(codes.ResourceExhausted, "", "the watcher read nothing for %v; resume from its last changes_through", idleTimeout)
-			}
+		case method == v1.WatchService_Watch_FullMethodName:
+			return fault.New(codes.ResourceExhausted, "", "the watcher read nothing for %v; resume from its last changes_through", idleTimeout)
+		default:
 			return fault.New(codes.DeadlineExceeded, "", "the client left the stream idle for %v", idleTimeout)
 		}
 	}
@@ -88,24 +87,6 @@ func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHa
 
 func count(calls *meter.Method, start time.Time, err *error) {
 	calls.Observe(status.Code(*err), time.Since(start))
-}
-
-// timedStream runs its timer while the server waits for the client.
-type timedStream struct {
-	grpc.ServerStream
-	idle *time.Timer
-}
-
-func (t timedStream) SendMsg(m any) error {
-	t.idle.Reset(idleTimeout)
-	defer t.idle.Stop()
-	return t.ServerStream.SendMsg(m)
-}
-
-func (t timedStream) RecvMsg(m any) error {
-	t.idle.Reset(idleTimeout)
-	defer t.idle.Stop()
-	return t.ServerStream.RecvMsg(m)
 }
 
 // admit decides whether a call may begin, and sets the version header if the caller asked for it.

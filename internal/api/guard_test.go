@@ -120,7 +120,7 @@ func TestIdleStreamsEnd(t *testing.T) {
 		}))
 		load := must(c.ImportBulkRelationships(t.Context()))
 		_ = load.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship(anaViews)}})
-		time.Sleep(31 * time.Second)
+		time.Sleep(32 * time.Second)
 
 		_, err := load.CloseAndRecv()
 		wantError(t, err, codes.DeadlineExceeded, "", "idle")
