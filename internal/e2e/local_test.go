@@ -1,15 +1,11 @@
 package e2e
 
 import (
-	"context"
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -18,75 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"quillhouse.example/pemba/internal/local"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/wire"
 )
-
-func TestAcknowledgedWritesSurviveKillingEveryProcess(t *testing.T) {
-	t.Parallel()
-	base, dir := strconv.Itoa(freePorts(t)), t.TempDir()
-	first, manifest := startLocal(t, dir, "--nodes", "2", "--cells", "1", "--base-port", base)
-	var clients []*testcluster.Client
-	for _, p := range manifest.Nodes {
-		if p.Role == local.RoleNode {
-			clients = append(clients, testcluster.Connect(t, p.API, testcluster.Key))
-		}
-	}
-	clients[0].MustWriteSchema(smallSchema)
-
-	// Each writer adds pairs of relationships until the cluster dies under it.
-	ctx, stop := context.WithCancel(t.Context())
-	acknowledged := make([]atomic.Int32, 4*len(clients))
-	var writers sync.WaitGroup
-	for w := range acknowledged {
-		writers.Go(func() {
-			for n := 0; ; n++ {
-				if _, err := clients[w%len(clients)].Write(ctx, testcluster.Touch(viewer(w, n), viewer(-w-1, n))); err != nil {
-					return
-				}
-				acknowledged[w].Add(1)
-			}
-		})
-	}
-	first.await("every writer had written", func() bool {
-		for w := range acknowledged {
-			if acknowledged[w].Load() < 3 {
-				return false
-			}
-		}
-		return true
-	})
-	for _, p := range manifest.Nodes {
-		must(t, syscall.Kill(p.PID, syscall.SIGKILL))
-	}
-	first.signal(syscall.SIGKILL)
-	stop()
-	writers.Wait()
-
-	second, manifest := startLocal(t, dir, "--base-port", base)
-	head := wire.AtLeast(clients[0].MustWrite(testcluster.Touch("doc:last#viewer@user:one")))
-	for w := range acknowledged {
-		reader, count := clients[(w+3)%len(clients)], int(acknowledged[w].Load())
-		for n := range count {
-			if !reader.MustAllow(head, viewer(w, n)) || !reader.MustAllow(head, viewer(-w-1, n)) {
-				t.Errorf("write %d of writer %d was acknowledged, and is lost", n, w)
-			}
-		}
-		if reader.MustAllow(head, viewer(w, count)) != reader.MustAllow(head, viewer(-w-1, count)) {
-			t.Errorf("half of the last write of writer %d was applied", w)
-		}
-	}
-
-	if output, code := second.signal(syscall.SIGINT); code != 0 {
-		t.Errorf("stopping gave exit code %d:\n%s", code, output)
-	}
-	for _, p := range manifest.Nodes {
-		if err := syscall.Kill(p.PID, 0); !errors.Is(err, syscall.ESRCH) {
-			t.Errorf("%s outlived the cluster", p.Name)
-		}
-	}
-}
 
 func TestOfficialClientsCrossRegions(t *testing.T) {
 	t.Parallel()

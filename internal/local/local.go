@@ -48,9 +48,7 @@ type Options struct {
 	Threads int
 	// CarryAll is netem.Config.CarryAll.
 	CarryAll bool
-	// Executable is the pemba program. Empty means the running one.
-	Executable string
-	Logger     *slog.Logger
+	Logger   *slog.Logger
 }
 
 // Cluster is a running local cluster.
@@ -97,11 +95,6 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 
 // resolvePaths makes the commands in the manifest work from any folder.
 func (o *Options) resolvePaths() (err error) {
-	if o.Executable == "" {
-		if o.Executable, err = os.Executable(); err != nil {
-			return err
-		}
-	}
 	if o.Keys != "" {
 		if o.Keys, err = filepath.Abs(o.Keys); err != nil {
 			return err
@@ -141,6 +134,10 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 		if err := awaitServing(ctx, p, o.Logger); err != nil {
 			return err
 		}
+	}
+	// A node that died on a busy port leaves that port's owner to report health in its place.
+	if err := context.Cause(ctx); err != nil {
+		return err
 	}
 	return c.write(c.dir)
 }

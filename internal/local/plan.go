@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -97,12 +98,16 @@ func hosts(c config.Cluster) []netem.Host {
 
 // processes returns what to run, voters first.
 func (o Options) processes(c config.Cluster) ([]Process, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
 	var all []Process
 	add := func(role, command, name, region, api string) {
 		all = append(all, Process{
 			Name: name, Region: region, Role: role, API: api,
 			Data: filepath.Join(o.Dir, name), Output: filepath.Join(o.Dir, name+".log"),
-			Command: []string{o.Executable, command, "--config", filepath.Join(o.Dir, configName), "--name", name},
+			Command: []string{executable, command, "--config", filepath.Join(o.Dir, configName), "--name", name},
 		})
 	}
 	for _, v := range c.Voters {

@@ -7,6 +7,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/feed"
 	"quillhouse.example/pemba/internal/front"
 	"quillhouse.example/pemba/internal/meter"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/status"
@@ -125,9 +127,24 @@ func (n *Node) assemble(c Config) error {
 	n.run(n.Replica.Run)
 	n.run(n.Steward.Run)
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
+	n.parts.Go(func() { n.logServing(c.Logger) })
 	n.parts.Go(func() { n.Meter.Run(n.ctx) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
+}
+
+// logServing notes when the node starts and ceases to answer. Freshness lapses without any event, so it polls.
+func (n *Node) logServing(log *slog.Logger) {
+	for was := false; pause.For(n.ctx, time.Second); {
+		switch is := n.Replica.Ready(); {
+		case is && !was:
+			was = true
+			log.Info("serving", "revision", n.Replica.Head().Revision)
+		case was && !is:
+			was = false
+			log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
+		}
+	}
 }
 
 // expiries finds the certificates that the node uses.
