@@ -90,7 +90,7 @@ func readChunks(file File, chunkRows int, emit func(*chunk) bool) error {
 	case errors.Is(err, bufio.ErrTooLong):
 		return c.at(row{line: line}, fmt.Errorf("the line is longer than %d MiB; put one relationship on each line", maxLineBytes>>20))
 	case err != nil:
-		return c.at(row{line: line}, fmt.Errorf("the file is damaged or cut short: %w", err))
+		return c.at(row{line: line}, fmt.Errorf("the file cannot be read further: %w", err))
 	case len(c.rows) > 0:
 		emit(c)
 	}

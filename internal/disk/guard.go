@@ -29,7 +29,7 @@ func NewGuard() *Guard { return &Guard{happened: make(chan struct{})} }
 // Watch makes a database with these options report its errors to the guard, rather than end the process.
 // Its writes may then fail silently, so the result of each must pass through Check.
 func (g *Guard) Watch(o *pebble.Options, fs vfs.FS, logger *slog.Logger) {
-	o.FS, o.Logger = freezingFS{FS: fs, guard: g}, pebbleLogger{logger, g}
+	o.FS, o.Logger = &freezingFS{FS: fs, guard: g}, pebbleLogger{logger, g}
 	o.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) { g.record(info.Details) },
 		BackgroundError: func(err error) {
