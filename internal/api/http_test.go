@@ -33,6 +33,9 @@ func TestHTTP(t *testing.T) {
 				req.Header.Set("Authorization", "Bearer "+key)
 			}
 			resp := must(transport.RoundTrip(req)) //nolint:bodyclose // The caller does.
+			if imported := strings.Contains(path, "import") && resp.StatusCode == http.StatusOK; imported == (resp.Header.Get(api.WrittenAtTrailer) == "") {
+				t.Errorf("%s gave the headers %v", path, resp.Header)
+			}
 			return resp.StatusCode, resp.Body
 		}
 		expect := func(path, body string, wantStatus int, part string, times int) {

@@ -14,6 +14,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
@@ -36,7 +37,11 @@ func New(cfg Config) http.Handler {
 	conn := newLoopback()
 	cfg.Register(conn)
 	codec := newMarshaler(apiFiles()...)
-	mux := runtime.NewServeMux(runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)), runtime.WithMarshalerOption(runtime.MIMEWildcard, codec))
+	mux := runtime.NewServeMux(
+		runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec),
+		runtime.WithForwardResponseOption(trailersAsHeaders),
+	)
 	ctx := context.Background() // Registering uses no context, and cannot fail for a client.
 	_ = v1.RegisterPermissionsServiceHandlerClient(ctx, mux, v1.NewPermissionsServiceClient(conn))
 	_ = v1.RegisterSchemaServiceHandlerClient(ctx, mux, v1.NewSchemaServiceClient(conn))
@@ -56,6 +61,15 @@ func New(cfg Config) http.Handler {
 		mux.ServeHTTP(x, r)
 		_ = x.drain() // Nobody is left to tell.
 	})
+}
+
+// trailersAsHeaders shows a call's trailers, such as an import's token, to clients that do not read HTTP's.
+func trailersAsHeaders(ctx context.Context, w http.ResponseWriter, _ proto.Message) error {
+	md, _ := runtime.ServerMetadataFromContext(ctx)
+	for name, values := range md.TrailerMD {
+		w.Header()[http.CanonicalHeaderKey(name)] = values
+	}
+	return nil
 }
 
 func apiFiles() []protoreflect.FileDescriptor {

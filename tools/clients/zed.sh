@@ -103,7 +103,7 @@ expect 'doc:plan#view@user:bob => false' at "$reader" permission bulk doc:plan#v
 expect 'group:eng' at "$reader" permission expand view doc:plan "${fresh[@]}"
 expect '^plan' at "$reader" permission lookup-resources doc view user:ana "${fresh[@]}"
 expect '^user:ana' at "$reader" permission lookup-subjects doc:plan view user "${fresh[@]}"
-expect 'group:eng' at "$reader" permission check doc:plan view user:ana --explain "${fresh[@]}"
+expect 'group.*eng.*member' at "$reader" permission check doc:plan view user:ana --explain "${fresh[@]}"
 
 token=$(at "$writer" relationship delete group:eng member user:ana)
 expect '^false' at "$reader" permission check doc:plan view user:ana --consistency-at-least "$token"
