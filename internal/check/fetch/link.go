@@ -28,6 +28,7 @@ const (
 	// A slow peer gets no requests, so it is sent empty frames to learn when it has recovered.
 	pingEvery  = 50 * time.Millisecond
 	redialTime = 250 * time.Millisecond
+	reviveTime = time.Second
 	dialTime   = 2 * time.Second
 	// maxPending bounds the requests that one peer has yet to answer.
 	maxPending = 1 << 16
@@ -104,7 +105,22 @@ func (l *link) connect() {
 	}
 	l.connected = true
 	l.makeDue(now)
-	l.fetcher.tasks.Go(func() { l.fail(l.run()) })
+	l.fetcher.tasks.Go(func() {
+		l.fail(l.run())
+		l.revive()
+	})
+}
+
+// revive reconnects to a peer in this region without waiting to need it. Otherwise the first checks
+// to need it, however long after its return, would find the link down and go to another region.
+func (l *link) revive() {
+	f := l.fetcher
+	isPeer := func(m *placement.Member) bool { return m.Addr == l.addr }
+	if pause.For(f.ctx, reviveTime) && slices.ContainsFunc(f.replica.Routes().Region(), isPeer) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		l.connect()
+	}
 }
 
 // send queues a request, and reports whether it could.
