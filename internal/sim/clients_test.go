@@ -37,8 +37,10 @@ definition doc {
 }`
 
 const (
-	writers, checkers = 4, 8
-	callTimeout       = 4 * time.Second
+	writers, readers = 4, 9
+	callTimeout      = 4 * time.Second
+	// objects is how many there are of each type.
+	objects = 5
 	// importSize is just too large for an import to go through the log.
 	importSize = 10_001
 )
@@ -76,10 +78,11 @@ type check struct {
 
 // clientRecord is all that the clients sent and got.
 type clientRecord struct {
-	mu     sync.Mutex // guards every field
-	writes []*write
-	checks []*check
-	tokens []*v1.ZedToken
+	mu       sync.Mutex // guards every field
+	writes   []*write
+	checks   []*check
+	listings []*listing
+	tokens   []*v1.ZedToken
 }
 
 func (r *clientRecord) token(random *rand.Rand, amongLast int) *v1.ZedToken {
@@ -89,12 +92,14 @@ func (r *clientRecord) token(random *rand.Rand, amongLast int) *v1.ZedToken {
 }
 
 func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
-	for i := range writers + checkers {
+	for i := range writers + readers {
 		random := rand.New(rand.NewPCG(w.seed, uint64(i+1)))
 		running.Go(func() {
 			for n := 0; pause.For(ctx, between(random, time.Millisecond, 300*time.Millisecond)); n++ {
 				if client := pick(random, w.clients...); i < writers {
 					w.writeSomething(random, client, 1+n*writers+i)
+				} else if i == writers {
+					w.listSomething(random, client)
 				} else {
 					w.checkSomething(random, client)
 				}
@@ -249,9 +254,9 @@ func randomTuple(random *rand.Rand) tuple.Tuple {
 		"group:%d#member@group:%d#member", "folder:%d#parent@folder:%d", "folder:%d#viewer@user:%d", "folder:%d#viewer@group:%d#member",
 		"doc:%d#parent@folder:%d", "doc:%d#viewer@group:%d#member", "doc:%d#banned@group:%d#member", "doc:%d#banned@user:%d",
 	}
-	form, resource, subject := random.IntN(len(forms)), random.IntN(5), random.IntN(5)
+	form, resource, subject := random.IntN(len(forms)), random.IntN(objects), random.IntN(objects)
 	if form >= expiring && subject > 1 {
-		subject = (resource + 1) % 5 // Fewer edges, or nearly everyone would be banned.
+		subject = (resource + 1) % objects // Fewer edges, or nearly everyone would be banned.
 	}
 	t := tuple.MustParse(fmt.Sprintf(forms[form], resource, subject))
 	if form < expiring && random.IntN(3) == 0 {
@@ -264,7 +269,7 @@ func randomTuple(random *rand.Rand) tuple.Tuple {
 
 func randomQuery(random *rand.Rand) reference.Query {
 	resource := pick(random, "doc:%d#view", "doc:%d#view", "doc:%d#view", "doc:%d#view", "doc:imported%d#view", "folder:%d#view", "group:%d#member")
-	t := tuple.MustParse(fmt.Sprintf(resource+"@user:%d", random.IntN(5), random.IntN(5)))
+	t := tuple.MustParse(fmt.Sprintf(resource+"@user:%d", random.IntN(objects), random.IntN(objects)))
 	return reference.Query{Resource: t.Resource, Permission: t.Relation, Subject: t.Subject}
 }
 

@@ -40,7 +40,7 @@ var faults = []fault{
 
 	{"leader killed", (*world).crashLeader, false},
 	{"full disk", (*world).fillDisk, false},
-	{"nodes cut from each other", (*world).cutNodes, true},
+	{"nodes cut from each other", (*world).cutNodes, false},
 	{"a node joins", (*world).addNode, false},
 }
 
@@ -216,11 +216,15 @@ func (w *world) cutOneWay() func() {
 	return w.cutFrom(side, rest)
 }
 
-// cutNodes leaves a few nodes with the log but no peers, so that their subproblems fail.
+// cutNodes leaves half of the nodes with the log but no peers. Some have just restarted, so they have no copies
+// either, and their subproblems fail.
 func (w *world) cutNodes() func() {
 	alone := w.some(len(w.Nodes)/2, w.Nodes)
 	w.note("no peers for %v", names(alone))
-	return both(w.cutFrom(alone, w.Nodes), w.cutFrom(w.Nodes, alone))
+	heal := both(w.cutFrom(alone, w.Nodes), w.cutFrom(w.Nodes, alone))
+	w.crash(alone[:len(alone)/2]...)()
+	time.Sleep(maxStaleness)
+	return heal
 }
 
 func (w *world) lag() func() {

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -48,6 +45,11 @@ func (w *world) verify() {
 		}
 	}
 	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
+	for _, op := range w.record.listings {
+		if !refusal(op.err) {
+			t.verifyListing(op)
+		}
+	}
 	for _, p := range w.Nodes {
 		t.verifyContent(p, last)
 	}
@@ -208,30 +210,4 @@ func (t *truth) judgeCheck(op *check) string {
 		return fmt.Sprintf("P3, P5: the reference answers %v (%v) at revision %d", want.Answer, err, at)
 	}
 	return ""
-}
-
-// verifyContent requires a node to hold exactly the relationships of a snapshot. Of the import, it reads a sample.
-func (t *truth) verifyContent(p *testcluster.Process, token *v1.ZedToken) {
-	at, client := testcluster.Revision(token), p.Client()
-	all := t.history.Tuples(at, t.records[at].Time)
-	for _, filter := range []tuple.Filter{{ResourceType: "receipt"}, {ResourceType: "group"}, {ResourceType: "folder"}, {ResourceType: "doc", ResourceIDPrefix: "1"}, {ResourceType: "doc", ResourceIDPrefix: "imported49"}} {
-		var got, want []string
-		for _, found := range all {
-			if filter.Matches(found.Key) {
-				want = append(want, found.String())
-			}
-		}
-		request := &v1.ReadRelationshipsRequest{Consistency: wire.Exactly(token), RelationshipFilter: filterOf(&filter)}
-		stream, err := client.ReadRelationships(t.Context(), request, grpc.WaitForReady(true))
-		for err == nil {
-			var row *v1.ReadRelationshipsResponse
-			if row, err = stream.Recv(); err == nil {
-				found, _ := wire.TupleOf(row.GetRelationship())
-				got = append(got, found.String())
-			}
-		}
-		if !errors.Is(err, io.EOF) || !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
-			t.Fatalf("P1, P6: %s has %d relationships that match %+v at revision %d, not %d (%v)", p.Name, len(got), filter, at, len(want), err)
-		}
-	}
 }
