@@ -13,8 +13,8 @@ import (
 	"github.com/google/cel-go/checker"
 	"github.com/google/cel-go/common/types"
 	"github.com/google/cel-go/common/types/ref"
+	fast "github.com/planetscale/vtprotobuf/types/known/structpb"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/fault"
@@ -170,7 +170,7 @@ func decode(stored string) (map[string]*structpb.Value, error) {
 		return nil, nil
 	}
 	var context structpb.Struct
-	if err := proto.Unmarshal([]byte(stored), &context); err != nil {
+	if err := (*fast.Struct)(&context).UnmarshalVT([]byte(stored)); err != nil {
 		return nil, fmt.Errorf("decode a stored caveat context: %w", err)
 	}
 	return context.Fields, nil

@@ -121,7 +121,7 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 			lists = append(lists, formLists(object, r)...)
 		}
 		x.lists[object] = lists
-		if err := x.page(ctx, func() error { return x.open(ctx, lists) }); err != nil {
+		if err := x.page(ctx, func() error { return x.advance(ctx, [][]*list{lists}) }); err != nil {
 			return nil, err
 		}
 	}
@@ -131,7 +131,7 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 			continue
 		}
 		for l.more != "" && len(l.rows) <= MaxTreeItems {
-			if err := x.page(ctx, func() error { return x.fill(ctx, l, max(x.sizes.laterRows, len(l.rows)/8)) }); err != nil {
+			if err := x.page(ctx, func() error { return x.fill(ctx, []*list{l}, x.growingPage) }); err != nil {
 				return nil, err
 			}
 		}
@@ -145,6 +145,9 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 	}
 	return subjects, nil
 }
+
+// growingPage keeps the copying of a long list, which grows by a page at a time, linear.
+func (x *expansion) growingPage(l *list) int { return max(x.sizes.laterRows, len(l.rows)/8) }
 
 func (x *expansion) count(ctx context.Context, items int) error {
 	if x.items += items; x.items > MaxTreeItems {

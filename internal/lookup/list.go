@@ -71,63 +71,85 @@ func (l *list) rowsBytes() (size int) {
 	return size
 }
 
-// scan returns exactly limit relationships unless there are fewer. Where a page ends thus depends
-// on the snapshot alone, not on the node that read it.
-func (c *call) scan(ctx context.Context, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, error) {
-	tuples, after, err := c.graph.Scan(ctx, c.snapshot, filter, after, limit)
-	for err == nil && after != "" && len(tuples) < limit {
-		var rest []tuple.Tuple
-		rest, after, err = c.graph.Scan(ctx, c.snapshot, filter, after, limit-len(tuples))
-		tuples = append(tuples, rest...)
-	}
-	return tuples, err
-}
+// next returns the read of the list's next page.
+func (l *list) next(limit int) read { return read{filter: l.filter, after: l.more, limit: limit} }
 
-// fill appends the list's next page to its rows.
-func (c *call) fill(ctx context.Context, l *list, limit int) error {
-	tuples, err := c.scan(ctx, l.filter, l.more, limit)
-	if err != nil {
+// fill appends the next page, of up to limit rows, to each list.
+func (c *call) fill(ctx context.Context, lists []*list, limit func(*list) int) error {
+	reads := make([]read, len(lists))
+	for i, l := range lists {
+		reads[i] = l.next(limit(l))
+	}
+	if err := c.readAll(ctx, reads); err != nil {
 		return err
 	}
-	l.rows, l.opened, l.more = slices.Grow(slices.Clip(l.rows), len(tuples)), true, ""
-	for i := range tuples {
-		l.add(&tuples[i])
-	}
-	if len(tuples) == limit {
-		l.more = c.graph.CursorAfter(l.filter, tuples[limit-1].Key)
+	for i, l := range lists {
+		c.append(l, &reads[i])
 	}
 	return nil
 }
 
-// open reads the first page of lists that share an anchor. Most objects are small, so it first tries
-// to read the whole object at once.
-func (c *call) open(ctx context.Context, lists []*list) error {
-	if len(lists) > 1 {
-		tuples, err := c.scan(ctx, lists[0].anchor(), "", c.sizes.firstRows)
-		if err != nil {
+func (c *call) append(l *list, r *read) {
+	l.rows, l.opened, l.more = slices.Grow(slices.Clip(l.rows), len(r.tuples)), true, ""
+	for i := range r.tuples {
+		l.add(&r.tuples[i])
+	}
+	if len(r.tuples) == r.limit {
+		l.more = c.graph.CursorAfter(l.filter, r.tuples[r.limit-1].Key)
+	}
+}
+
+func (c *call) pageRows(l *list) int {
+	if l.opened {
+		return c.sizes.laterRows
+	}
+	return c.sizes.firstRows
+}
+
+// advance reads the next page of each group, which is one list or several unopened ones that share an
+// anchor. Most objects are small, so for several it first tries to read the whole object at once.
+func (c *call) advance(ctx context.Context, groups [][]*list) error {
+	reads := make([]read, len(groups))
+	for i, group := range groups {
+		if reads[i] = group[0].next(c.pageRows(group[0])); len(group) > 1 {
+			reads[i].filter = group[0].anchor()
+		}
+	}
+	if err := c.readAll(ctx, reads); err != nil {
+		return err
+	}
+	var large []*list
+	for i, group := range groups {
+		switch r := &reads[i]; {
+		case len(group) == 1:
+			c.append(group[0], r)
+		case len(r.tuples) == r.limit:
+			large = append(large, group...)
+		default:
+			deal(r.tuples, group)
+		}
+	}
+	for some := range slices.Chunk(large, c.sizes.chunk) {
+		if err := c.fill(ctx, some, c.pageRows); err != nil {
 			return err
 		}
-		if len(tuples) < c.sizes.firstRows {
-			for _, l := range lists {
-				l.opened = true
-				for i := range tuples {
-					if l.filter.Matches(tuples[i].Key) {
-						l.add(&tuples[i])
-					}
-				}
+	}
+	return nil
+}
+
+// deal gives each list its part of all the relationships at their anchor.
+func deal(tuples []tuple.Tuple, lists []*list) {
+	for _, l := range lists {
+		l.opened = true
+		for i := range tuples {
+			if l.filter.Matches(tuples[i].Key) {
+				l.add(&tuples[i])
 			}
-			return nil
 		}
 	}
-	for some := range slices.Chunk(lists, c.sizes.chunk) {
-		if err := parallel(ctx, len(some), func(i int) error { return c.fill(ctx, some[i], c.sizes.firstRows) }); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
-// frontier is the queue of a breadth-first walk. Reads are made in parallel but used in the order
+// frontier is the queue of a breadth-first walk. Reads end in any order but are used in the order
 // in which they were queued, so a walk is the same every time.
 type frontier struct {
 	// queue holds groups of unopened lists that share an anchor, and single lists that have more.
@@ -156,13 +178,7 @@ func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
 	}
 	groups := f.queue[:width]
 	f.queue = f.queue[width:]
-	err := parallel(ctx, len(groups), func(i int) error {
-		if first := groups[i][0]; first.opened {
-			return c.fill(ctx, first, c.sizes.laterRows)
-		}
-		return c.open(ctx, groups[i])
-	})
-	if err != nil {
+	if err := c.advance(ctx, groups); err != nil {
 		return err
 	}
 	for i, group := range groups {

@@ -9,8 +9,7 @@ package lookup
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
+	"runtime"
 
 	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/replica"
@@ -22,11 +21,13 @@ import (
 type Graph interface {
 	Scan(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error)
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
+	// Holds reports whether a scan needs no other node.
+	Holds(tuple.Filter) bool
 }
 
 // Checker answers checks. *check.Engine implements it.
 type Checker interface {
-	Check(context.Context, *replica.Snapshot, check.Request) (check.Result, error)
+	CheckAll(context.Context, *replica.Snapshot, []check.Request) ([]check.Outcome, error)
 }
 
 // Pace runs one page of a long read's work when it is that read's turn.
@@ -37,8 +38,10 @@ type Engine struct {
 	graph   Graph
 	checker Checker
 	pace    Pace
-	sizes   sizes
-	memory  memory
+	// brief bounds how many lookups in their free pages read this node's disk at once.
+	brief  chan struct{}
+	sizes  sizes
+	memory memory
 }
 
 // sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
@@ -52,15 +55,12 @@ type sizes struct {
 	memoryBytes int
 }
 
-// freePages is how many pages a lookup may work on before it is paced, so that a short one never
-// queues behind long ones.
-const freePages = 12
-
 // New returns an engine.
 func New(graph Graph, checker Checker, pace Pace) *Engine {
-	return &Engine{graph: graph, checker: checker, pace: pace, sizes: sizes{
-		firstRows: 128, laterRows: 2048, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20,
-	}}
+	return &Engine{
+		graph: graph, checker: checker, pace: pace, brief: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
+	}
 }
 
 // Found is one id in the answer of a lookup.
@@ -83,41 +83,4 @@ type Page struct {
 	Limit int
 }
 
-// call is one request's use of the engine.
-type call struct {
-	*Engine
-	snapshot *replica.Snapshot
-	pages    int
-}
-
-// page does a bounded amount of work. Pages do not nest, and never wait for the client.
-func (c *call) page(ctx context.Context, work func() error) error {
-	if c.pages++; c.pages > freePages {
-		return c.pace(ctx, work)
-	}
-	return work()
-}
-
-// parallel calls work for 0 to n-1 and returns the first error by index. Goroutines take the next
-// index when free, so few do anything when the data is local, and all when each waits for a peer.
-func parallel(ctx context.Context, n int, work func(i int) error) error {
-	errs := make([]error, n)
-	var next atomic.Int64
-	var running sync.WaitGroup
-	run := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			errs[i] = work(i)
-		}
-	}
-	for i := 1; i < n && int(next.Load()) < n; i++ {
-		running.Go(run)
-	}
-	run()
-	running.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
+func (p Page) full(emitted int) bool { return p.Limit > 0 && emitted == p.Limit }

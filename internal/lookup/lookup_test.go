@@ -88,7 +88,7 @@ func (w *world) verify(found []Found, failure error, ids []string, query func(id
 		byID[f.ID] = f
 	}
 	for _, id := range ids {
-		want, err := w.Evaluator.Check(query(id))
+		want, err := w.Check(query(id))
 		if failure != nil {
 			if err != nil {
 				return nil

@@ -17,6 +17,7 @@ const mergeRows = 1 << 17
 // that hold it. The other leaves skip ahead to that id, so a huge one is probed rather than read.
 type merge struct {
 	call            *call
+	drives          role
 	drivers, others leafHeap
 	// long holds the leaves that have rows left to read.
 	long []*leaf
@@ -26,8 +27,7 @@ type merge struct {
 // leaf is a merge's own place in a list.
 type leaf struct {
 	list
-	index  int
-	drives bool
+	index int
 }
 
 // sighting is where an id was found.
@@ -42,10 +42,10 @@ type sighting struct {
 
 // newMerge starts after an id, which may be the wildcard. Leaves that have the role drive.
 func (c *call) newMerge(ctx context.Context, lists []*list, drives role, after string) (*merge, error) {
-	m := &merge{call: c}
+	m := &merge{call: c, drives: drives}
 	leaves := make([]*leaf, len(lists))
 	for i, l := range lists {
-		leaves[i] = &leaf{list: *l, index: i, drives: l.role&drives != 0}
+		leaves[i] = &leaf{list: *l, index: i}
 		if m.skip(leaves[i], after); l.more != "" {
 			m.long = append(m.long, leaves[i])
 		}
@@ -82,7 +82,7 @@ func (m *merge) requeue(ctx context.Context, l *leaf) error {
 			return err
 		}
 	}
-	if len(l.rows) > 0 && l.drives {
+	if len(l.rows) > 0 && l.role&m.drives != 0 {
 		heap.Push(&m.drivers, l)
 	} else if len(l.rows) > 0 {
 		heap.Push(&m.others, l)
@@ -95,17 +95,17 @@ func (m *merge) refill(ctx context.Context, dry *leaf) error {
 	sizes := m.call.sizes
 	m.long = slices.DeleteFunc(m.long, func(l *leaf) bool { return l.more == "" })
 	rows := min(max(mergeRows/len(m.long), sizes.firstRows), sizes.laterRows)
-	low := []*leaf{dry}
+	low := []*list{&dry.list}
 	for _, l := range m.long {
 		if l != dry && len(l.rows) <= sizes.firstRows/2 && len(low)*rows < sizes.chunk*sizes.firstRows {
-			low = append(low, l)
+			low = append(low, &l.list)
 		}
 	}
-	return parallel(ctx, len(low), func(i int) error {
-		if low[i].drives {
-			return m.call.fill(ctx, &low[i].list, rows)
+	return m.call.fill(ctx, low, func(l *list) int {
+		if l.role&m.drives != 0 {
+			return rows
 		}
-		return m.call.fill(ctx, &low[i].list, sizes.firstRows)
+		return sizes.firstRows
 	})
 }
 

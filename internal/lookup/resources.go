@@ -40,7 +40,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	}
 	defer e.release(&a.charged)
 	var encoded []byte
-	for emitted := 0; ; {
+	for emitted := 0; !page.full(emitted); {
 		if err := a.advance(ctx, c); err != nil || len(a.pending) == 0 {
 			return err
 		}
@@ -52,43 +52,36 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 		if page.Limit > 0 {
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
-		results, err := c.confirmResources(ctx, q, candidates)
+		err := c.page(ctx, func() error {
+			results, err := c.confirm(ctx, q, candidates)
+			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
+				if a.take(1); results[i].Answer != check.No {
+					encoded, emitted = binary.AppendUvarint(append(encoded[:0], positionVersion), a.position), emitted+1
+					err = emit(Found{ID: candidates[i].id, Result: results[i], Position: encoded})
+				}
+			}
+			return err
+		})
 		if err != nil {
 			return err
 		}
-		for i, result := range results {
-			if a.take(1); result.Answer == check.No {
-				continue
-			}
-			encoded = binary.AppendUvarint(append(encoded[:0], positionVersion), a.position)
-			if err := emit(Found{ID: candidates[i].id, Result: result, Position: encoded}); err != nil {
-				return err
-			}
-			if emitted++; emitted == page.Limit {
-				e.park(key, a)
-				return nil
-			}
-		}
 	}
+	e.park(key, a)
+	return nil
 }
 
-func (c *call) confirmResources(ctx context.Context, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
+func (c *call) confirm(ctx context.Context, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
 	results := make([]check.Result, len(candidates))
-	var doubtful []int
+	requests, doubtful := make([]check.Request, 0, len(candidates)), make([]*check.Result, 0, len(candidates))
 	for i, candidate := range candidates {
 		if results[i].Answer = check.Yes; candidate.role&sufficient == 0 {
-			doubtful = append(doubtful, i)
+			doubtful = append(doubtful, &results[i])
+			requests = append(requests, check.Request{
+				Resource: tuple.Object{Type: q.Type, ID: candidate.id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context,
+			})
 		}
 	}
-	return results, c.page(ctx, func() error {
-		return parallel(ctx, len(doubtful), func(n int) (err error) {
-			i := doubtful[n]
-			results[i], err = c.checker.Check(ctx, c.snapshot, check.Request{
-				Resource: tuple.Object{Type: q.Type, ID: candidates[i].id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context,
-			})
-			return err
-		})
-	})
+	return results, c.checkAll(ctx, requests, doubtful)
 }
 
 func decodePosition(encoded string) (uint64, error) {

@@ -65,7 +65,7 @@ func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQ
 		if err := emit(Found{ID: id, Result: result, Position: position}); err != nil {
 			return err
 		}
-		if emitted++; emitted == page.Limit {
+		if emitted++; page.full(emitted) {
 			return errPageFull
 		}
 		return nil
@@ -92,17 +92,18 @@ type sifted struct {
 	result *check.Result
 }
 
-func (s *sifter) check(ctx context.Context, id string) (check.Result, error) {
-	return s.checker.Check(ctx, s.snapshot, check.Request{
+func (s *sifter) request(id string) check.Request {
+	return check.Request{
 		Resource: s.query.Resource, Permission: s.query.Permission, Context: s.query.Context,
 		Subject: tuple.Subject{Object: tuple.Object{Type: s.query.SubjectType, ID: id}, Relation: s.query.SubjectRelation},
-	})
+	}
 }
 
 // wildcard emits the wildcard if a stranger has the permission. Only an id in a leaf that hinders
 // can have less than a stranger does.
 func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
-	everyone, err := s.check(ctx, stranger)
+	var everyone check.Result
+	err := s.checkAll(ctx, []check.Request{s.request(stranger)}, []*check.Result{&everyone})
 	if err != nil || everyone.Answer == check.No {
 		return err
 	}
@@ -146,15 +147,13 @@ func (s *sifter) sift(ctx context.Context, drives role, after string, limit int,
 		}
 		err := s.page(ctx, func() (err error) {
 			batch, err = s.nextBatch(ctx, m, batch[:0], size)
+			for i := 0; err == nil && i < len(batch); i++ {
+				err = visit(batch[i].id, *batch[i].result)
+			}
 			return err
 		})
 		if err != nil {
 			return err
-		}
-		for _, item := range batch {
-			if err := visit(item.id, *item.result); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
@@ -165,7 +164,8 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 		s.answers, s.classBytes = map[string]*check.Result{}, 0
 	}
 	yes := &check.Result{Answer: check.Yes}
-	var unchecked []sifted
+	var requests []check.Request
+	var unchecked []*check.Result
 	var seen sighting
 	for len(m.drivers) > 0 && len(batch) < size && len(unchecked) < s.sizes.chunk {
 		if err := m.next(ctx, &seen); err != nil {
@@ -179,12 +179,9 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 			item.result = new(check.Result)
 			s.answers[string(seen.class)] = item.result
 			s.classBytes += seenBytes + len(seen.class)
-			unchecked = append(unchecked, item)
+			requests, unchecked = append(requests, s.request(item.id)), append(unchecked, item.result)
 		}
 		batch = append(batch, item)
 	}
-	return batch, parallel(ctx, len(unchecked), func(i int) (err error) {
-		*unchecked[i].result, err = s.check(ctx, unchecked[i].id)
-		return err
-	})
+	return batch, s.checkAll(ctx, requests, unchecked)
 }

@@ -99,11 +99,21 @@ func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, aft
 	return found, "", nil
 }
 
-func (w *world) Check(_ context.Context, _ *replica.Snapshot, r check.Request) (check.Result, error) {
-	if w.uses.Add(1) == w.failAt {
-		return check.Result{}, errInjected
+// Holds puts about half of the objects on other nodes.
+func (w *world) Holds(f tuple.Filter) bool {
+	id := f.ResourceID + f.SubjectID
+	return id[len(id)-1]%2 == 0
+}
+
+func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+	outcomes := make([]check.Outcome, len(requests))
+	for i, r := range requests {
+		w.checks.Add(1)
+		result, err := w.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
+		if w.uses.Add(1) == w.failAt {
+			err = errInjected
+		}
+		outcomes[i].Result, outcomes[i].Err = check.Result{Answer: check.Answer(result.Answer), Missing: result.Missing}, err
 	}
-	w.checks.Add(1)
-	result, err := w.Evaluator.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
-	return check.Result{Answer: check.Answer(result.Answer), Missing: result.Missing}, err
+	return outcomes, nil
 }

@@ -28,6 +28,12 @@ func (r *Replica) CursorAfter(filter tuple.Filter, key tuple.Key) Cursor {
 	return Cursor(store.ScanPosition(r.Cluster(), filter, key))
 }
 
+// Holds reports whether a scan of the filter would read this node's disk alone.
+func (r *Replica) Holds(filter tuple.Filter) bool {
+	slot, single := store.ScanSlot(r.Cluster(), filter)
+	return single && r.Routes().Serves(slot)
+}
+
 // Scan returns the first limit unexpired relationships after the cursor that match the filter, wherever they
 // are held. If it returns fewer, the scan is complete. Every node gives the same order.
 //
