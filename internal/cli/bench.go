@@ -217,6 +217,7 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
+	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
 	flags.IntVar(&f.connections, "connections", 4, "connections to each node")
 	flags.IntVar(&f.bulk, "bulk", 0, "send this many checks in each CheckBulkPermissions call")
 	flags.Float64Var(&f.consistent, "consistent", 0, "`SHARE` of checks that are fully consistent")
@@ -234,7 +235,7 @@ func (f *benchFlags) registerTimes(cmd *cobra.Command) {
 func (f *benchFlags) config(rate float64) driver.Config {
 	c := driver.Config{
 		Settings: report.Settings{
-			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Rate: rate, WriteRate: f.writeRate,
+			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,

@@ -43,6 +43,7 @@ type benchFlags struct {
 	rate, writeRate, consistent float64
 	checkRegions                []string
 	client                      string
+	gather                      time.Duration
 	connections, bulk, sample   int
 	warmup, duration, timeout   time.Duration
 

@@ -82,6 +82,8 @@ type sender struct {
 	capacity  int
 	window    window
 	lines     []*line
+	// picked is the line of the latest call.
+	picked *line
 	// unsent holds the lines to flush, and retired the channels that are finishing their last calls.
 	unsent  []*line
 	retired []channel
@@ -136,6 +138,9 @@ func (s *sender) send(ctx context.Context) {
 		now := s.now()
 		s.window.advance(now)
 		for burst := 0; due <= now && due < s.length && burst < maxBurst; burst++ {
+			if burst == 0 || s.Gather == 0 {
+				s.picked = s.pick()
+			}
 			s.start(due, now)
 			due += gap(s.random, s.perSecond)
 		}
@@ -151,7 +156,10 @@ func (s *sender) send(ctx context.Context) {
 		}
 		wake := tend
 		if due < s.length {
-			wake = min(wake, due)
+			wake = min(wake, max(due, now+s.Gather))
+		}
+		if due <= now {
+			wake = now
 		}
 		if len(s.unsent) > 0 {
 			wake = min(wake, now+100*time.Microsecond)
@@ -185,7 +193,7 @@ func (s *sender) start(due, now time.Duration) {
 	if c.token != nil {
 		c.floor = max(c.floor, c.token.Revision)
 	}
-	l := s.pick()
+	l := s.picked
 	s.meter.Answered(report.Call{Due: due, Region: l.region, Series: report.Lateness}, now, 1, 0)
 	if l.channel == nil {
 		l.failed(&c, codes.Unavailable, s.items)

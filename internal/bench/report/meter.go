@@ -34,6 +34,8 @@ type Settings struct {
 	// Bulk is the number of checks in a call, or zero for single checks.
 	Bulk        int `json:"bulk"`
 	Connections int `json:"connections_per_node"`
+	// Gather, if set, has each sender hold its calls for this long and send them together to one node.
+	Gather time.Duration `json:"gather_ns,omitempty"`
 	// Rate and WriteRate are the checks and ordinary writes offered each second, by all generators.
 	Rate      float64 `json:"offered_checks_per_second"`
 	WriteRate float64 `json:"offered_writes_per_second"`

@@ -18,6 +18,9 @@ func (r *Report) WriteTable(w io.Writer) {
 	if s.Bulk > 0 {
 		calls = fmt.Sprintf("%d checks a call", s.Bulk)
 	}
+	if s.Gather > 0 {
+		calls += fmt.Sprintf(", gathered for %v", s.Gather)
+	}
 	fmt.Fprintf(w, "%s, %d tuples, seed %d: %.0f checks/s offered for %d s (%s, %s client, %d connections a node)\n",
 		strings.Join(append([]string{s.Workload}, s.Scenarios...), " + "), s.Tuples, s.Seed, s.Rate, s.Seconds, calls, s.Client, s.Connections)
 	const layout = "%-22s %11v %9v %8v %8v %8v %12v\n"
