@@ -19,7 +19,7 @@ import (
 const (
 	// While a frame is unanswered, requests gather for the next, but for no longer than gatherTime.
 	// So a batch grows with the load, and an idle link adds no delay.
-	gatherTime = 400 * time.Microsecond
+	gatherTime = 3 * time.Millisecond
 	// A peer is slow if it takes longer than this to answer a frame.
 	nearPatience = 10 * time.Millisecond
 	farPatience  = 500 * time.Millisecond
