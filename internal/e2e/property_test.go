@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -64,9 +65,10 @@ func TestDeepNesting(t *testing.T) {
 	newReplay(t, testcluster.Options{Nodes: 3}).run(randomcase.Deep(1000), true, false)
 }
 
+// It runs on a simulated clock, because on a slow machine a check of 66,000 cold groups is rightly refused as overdue.
 func TestMoreThan65535EdgesOnOneRelation(t *testing.T) {
 	t.Parallel()
-	newReplay(t, testcluster.Options{Nodes: 2}).run(randomcase.Wide(), true, false)
+	synctest.Test(t, func(t *testing.T) { newReplay(t, testcluster.Options{Nodes: 2}).run(randomcase.Wide(), true, false) })
 }
 
 // replay plays cases on one cluster, through nodes picked at random.
