@@ -49,6 +49,14 @@ func (c *core) tickElection() {
 	}
 }
 
+// doubt shortens the wait for a leader whose stream has ended, as it does at once when its process is killed.
+// If the leader lives, the next heartbeat undoes this, and one doubter cannot unseat it.
+func (c *core) doubt(p *peer) {
+	if p.doubted = true; p.id == c.leader {
+		c.silentTicks = max(c.silentTicks, forgetTicks-2*heartbeatTicks)
+	}
+}
+
 func (c *core) campaign() {
 	if c.standing == recovery.Sound && c.roster.votes(c.id) {
 		_ = c.raft.Campaign() // It cannot fail.
@@ -80,7 +88,7 @@ func (c *core) placeInLine() (place int) {
 	own := c.cost()
 	for _, p := range c.healthyVoters() {
 		better := p.report.Cost < own || p.report.Cost == own && p.id < c.id
-		if better && p.report.Standing == recovery.Sound && c.uptime()-p.heardAt < forgetTicks*tickInterval {
+		if better && p.report.Standing == recovery.Sound && !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval {
 			place++
 		}
 	}

@@ -112,6 +112,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	for {
 		frame, err := stream.Recv()
 		if err != nil {
+			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return
 		}
 		e, messages, err := decodeEnvelope(frame)

@@ -17,7 +17,8 @@ func (c *core) greet(h hello, in *inbound) error {
 	own, unknown := c.machine.Cluster.Name, [8]byte{}
 	if h.To != c.self.Name || h.From.Name == c.self.Name || h.Cluster != own && h.Cluster != unknown && own != unknown {
 		err := fmt.Errorf("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
-		if c.ticks%complainTicks == 0 {
+		if c.ticks >= c.quietUntil {
+			c.quietUntil = c.ticks + complainTicks
 			c.config.Logger.Error("refused a voter", "cause", err)
 		}
 		return err

@@ -28,6 +28,8 @@ type peering struct {
 	peers  map[uint64]*peer
 	// runs holds the current incarnation of each peer. It is replaced, never changed, since envelopes share it.
 	runs []incarnation
+	// quietUntil is the tick before which no further refused voter is logged.
+	quietUntil int
 }
 
 type peer struct {
@@ -44,6 +46,8 @@ type peer struct {
 	activeAt, heardAt time.Duration
 	report            *report
 	trips             []time.Duration
+	// doubted is set if a stream from the peer has ended since that report.
+	doubted bool
 	// soundAt is the end of the peer's log when it last reported itself sound.
 	soundAt recovery.Position
 }
@@ -151,7 +155,7 @@ func (c *core) hearReport(p *peer, r *report) {
 	if r.Ping.Incarnation != c.incarnation {
 		return
 	}
-	p.report, p.heardAt = r, c.uptime()
+	p.report, p.heardAt, p.doubted = r, c.uptime(), false
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], p.heardAt-r.Ping.Uptime)
 	if r.Standing == recovery.Sound {
 		p.soundAt = r.Last

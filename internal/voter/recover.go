@@ -17,7 +17,7 @@ const (
 	// lingerTime is how long a cold start waits for the last voters, whose disks may be the only current ones.
 	lingerTime = 2 * time.Second
 	// complainTicks is how often a voter that cannot recover says so.
-	complainTicks = 200
+	complainTicks = 100
 )
 
 // recovering is this voter's progress through package recovery.

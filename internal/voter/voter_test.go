@@ -159,3 +159,15 @@ func TestResigningCostsNoElection(t *testing.T) {
 		g.must(<-done)
 	})
 }
+
+func TestWritesResumeWithinThreeSecondsOfASilentLeader(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		g.cut([]*host{leader}, others)
+		began := time.Now()
+		_, err := others[3].Propose(g.within(3*time.Second), touch(others[3], "w"))
+		g.must(err)
+		g.Logf("the write took %v", time.Since(began))
+	})
+}
