@@ -1,0 +1,56 @@
+# Lookups
+
+## The problem
+
+A lookup must be complete, list no id twice, and resume from a cursor on any node. Its first 100 results are due in 20 ms,
+and a group of 2 million must fit in bounded memory. It must also agree with checks on every schema.
+
+The last point was settled first: a lookup only finds candidates, and the check engine decides the doubtful ones. A second
+evaluator of exclusions, wildcards, conditions and cycles would have been a second place to be wrong.
+
+Figures are from `go run ./tools/lookuptime`, against one node on 4 cores with 20 million tuples and the huge group. The
+machine was heavily shared (a load average over 40), and each is a single run, so only the large ratios mean much.
+
+## Subjects: a merge, and a check for each class
+
+Lists are stored in order of id, so the members of all the groups under a permission can be merged. That drops duplicates
+with no memory, and the cursor is the last id. Ids that are in the same lists under the same conditions cannot differ, so
+they share one check.
+
+## Resources: order of discovery
+
+A merge was the first idea here too, and was not built: it must find every folder that the user can see before its first
+result. So resources come breadth first, in an order that depends only on the snapshot, and the cursor counts candidates.
+
+That has two costs. Duplicates need a set: it holds a million digests, and past that the walk gives up half of the digests'
+range and is replayed for it. And resuming needs a replay, so a node parks the walk between pages.
+
+## Against the simpler designs
+
+Commit `8922396` has a check for each subject, and replays every page.
+
+| | Simpler | Chosen |
+|---|---|---|
+| 2,000,122 subjects of a document, under an exclusion | 14.6 s | 8.3 s |
+| The 2,000,000 members of the group itself, which need no check | 8.6 s | 8.4 s |
+| 29,758 resources in pages of 100 | 14.0 s | 0.8 s |
+
+Classes gain less than expected on one warm node, where a check costs about 3 µs. On a sharded cluster each would be a
+network read. The 8 s is mostly the client: it used about 4.5 µs of CPU a message, and the server 2.4.
+
+## Yielding to checks
+
+The first version ran each round's reads and checks on up to 128 goroutines, and sent results outside its turn. Beside two
+endless listings of the huge group and two loops of short lookups, the median of 50,000 checks/s went from 0.4 and 2.1 ms to
+7.3 and 10.3 ms, in two runs.
+
+Now a lookup does its local work on one goroutine, sends within its turn, and short lookups take turns at the disk too. The
+median goes from 0.7 ms to 2.5 and 3.8 ms. The first 100 results got no slower (p99 of 8 to 15 ms, from 10 to 18).
+The checks' p99 was 26 and 61 ms beside the lookups, and 9 and 21 ms without. So the target of 10 ms is not shown, and this
+needs measuring on a quiet machine.
+
+## What comparing with SpiceDB showed
+
+The first differential run gave 1,451 differences in 20 cases. The lookups' share could not be judged by eye, so SpiceDB's
+own checks were made the judge of each disputed id. They sided with Pemba, apart from usersets under a wildcard, which is a
+chosen difference. In 40 cases SpiceDB's lookups contradicted its checks 235 times.
