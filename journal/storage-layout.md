@@ -24,7 +24,7 @@ that arrives with a moved slot.
 
 ## Blocks
 
-5 million relationships, all cached. The last two rows are the options of `fc8d8eb`, apart from the one named.
+5 million relationships, all cached. The first row was built with cgo, which gives Pebble another allocator; nothing else here was.
 
 | Format | Bytes a relationship | Read a document | Build a table, a relationship |
 |---|---|---|---|
