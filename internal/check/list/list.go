@@ -113,16 +113,23 @@ func (r Run) ID(i int) ident.ID {
 	return ident.ID{Hi: le.Uint64(b), Lo: le.Uint64(b[8:])}
 }
 
-// Search returns the position at which id is, or would be.
+// Search returns the position at which id is, or would be. IDs are uniform, and nobody can choose
+// them, so their values tell where to look: two guesses come within a few entries in any run.
 func (r Run) Search(id ident.ID) (int, bool) {
 	count := r.Len()
-	i := 0
-	for end := count; i < end; {
-		if middle := (i + end) / 2; compare(r.ID(middle), id) < 0 {
-			i = middle + 1
-		} else {
-			end = middle
-		}
+	if count == 0 {
+		return 0, false
+	}
+	place := func(id ident.ID) int { return int(id.Hi >> 32 * uint64(count) >> 32) }
+	i := place(id)
+	if count > 16 {
+		i = min(max(2*i-place(r.ID(i)), 0), count)
+	}
+	for i > 0 && compare(r.ID(i-1), id) >= 0 {
+		i--
+	}
+	for i < count && compare(r.ID(i), id) < 0 {
+		i++
 	}
 	return i, i < count && r.ID(i) == id
 }
