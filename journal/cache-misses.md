@@ -1,0 +1,40 @@
+# A check is bound by cache misses
+
+## How we knew
+
+We planned on 2 µs a check, from the design's 0.2 µs a lookup and a guess of ten lookups. The first profile, on
+20 million tuples, showed the lookups themselves on top. Both numbers were wrong. A `quillhouse` check can
+reach about 45 lists, most of them groups. A lookup is two dependent loads, and a pointer chase on our virtual machines
+measured this, with other work running:
+
+| Working set | 4 KiB pages | Huge pages |
+|---|---|---|
+| 16 MB | 216 ns | 186 ns |
+| 64 MB | 274 ns | 200 ns |
+| 640 MB | 507 ns | 323 ns |
+
+## Steps
+
+One node on 4 cores, 20 million tuples, one write per 100 checks. Each figure is one run of 8 s near saturation, and counts the
+writes' CPU too. The first two rows come from a busy machine, so trust only their profiles.
+
+| Change | Commit | Result |
+|---|---|---|
+| General walk; a closure for any hierarchy over 48 sets | `2209f8a` | Only 2.8 of 4 cores were used: checks queued for the lock of the graph of closures |
+| Groups searched level by level, with no memo; closures only past 512 sets | `0649450` | The lock was gone. Lookups were 36% of the profile |
+| A scout advances 32 checks in step | `019f90e` | 54,000 single checks a CPU-second |
+| Chunks of up to 8 MiB on huge pages; a mask of the runs present | `5b69b4f` | 59,000 single, 73,000 in bulk |
+| Groups stay unread until the subject's own sets have failed | `2bebd4c` | 96,000 in bulk |
+
+Wrong guesses:
+
+- That closures would help ordinary groups. There are half a million small hierarchies, each used rarely. Their closures thrashed,
+  and deriving one takes a lock.
+- That the scout would pay at once. It read all 45 lists, while the evaluation, which stops at the first grant, reads about half. It
+  paid only when it was split in two stages.
+- That huge pages would give the third that the table above suggests. Once loads overlap, they gave under a tenth.
+
+## What is left
+
+About 6.7 µs a check: 1.9 in the scout's loads, 0.9 in its walk, 3.6 in passes. A list of each group's descendants would cut
+the lists of a denial from 45 to 16. It needs a second kind of invalidation, and we estimated its gain at a fifth.
