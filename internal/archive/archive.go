@@ -95,6 +95,9 @@ func (im *Importer) Import(ctx context.Context, files ...File) (Totals, error) {
 		}
 	}
 	_ = streams.Wait() // Failures are in r.
+	if r.failure != nil && ctx.Err() != nil {
+		r.failure = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
+	}
 	return r.totals, errors.Join(r.failure, r.ledger.close(r.failure == nil))
 }
 
