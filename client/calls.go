@@ -23,22 +23,29 @@ var repeatable = []string{
 	"ReadSchema", "ReflectSchema", "DiffSchema", "ComputablePermissions", "DependentRelations",
 }
 
-// Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it
-// is refused. A write never is: the first try may have been saved, and a second could undo a later change.
+// Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
+// refused or its node goes down. A write never is: it may have been saved, and a repeat could undo a later change.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	tries := 1
-	if slices.Contains(repeatable, path.Base(method)) {
-		tries = maxRefusals
-	}
+	onlyReads := slices.Contains(repeatable, path.Base(method))
 	for refusals := 0; ; refusals++ {
 		l, err := c.awaitLink(ctx, refusals)
 		if err != nil {
 			return err
 		}
 		try, cancel := context.WithTimeout(ctx, callTimeout)
+		stop := context.AfterFunc(l.ctx, func() {
+			if onlyReads {
+				cancel()
+			}
+		})
+		l.addStandard(1)
 		err = l.node.conn.Invoke(try, method, request, reply, options...)
+		l.addStandard(-1)
+		if !stop() && ctx.Err() == nil && status.Code(err) == codes.Canceled {
+			err = status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
+		}
 		cancel()
-		if status.Code(err) != codes.Unavailable || refusals+1 == tries {
+		if !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
 			return err
 		}
 	}

@@ -189,6 +189,20 @@ func TestNoCheckFailsWhileNodesRestartCrashOrPause(t *testing.T) {
 	})
 }
 
+func TestAStandardReadLeavesAPausedNode(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		cluster.Network.Cut(cluster.Nodes[0].Name, "client")
+		defer cluster.Network.Heal(cluster.Nodes[0].Name, "client")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		for range 30 { // Each goes to either node.
+			if _, err := v1.NewSchemaServiceClient(c).ReadSchema(ctx, &v1.ReadSchemaRequest{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
 func TestChecksMoveToAnotherRegionAndBack(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
 		home := cluster.Nodes[0]

@@ -43,6 +43,7 @@ type link struct {
 	pending  map[uint64]*call // nil once the link has ended
 	lastID   uint64
 	unsent   [][]byte // messages, of which the last may still grow
+	standard int
 	watching bool
 	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
 	silence time.Duration
@@ -109,11 +110,23 @@ func (l *link) enqueue(k *call) bool {
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = checkstream.AppendQuery(*last, &k.query)
+	l.startWatching()
+	return true
+}
+
+// addStandard counts standard calls to the node, so that it is watched while it has any.
+func (l *link) addStandard(delta int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.standard += delta
+	l.startWatching()
+}
+
+func (l *link) startWatching() {
 	if !l.watching {
 		l.watching, l.silence = true, 0
 		time.AfterFunc(watchInterval, l.watch)
 	}
-	return true
 }
 
 func signal(wake chan struct{}) {
@@ -186,7 +199,7 @@ func (l *link) receive(message []byte) error {
 func (l *link) watch() {
 	var expired []*call
 	l.mu.Lock()
-	if l.watching = len(l.pending) > 0; l.watching {
+	if l.watching = len(l.pending)+l.standard > 0 && l.ctx.Err() == nil; l.watching {
 		time.AfterFunc(watchInterval, l.watch)
 		if l.silence += watchInterval; l.silence > stallTime+time.Duration(l.node.distance.Load()) {
 			l.cancel(errStalled)
