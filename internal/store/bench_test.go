@@ -89,7 +89,7 @@ func load(b *testing.B) *Store {
 		timed(&applying, func() { applyOne(s, change.Body{Kind: change.Import, Data: share.ID.RecordData()}) })
 		must(s.Sync())
 	}
-	time.Sleep(holdFor + time.Second)
+	time.Sleep(max(shortestGap, 2*time.Duration(s.compactions.lastStaging.Load())) + holdAfter + time.Second)
 	for idle := 0; idle < 5; idle++ {
 		if time.Sleep(100 * time.Millisecond); s.db.Metrics().Compact.NumInProgress > 0 {
 			idle = 0

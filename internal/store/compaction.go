@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// holdFor is how long compactions wait for a further import.
-	holdFor = 5 * time.Second
+	// A load is taken to have ended when no rows have come for twice as long as the last share took to
+	// arrive, within these bounds. That is about how long a client takes to send the next.
+	shortestGap, longestGap = 2 * time.Second, 20 * time.Second
+	// holdAfter is how much longer compactions wait, so that warming goes first.
+	holdAfter = 3 * time.Second
 	// A hold ends when a read may have to consult maxHeldLayers tables, and the next may start once
 	// compactions have brought that down to fewLayers.
 	maxHeldLayers = 32
@@ -30,6 +33,8 @@ type compactions struct {
 	granting   sync.WaitGroup
 	// lastImport is when rows of an import last arrived or were applied, or nil.
 	lastImport atomic.Pointer[time.Time]
+	// lastStaging is how long the last share took to arrive, in nanoseconds.
+	lastStaging atomic.Int64
 
 	mu       sync.Mutex // guards the fields below
 	running  int
@@ -46,9 +51,10 @@ func (c *compactions) hold(layers int) {
 
 func (c *compactions) noteImport() { c.lastImport.Store(new(time.Now())) }
 
-func (c *compactions) importedWithin(d time.Duration) bool {
-	last := c.lastImport.Load()
-	return last != nil && time.Since(*last) < d
+// isLoading reports whether a load is under way, or ended less than the given time ago.
+func (c *compactions) isLoading(after time.Duration) bool {
+	last, gap := c.lastImport.Load(), min(max(2*time.Duration(c.lastStaging.Load()), shortestGap), longestGap)
+	return last != nil && time.Since(*last) < gap+after
 }
 
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) {
@@ -85,7 +91,7 @@ func (c *compactions) grant() {
 func (c *compactions) reserve() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.failure.Err() != nil || c.running >= c.db.GetAllowedWithoutPermission() || !c.draining && c.importedWithin(holdFor) {
+	if c.failure.Err() != nil || c.running >= c.db.GetAllowedWithoutPermission() || !c.draining && c.isLoading(holdAfter) {
 		return false
 	}
 	c.running++
@@ -121,8 +127,8 @@ func (g grant) Done() {
 	g.from.UpdateGetAllowedWithoutPermission()
 }
 
-// ImportedWithin reports whether rows of a large import arrived, or were applied, within the given time.
-// More are then likely to follow, so work that each import undoes had better wait.
-func (s *Store) ImportedWithin(d time.Duration) bool { return s.compactions.importedWithin(d) }
+// Loading reports whether another large import is likely to follow soon, so that work which each one
+// undoes had better wait.
+func (s *Store) Loading() bool { return s.compactions.isLoading(0) }
 
 func (s *Store) holdCompactions() { s.compactions.hold(int(s.db.Metrics().Levels[0].Sublevels)) }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,6 +65,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 		return s.shareTable(staged.tag, staged.Tables-1)
 	}}
 	var key []byte
+	began := time.Now()
 	noting := func() ([]byte, error) {
 		s.compactions.noteImport()
 		return recv()
@@ -81,6 +83,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	if err != nil || !s.shares.add(staged) {
 		return errors.Join(err, s.fs.RemoveAll(dir))
 	}
+	s.compactions.lastStaging.Store(int64(time.Since(began)))
 	return nil
 }
 

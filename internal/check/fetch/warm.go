@@ -21,8 +21,6 @@ import (
 const (
 	// Warming waits until the cache has been left alone for quietTime, since every import empties it.
 	quietTime = 500 * time.Millisecond
-	// During a load, the rows of the next import arrive within loadGap of the last.
-	loadGap = 2 * time.Second
 	// Slots are read a few at a time, so that the log cannot move far during a read.
 	warmSlots = 4
 	// A reader looks at the clock after warmEdges, and between turns lets checks and the log have the processor.
@@ -58,7 +56,7 @@ func (f *Fetcher) keepWarm() {
 		case <-quiet:
 			w := &warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
 			// The cache hears of a head before it is published, and has no nesting for the one before.
-			if w.first.Nests == nil || f.replica.Store().ImportedWithin(loadGap) {
+			if w.first.Nests == nil || f.replica.Store().Loading() {
 				quiet = time.After(quietTime)
 				continue
 			}
