@@ -54,6 +54,11 @@ Each of these, when planted, fails a test:
 | The log is trimmed when any one region is durable | `TestTheLogIsKeptUntilMostRegionsHoldEverySlot` |
 | Other nodes' reads in progress are ignored | `TestAReadInProgressKeepsItsSnapshotOnOtherNodes` |
 
+With real processes (`scripts/measure/elastic.sh "--rate 20000"`, 4 million relationships, `STEP=15`), a region gained a cell,
+widened one and shrank again with no failed check, and none wrong among 150,447 verified. An emptied node answered from its peers after 0.2 s,
+and held its half of the data again after 7.2 s. That run says nothing about latency: the machine was so busy with other work that
+the generator itself ran 7 ms late at p99, and checks took 35 ms.
+
 ## Known cost
 
 A node that misses one bulk import copies all of its slots again, not only the import's rows. That keeps one way to

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -12,11 +13,16 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/store"
+	"quillhouse.example/pemba/internal/tuple"
 )
 
 const (
 	// queueCapacity bounds how far the disk may fall behind the head, counting each record and each update.
 	queueCapacity = 1 << 18
+	// Unless a read needs them, records wait up to gatherTime for a batch of gatherChanges. Larger batches
+	// would cost less still, but would keep a thread from checks for milliseconds at a time.
+	gatherTime    = 50 * time.Millisecond
+	gatherChanges = 512
 	// syncInterval is about how much of the log a node replays after a power cut. No write waits for it.
 	syncInterval = 2 * time.Second
 )
@@ -30,9 +36,12 @@ type disk struct {
 	room     *semaphore.Weighted
 	queued   signal
 	advanced signal
-	queueMu  sync.Mutex // guards queue and weight
-	queue    []change.Record
-	weight   int64
+	// needed is the newest revision that should be written without gathering.
+	needed  atomic.Uint64
+	hurried signal
+	queueMu sync.Mutex // guards queue and weight
+	queue   []change.Record
+	weight  int64
 
 	// turn guards held and filling, and orders changes to them with the records. It is held while the
 	// store writes, so it is a semaphore: waiting for it can be cancelled.
@@ -62,25 +71,52 @@ func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
 	}
 	d.queueMu.Lock()
 	d.queue, d.weight = append(d.queue, records...), d.weight+weight
+	crowded := d.weight >= gatherChanges
 	d.queueMu.Unlock()
 	d.queued.notify()
+	// After a schema or an import, caches start again from the disk.
+	if last := &records[len(records)-1]; crowded || last.Kind != change.Write && last.Kind != change.Tick {
+		d.hurry(last.Revision)
+	}
 	return nil
+}
+
+// hurry has records up to the revision written as soon as they are queued.
+func (d *disk) hurry(through tuple.Revision) {
+	for needed := d.needed.Load(); needed < uint64(through); needed = d.needed.Load() {
+		if d.needed.CompareAndSwap(needed, uint64(through)) {
+			d.hurried.notify()
+		}
+	}
+}
+
+// take returns all that is queued, once there is something and it has had time to gather. It reuses spare.
+func (d *disk) take(ctx context.Context, spare []change.Record) (batch []change.Record, weight int64, _ error) {
+	err := d.queued.until(ctx, func() bool {
+		d.queueMu.Lock()
+		defer d.queueMu.Unlock()
+		return len(d.queue) > 0
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	gathering, cancel := context.WithTimeout(ctx, gatherTime)
+	defer cancel()
+	_ = d.hurried.until(gathering, func() bool { return d.needed.Load() > uint64(d.store.Applied()) }) // Or time is up.
+	d.queueMu.Lock()
+	defer d.queueMu.Unlock()
+	clear(spare)
+	batch, d.queue, weight, d.weight = d.queue, spare[:0], d.weight, 0
+	return batch, weight, nil
 }
 
 // run writes all that is queued as one batch, again and again.
 func (d *disk) run(ctx context.Context) error {
 	var batch []change.Record
-	var weight int64
-	take := func() bool {
-		d.queueMu.Lock()
-		defer d.queueMu.Unlock()
-		if len(batch) == 0 {
-			batch, d.queue, weight, d.weight = d.queue, batch, d.weight, 0
-		}
-		return len(batch) > 0
-	}
 	for {
-		if err := d.queued.until(ctx, take); err != nil {
+		var weight int64
+		var err error
+		if batch, weight, err = d.take(ctx, batch); err != nil {
 			return err
 		}
 		if err := d.inTurn(ctx, func() error { return d.apply(batch) }); err != nil {
@@ -88,8 +124,6 @@ func (d *disk) run(ctx context.Context) error {
 		}
 		d.advanced.notify()
 		d.room.Release(weight)
-		clear(batch)
-		batch = batch[:0]
 	}
 }
 

@@ -54,6 +54,7 @@ func (r *Replica) AwaitDisk(ctx context.Context, revision tuple.Revision) error 
 	if _, err := r.Await(ctx, revision); err != nil {
 		return err
 	}
+	r.disk.hurry(revision)
 	return reach(ctx, &r.disk.advanced, "this node's disk", r.DiskRevision, revision)
 }
 
