@@ -170,7 +170,7 @@ func (l *link) run() error {
 	defer context.AfterFunc(f.ctx, stream.Close)()
 	writer.Go(func() { l.write(stream) })
 
-	var readings []resident.Reading
+	var b bundle
 	var ready []Waiter
 	for {
 		frame, err := stream.Recv()
@@ -182,16 +182,17 @@ func (l *link) run() error {
 			l.acknowledged()
 		}
 		for len(in.rest) > 0 {
-			var id uint32
-			if id, readings = in.response(readings[:0]); !in.failed {
-				ready = l.deliver(ready, id, readings)
+			if id := in.response(&b); !in.failed {
+				ready = l.deliver(ready, id, &b)
 			}
-			if len(ready) >= resident.ScoutBatch || len(in.rest) == 0 {
-				f.resume(ready)
-				ready = ready[:0]
+			// One goroutine could not keep up with all the checks that wait for a busy peer.
+			if len(ready) >= resident.ScoutBatch {
+				go f.resume(ready)
+				ready = make([]Waiter, 0, resident.ScoutBatch)
 			}
 		}
-		if in.failed {
+		f.resume(ready)
+		if ready = ready[:0]; in.failed {
 			return errMalformed
 		}
 	}
@@ -235,17 +236,17 @@ func (l *link) acknowledged() {
 	}
 }
 
-func (l *link) deliver(ready []Waiter, id uint32, readings []resident.Reading) []Waiter {
+func (l *link) deliver(ready []Waiter, id uint32, b *bundle) []Waiter {
 	l.mu.Lock()
 	r, ok := l.pending[id]
 	delete(l.pending, id)
 	l.mu.Unlock()
 	switch {
 	case !ok:
-	case len(readings) == 0 || readings[0].Key != r.flight.key || readings[0].Through > r.flight.view.Revision:
+	case len(b.readings) == 0 || b.readings[0].Through > r.flight.view.Revision || !b.name(r.flight.key, r.flight.view.Plan):
 		l.fetcher.missed(r.flight, errRefused)
 	default:
-		ready = l.fetcher.landed(ready, r.flight, readings, true)
+		ready = l.fetcher.landed(ready, r.flight, b.readings, true)
 	}
 	return ready
 }

@@ -83,9 +83,10 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 // responder builds response frames.
 type responder struct {
 	*session
-	frame    []byte
-	readings []resident.Reading
-	// keys and types name the lists that a bundle should have.
+	frame []byte
+	bundle
+	// keys, types and wantedAt name and place the lists that the bundle should have.
+	wantedAt   []uint64
 	keys       []list.Key
 	types      []*plan.Type
 	prefetcher arena.Prefetcher
@@ -97,14 +98,14 @@ func (out *responder) answer(a *asking, at *replica.Snapshot) {
 		view := f.cache.View(at)
 		if name, ok := f.resolve(a, view.Plan); ok {
 			if r, ok := view.Get(name.Key()); ok {
-				out.add(a.id, &view, &name, r)
+				out.respond(a.id, &view, &name, r)
 				return
 			}
 		}
 	}
 	asked := *a
 	if at.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: &asked}) {
-		out.frame = appendResponse(out.frame, a.id, nil)
+		out.frame = appendResponse(out.frame, a.id, bundle{})
 	}
 }
 
@@ -133,34 +134,38 @@ func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
 	return name, name.Type != nil
 }
 
-func (out *responder) add(id uint32, view *resident.View, name *list.Name, r resident.Reading) {
-	out.readings = append(out.readings[:0], r)
+func (out *responder) respond(id uint32, view *resident.View, name *list.Name, r resident.Reading) {
+	out.clear()
+	out.add(r, 0)
 	switch {
 	case len(r.List) > maxListBytes:
-		out.readings = out.readings[:0]
+		out.clear()
 	case name.Side == list.Resource && name.Type.Inner:
-		out.bundle(view)
+		out.extend(view)
 	}
-	if out.frame = appendResponse(out.frame, id, out.readings); len(out.frame) >= fullFrameBytes {
+	if out.frame = appendResponse(out.frame, id, out.bundle); len(out.frame) >= fullFrameBytes {
 		out.flush()
 	}
 }
 
-// bundle adds the lists that the first leads to, level by level, so that depth costs the asker no
+// extend adds the lists that the first leads to, level by level, so that depth costs the asker no
 // further round. One that is not at hand is fetched and kept for next time.
-func (out *responder) bundle(view *resident.View) {
+func (out *responder) extend(view *resident.View) {
 	var filter [16]uint64
+	var place uint64
+	out.wantedAt = append(out.wantedAt[:0], 0)
 	out.keys, out.types = append(out.keys[:0], out.readings[0].Key), append(out.types[:0], nil)
 	for read, expanded, bytes := 1, 0, 0; expanded < len(out.readings); {
 		for ; expanded < len(out.readings); expanded++ {
 			for next, id := range out.readings[expanded].List.Onward(view.Plan) {
-				if len(out.keys) == bundleLists {
+				if place++; len(out.keys) == bundleLists {
 					break
 				}
 				word, bit := &filter[id.Lo/64%16], uint64(1)<<(id.Lo%64)
 				if *word&bit == 0 || !slices.Contains(out.keys, id) {
 					*word |= bit
 					out.keys, out.types = append(out.keys, id), append(out.types, next.Subject)
+					out.wantedAt = append(out.wantedAt, place)
 				}
 			}
 		}
@@ -168,7 +173,8 @@ func (out *responder) bundle(view *resident.View) {
 			if r, ok := view.Get(out.keys[read]); !ok {
 				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.keys[read]}, view)
 			} else if bytes+len(r.List) <= bundleBytes {
-				bytes, out.readings = bytes+len(r.List), append(out.readings, r)
+				bytes += len(r.List)
+				out.add(r, out.wantedAt[read])
 			}
 		}
 	}
@@ -226,9 +232,9 @@ func (s *session) writeLate(ctx context.Context) {
 		s.mu.Unlock()
 		for i := range answers {
 			if a := &answers[i]; a.name.Type == nil {
-				out.frame = appendResponse(out.frame, a.id, nil)
+				out.frame = appendResponse(out.frame, a.id, bundle{})
 			} else {
-				out.add(a.id, &a.view, &a.name, a.reading)
+				out.respond(a.id, &a.view, &a.name, a.reading)
 			}
 		}
 		clear(answers)

@@ -2,6 +2,7 @@ package resident
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -38,9 +39,10 @@ type generation struct {
 	recent   recent
 	wanted   doorkeeper
 	// touched holds the lists that the record being applied edits.
-	touched []list.Key
-	edits   []list.Edit
-	scratch list.List
+	touched    []list.Key
+	edits      []list.Edit
+	scratch    list.List
+	prefetcher arena.Prefetcher
 }
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
@@ -123,6 +125,20 @@ func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
 	r.Through = to
 	return r, nil
 }
+
+func (g *generation) adoptAll(readings []Reading, keep bool) {
+	for some := range slices.Chunk(readings, adoptedTogether) {
+		for i := 0; i < len(some) && len(some) > 1; i++ {
+			g.prefetcher.Add(g.table(&g.own, some[i].Key), some[i].Key)
+		}
+		g.prefetcher.Flush()
+		for _, r := range some {
+			g.adopt(r, keep)
+		}
+	}
+}
+
+const adoptedTogether = 64
 
 // adopt adds a list, with the changes that landed while it was being read.
 func (g *generation) adopt(r Reading, keep bool) {

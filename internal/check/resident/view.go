@@ -110,9 +110,7 @@ func (v *View) Adopt(keep bool, readings ...Reading) {
 	}
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
-	for _, r := range readings {
-		v.state.adopt(r, keep)
-	}
+	v.state.adoptAll(readings, keep)
 }
 
 // Offer adopts a copy of another node's list, and those that came with it, if there is room or it
@@ -124,9 +122,7 @@ func (v *View) Offer(readings []Reading) {
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
 	if !v.state.copies.Crowded() || v.state.wanted.admits(readings[0].Key) {
-		for _, r := range readings {
-			v.state.adopt(r, false)
-		}
+		v.state.adoptAll(readings, false)
 	}
 }
 
