@@ -58,7 +58,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
 
 	// Measuring and testing it.
-	root.AddCommand(newBenchCommand())
+	root.AddCommand(newBenchCommand(), newChaosCommand())
 
 	return root
 }

@@ -7,11 +7,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/config"
+	"quillhouse.example/pemba/internal/local"
 	"quillhouse.example/pemba/internal/node"
 )
 
 func newVoterCommand() *cobra.Command {
-	var member memberFlags
+	var (
+		member   memberFlags
+		skewFile string
+	)
 	cmd := &cobra.Command{
 		Use:   "voter",
 		Short: "Run one region's member of a cluster's log",
@@ -34,7 +38,11 @@ func newVoterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			v, err := node.StartVoter(node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file)})
+			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file)}
+			if skewFile != "" {
+				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
+			}
+			v, err := node.StartVoter(settings)
 			if err != nil {
 				return err
 			}
@@ -42,6 +50,8 @@ func newVoterCommand() *cobra.Command {
 		},
 	}
 	member.register(cmd)
+	cmd.Flags().StringVar(&skewFile, local.SkewFlag, "", "for fault tests: `FILE` that says how wrong the wall clock is")
+	cmd.Flag(local.SkewFlag).Hidden = true
 	cmd.AddCommand(newVoterAddCommand(), newVoterRemoveCommand(), newVoterOverrideCommand())
 	return cmd
 }

@@ -46,10 +46,12 @@ func startChild(p Process, log *slog.Logger, failed func(error)) (*child, error)
 	return c, nil
 }
 
-// stop ends the process, even a paused one. A signal fails only if the process has already ended.
-func (c *child) stop() {
+func (c *child) stop() { c.end(syscall.SIGTERM) }
+
+// end ends the process, even a paused one. A signal fails only if the process has already ended.
+func (c *child) end(signal syscall.Signal) {
 	c.stopping.Store(true)
-	_ = c.cmd.Process.Signal(syscall.SIGTERM)
+	_ = c.cmd.Process.Signal(signal)
 	_ = c.cmd.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-c.exited:

@@ -48,6 +48,10 @@ type Options struct {
 	Threads int
 	// CarryAll is netem.Config.CarryAll.
 	CarryAll bool
+	// History, LogTail and DeadAfter go into the config file. Zero means the default.
+	History, LogTail, DeadAfter time.Duration
+	// Skewable lets Cluster.Skew put the voters' clocks wrong.
+	Skewable bool
 	Logger   *slog.Logger
 }
 
@@ -58,6 +62,7 @@ type Cluster struct {
 	Key string
 
 	dir       string
+	logger    *slog.Logger
 	lock      io.Closer
 	children  []*child
 	stopProxy func()
@@ -85,7 +90,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 	}
 	c := &Cluster{
 		Manifest: Manifest{Nodes: processes, Netem: file.Proxy}, Key: file.Clients.Key,
-		dir: o.Dir, lock: lock, stopProxy: func() {},
+		dir: o.Dir, logger: o.Logger, lock: lock, stopProxy: func() {},
 	}
 	if err := c.launch(ctx, o, file); err != nil {
 		return nil, errors.Join(err, c.Stop())

@@ -71,6 +71,7 @@ func (o Options) describe() (config.Cluster, error) {
 		Data: ".", Credentials: credentialsName, Proxy: port(proxyPort), Cells: cells,
 		Memory:  cmp.Or(o.Memory, config.DefaultMemory(regions*nodes)),
 		Clients: config.Clients{Key: cmp.Or(o.Key, old.Clients.Key, rand.Text()), Keys: o.Keys},
+		History: o.History, LogTail: o.LogTail, DeadAfter: o.DeadAfter,
 	}
 	for i, region := range netem.Regions()[:regions] {
 		c.Voters = append(c.Voters, config.Voter{Name: region + "-log", Region: region, Address: port(firstVoterPort + i)})
@@ -112,6 +113,9 @@ func (o Options) processes(c config.Cluster) ([]Process, error) {
 	}
 	for _, v := range c.Voters {
 		add(RoleLog, "voter", v.Name, v.Region, "")
+		if p := &all[len(all)-1]; o.Skewable {
+			p.Command = append(p.Command, "--"+SkewFlag, skewFile(o.Dir, v.Name))
+		}
 	}
 	for _, n := range c.Nodes {
 		add(RoleNode, "node", n.Name, n.Region, n.API)

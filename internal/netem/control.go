@@ -39,6 +39,11 @@ func (c Control) Cut(ctx context.Context, from, to []string) error {
 	return c.post(ctx, "/cut", order{From: from, To: to})
 }
 
+// Mend restores the links between two groups of hosts, in both directions.
+func (c Control) Mend(ctx context.Context, a, b []string) error {
+	return c.post(ctx, "/mend", order{From: a, To: b})
+}
+
 // Heal restores every cut link. Lags stay.
 func (c Control) Heal(ctx context.Context) error { return c.post(ctx, "/heal", order{}) }
 
@@ -106,10 +111,18 @@ func (p *Proxy) obey(request string, o order) error {
 				}
 			}
 		})
+	case "POST /mend":
+		p.faults.change(func(c *conditions) {
+			for _, a := range from {
+				for _, b := range to {
+					c.cut[link{a, b}], c.cut[link{b, a}] = false, false
+				}
+			}
+		})
 	case "POST /heal":
 		p.faults.change(func(c *conditions) { clear(c.cut) })
 	default:
-		return fmt.Errorf("%s is not one of POST /lag, /cut and /heal", request)
+		return fmt.Errorf("%s is not one of POST /lag, /cut, /mend and /heal", request)
 	}
 	return nil
 }

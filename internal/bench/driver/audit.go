@@ -44,7 +44,7 @@ func (r *run) audit(ctx context.Context) (err error) {
 		return fmt.Errorf("read the final snapshot: %w", err)
 	}
 	if len(doubtful) > 0 && !record.Opaque {
-		err := r.target.Changes(ctx, r.traffic.World, record.Start, record.End, func(c history.Change) {
+		err := r.Changes(ctx, r.traffic.World, record.Start, record.End, func(c history.Change) {
 			if !acknowledged[c.Revision] && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
 				record.Seen = append(record.Seen, c)
 			}

@@ -42,6 +42,10 @@ type Config struct {
 	TrafficSeed uint64
 	// Servers are the local processes whose CPU time counts as the service's.
 	Servers []Process
+	// Beside, if set, runs from the run's time zero, beside the traffic. Nothing is read back until it returns.
+	Beside func(ctx context.Context, origin time.Time)
+	// Changes, if set, stands in for the target's, for a run that outlasts the log's tail.
+	Changes func(ctx context.Context, w *workload.World, after, through history.Snapshot, visit func(history.Change)) error
 }
 
 // Process is a server process on this machine.
@@ -174,6 +178,9 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if r.traffic.Has(workload.NewEnemy) {
 		running.Go(func() { writer.enemies(ctx) })
 	}
+	if c.Beside != nil {
+		running.Go(func() { c.Beside(ctx, r.origin) })
+	}
 	usage, nodes := r.observe(ctx)
 	running.Wait()
 	if err := r.audit(ctx); err != nil {
@@ -194,6 +201,9 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		if !slices.Contains(regions, region) {
 			return nil, fmt.Errorf("there is no region %q; choose from %v", region, regions)
 		}
+	}
+	if c.Changes == nil {
+		c.Changes = t.Changes
 	}
 	r := &run{
 		Config: c, traffic: traffic, target: t, checked: t.In(c.CheckRegions...), regions: map[*target.Node]int{},

@@ -72,12 +72,12 @@ func (t *Target) Changes(ctx context.Context, w *workload.World, after, through 
 					break
 				}
 				after = SnapshotOf(reply.GetChangesThrough())
-				if change := changeOf(w, after.Revision, reply.GetUpdates()); len(change.Updates) > 0 && change.Revision <= through.Revision {
+				if change := ChangeOf(w, after.Revision, reply.GetUpdates()); len(change.Updates) > 0 && change.Revision <= through.Revision {
 					visit(change)
 				}
 			}
 			// An import ends a watch, and can only have added data that the world computes.
-			if imported := importedAt(err); imported.Revision > after.Revision {
+			if imported := ImportedAt(err); imported.Revision > after.Revision {
 				after = imported
 				return nil
 			}
@@ -90,7 +90,8 @@ func (t *Target) Changes(ctx context.Context, w *workload.World, after, through 
 	return nil
 }
 
-func changeOf(w *workload.World, revision tuple.Revision, updates []*v1.RelationshipUpdate) history.Change {
+// ChangeOf returns the part of a Watch message that concerns the world's tuples.
+func ChangeOf(w *workload.World, revision tuple.Revision, updates []*v1.RelationshipUpdate) history.Change {
 	change := history.Change{Revision: revision}
 	for _, u := range updates {
 		r := u.GetRelationship()
@@ -102,7 +103,8 @@ func changeOf(w *workload.World, revision tuple.Revision, updates []*v1.Relation
 	return change
 }
 
-func importedAt(err error) history.Snapshot {
+// ImportedAt returns the snapshot of the import that ended a Watch, or zero if none did.
+func ImportedAt(err error) history.Snapshot {
 	for _, detail := range status.Convert(err).Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok {
 			return SnapshotOf(&v1.ZedToken{Token: info.GetMetadata()["imported_at"]})

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/chaos"
+	"quillhouse.example/pemba/internal/chaos/nemesis"
+	"quillhouse.example/pemba/internal/local"
+)
+
+func newChaosCommand() *cobra.Command {
+	var (
+		config   chaos.Config
+		jsonFile string
+	)
+	cmd := &cobra.Command{
+		Use:   "chaos",
+		Short: "Test a local cluster's promises under load and faults",
+		Long: "Starts a cluster of real processes, loads it, and strikes it with a seeded schedule of faults. It then checks\n" +
+			"what every client sent and got against the promises, and fails if one was broken.\n\n" +
+			"The faults: " + strings.Join(nemesis.Names(), ", "),
+		Example: "  pemba chaos --seed 7 --for 30m\n  pemba chaos --for 1m --fault kill-leader",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			temporary := config.Dir == ""
+			if temporary {
+				if config.Dir, err = os.MkdirTemp("", "pemba-chaos-"); err != nil {
+					return err
+				}
+			}
+			config.Progress = cmd.ErrOrStderr()
+			report, err := chaos.Run(cmd.Context(), config)
+			if report != nil {
+				report.Print(cmd.OutOrStdout())
+				err = errors.Join(err, saveChaosReport(report, jsonFile))
+				if len(report.Broken()) > 0 {
+					err = errors.Join(err, fmt.Errorf("seed %d broke a promise; the processes' logs are in %s", config.Seed, config.Dir))
+				}
+			}
+			if err == nil {
+				fmt.Fprintln(cmd.OutOrStdout(), "No promise was broken.")
+			}
+			if temporary && (report == nil || len(report.Broken()) == 0) {
+				err = errors.Join(err, os.RemoveAll(config.Dir))
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&config.Seed, "seed", 1, "decides the data, the traffic and the faults")
+	flags.DurationVar(&config.Length, "for", 10*time.Minute, "how long the load lasts")
+	flags.StringSliceVar(&config.Faults, "fault", nil, "draw only from these faults (default all)")
+	flags.StringVar(&config.Dir, "dir", "", "new `DIR` for the data and the logs (default a temporary one, kept if a promise is broken)")
+	flags.IntVar(&config.Regions, "regions", 5, "regions, from 3 to 5")
+	flags.IntVar(&config.Nodes, "nodes", 3, "nodes in each region")
+	flags.IntVar(&config.Cells, "cells", 2, "whole copies in each region")
+	flags.IntVar(&config.BasePort, "base-port", local.DefaultBasePort, "first of the 1,000 loopback ports to use")
+	flags.Int64Var(&config.Tuples, "tuples", 100_000, "relationships to load")
+	flags.Float64Var(&config.Rate, "rate", 500, "the benchmark's checks a second")
+	flags.Float64Var(&config.WriteRate, "write-rate", 50, "the benchmark's writes a second")
+	flags.StringVar(&jsonFile, "json", "", "also write the report, with every episode, to this `FILE`")
+	return cmd
+}
+
+func saveChaosReport(report *chaos.Report, path string) error {
+	if path == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
