@@ -204,11 +204,11 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 	return try(far, 1+len(near), good) || fl.open == 0 && try(far, 1+len(near), slow)
 }
 
-// hedge asks a second source, because an open one is slow.
+// hedge asks a second source, because an open one is slow. A list that is only wanted for keeping can wait.
 func (f *Fetcher) hedge(fl *flight, now time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !fl.done && fl.open > 0 && f.ask(fl, now) {
+	if awaited := !fl.keep || len(fl.waiters) > 1; awaited && !fl.done && fl.open > 0 && f.ask(fl, now) {
 		f.counts.hedged.Add(1)
 	}
 }

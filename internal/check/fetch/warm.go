@@ -28,7 +28,7 @@ const (
 	warmRest                  = 50 * time.Microsecond
 	shortestTurn, longestTurn = 500 * time.Microsecond, 20 * time.Millisecond
 	// Lists above the node's own are fetched in waves, and at most maxAbove of them.
-	aboveWave = 1536
+	aboveWave = 512
 	maxAbove  = 1 << 22
 )
 
