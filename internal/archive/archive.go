@@ -130,10 +130,10 @@ func (r *run) open(ctx context.Context, files []File) error {
 func readSchema(ctx context.Context, nodes []grpc.ClientConnInterface) (reply *v1.ReadSchemaResponse, err error) {
 	for _, node := range nodes {
 		if reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{}); !isPassing(err) {
-			break
+			return reply, err
 		}
 	}
-	return reply, err
+	return nil, fmt.Errorf("no node is ready (see --endpoint and --tls-ca): %w", plain(err))
 }
 
 func (r *run) isSound() bool {

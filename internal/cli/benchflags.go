@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"quillhouse.example/pemba/internal/bench"
 	"quillhouse.example/pemba/internal/bench/driver"
@@ -126,7 +125,7 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	if err != nil {
 		return err
 	}
-	session.Bars = term.IsTerminal(int(os.Stderr.Fd()))
+	session.Bars = showsBars()
 	return use(session)
 }
 

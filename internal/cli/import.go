@@ -11,6 +11,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/archive"
@@ -124,5 +125,9 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 func newRowsBar(w io.Writer, doing string, rows int) *progressbar.ProgressBar {
 	return progressbar.NewOptions(cmp.Or(rows, -1), progressbar.OptionSetWriter(w), progressbar.OptionSetDescription(doing),
 		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"),
-		progressbar.OptionThrottle(time.Second), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish())
+		progressbar.OptionThrottle(time.Second), progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetVisibility(showsBars()))
 }
+
+// showsBars reports whether a person is watching. In a log file, progress bars are noise.
+func showsBars() bool { return term.IsTerminal(int(os.Stderr.Fd())) }

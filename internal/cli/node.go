@@ -78,6 +78,10 @@ func (f *nodeFlags) members(file config.Cluster) (self placement.Member, initial
 	m.Region, m.Machine = cmp.Or(f.region, m.Region), cmp.Or(f.machine, m.Machine)
 	m.Addr, m.API = cmp.Or(f.address, m.Addr), cmp.Or(f.listen, m.API)
 	if m.Region == "" || m.Addr == "" || m.API == "" {
+		if len(file.Nodes) > 0 {
+			return self, nil, fmt.Errorf("the config file lists no node named %q; give one of its names, such as %s, "+
+				"or add --region, --address and --listen", f.name, file.Nodes[0].Name)
+		}
 		return self, nil, fmt.Errorf("no config file lists a node named %q, so it needs --region, --address and --listen", f.name)
 	}
 	// The file's cells are those of a new cluster. In a running one they may have changed.

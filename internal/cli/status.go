@@ -73,7 +73,7 @@ func fetchStatus(ctx context.Context, client *clientFlags) (*status.Report, erro
 	request.Header.Set("Authorization", "Bearer "+key)
 	response, err := (&http.Client{Transport: transport, Timeout: statusTimeout}).Do(request)
 	if err != nil {
-		return nil, fmt.Errorf("no node answers at %s (see --endpoint): %w", client.endpoint, err)
+		return nil, fmt.Errorf("no node answers at %s (see --endpoint and --tls-ca): %w", client.endpoint, err)
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
