@@ -15,8 +15,8 @@ import (
 
 const (
 	// batchInterval is the least time between two entries in a group of voters. Each entry costs a sync on every
-	// voter and a frame to every node, so under load this buys much for the millisecond that a write waits.
-	batchInterval = 2 * time.Millisecond
+	// voter and a frame to every node, so under load this buys much for the 2 ms that a write waits on average.
+	batchInterval = 4 * time.Millisecond
 	// idleInterval is how long the log's time may stand still.
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
