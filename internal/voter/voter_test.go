@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -169,5 +172,21 @@ func TestWritesResumeWithinThreeSecondsOfASilentLeader(t *testing.T) {
 		_, err := others[3].Propose(g.within(3*time.Second), touch(others[3], "w"))
 		g.must(err)
 		g.Logf("the write took %v", time.Since(began))
+	})
+}
+
+func TestLargestProposalCommitsAndALargerIsRefused(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		leader, others := g.split()
+		p := change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Import, Data: make([]byte, change.MaxProposalBytes)}}
+		if _, err := others[0].Propose(g.within(time.Second), p); status.Code(err) != codes.InvalidArgument {
+			g.Fatalf("an oversized proposal gave %v", err)
+		}
+		p.Data = p.Data[100:]
+		revision, err := others[0].Propose(g.within(5*time.Second), p)
+		g.must(err)
+		if got := g.records(leader, revision-1)[0]; len(got.Data) != len(p.Data) {
+			g.Fatalf("the record has %d bytes", len(got.Data))
+		}
 	})
 }

@@ -33,7 +33,8 @@ type Mark struct {
 	State    []byte
 }
 
-// Log is a raft.Storage. One goroutine owns it, except that another may call Commit, and any may call Scan.
+// Log is a raft.Storage, but for InitialState, since the members are in the caller's state.
+// One goroutine owns it, except that another may call Commit, and any may call Scan.
 type Log struct {
 	*rows
 	hard *raftpb.HardState

@@ -1,0 +1,83 @@
+package raftlog
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// storage makes a Log a whole raft.Storage.
+type storage struct{ *Log }
+
+func (storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) { return nil, nil, nil }
+
+// describe prints all that Raft can ask of a storage.
+func describe(s raft.Storage) string {
+	first, last := must(s.FirstIndex()), must(s.LastIndex())
+	_, err := s.Term(first - 2)
+	text := fmt.Sprintln(first, last, must(s.Term(first-1)), must(s.Term(last)), err)
+	for from := first; from <= last; from++ {
+		entries := must(s.Entries(from, last+1, 40))
+		text += fmt.Sprintln(len(entries), entries[0].GetIndex(), must(s.Term(from)), entries[0].GetData()[0])
+	}
+	return text
+}
+
+// TestAgreesWithRaftsOwnStorage appends, overwrites, cuts and replaces the log, with power cuts in between.
+func TestAgreesWithRaftsOwnStorage(t *testing.T) {
+	random, fs, logger := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
+	log, model := must(Open(fs, "log", logger)), raft.NewMemoryStorage()
+	defer func() { log.Close() }()
+	commit := func(w Write) {
+		w.Sync = true
+		must(0, log.Commit(w))
+		log.Committed(w)
+	}
+	term := uint64(1)
+	for step := range 400 {
+		last, marked := must(model.LastIndex()), log.MarkAtMost(math.MaxUint64).Index
+		switch kind := random.IntN(20); {
+		case kind == 0 || step == 0:
+			mark := &Mark{Index: last + 2, Term: term, Revision: last + 2, State: []byte("state")}
+			commit(Write{Replace: true, Mark: mark})
+			must(0, model.ApplySnapshot(must(log.Snapshot())))
+		case kind < 3:
+			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
+			log.Close()
+			fs, log = crashed, must(Open(crashed, "log", logger))
+		case kind < 6 && marked < last:
+			commit(Write{Mark: &Mark{Index: marked + 1, Term: must(model.Term(marked + 1)), Revision: marked + 1}})
+		case kind < 8:
+			mark := log.MarkAtMost(marked - random.Uint64N(2))
+			if cut, ok := log.Cut(mark); ok {
+				commit(cut)
+				must(0, model.Compact(mark.Index))
+			}
+		default:
+			from := last + 1 - random.Uint64N(min(last-marked, 4)+1)
+			term++
+			var entries []*raftpb.Entry
+			for i := range 1 + random.Uint64N(3) {
+				entries = append(entries, &raftpb.Entry{Index: new(from + i), Term: new(term), Type: raftpb.EntryNormal.Enum(), Data: []byte{byte(step)}})
+			}
+			commit(Write{Entries: entries})
+			must(0, model.Append(entries))
+		}
+		if got, want := describe(storage{log}), describe(model); got != want {
+			t.Fatalf("after step %d the log is\n%s\nand not\n%s", step, got, want)
+		}
+	}
+}
