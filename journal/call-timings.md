@@ -29,7 +29,7 @@ protojson reflect over the message, and then has encoding/json wrap and re-scan 
 Hand-written encoders for the hot messages would be fastest, but would silently miss a field that the API gains later.
 Instead the gateway takes the message's generated wire form and rewrites it by a table built from the descriptors
 (49534a2). A row takes 2.6 µs, against 23.8 µs (`go test ./internal/gateway -bench Streamed`, which still runs both). It is
-190 lines in place of a library call, so a property test holds it to the library's output on random replies of every
+200 lines in place of a library call, so a property test holds it to the library's output on random replies of every
 call. Fields that are unset now come last in an object. Requests still go through the library.
 
 grpc-gateway also flushes after every row. The gateway holds that back until the next row is not ready, so a Watch event

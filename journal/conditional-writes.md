@@ -59,5 +59,22 @@ that died after the fence would leave writes refused until someone cleaned up.
 
 The record names every relationship, so that nodes, caches and watchers need only one kind of write. A record that
 carried just the filter would have no size limit, but every node would have to end every cached list that it might
-touch, and a watcher could not be told what went. The price is a limit of 500,000 a call, which takes 2.5 s on one node
-(`go test ./internal/api -run - -bench LargestDelete`, disk in memory, six cores of a busy machine).
+touch, and a watcher could not be told what went. The price is a limit on one call.
+
+That limit was first 500,000, because it took only 2.5 s on one node and fitted a proposal. A cluster under load showed
+that to be the wrong test. Three regions of two nodes, on a machine that other work had overloaded, took 3,000 checks
+and 1,000 writes a second:
+
+| Deleted | The call took | Worst second's p99, checks | Writes | Failed checks | Elections |
+|---|--:|--:|--:|--:|--:|
+| 500,000, first run | 3.0 s | over 3 s | 1.1 s | 82 | not counted |
+| 500,000, two more runs | 30 and 32 s | 0.5 and 0.8 s | 5.3 and 3.1 s | 0 | 6 each |
+| 100,000, the same two runs | 2.0 and 2.5 s | 1.3 and 0.8 s | 0.8 s | 0 | 0 |
+
+After the first run, one record was limited to half of a node's queue to its disk: it had filled the queue, which stops
+the node's head until the disk catches up. The later runs had three to four times the background load, and in them
+the leader lost its place again and again until the record committed. No run gave a wrong answer. The limit is now
+100,000. Going further needs the rows staged outside the log, as large imports are.
+
+In the first run, a schema change that had to read the documents and groups of 5 million relationships committed in
+5.5 s under the same writes.

@@ -65,7 +65,7 @@ func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
 	for i := range records {
 		weight += int64(len(records[i].Updates))
 	}
-	weight = min(weight, queueCapacity)
+	weight = min(weight, queueCapacity/2) // So that one huge deletion does not hold up the head while it is written.
 	if err := d.room.Acquire(ctx, weight); err != nil {
 		return err
 	}

@@ -14,11 +14,12 @@ import (
 )
 
 // One record names every relationship that a deletion removes, and every node applies it in one step.
+// A larger one holds up other writes for seconds, and can cost a busy leader its place.
 const (
 	// MaxDeleteCount is the most relationships that one deletion removes.
-	MaxDeleteCount = 500_000
+	MaxDeleteCount = 100_000
 	// MaxDeleteBytes bounds the total length of their names.
-	MaxDeleteBytes = 24 << 20
+	MaxDeleteBytes = 8 << 20
 )
 
 // Deletion removes the relationships that match a filter.
