@@ -62,11 +62,13 @@ type Config struct {
 	Progress io.Writer
 }
 
+// load is the benchmark's traffic. The seed picks which of the three ways to check it takes.
 func (c Config) load() driver.Config {
 	seconds := int(c.Length.Seconds())
+	way := []report.Settings{{Client: driver.Stream}, {Client: driver.Lean}, {Client: driver.Lean, Bulk: 5}}[c.Seed%3]
 	return driver.Config{
 		Settings: report.Settings{
-			Scenarios: []string{workload.NewEnemy, workload.Deep}, Client: driver.Lean, Connections: 1,
+			Scenarios: []string{workload.NewEnemy, workload.Deep}, Client: way.Client, Bulk: way.Bulk, Connections: 1,
 			Rate: c.Rate, WriteRate: c.WriteRate, Seconds: seconds, Generators: 1,
 		},
 		Consistent: 0.05, Timeout: witness.CallTimeout, Sample: min(maxSample, int(c.Rate)*seconds), TrafficSeed: c.Seed,

@@ -63,11 +63,11 @@ func (n *Nemesis) await(ctx context.Context, what string, obstacle func(context.
 	return false
 }
 
-// revive restarts the processes that ended unasked. Only a damaged disk excuses that.
+// revive restarts the processes that ended unasked. That is a broken promise unless they are excused.
 func (n *Nemesis) revive() {
 	for _, p := range n.Cluster.Nodes {
 		if _, reason := n.Cluster.Ended(p.Name); reason != "" {
-			if !n.damaged[p.Name] {
+			if !n.excused[p.Name] {
 				n.broken("%s ended by itself, with %s", p.Name, reason)
 			}
 			n.start(p)
@@ -98,20 +98,12 @@ func (n *Nemesis) surveyVoters(ctx context.Context) (leader voter.Status, err er
 
 // surveyNodes reports the first node that is not active and fresh, lacks a slot, or does not call itself healthy.
 func (n *Nemesis) surveyNodes(ctx context.Context) error {
-	status, err := steward.FetchStatus(ctx, n.endpoint, n.file.Nodes[0].Address)
+	found, err := n.statusOfNodes(ctx, n.file.Nodes[0].Address)
 	if err != nil {
 		return err
 	}
-	var found []steward.NodeStatus
-	for _, region := range status.Regions {
-		found = append(found, region.Nodes...)
-	}
 	for _, node := range n.Target.Nodes {
-		i := slices.IndexFunc(found, func(s steward.NodeStatus) bool { return s.Member.Name == node.Name })
-		if i < 0 {
-			return fmt.Errorf("%s is not in the status", node.Name)
-		}
-		if s := found[i]; !s.Alive || !s.Fresh || s.Missing > 0 || s.Member.State != placement.Active {
+		if s := found[node.Name]; !s.Alive || !s.Fresh || s.Missing > 0 || s.Member.State != placement.Active {
 			return fmt.Errorf("%s is %s, alive %t, fresh %t, and lacks %d slots", node.Name, s.Member.State, s.Alive, s.Fresh, s.Missing)
 		}
 		if !healthy(ctx, node) {
@@ -119,6 +111,21 @@ func (n *Nemesis) surveyNodes(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// statusOfNodes returns what the node at a mesh address knows of every node, by name.
+func (n *Nemesis) statusOfNodes(ctx context.Context, addr string) (map[string]steward.NodeStatus, error) {
+	status, err := steward.FetchStatus(ctx, n.endpoint, addr)
+	if err != nil {
+		return nil, err
+	}
+	found := map[string]steward.NodeStatus{}
+	for _, region := range status.Regions {
+		for _, s := range region.Nodes {
+			found[s.Member.Name] = s
+		}
+	}
+	return found, nil
 }
 
 func healthy(ctx context.Context, node *target.Node) bool {

@@ -36,7 +36,10 @@ func catalogue() (all []fault) {
 		on("rollback", rollBack)
 		on("corrupt", corrupt)
 		on("isolate", isolate)
-		if who.name != "node" {
+		if who.name == "node" {
+			on("rejoin", rejoin)
+		} else {
+			on("reseat", reseat)
 			on("clock", jumpClock)
 			on("cut-region", cutRegion)
 			on("one-way", cutOneWay)
@@ -46,7 +49,7 @@ func catalogue() (all []fault) {
 		fault{"lag", lag}, fault{"no-peers", cutFromPeers}, fault{"dead-node", deadNode}, fault{"split", split},
 		fault{"random-links", cutRandomLinks}, fault{"destroy-regions", destroyRegions},
 		fault{"amnesia-empty", amnesia(false)}, fault{"amnesia-rollback", amnesia(true)},
-		fault{"restart-all", restartAll}, fault{"churn", churn})
+		fault{"restart-all", restartAll}, fault{"churn", churn}, fault{"storm", storm})
 }
 
 // Names lists the faults.
@@ -253,4 +256,20 @@ func churn(ctx context.Context, n *Nemesis) {
 		n.hold(ctx, 200*time.Millisecond, 3*time.Second)
 		n.signal(syscall.SIGCONT, paused)
 	}
+}
+
+// storm has several faults at once: a wrong clock, lag, a node that refills while half of the others are
+// cut off from their peers, and the loss of the leader.
+func storm(ctx context.Context, n *Nemesis) {
+	nodes, hasty := n.all(local.RoleNode), n.aFollower()
+	alone := slices.DeleteFunc(slices.Clone(nodes), func(local.Process) bool { return n.random.IntN(2) == 0 })
+	n.strike(nodes...)
+	n.skew(hasty, time.Hour)
+	n.lag(ctx, alone, 300*time.Millisecond)
+	n.sever(ctx, alone, nodes)
+	empty(ctx, n, n.aNode())
+	n.hold(ctx, 0, time.Second)
+	kill(ctx, n, n.leader)
+	n.lag(ctx, alone, 0)
+	n.skew(hasty, 0)
 }

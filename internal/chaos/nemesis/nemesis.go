@@ -70,8 +70,8 @@ type Nemesis struct {
 	episode *Episode
 	leader  local.Process
 	err     error
-	// damaged names the processes that may stop when they come upon what was done to their disks.
-	damaged map[string]bool
+	// excused names the processes that may stop by themselves: they have left, or may yet come upon damage to their disks.
+	excused map[string]bool
 }
 
 // Open prepares a schedule, and keeps a first copy of every disk.
@@ -90,7 +90,7 @@ func Open(ctx context.Context, c Config) (*Nemesis, error) {
 	}
 	n := &Nemesis{
 		Config: c, file: file, faults: faults, network: netem.Control{Addr: c.Cluster.Netem, Key: c.Cluster.Key},
-		random: rand.New(rand.NewPCG(c.Seed, 0)), damaged: map[string]bool{},
+		random: rand.New(rand.NewPCG(c.Seed, 0)), excused: map[string]bool{},
 	}
 	if n.endpoint, err = mesh.Listen(mesh.TCP{}, "", identity); err != nil {
 		return nil, err

@@ -102,13 +102,14 @@ func replace(dir, with string) error {
 
 func (n *Nemesis) emptyDisk(g ...local.Process) {
 	for _, p := range g {
+		delete(n.excused, p.Name)
 		n.do(func() error { return os.RemoveAll(p.Data) })
 	}
 }
 
 // corruptDisk flips one bit in about half of a process's files.
 func (n *Nemesis) corruptDisk(p local.Process) {
-	n.damaged[p.Name] = true
+	n.excused[p.Name] = true
 	random := n.fork() // The number of files must not shift the schedule.
 	n.do(func() error {
 		return filepath.WalkDir(p.Data, func(path string, entry fs.DirEntry, err error) error {
