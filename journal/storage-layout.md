@@ -75,6 +75,9 @@ Under 30,000 cold checks a second, warming got 7% of the processor, because it r
 did not. That is backwards: a list costs a check ten times what it costs warming. A reader now takes a turn as long as its last rest,
 and gets 21%. One node is still overloaded at that rate until it is warm, which then takes over 20 s.
 
+So after a start a node reports NOT_SERVING until it has read its own lists, for at most 20 s. A figure for the `cold` scenario
+therefore begins when the node says that it serves, and must be read with the time that this took.
+
 ## Failures that Pebble hides
 
 Pebble panics on some write errors and retries others for ever. So the file system under it records the first error and skips every

@@ -15,9 +15,9 @@ import (
 // healthPoll is how often a health watcher's status is looked at. Freshness lapses without any event.
 const healthPoll = 100 * time.Millisecond
 
-// Serving reports whether the node can answer a check now.
+// Serving reports whether the node can answer a check now, and is ready for its share of them.
 func (s *Server) Serving() bool {
-	return s.draining.Err() == nil && s.Replica.Ready()
+	return s.draining.Err() == nil && s.Replica.Ready() && !s.Checker.Starting()
 }
 
 // health implements gRPC's health service. All services share one status.

@@ -129,6 +129,9 @@ type Stats struct {
 	Warming bool
 }
 
+// Starting reports whether the engine is still reading its lists after a start, and had better be spared.
+func (e *Engine) Starting() bool { return e.fetcher.Starting() }
+
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	view := e.cache.View(e.Replica.Head())

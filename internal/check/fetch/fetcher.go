@@ -55,6 +55,7 @@ type Fetcher struct {
 	diskJobs chan diskJob
 	active   chan struct{}
 	warming  atomic.Bool
+	started  atomic.Bool
 	counts   counters
 
 	mu sync.Mutex // Guards the maps, and the state of every flight.

@@ -21,6 +21,10 @@ import (
 const (
 	// Warming waits until the cache has been left alone for quietTime, since every import empties it.
 	quietTime = 500 * time.Millisecond
+	// A node that has just started waits only for its head to be published, and is spared traffic
+	// for at most maxStart.
+	headTime = 10 * time.Millisecond
+	maxStart = 20 * time.Second
 	// Slots are read a few at a time, so that the log cannot move far during a read.
 	warmSlots = 4
 	// A reader looks at the clock after warmEdges, and between turns lets checks and the log have the processor.
@@ -37,11 +41,14 @@ var errFull = errors.New("memory is full")
 // Warming reports whether the node is still reading its lists into memory.
 func (f *Fetcher) Warming() bool { return f.warming.Load() }
 
+// Starting reports whether the node has yet to read its own lists for the first time. It can answer
+// meanwhile, but at about a tenth of its usual rate.
+func (f *Fetcher) Starting() bool { return !f.started.Load() }
+
 // keepWarm reads the node's lists into memory, as far as they fit, whenever the cache starts afresh.
 // Checks do not depend on it: they only find more.
 func (f *Fetcher) keepWarm() {
-	// A node that has just started has nothing to wait for.
-	wait := 10 * time.Millisecond
+	defer time.AfterFunc(maxStart, func() { f.started.Store(true) }).Stop()
 	var quiet <-chan time.Time
 	// warm is the view at which the last attempt that succeeded began, while what it read is still there.
 	var warm resident.View
@@ -49,14 +56,19 @@ func (f *Fetcher) keepWarm() {
 		select {
 		case <-f.cache.Emptied():
 			f.warming.Store(true)
-			quiet, wait = time.After(wait), quietTime
+			quiet = f.pause()
 			if head := f.cache.View(f.replica.Head()); warm.Snapshot != nil && !continues(&head, &warm) {
 				warm = resident.View{}
 			}
 		case <-quiet:
 			w := &warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
 			// The cache hears of a head before it is published, and has no nesting for the one before.
-			if w.first.Nests == nil || f.replica.Store().Loading() {
+			if w.first.Nests == nil {
+				quiet = time.After(headTime)
+				continue
+			}
+			if f.replica.Store().Loading() {
+				f.started.Store(true)
 				quiet = time.After(quietTime)
 				continue
 			}
@@ -65,7 +77,7 @@ func (f *Fetcher) keepWarm() {
 				slots = slots.Minus(warm.Owned())
 			}
 			if err := w.run(slots); err != nil && !errors.Is(err, errFull) {
-				quiet = time.After(quietTime)
+				quiet = f.pause()
 			} else {
 				f.warming.Store(false)
 				warm = w.first
@@ -74,6 +86,14 @@ func (f *Fetcher) keepWarm() {
 			return
 		}
 	}
+}
+
+// pause is the wait before an attempt to warm.
+func (f *Fetcher) pause() <-chan time.Time {
+	if f.Starting() {
+		return time.After(headTime)
+	}
+	return time.After(quietTime)
 }
 
 // warmer is one attempt to fill the cache.
@@ -118,6 +138,7 @@ func (w *warmer) run(slots ident.SlotSet) error {
 	if err != nil && !errors.Is(err, errFull) {
 		return err
 	}
+	w.fetcher.started.Store(true)
 	return w.keepAbove()
 }
 
