@@ -76,12 +76,6 @@ func contextSuffix(encoded string) string {
 	return ":" + string(text)
 }
 
-// ParseObject reads type:id.
-func ParseObject(text string) (Object, error) {
-	o := splitObject(strings.TrimSpace(text))
-	return o, o.Validate()
-}
-
 // ParseSubject reads type:id, type:* or type:id#relation.
 func ParseSubject(text string) (Subject, error) {
 	object, relation, hasRelation := strings.Cut(strings.TrimSpace(text), "#")

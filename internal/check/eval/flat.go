@@ -100,7 +100,8 @@ func (p *Pass) below(o *object, r *plan.Relation) (value, bool) {
 	case !p.view.Nests.Knows(root):
 		p.view.Nests.Learn(root)
 	}
-	return p.closure(root, held), f.usable
+	v = p.closure(root, held) // It may clear usable.
+	return v, f.usable
 }
 
 func (p *Pass) closure(root nest.Set, held list.List) value {

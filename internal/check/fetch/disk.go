@@ -1,8 +1,10 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
@@ -16,9 +18,14 @@ const (
 	// diskReaders is enough reads at once to keep a solid-state disk busy.
 	diskReaders = 48
 	diskQueue   = 1 << 14
+	// diskPatience is longer than a full queue takes a disk that is only busy.
+	diskPatience = time.Second
 )
 
-var errDiskBusy = errors.New("this node's disk has too many reads waiting")
+var (
+	errDiskBusy    = errors.New("this node's disk has too many reads waiting")
+	errDiskStalled = errors.New("this node's disk did not answer")
+)
 
 // diskJob is a flight of this node, or a request of a peer.
 type diskJob struct {
@@ -34,6 +41,20 @@ func (f *Fetcher) queueDisk(job diskJob) bool {
 	default:
 		return false
 	}
+}
+
+// bypassDisk turns to another source for a list that this node's disk has not given, and in the end gives up.
+func (f *Fetcher) bypassDisk(fl *flight) {
+	now := time.Now()
+	f.hedge(fl, now)
+	f.mu.Lock()
+	if fl.done || now.Sub(fl.started) >= flightTimeout || f.ctx.Err() != nil {
+		fl.err = cmp.Or(fl.err, errDiskStalled)
+		f.abandon(fl)
+		return
+	}
+	defer f.mu.Unlock()
+	fl.overdue.Reset(diskPatience)
 }
 
 func (f *Fetcher) readDisk() {

@@ -84,6 +84,8 @@ type flight struct {
 	open  int
 	err   error
 	done  bool
+	// overdue is set once the flight has been to this node's disk, which no link watches.
+	overdue *time.Timer
 }
 
 // New starts a fetcher. The cache must already observe the replica. Waiters are resumed in batches, as they become ready.
@@ -144,9 +146,8 @@ func (f *Fetcher) start(name *list.Name, view *resident.View, keep bool, w Waite
 // proceed asks the next source of a flight that has none open. It releases f.mu.
 func (f *Fetcher) proceed(fl *flight, now time.Time) {
 	age := now.Sub(fl.started)
-	if age > flightTimeout || f.ctx.Err() != nil {
-		err := fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err)
-		f.resume(f.finish(nil, fl, nil, false, err))
+	if fl.done || age > flightTimeout || f.ctx.Err() != nil {
+		f.abandon(fl)
 		return
 	}
 	defer f.mu.Unlock()
@@ -163,6 +164,16 @@ func (f *Fetcher) proceed(fl *flight, now time.Time) {
 	})
 }
 
+// abandon fails a flight, unless it has ended. It releases f.mu.
+func (f *Fetcher) abandon(fl *flight) {
+	if fl.done {
+		f.mu.Unlock()
+		return
+	}
+	err := fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.name.Type.Name, fl.err)
+	f.resume(f.finish(nil, fl, nil, false, err))
+}
+
 // ask sends the flight to the best source that it has not been to, if there is one. A slow peer
 // is better than none, but no use as a second. The caller holds f.mu.
 func (f *Fetcher) ask(fl *flight, now time.Time) bool {
@@ -171,7 +182,9 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 	if reachable && fl.asked&1 == 0 {
 		fl.asked |= 1
 		if f.queueDisk(diskJob{flight: fl}) {
-			fl.open++
+			if fl.open++; fl.overdue == nil {
+				fl.overdue = time.AfterFunc(diskPatience, func() { f.bypassDisk(fl) })
+			}
 			return true
 		}
 		fl.err = errDiskBusy
@@ -248,7 +261,9 @@ func (f *Fetcher) landed(ready []Waiter, fl *flight, readings []resident.Reading
 
 // finish tells the waiters. It releases f.mu.
 func (f *Fetcher) finish(ready []Waiter, fl *flight, readings []resident.Reading, remote bool, err error) []Waiter {
-	fl.done = true
+	if fl.done = true; fl.overdue != nil {
+		fl.overdue.Stop()
+	}
 	if f.flights[fl.key] == fl {
 		delete(f.flights, fl.key)
 	}
