@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/checkstream"
 	"quillhouse.example/pemba/internal/fault"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 const (
@@ -106,7 +107,7 @@ func (l *link) enqueue(k *call) bool {
 	k.query.ID, l.pending[l.lastID] = l.lastID, k
 	if len(l.unsent) == 0 || len(l.unsent[len(l.unsent)-1]) >= checkstream.BatchBytes {
 		l.unsent = append(l.unsent, make([]byte, 0, 2048))
-		signal(l.queued)
+		pause.Wake(l.queued)
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = checkstream.AppendQuery(*last, &k.query)
@@ -126,13 +127,6 @@ func (l *link) startWatching() {
 	if !l.watching {
 		l.watching, l.silence = true, 0
 		time.AfterFunc(watchInterval, l.watch)
-	}
-}
-
-func signal(wake chan struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
 	}
 }
 
@@ -173,7 +167,7 @@ func (l *link) await(wake chan struct{}, timer *time.Timer, limit time.Duration)
 }
 
 func (l *link) receive(message []byte) error {
-	signal(l.heard)
+	pause.Wake(l.heard)
 	l.mu.Lock()
 	l.silence = 0
 	l.mu.Unlock()
@@ -204,7 +198,7 @@ func (l *link) watch() {
 		if l.silence += watchInterval; l.silence > stallTime+time.Duration(l.node.distance.Load()) {
 			l.cancel(errStalled)
 		} else if l.silence > watchInterval {
-			signal(l.queued)
+			pause.Wake(l.queued)
 		}
 	}
 	now := time.Now()

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/front"
 	"quillhouse.example/pemba/internal/meter"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -137,7 +138,7 @@ func (c *checkStream) expect(checks int) (started func()) {
 			c.lastMessage()
 		}
 		if len(c.messages) > 0 {
-			wake(c.ready)
+			pause.Wake(c.ready)
 		}
 	}
 }
@@ -147,7 +148,7 @@ func (c *checkStream) lastMessage() *[]byte {
 	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
 		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
 		if !c.starting {
-			wake(c.ready)
+			pause.Wake(c.ready)
 		}
 	}
 	return &c.messages[len(c.messages)-1]
@@ -191,13 +192,6 @@ func (c *checkStream) send() error {
 	c.mu.Lock()
 	c.open -= replies
 	c.mu.Unlock()
-	wake(c.sent)
+	pause.Wake(c.sent)
 	return nil
-}
-
-func wake(sleeper chan struct{}) {
-	select {
-	case sleeper <- struct{}{}:
-	default:
-	}
 }

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/store"
@@ -47,7 +45,7 @@ func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
 
 func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	var o order
-	if err := recvMessage(stream, &o); err != nil || len(o.Targets) == 0 {
+	if err := stream.RecvValue(&o); err != nil || len(o.Targets) == 0 {
 		return err
 	}
 	self := o.Targets[0]
@@ -77,7 +75,7 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 		}
 		maps.Copy(staged, b.receipt)
 	}
-	return sendMessage(stream, staged)
+	return stream.SendValue(staged)
 }
 
 // fanOut sends one series of frames to several nodes, each cut to the slots of its order. A branch that
@@ -110,7 +108,7 @@ func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order, pa
 	f.each(func(b *branch) {
 		if b.stream, b.err = endpoint.OpenStream(ctx, b.order.Targets[0].Addr, stageService); b.err == nil {
 			b.release = context.AfterFunc(ctx, b.stream.Close)
-			b.step(func() error { return sendMessage(b.stream, b.order) })
+			b.step(func() error { return b.stream.SendValue(b.order) })
 		}
 	})
 	return f
@@ -141,7 +139,7 @@ func (f *fanOut) send(frame []byte) (err error) {
 
 // finish waits until each branch has its receipt or its error.
 func (f *fanOut) finish() []*branch {
-	f.each(func(b *branch) { b.step(func() error { return recvMessage(b.stream, &b.receipt) }) })
+	f.each(func(b *branch) { b.step(func() error { return b.stream.RecvValue(&b.receipt) }) })
 	return f.branches
 }
 
@@ -159,20 +157,4 @@ func (b *branch) step(do func() error) {
 		defer time.AfterFunc(b.patience, b.stream.Close).Stop()
 		b.err = do()
 	}
-}
-
-func sendMessage(stream *mesh.Stream, message any) error {
-	frame, err := cbor.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return stream.Send(frame)
-}
-
-func recvMessage(stream *mesh.Stream, message any) error {
-	frame, err := stream.Recv()
-	if err != nil {
-		return err
-	}
-	return cbor.Unmarshal(frame, message)
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
+
+	"quillhouse.example/pemba/internal/pause"
 )
 
 // Past maxPendingBytes, streams and the reader wait for the client to read.
@@ -58,10 +60,7 @@ func (o *output) wakeWriter() {
 	if o.readerWillFlush || o.flushing {
 		return
 	}
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
+	pause.Wake(o.wake)
 }
 
 func (o *output) fail() {

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/pause"
 )
 
 var errHeadersSent = errors.New("the response's headers have been sent")
@@ -120,10 +122,7 @@ func (s *stream) receive(data []byte) {
 	default:
 		call.received = append(call.received, data...)
 	}
-	select {
-	case s.arrived <- struct{}{}:
-	default:
-	}
+	pause.Wake(s.arrived)
 }
 
 // read appends the next n bytes of the request. It returns io.EOF if the request has ended instead.

@@ -97,3 +97,21 @@ func receiveMessages(s *Stream, deliver func(*message)) {
 		}
 	}
 }
+
+// SendValue sends a value as one frame, encoded as a call's request is.
+func (s *Stream) SendValue(value any) error {
+	frame, err := encodeBody(value)
+	if err != nil {
+		return err
+	}
+	return s.Send(frame)
+}
+
+// RecvValue decodes into a pointer the next frame, which SendValue sent.
+func (s *Stream) RecvValue(into any) error {
+	frame, err := s.Recv()
+	if err != nil {
+		return err
+	}
+	return decoding.Unmarshal(frame, into)
+}

@@ -1,4 +1,4 @@
-// Package pause is a sleep that a context can end.
+// Package pause puts goroutines to sleep, and wakes them.
 package pause
 
 import (
@@ -16,4 +16,12 @@ func For(ctx context.Context, d time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// Wake signals a channel with room for one, unless a signal is waiting there already.
+func Wake(sleeper chan<- struct{}) {
+	select {
+	case sleeper <- struct{}{}:
+	default:
+	}
 }

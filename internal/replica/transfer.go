@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/placement"
@@ -49,16 +47,16 @@ func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exp
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
-	if err := send(stream, request); err != nil {
+	if err := stream.SendValue(request); err != nil {
 		return err
 	}
-	offer, err := receive[exportOffer](stream)
-	if err != nil {
+	var offer exportOffer
+	if err := stream.RecvValue(&offer); err != nil {
 		return err
 	}
 	return accept(offer, func(ingest func(receiver) (store.Span, error)) error {
 		through := r.DiskRevision()
-		if err := send(stream, through); err != nil {
+		if err := stream.SendValue(through); err != nil {
 			return err
 		}
 		span, err := ingest(func() ([]byte, error) {
@@ -79,17 +77,17 @@ func (r *Replica) export(ctx context.Context, stream *mesh.Stream) {
 }
 
 func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
-	request, err := receive[exportRequest](stream)
-	if err != nil {
+	var request exportRequest
+	if err := stream.RecvValue(&request); err != nil {
 		return err
 	}
 	routes := r.Routes()
 	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.hasTimeline()}
-	if err := send(stream, offer); err != nil {
+	if err := stream.SendValue(offer); err != nil {
 		return err
 	}
-	through, err := receive[tuple.Revision](stream)
-	if err != nil {
+	var through tuple.Revision
+	if err := stream.RecvValue(&through); err != nil {
 		return err
 	}
 	if err := r.AwaitDisk(ctx, through); err != nil {
@@ -105,27 +103,11 @@ func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
 		}
 		return stream.Send(frame)
 	}
+	var err error
 	if offer.Timeline {
 		_, err = r.store.ExportTimeline(ctx, sendFrame)
 	} else {
 		_, err = r.store.Export(ctx, offer.Slots, sendFrame)
 	}
 	return err
-}
-
-func send(stream *mesh.Stream, message any) error {
-	frame, err := cbor.Marshal(message)
-	if err != nil {
-		return err
-	}
-	return stream.Send(frame)
-}
-
-func receive[T any](stream *mesh.Stream) (message T, _ error) {
-	frame, err := stream.Recv()
-	if err != nil {
-		return message, err
-	}
-	err = cbor.Unmarshal(frame, &message)
-	return message, err
 }

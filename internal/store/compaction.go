@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/disk"
+	"quillhouse.example/pemba/internal/pause"
 )
 
 const (
@@ -109,10 +110,7 @@ func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 }
 
 func (c *compactions) UpdateGetAllowedWithoutPermission() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	pause.Wake(c.wake)
 }
 
 // grant is the permission for one compaction.

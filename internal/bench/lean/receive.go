@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/pause"
 )
 
 const (
@@ -176,9 +178,6 @@ func (r *receiver[T]) settings(payload []byte) error {
 			return fmt.Errorf("the server asks for %v, which only the grpc-go client handles", s)
 		}
 	}
-	select {
-	case r.settled <- struct{}{}:
-	default:
-	}
+	pause.Wake(r.settled)
 	return r.controller.WriteSettingsAck()
 }

@@ -145,15 +145,8 @@ func (l *link) makeDue(now time.Time) {
 		return
 	}
 	l.due, l.lastDue, l.unanswered = true, now, append(l.unanswered, now)
-	signal(l.wake)
-	signal(l.fetcher.active)
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	pause.Wake(l.wake)
+	pause.Wake(l.fetcher.active)
 }
 
 func (l *link) run() error {

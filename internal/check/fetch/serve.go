@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/replica"
 )
 
@@ -215,7 +216,7 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 	if s.late = append(s.late, answer); len(s.late) > maxLate {
 		s.stream.Close()
 	}
-	signal(s.wake)
+	pause.Wake(s.wake)
 }
 
 func (s *session) writeLate(ctx context.Context) {

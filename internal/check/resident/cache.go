@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/check/nest"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/ident"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -59,13 +60,6 @@ func (c *Cache) Limits() list.Limits { return c.limits }
 // Emptied signals that the cache has started afresh, or that the node has gained slots.
 func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
 
-func (c *Cache) signal() {
-	select {
-	case c.emptied <- struct{}{}:
-	default:
-	}
-}
-
 // Reset ends the range of every list.
 func (c *Cache) Reset(head *replica.Snapshot) {
 	routes := c.node.Routes()
@@ -73,7 +67,7 @@ func (c *Cache) Reset(head *replica.Snapshot) {
 	s.setOwn(s.own)
 	s.setPlan(plan.Compile(head.Schema), head.SchemaRevision)
 	c.state.Store(s)
-	c.signal()
+	pause.Wake(c.emptied)
 }
 
 func (s *state) setPlan(p *plan.Plan, revision tuple.Revision) {
@@ -105,7 +99,7 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 		s.setOwn(changed.own)
 		c.state.Store(&changed)
 		if changed.own != s.own {
-			c.signal()
+			pause.Wake(c.emptied)
 		}
 	}
 }
