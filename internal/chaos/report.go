@@ -70,7 +70,8 @@ func (r *Report) measure(result *driver.Result) {
 			e.WritePause = max(e.WritePause, acknowledged[j]-acknowledged[j-1])
 		}
 		e.countChecks(regions)
-		if e.Healthy > 0 {
+		// The Go client turns to another region by itself, and does not say which node answered.
+		if e.Healthy > 0 && result.Measurement.Settings.Client != driver.Stream {
 			e.findLastAnswer(result.Record.Checks)
 		}
 	}

@@ -42,14 +42,17 @@ func firstGraph() (updates []tuple.Update) {
 // editGraph sets or removes a few relationships, with odds that keep the graph sparse.
 func (w *Witness) editGraph(ctx context.Context, random *rand.Rand, node *target.Node) {
 	page, team, person := 1+random.IntN(pages-1), random.IntN(teams), 1+random.IntN(people-1)
+	caveat := []string{"", "", `[switched:{"on":true}]`, `[switched:{"on":false}]`}[random.IntN(4)]
 	updates := []tuple.Update{
-		touch("page:p%d#reader@team:t%d#member", page, (page+random.IntN(6))%teams),
-		touch("page:p%d#banned@team:t%d#member", page, (3*page+random.IntN(2))%teams),
-		touch("team:t%d#member@user:w%d", team, person),
+		touch("page:p%d#reader@team:t%d#member%s", page, (page+random.IntN(6))%teams, caveat),
+		touch("page:p%d#banned@team:t%d#member%s", page, (3*page+random.IntN(2))%teams, caveat),
+		touch("team:t%d#member@user:w%d%s", team, person, caveat),
 		touch("team:t%d#member@team:t%d#member", team, (team+teams-1+2*random.IntN(2))%teams),
 	}
 	for i := range updates {
-		updates[i].Delete = random.IntN(3) > 0
+		if random.IntN(5) > 1 {
+			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: updates[i].Key}, Delete: true}
+		}
 	}
 	if out := w.write(ctx, node, updates); out.Revision != 0 {
 		// The newest token there is goes straight to another node.
