@@ -11,27 +11,32 @@ import (
 )
 
 const (
-	leastHeadroomBytes = 16 << 20
-	mostHeadroomBytes  = 256 << 20
+	leastHeadroomBytes = 32 << 20
+	// A collection takes a core for about 50 ms, which shows in a busy node's p99 unless it is this rare.
+	collectionGap = 30 * time.Second
+	paceInterval  = time.Second
 )
 
-// paceCollector sets how far the heap may grow between collections, until ctx ends. Go's default
-// of doubling suits neither end: a small heap would be collected many times a second, and a large
-// one, which is nearly all lists that need no scanning, would waste as much memory as it uses.
+// paceCollector sets how far the heap may grow between collections, until ctx ends: by what the node
+// allocates in collectionGap, as far as its budget has room. Go's default of doubling suits neither
+// end: a small heap would be collected many times a second, and a large one, which is nearly all
+// lists that need no scanning, would waste as much memory as it uses.
 func paceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	percent := 100
-	for ok := true; ok; ok = pause.For(ctx, 250*time.Millisecond) {
-		metrics.Read(live)
-		liveBytes := max(int64(live[0].Value.Uint64()), leastHeadroomBytes)
-		headroom := max(min(budgetBytes/4, mostHeadroomBytes), liveBytes/8, leastHeadroomBytes)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var percent, allocated, wanted int64
+	for ok := true; ok; ok = pause.For(ctx, paceInterval) {
+		metrics.Read(samples)
+		live, total := max(int64(samples[0].Value.Uint64()), leastHeadroomBytes), int64(samples[1].Value.Uint64())
+		room := min(max(budgetBytes-live, budgetBytes/4), 2<<30)
+		wanted = min(max((total-allocated)*int64(collectionGap/paceInterval), wanted-wanted/8), room)
+		allocated = total
 		// Setting it stops the world, so small changes are not worth it.
-		if want := int(min(100*headroom/liveBytes, 400)); want > percent*5/4 || want < percent*4/5 {
+		if want := 100 * max(wanted, live/8, leastHeadroomBytes) / live; want > percent*4/3 || want < percent*2/3 {
 			percent = want
-			debug.SetGCPercent(percent)
+			debug.SetGCPercent(int(percent))
 		}
 	}
 }

@@ -41,6 +41,7 @@ type conn struct {
 	handlers sync.WaitGroup
 
 	// The reader's own.
+	in        *bufio.Reader
 	framer    *http2.Framer
 	decoder   *hpack.Decoder
 	opening   opening
@@ -64,7 +65,8 @@ type conn struct {
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{server: s, socket: socket, batch: s.config.NewBatch(), calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
 	c.init(&c.mu)
-	c.framer = http2.NewFramer(&c.output, bufio.NewReaderSize(c, readBytes))
+	c.in = bufio.NewReaderSize(c, readBytes)
+	c.framer = http2.NewFramer(&c.output, c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	c.decoder = hpack.NewDecoder(headerTableSize, c.opening.add)
@@ -84,12 +86,7 @@ func (c *conn) serve() {
 	c.handlers.Go(c.writeLoop)
 	var err error
 	for err == nil {
-		var frame http2.Frame
-		if frame, err = c.framer.ReadFrame(); err == nil {
-			err = c.handle(frame)
-		} else if streamErr, ok := errors.AsType[http2.StreamError](err); ok {
-			err = http2.ConnectionError(streamErr.Code)
-		}
+		err = c.readFrame()
 	}
 	c.batch.Flush()
 	c.endTurn()
@@ -137,6 +134,31 @@ func (c *conn) endTurn() {
 		c.turn.end()
 		c.turn = nil
 	}
+}
+
+func (c *conn) readFrame() error {
+	header, err := c.framer.ReadFrameHeader()
+	if err != nil {
+		return err
+	}
+	// The framer would allocate for the plain HEADERS frame that begins every call.
+	if header.Type == http2.FrameHeaders && header.Flags == http2.FlagHeadersEndHeaders {
+		block, err := c.in.Peek(int(header.Length))
+		if err != nil {
+			return err
+		}
+		_, _ = c.in.Discard(len(block)) // It is buffered, and stays in place until the next read.
+		c.opening.begin(header.StreamID, false)
+		return c.readHeaders(block, true)
+	}
+	frame, err := c.framer.ReadFrameForHeader(header)
+	if err == nil {
+		return c.handle(frame)
+	}
+	if streamErr, ok := errors.AsType[http2.StreamError](err); ok {
+		return http2.ConnectionError(streamErr.Code)
+	}
+	return err
 }
 
 func (c *conn) handle(frame http2.Frame) error {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -96,7 +97,10 @@ func (s *Stream) write(header uint32, frame []byte) error {
 }
 
 // Recv returns the next frame in a new slice. The error is io.EOF only if the peer finished the stream.
-func (s *Stream) Recv() ([]byte, error) {
+func (s *Stream) Recv() ([]byte, error) { return s.RecvInto(nil) }
+
+// RecvInto is Recv, but it overwrites the buffer if that has room.
+func (s *Stream) RecvInto(buffer []byte) ([]byte, error) {
 	s.receiving <- struct{}{}
 	defer release(s.receiving)
 	s.received.Store(true)
@@ -105,7 +109,7 @@ func (s *Stream) Recv() ([]byte, error) {
 		return nil, err
 	}
 	_, _ = s.in.Discard(headerBytes) // They were peeked at.
-	frame := make([]byte, size)
+	frame := slices.Grow(buffer[:0], int(size))[:size]
 	if _, err := io.ReadFull(s.in, frame); err != nil {
 		return nil, s.fail(err)
 	}

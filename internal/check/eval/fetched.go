@@ -10,6 +10,8 @@ import (
 // check makes progress even if the cache keeps nothing. The zero value is empty.
 type Fetched struct {
 	entries []fetchedEntry
+	// bytes is the block that lists are being copied to.
+	bytes []byte
 	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
 	cells []int32
 }
@@ -19,7 +21,10 @@ type fetchedEntry struct {
 	list list.List
 }
 
-const fetchedCells = 64
+const (
+	fetchedCells = 64
+	blockBytes   = 4 << 10
+)
 
 func (f *Fetched) cell(key list.Key) *int32 {
 	for i := key.Lo; ; i++ {
@@ -29,7 +34,7 @@ func (f *Fetched) cell(key list.Key) *int32 {
 	}
 }
 
-// Add adds a list as it is at the check's revision.
+// Add copies in a list as it is at the check's revision.
 func (f *Fetched) Add(key list.Key, l list.List) {
 	if 2*len(f.entries) >= len(f.cells) {
 		f.cells = append(f.cells[:0], make([]int32, max(4*len(f.cells), fetchedCells))...)
@@ -38,7 +43,11 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 		}
 	}
 	if c := f.cell(key); *c == 0 {
-		f.entries = append(f.entries, fetchedEntry{key, l})
+		if len(l) > cap(f.bytes)-len(f.bytes) {
+			f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), 4*blockBytes)))
+		}
+		f.bytes = append(f.bytes, l...)
+		f.entries = append(f.entries, fetchedEntry{key, f.bytes[len(f.bytes)-len(l):]})
 		*c = int32(len(f.entries))
 	}
 }
@@ -53,7 +62,10 @@ func (f *Fetched) Announce(scout *resident.Scout, resource list.Key, p *plan.Pla
 // Clear forgets every list.
 func (f *Fetched) Clear() {
 	clear(f.entries)
-	f.entries, f.cells = f.entries[:0], f.cells[:0]
+	f.entries, f.cells, f.bytes = f.entries[:0], f.cells[:0], f.bytes[:0]
+	if cap(f.bytes) > 4*blockBytes || cap(f.entries) > 1024 {
+		*f = Fetched{}
+	}
 }
 
 func (f *Fetched) get(key list.Key) (list.List, bool) {

@@ -36,8 +36,8 @@ type Waiter interface {
 	// View returns the snapshot at which the list is wanted.
 	View() *resident.View
 	// Arrived is called once for each Fetch, perhaps before it returns, and must not block. It gets
-	// the list, and then any that came with it. They must be advanced to the view. It
-	// reports whether the waiter now has all that it waited for, and is to be resumed.
+	// the list, and then any that came with it. They must be advanced to the view, and
+	// copied. It reports whether the waiter now has all that it waited for, and is to be resumed.
 	Arrived(readings []resident.Reading, remote bool, err error) bool
 }
 

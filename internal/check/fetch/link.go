@@ -165,9 +165,8 @@ func (l *link) run() error {
 
 	var b bundle
 	var ready []Waiter
-	for {
-		frame, err := stream.Recv()
-		if err != nil {
+	for frame := []byte(nil); ; {
+		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return err
 		}
 		in := reader{rest: frame}

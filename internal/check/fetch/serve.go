@@ -55,9 +55,9 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 	out := responder{session: s}
 	var asked []asking
 	var scout resident.Scout
-	for {
-		frame, err := stream.Recv()
-		if err != nil {
+	for frame := []byte(nil); ; {
+		var err error
+		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return
 		}
 		out.frame = append(out.frame[:0], acknowledges)
@@ -193,7 +193,7 @@ func (f *Fetcher) keep(name *list.Name, asked *resident.View) {
 // flush sends the frame. A failure closes the stream, which ends the session.
 func (out *responder) flush() {
 	_ = out.stream.Send(out.frame)
-	out.frame = append(out.frame[:0], follows)
+	out.frame = append(reusable(out.frame), follows)
 }
 
 // answerFromDisk runs on a disk reader.

@@ -159,3 +159,11 @@ func (r *reader) response(b *bundle) (id uint32) {
 	}
 	return id
 }
+
+// reusable returns the memory of a frame, unless it is too large to hold on to.
+func reusable(frame []byte) []byte {
+	if cap(frame) > 2*fullFrameBytes {
+		return nil
+	}
+	return frame[:0]
+}
