@@ -1,12 +1,13 @@
 // Package nest answers "which sets lie below this one?" for large hierarchies of groups.
 //
-// Walking thousands of lists costs hundreds of microseconds, and a cached closure dies with any
-// re-nesting inside it. So the graph keeps both: the edges, numbered densely, which a re-nesting
-// changes at one vertex, and closures as bitmaps, which it voids but which take only microseconds
-// to derive again. No user appears in either, so all callers share them.
+// Walking thousands of lists costs a millisecond, and so does deriving a closure again after each
+// re-nesting. So the graph keeps the edges, numbered densely, and for each root in use a bitmap of
+// what lies below it, which a re-nesting mends in place (mend.go). No user appears in either, so all
+// callers share them.
 package nest
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +20,7 @@ import (
 // Past either bound the graph forgets, and learns again what is still in use.
 const (
 	maxVertices     = 1 << 19
-	maxClosureBytes = 32 << 20
+	maxClosureBytes = 32 << 20 // As derived. Their older versions may take a few times more.
 	maxClosures     = 1 << 13
 )
 
@@ -36,7 +37,8 @@ type Lists func(ident.ID) (l list.List, from tuple.Revision, ok bool)
 
 type vertex struct {
 	Set
-	below []int32
+	// above holds the loaded vertices that have this one in below, as many times.
+	below, above []int32
 	// from is the revision since which below has been exact. It is meaningful only while loaded.
 	from   tuple.Revision
 	loaded bool
@@ -47,14 +49,23 @@ type vertex struct {
 type bitmap []uint64
 
 func (b bitmap) has(i int32) bool { return int(i>>6) < len(b) && b[i>>6]&(1<<(i&63)) != 0 }
-func (b bitmap) add(i int32)      { b[i>>6] |= 1 << (i & 63) }
+func (b bitmap) remove(i int32)   { b[i>>6] &^= 1 << (i & 63) }
 
-// closure is exact from its revision until a Touch removes it.
+func (b *bitmap) add(i int32) {
+	if short := int(i>>6) + 1 - len(*b); short > 0 {
+		*b = append(*b, make(bitmap, short)...)
+	}
+	(*b)[i>>6] |= 1 << (i & 63)
+}
+
+// closure is exact from its revision until a newer one takes its place. Every member is loaded.
 type closure struct {
 	members     bitmap
 	size        int
 	from        tuple.Revision
 	conditional bool
+	// older serves the checks that began before from.
+	older *closure
 }
 
 // Graph holds the hierarchies that checks have found to be large, under one plan.
@@ -76,27 +87,6 @@ type Graph struct {
 // New returns an empty graph.
 func New(p *plan.Plan, lists Lists) *Graph {
 	return &Graph{plan: p, lists: lists, numbers: map[Set]int32{}, closures: map[int32]*closure{}}
-}
-
-// Touch notes that a set's usersets have changed. Call it after Lists has the change, and before
-// any check can run at its revision.
-func (g *Graph) Touch(s Set) {
-	if !g.used.Load() {
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	n, known := g.numbers[s]
-	if !known || !g.vertices[n].loaded {
-		return
-	}
-	g.vertices[n].loaded = false
-	for root, c := range g.closures {
-		if c.members.has(n) {
-			delete(g.closures, root)
-			g.closureBytes -= 8 * len(c.members)
-		}
-	}
 }
 
 // Learn adds a set whose relation Nests.
@@ -152,7 +142,10 @@ func (g *Graph) Holds(root Set, subject list.List, at tuple.Revision, now tuple.
 const walkAdvantage = 8
 
 func (g *Graph) meet(c *closure, subject list.List, at tuple.Revision, now tuple.Time) (holds, sure bool) {
-	if c.from > at || c.conditional {
+	for c != nil && c.from > at {
+		c = c.older
+	}
+	if c == nil || c.conditional {
 		return false, false
 	}
 	sure = true
@@ -188,15 +181,26 @@ func (g *Graph) derive(root Set) *closure {
 	if c := g.closures[first]; c != nil {
 		return c
 	}
-	c := &closure{members: make(bitmap, len(g.vertices)/64+1)}
+	c := &closure{}
+	if !g.extend(c, first) {
+		return nil
+	}
+	if g.closureBytes > maxClosureBytes || len(g.closures) >= maxClosures {
+		clear(g.closures)
+		g.closureBytes = 0
+	}
+	g.closures[first] = c
+	g.closureBytes += 8 * len(c.members)
+	return c
+}
+
+// extend adds to a closure a vertex that it lacks, and all below. It fails if a list is not in memory.
+func (g *Graph) extend(c *closure, first int32) bool {
 	c.members.add(first)
 	queue := append(g.queue[:0], first)
 	for i := 0; i < len(queue); i++ {
-		if !g.vertices[queue[i]].loaded {
-			if !g.load(queue[i]) {
-				return nil
-			}
-			c.members = append(c.members, make(bitmap, len(g.vertices)/64+1-len(c.members))...)
+		if !g.vertices[queue[i]].loaded && !g.load(queue[i]) {
+			return false
 		}
 		v := &g.vertices[queue[i]]
 		c.from, c.conditional = max(c.from, v.from), c.conditional || v.conditional
@@ -207,14 +211,21 @@ func (g *Graph) derive(root Set) *closure {
 			}
 		}
 	}
-	g.queue, c.size = queue, len(queue)
-	if g.closureBytes > maxClosureBytes || len(g.closures) >= maxClosures {
-		clear(g.closures)
-		g.closureBytes = 0
+	g.queue, c.size = queue, c.size+len(queue)
+	return true
+}
+
+// unload removes a vertex's edges, and returns where they led.
+func (g *Graph) unload(n int32) []int32 {
+	v := &g.vertices[n]
+	was := v.below
+	v.below, v.loaded = nil, false
+	for _, child := range was {
+		above := g.vertices[child].above
+		i := slices.Index(above, n)
+		g.vertices[child].above = slices.Delete(above, i, i+1)
 	}
-	g.closures[first] = c
-	g.closureBytes += 8 * len(c.members)
-	return c
+	return was
 }
 
 func (g *Graph) load(n int32) bool {
@@ -238,7 +249,11 @@ func (g *Graph) load(n int32) bool {
 			v.below = append(v.below, g.number(Set{run.ID(i), kind.Userset}))
 		}
 	}
+	v.above = g.vertices[n].above
 	g.vertices[n] = v
+	for _, child := range v.below {
+		g.vertices[child].above = append(g.vertices[child].above, n)
+	}
 	return true
 }
 

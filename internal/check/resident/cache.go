@@ -134,7 +134,7 @@ func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list
 	}
 	s.end()
 	for _, set := range renested {
-		s.nests.Touch(set)
+		s.nests.Touch(set, record.Revision)
 	}
 }
 

@@ -140,7 +140,7 @@ func TestWhatEndsEveryRange(t *testing.T) {
 	}
 }
 
-func TestARenestingVoidsTheClosuresAboveIt(t *testing.T) {
+func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	f := follow(t)
 	start := f.tick()
 	ana := list.SubjectKey(f.id("user", "ana"))
@@ -160,6 +160,6 @@ func TestARenestingVoidsTheClosuresAboveIt(t *testing.T) {
 	nested := f.write("group:b#member@group:c#member", false)
 	expect(nested, true, true)
 	expect(f.write("group:b#member@group:c#member", true), false, true)
-	expect(nested, false, false)
+	expect(nested, true, true)
 	expect(f.write("group:b#member@group:unread#member", false), false, false)
 }
