@@ -26,7 +26,8 @@ revision as columns of differences, not tuples.
 **A lean client.** It sends what grpc-go sends, including a `grpc-timeout` that differs in nearly every call
 and so churns the server's HPACK table. That is harder on a server than grpc-go's usual few distinct values.
 It costs 2.5 µs a check at 500,000 a second (1.26 cores), and about 5 µs at 200,000, where system calls
-dominate. Go's timers fire on whole milliseconds in an idle process, which would batch requests and flatter
+dominate. On a quiet machine it sent and received a million a second on 4.7 cores, 0.9 ms late at p99, in two
+runs of three; in the third the host withheld CPU. Go's timers fire on whole milliseconds in an idle process, which would batch requests and flatter
 the server, so senders sleep in `select(2)`.
 
 **What went wrong.**
