@@ -32,7 +32,7 @@ It does not check these:
 | Unsynced writes lost in a power cut | SIGKILL leaves the page cache, so a missing fsync goes unnoticed | The simulation, `internal/e2e` |
 | A full or failing disk stops its process cleanly | It needs a disk that can be made to fail | The simulation |
 | Schema changes and deletes by filter under faults | The benchmark's verifier knows one schema | The simulation |
-| Conditional answers under faults | Its caveats have all their context stored | `internal/e2e`, across crashes only |
+| Conditional answers under faults | Its caveats have all their context stored | `internal/e2e/simulated`, across crashes only |
 | A node's own clock jumps or runs slow | Only voters have a hook for the clock | No test jumps a node's clock |
 | Fairness between keys under overload | One key is used | `internal/front` tests its turns; no fault test has a flood |
 

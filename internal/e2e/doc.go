@@ -1,3 +1,3 @@
-// Package e2e holds the tests that use Pemba as its clients do: through the API, against whole
-// clusters. Most run in one process; those that use program_test.go run real ones.
+// Package e2e holds the tests that use Pemba as its clients and operators do, against whole clusters in real time.
+// Most run real processes, through program_test.go.
 package e2e

@@ -66,8 +66,11 @@ func (p *Process) Start() {
 
 func (p *Process) clock() time.Time { return time.Now().Add(time.Duration(p.Skew.Load())) }
 
-// synctestYear is where the clock of a synctest bubble starts.
-const synctestYear = 2000
+// isSimulated reports whether the caller is under testing/synctest, whose clock has no monotonic reading.
+func isSimulated() bool {
+	now := time.Now()
+	return now == now.Round(0) //nolint:staticcheck // Equal would ignore the very difference that is sought.
+}
 
 func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	c := p.cluster
@@ -82,7 +85,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
 		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: "0.0.0-test",
-		ColumnBlocks: time.Now().Year() == synctestYear,
+		ColumnBlocks: isSimulated(),
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)

@@ -1,4 +1,4 @@
-package e2e
+package simulated
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -149,21 +148,12 @@ func (p pager) verify(ctx context.Context, oracle reference.Evaluator, known []t
 	return compare(found, err, &q.Subject.ID)
 }
 
-func onEachShape(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
-	for name, options := range map[string]testcluster.Options{"one node": {}, "sharded": {Regions: 3, Nodes: 4}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, testcluster.Start(t, options))
-		})
-	}
-}
-
 func TestConformanceThroughLookups(t *testing.T) {
 	scenarios := scenario.Conformance(t)
-	onEachShape(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
 		p := newPager(cluster, 0)
 		for _, s := range scenarios {
-			oracle, err := s.Evaluator(tuple.TimeOf(time.Now()))
+			oracle, err := s.Evaluator(tuple.TimeOf(today))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -182,8 +172,8 @@ func TestConformanceThroughLookups(t *testing.T) {
 
 // Each case is looked up at an old snapshot, after later writes have changed and then removed it.
 func TestLookupsAgreeWithTheReference(t *testing.T) {
-	now := tuple.TimeOf(time.Now())
-	onEachShape(t, func(t *testing.T, cluster *testcluster.Cluster) {
+	now := tuple.TimeOf(today)
+	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
 		p := newPager(cluster, 0)
 		for seed := range uint64(12) {
 			c := randomcase.Generate(seed, randomcase.Options{Now: now, Steps: 4})
@@ -211,47 +201,48 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 
 func TestLongLookupsKeepTheirSnapshotAcrossNodes(t *testing.T) {
 	const n = 3000
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 4})
-	p := newPager(cluster, 700)
-	writer := p.clients[0]
-	writer.MustWriteSchema(randomcase.Shapes()[0].Steps[0].Schema.Text)
-	texts := []string{"folder:f#viewer@group:a#member", "folder:f#viewer@group:b#member", "folder:f#banned@user:u7"}
-	for i := range n {
-		texts = append(texts, fmt.Sprint("group:a#member@user:u", i), fmt.Sprint("group:b#member@user:u", i+n/2),
-			fmt.Sprintf("doc:d%d#parent@folder:f", i), fmt.Sprintf("doc:d%d#viewer@user:u1", i+n/2))
-	}
-	for batch := range slices.Chunk(testcluster.Touch(texts...), maxUpdates) {
-		p.at = wire.AtLeast(writer.MustWrite(batch))
-	}
-	q, err := scenario.ParseQuery("doc:d0#view@user:u1")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if found, err := p.subjects(t.Context(), q, nil); err != nil || len(found) != n+n/2-1 {
-		t.Errorf("got %d subjects, %v; want %d", len(found), err, n+n/2-1)
-	}
-
-	request := &v1.LookupResourcesRequest{ResourceObjectType: "doc", Permission: "view", Subject: wire.Subject(q.Subject), OptionalLimit: p.limit}
-	found := 0
-	err = readPages(p, func(c *testcluster.Client, cursor *v1.Cursor) (grpc.ServerStreamingClient[v1.LookupResourcesResponse], error) {
-		if request.Consistency, request.OptionalCursor = wire.Latest(), cursor; cursor != nil {
-			writer.MustWrite(testcluster.Touch("folder:f#banned@user:u1"))
+	simulate(t, testcluster.Options{Nodes: 4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		p := newPager(cluster, 700)
+		writer := p.clients[0]
+		writer.MustWriteSchema(randomcase.Shapes()[0].Steps[0].Schema.Text)
+		texts := []string{"folder:f#viewer@group:a#member", "folder:f#viewer@group:b#member", "folder:f#banned@user:u7"}
+		for i := range n {
+			texts = append(texts, fmt.Sprint("group:a#member@user:u", i), fmt.Sprint("group:b#member@user:u", i+n/2),
+				fmt.Sprintf("doc:d%d#parent@folder:f", i), fmt.Sprintf("doc:d%d#viewer@user:u1", i+n/2))
 		}
-		return c.LookupResources(t.Context(), request)
-	}, func(m *v1.LookupResourcesResponse) string {
-		found++
-		return m.ResourceObjectId
-	})
-	if err != nil || found != n+n/2 {
-		t.Errorf("got %d resources, %v; want the %d from before the ban", found, err, n+n/2)
-	}
+		for batch := range slices.Chunk(testcluster.Touch(texts...), maxUpdates) {
+			p.at = wire.AtLeast(writer.MustWrite(batch))
+		}
+		q, err := scenario.ParseQuery("doc:d0#view@user:u1")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if found, err := p.subjects(t.Context(), q, nil); err != nil || len(found) != n+n/2-1 {
+			t.Errorf("got %d subjects, %v; want %d", len(found), err, n+n/2-1)
+		}
 
-	request.Permission = "reach"
-	stream, err := writer.LookupResources(t.Context(), request)
-	if err == nil {
-		_, err = stream.Recv()
-	}
-	if status.Code(err) != codes.FailedPrecondition {
-		t.Errorf("a cursor from another query gave %v; want FAILED_PRECONDITION", err)
-	}
+		request := &v1.LookupResourcesRequest{ResourceObjectType: "doc", Permission: "view", Subject: wire.Subject(q.Subject), OptionalLimit: p.limit}
+		found := 0
+		err = readPages(p, func(c *testcluster.Client, cursor *v1.Cursor) (grpc.ServerStreamingClient[v1.LookupResourcesResponse], error) {
+			if request.Consistency, request.OptionalCursor = wire.Latest(), cursor; cursor != nil {
+				writer.MustWrite(testcluster.Touch("folder:f#banned@user:u1"))
+			}
+			return c.LookupResources(t.Context(), request)
+		}, func(m *v1.LookupResourcesResponse) string {
+			found++
+			return m.ResourceObjectId
+		})
+		if err != nil || found != n+n/2 {
+			t.Errorf("got %d resources, %v; want the %d from before the ban", found, err, n+n/2)
+		}
+
+		request.Permission = "reach"
+		stream, err := writer.LookupResources(t.Context(), request)
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("a cursor from another query gave %v; want FAILED_PRECONDITION", err)
+		}
+	})
 }

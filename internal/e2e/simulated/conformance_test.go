@@ -1,4 +1,4 @@
-package e2e
+package simulated
 
 import (
 	"slices"
@@ -19,25 +19,18 @@ const maxUpdates = 1000
 
 func TestConformance(t *testing.T) {
 	scenarios := scenario.Conformance(t)
-	for name, options := range map[string]testcluster.Options{
-		"one node": {},
-		"sharded":  {Regions: 3, Nodes: 4},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			cluster := testcluster.Start(t, options)
-			writer, reader := cluster.Nodes[0].Client(), cluster.Nodes[len(cluster.Nodes)-1].Client()
-			for _, s := range scenarios {
-				token := writer.MustWriteSchema(s.Schema)
-				updates := distinct(s.Updates())
-				for batch := range slices.Chunk(updates, maxUpdates) {
-					token = writer.MustWrite(batch)
-				}
-				checkAssertions(t, reader, wire.AtLeast(token), s)
-				removeAll(writer, updates)
+	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
+		writer, reader := cluster.Nodes[0].Client(), cluster.Nodes[len(cluster.Nodes)-1].Client()
+		for _, s := range scenarios {
+			token := writer.MustWriteSchema(s.Schema)
+			updates := distinct(s.Updates())
+			for batch := range slices.Chunk(updates, maxUpdates) {
+				token = writer.MustWrite(batch)
 			}
-		})
-	}
+			checkAssertions(t, reader, wire.AtLeast(token), s)
+			removeAll(writer, updates)
+		}
+	})
 }
 
 func checkAssertions(t *testing.T, client *testcluster.Client, at *v1.Consistency, s *scenario.Scenario) {

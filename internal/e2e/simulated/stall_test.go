@@ -1,4 +1,4 @@
-package e2e
+package simulated
 
 import (
 	"context"
@@ -36,13 +36,17 @@ func checkOnAStalledDisk(t *testing.T, cells int) (reference.Result, error) {
 		}
 	}})
 	c := cluster.Nodes[0].Client()
-	c.MustWriteSchema(smallSchema)
+	c.MustWriteSchema(testcluster.LedgerSchema)
 	if code := sendImport(t.Context(), t, c, "d", largeImport).commit(); code != codes.OK {
 		t.Fatalf("the import gave %v", code)
 	}
 	imported, err := cluster.Nodes[0].Node.Replica.Sync(t.Context())
-	must(t, err)
-	must(t, cluster.Nodes[0].Node.Replica.AwaitDisk(t.Context(), imported.Revision))
+	if err == nil {
+		err = cluster.Nodes[0].Node.Replica.AwaitDisk(t.Context(), imported.Revision)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 	stalled.Store(true)
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

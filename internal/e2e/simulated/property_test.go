@@ -1,12 +1,10 @@
-package e2e
+package simulated
 
 import (
 	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -45,30 +43,28 @@ func withThresholds(t check.Thresholds) testcluster.Options {
 }
 
 func TestRandomCasesMatchTheReference(t *testing.T) {
-	for name, options := range shapes() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newReplay(t, options)
-			for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-				kind := randomcase.Options{Acyclic: seed%3 == 0, FailingConditions: seed%4 == 0, Now: r.now}
-				r.run(randomcase.Generate(seed, kind), kind.Acyclic, seed%4 == 1)
-			}
-			for _, c := range randomcase.Shapes() {
-				r.run(c, false, false)
-			}
-		})
-	}
+	onEachShape(t, shapes(), func(t *testing.T, cluster *testcluster.Cluster) {
+		r := newReplay(t, cluster)
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			kind := randomcase.Options{Acyclic: seed%3 == 0, FailingConditions: seed%4 == 0, Now: r.now}
+			r.run(randomcase.Generate(seed, kind), kind.Acyclic, seed%4 == 1)
+		}
+		for _, c := range randomcase.Shapes() {
+			r.run(c, false, false)
+		}
+	})
 }
 
 func TestDeepNesting(t *testing.T) {
-	t.Parallel()
-	newReplay(t, testcluster.Options{Nodes: 3}).run(randomcase.Deep(1000), true, false)
+	simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		newReplay(t, cluster).run(randomcase.Deep(1000), true, false)
+	})
 }
 
-// It runs on a simulated clock, because on a slow machine a check of 66,000 cold groups is rightly refused as overdue.
 func TestMoreThan65535EdgesOnOneRelation(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { newReplay(t, testcluster.Options{Nodes: 2}).run(randomcase.Wide(), true, false) })
+	simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		newReplay(t, cluster).run(randomcase.Wide(), true, false)
+	})
 }
 
 // replay plays cases on one cluster, through nodes picked at random.
@@ -80,10 +76,9 @@ type replay struct {
 	now     tuple.Time
 }
 
-func newReplay(t *testing.T, options testcluster.Options) *replay {
+func newReplay(t *testing.T, cluster *testcluster.Cluster) *replay {
 	r := &replay{
-		t: t, cluster: testcluster.Start(t, options),
-		random: rand.New(rand.NewPCG(*firstSeed, 0)), now: tuple.TimeOf(time.Now()),
+		t: t, cluster: cluster, random: rand.New(rand.NewPCG(*firstSeed, 0)), now: tuple.TimeOf(today),
 	}
 	for _, p := range r.cluster.Nodes {
 		r.clients = append(r.clients, p.Client())

@@ -1,0 +1,3 @@
+// Package simulated tests the API's answers on whole clusters in one process. They run on a simulated clock,
+// because a node on a starved machine rightly refuses checks that these tests need answered.
+package simulated
