@@ -67,3 +67,10 @@ nothing would hide the delay.
 A write costs the trip to the leader and the leader's trip to its second-nearest voter. From the farthest region that is 225 ms if
 us-east or eu-west leads, 250 for us-west, 255 for eu-north and 300 for asia-east. So the leader cannot be left to chance. Voters measure
 their round trips, campaign in order of that sum, and hand over to one that has been 20 ms better for 3 s.
+
+## Large records hold up the heartbeats
+
+One loop resolves proposals and sends heartbeats. On an overloaded machine, records of 500,000 updates caused six elections in 22 s.
+Decoding, hashing and marshalling now happen on other goroutines. On a busy machine that took the loop's longest stall for such a record from
+0.33 to 1.0 s (six trials) to 0.28 to 0.45 s (three), where 0.8 s starts an election. Indexing and copying the record remain in the loop,
+so this is a margin and not a bound. One deletion is limited to 100,000 relationships.

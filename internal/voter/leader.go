@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter/sequence"
@@ -94,8 +93,8 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 		size += r.footprint()
 		if r.Trim != nil {
 			s.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
-		} else if p, err := change.DecodeProposal(r.Proposal); err == nil {
-			s.Propose(&p)
+		} else if err := r.prepare(); err == nil {
+			s.Propose(r.prepared)
 		} else {
 			c.config.Logger.Error("dropped a proposal", "cause", err)
 		}

@@ -5,9 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/pause"
 )
@@ -79,7 +76,11 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 		select {
 		case e := <-l.queue:
 			l.queuedBytes.Add(-int64(e.bytes))
-			if err := stream.Send(encode(e)); err != nil {
+			frame, err := encodeEnvelope(e)
+			if err != nil {
+				return err
+			}
+			if err := stream.Send(frame); err != nil {
 				return err
 			}
 		case <-stream.Context().Done():
@@ -115,26 +116,11 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return
 		}
-		e, messages, err := decodeEnvelope(frame)
+		e, err := decodeEnvelope(frame)
 		if err != nil {
 			v.config.Logger.Error("a voter sent a frame that cannot be read", "voter", greeting.From.Name, "cause", err)
 			return
 		}
-		v.post(ctx, func(c *core) { c.open(in, e, messages) })
+		v.post(ctx, func(c *core) { c.open(in, e) })
 	}
-}
-
-func decodeEnvelope(frame []byte) (*envelope, []*raftpb.Message, error) {
-	e := new(envelope)
-	if err := decode(frame, e); err != nil {
-		return nil, nil, err
-	}
-	messages := make([]*raftpb.Message, len(e.Raft))
-	for i, data := range e.Raft {
-		messages[i] = new(raftpb.Message)
-		if err := proto.Unmarshal(data, messages[i]); err != nil {
-			return nil, nil, err
-		}
-	}
-	return e, messages, nil
 }

@@ -55,7 +55,7 @@ func (c *core) setRun(p *peer, run uint64) {
 }
 
 // open acts on an envelope from a peer.
-func (c *core) open(in *inbound, e *envelope, messages []*raftpb.Message) {
+func (c *core) open(in *inbound, e *envelope) {
 	p := in.peer
 	if in.epoch != p.epoch {
 		in.stream.Close()
@@ -68,7 +68,7 @@ func (c *core) open(in *inbound, e *envelope, messages []*raftpb.Message) {
 			c.hearOf(other, i.Run)
 		}
 	}
-	for _, m := range messages {
+	for _, m := range e.messages {
 		if err := c.admit(m); err != nil {
 			c.stop(err)
 		}
@@ -89,17 +89,12 @@ func (c *core) sendRaft(m *raftpb.Message) {
 	if p == nil {
 		return
 	}
-	data, err := proto.Marshal(m)
-	if err != nil {
-		c.stop(err)
-		return
-	}
 	l := p.control
 	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
 		l = p.bulk
 	}
-	e := c.envelopeFor(p, l, len(data))
-	e.Raft = append(e.Raft, data)
+	e := c.envelopeFor(p, l, proto.Size(m))
+	e.messages = append(e.messages, m)
 	if m.GetType() == raftpb.MsgSnap {
 		// A snapshot is one small message. If it is lost, Raft's next probe finds that out.
 		c.raft.ReportSnapshot(p.id, raft.SnapshotFinish)

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/voter/sequence"
 )
 
 const (
@@ -24,6 +25,22 @@ const (
 type request struct {
 	Proposal []byte `cbor:"1,keyasint,omitempty"`
 	Trim     *trim  `cbor:"2,keyasint,omitempty"`
+
+	prepared *sequence.Prepared
+}
+
+// prepare decodes the proposal, unless that has been done. It is called before the request reaches the leader's
+// core wherever that is possible, since a large one would hold up the heartbeats.
+func (r *request) prepare() error {
+	if r.Trim != nil || r.prepared != nil {
+		return nil
+	}
+	p, err := change.DecodeProposal(r.Proposal)
+	if err == nil {
+		r.prepared = sequence.Prepare(&p)
+		r.prepared.SizeBytes = len(r.Proposal)
+	}
+	return err
 }
 
 type trim struct {

@@ -122,7 +122,13 @@ func (v *Voter) Propose(ctx context.Context, p change.Proposal) (tuple.Revision,
 		return 0, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
 			change.MaxProposalBytes>>20, len(encoded)>>20)
 	}
-	return v.await(ctx, func(c *core, w waiter) { c.submit(p.ID, request{Proposal: encoded}, w) })
+	r := request{Proposal: encoded}
+	if v.status.Load().Leader == v.config.Name {
+		if err := r.prepare(); err != nil {
+			return 0, err
+		}
+	}
+	return v.await(ctx, func(c *core, w waiter) { c.submit(p.ID, r, w) })
 }
 
 // Trim discards the records through a revision, on every voter. It returns change.ErrConflict if the

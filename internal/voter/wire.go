@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/voter/recovery"
@@ -31,7 +33,9 @@ type envelope struct {
 	Ping     *ping         `cbor:"4,keyasint,omitempty"`
 	Report   *report       `cbor:"5,keyasint,omitempty"`
 
-	bytes int
+	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
+	messages []*raftpb.Message
+	bytes    int
 }
 
 // incarnation is one run of a voter.
@@ -55,6 +59,37 @@ type report struct {
 	Roster roster
 	Clock  tuple.Time
 	Cost   time.Duration
+}
+
+func encodeEnvelope(e *envelope) ([]byte, error) {
+	for _, m := range e.messages {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			return nil, err
+		}
+		e.Raft = append(e.Raft, data)
+	}
+	return encode(e), nil
+}
+
+func decodeEnvelope(frame []byte) (*envelope, error) {
+	e := new(envelope)
+	if err := decode(frame, e); err != nil {
+		return nil, err
+	}
+	for _, data := range e.Raft {
+		m := new(raftpb.Message)
+		if err := proto.Unmarshal(data, m); err != nil {
+			return nil, err
+		}
+		e.messages = append(e.messages, m)
+	}
+	for i := range e.Requests {
+		if err := e.Requests[i].prepare(); err != nil {
+			return nil, err
+		}
+	}
+	return e, nil
 }
 
 func encode(value any) []byte {

@@ -21,8 +21,8 @@ func FuzzFrames(f *testing.F) {
 	}))
 	f.Add(encode(snapshot{Version: snapshotVersion, Members: members}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		if e, _, err := decodeEnvelope(frame); err == nil {
-			if again, _, err := decodeEnvelope(encode(e)); err != nil || !bytes.Equal(encode(again), encode(e)) {
+		if e, err := decodeEnvelope(frame); err == nil {
+			if again, err := decodeEnvelope(encode(e)); err != nil || !bytes.Equal(encode(again), encode(e)) {
 				t.Errorf("the envelope %+v came back as %+v, %v", e, again, err)
 			}
 		}

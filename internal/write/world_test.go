@@ -153,7 +153,7 @@ func (n *node) Scan(_ context.Context, snap *replica.Snapshot, f tuple.Filter, a
 func (n *node) Propose(_ context.Context, p change.Proposal) (tuple.Revision, error) {
 	n.count(&n.proposals)
 	n.meanwhile()
-	batch := n.step(func() { n.sequencer.Propose(&p) })
+	batch := n.step(func() { n.sequencer.Propose(sequence.Prepare(&p)) })
 	if len(batch.Verdicts) > 0 {
 		return 0, batch.Verdicts[0].Outcome.Err()
 	}

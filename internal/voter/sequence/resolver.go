@@ -49,20 +49,21 @@ type imported struct {
 	creates  []uint64
 }
 
-func (r *resolver) add(record *change.Record, creates []uint64) {
-	if len(record.Updates) == 0 && record.Kind != change.Import {
+func (r *resolver) add(revision tuple.Revision, p *Prepared) {
+	if len(p.touches) == 0 && p.Kind != change.Import {
 		return
 	}
 	s := r.room()
-	s.last = record.Revision
-	s.size += len(record.Updates) + len(creates)/fingerprintsPerTouch
-	for i := range record.Updates {
-		t := touchOf(record.Revision, &record.Updates[i])
+	s.last = revision
+	s.size += len(p.touches) + len(p.Creates)/fingerprintsPerTouch
+	s.touches = slices.Grow(s.touches, len(p.touches))
+	for _, t := range p.touches {
+		t.revision = revision
 		s.touches = append(s.touches, t)
-		s.latest[t.fingerprint] = record.Revision
+		s.latest[t.fingerprint] = revision
 	}
-	if record.Kind == change.Import {
-		s.imports = append(s.imports, imported{revision: record.Revision, creates: creates})
+	if p.Kind == change.Import {
+		s.imports = append(s.imports, imported{revision: revision, creates: p.Creates})
 	}
 }
 
@@ -105,8 +106,8 @@ type inquiry struct {
 	comparisons int
 }
 
-func (r *resolver) conflicts(p *change.Proposal) bool {
-	q := inquiry{readAt: p.ReadAt, claims: claimsOf(p), creates: p.Creates}
+func (r *resolver) conflicts(p *Prepared) bool {
+	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates}
 	if len(q.claims) == 0 && len(q.creates) == 0 {
 		return false
 	}

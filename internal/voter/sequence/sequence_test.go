@@ -28,7 +28,7 @@ func newPipeline(t testing.TB) *pipeline {
 func (l *pipeline) propose(proposals ...*change.Proposal) *Batch {
 	l.sequencer.Begin(l.now)
 	for _, p := range proposals {
-		l.sequencer.Propose(p)
+		l.sequencer.Propose(Prepare(p))
 	}
 	l.inFlight = append(l.inFlight, l.sequencer.Finish())
 	return l.decode(l.inFlight[len(l.inFlight)-1])
@@ -180,13 +180,13 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 func TestResolverForgetsOnlyBehindItsFloor(t *testing.T) {
 	var r resolver
 	key := tuple.MustParse("doc:a#viewer@user:ana").Key
-	claimAt := func(readAt tuple.Revision) *change.Proposal {
-		return &change.Proposal{ReadAt: readAt, Reads: []tuple.Filter{key.Filter()}}
+	claimAt := func(readAt tuple.Revision) *Prepared {
+		return Prepare(&change.Proposal{ReadAt: readAt, Reads: []tuple.Filter{key.Filter()}})
 	}
 	filler := make([]uint64, spanSize*fingerprintsPerTouch)
-	r.add(&change.Record{Revision: 1, Body: change.Body{Updates: []tuple.Update{{Tuple: tuple.Tuple{Key: key}}}}}, nil)
+	r.add(1, Prepare(&change.Proposal{Body: change.Body{Updates: []tuple.Update{{Tuple: tuple.Tuple{Key: key}}}}}))
 	for revision := tuple.Revision(2); revision < 3*maxSpans; revision++ {
-		r.add(&change.Record{Revision: revision, Body: change.Body{Kind: change.Import}}, filler)
+		r.add(revision, Prepare(&change.Proposal{Creates: filler, Body: change.Body{Kind: change.Import}}))
 		if !r.conflicts(claimAt(0)) || r.conflicts(claimAt(revision-1)) || len(r.spans) > maxSpans {
 			t.Fatalf("at revision %d, with floor %d and %d spans", revision, r.floor, len(r.spans))
 		}

@@ -1,6 +1,8 @@
 package sequence
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/tuple"
@@ -47,19 +49,19 @@ func (s *Sequencer) Finish() []byte {
 
 // Genesis adds the first record.
 func (s *Sequencer) Genesis(cluster ident.Cluster) {
-	s.add(&change.Proposal{Body: change.Body{Kind: change.Genesis, Cluster: &cluster}})
+	s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Genesis, Cluster: &cluster}}))
 }
 
 // Break marks the batch as the first after a possible loss of committed records.
 func (s *Sequencer) Break() { s.batch.Break = true }
 
 // Tick adds a record that only carries the time.
-func (s *Sequencer) Tick() { s.add(&change.Proposal{Body: change.Body{Kind: change.Tick}}) }
+func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
 
 // Propose adds a proposal's record, or a verdict on it.
-func (s *Sequencer) Propose(p *change.Proposal) {
+func (s *Sequencer) Propose(p *Prepared) {
 	verdict := Verdict{ID: p.ID}
-	switch revision, repeated := s.committedAt(p); {
+	switch revision, repeated := s.committedAt(p.Proposal); {
 	case repeated:
 		verdict.Revision = revision
 	case p.ReadAt < s.state.Horizon:
@@ -89,7 +91,7 @@ func (s *Sequencer) committedAt(p *change.Proposal) (tuple.Revision, bool) {
 	return s.machine.window.committedAt(p)
 }
 
-func (s *Sequencer) conflicts(p *change.Proposal) bool {
+func (s *Sequencer) conflicts(p *Prepared) bool {
 	if p.Kind != change.Placement && s.state.SchemaRevision > p.ReadAt {
 		return true
 	}
@@ -99,11 +101,12 @@ func (s *Sequencer) conflicts(p *change.Proposal) bool {
 	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
 }
 
-func (s *Sequencer) add(p *change.Proposal) {
+func (s *Sequencer) add(p *Prepared) {
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
 	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
-	s.resolver.add(&r, p.Creates)
+	s.resolver.add(r.Revision, p)
 	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
+	s.batch.Records = slices.Grow(s.batch.Records, p.SizeBytes)
 	s.batch.IDs = append(s.batch.IDs, p.ID)
 	s.batch.Records = change.AppendRecord(s.batch.Records, &r)
 }

@@ -48,9 +48,28 @@ type touch struct {
 	effect      effect
 }
 
-func touchOf(revision tuple.Revision, u *tuple.Update) touch {
+// Prepared is a proposal with its hashing done. That needs no state, so it can be kept out of the leader's loop.
+type Prepared struct {
+	*change.Proposal
+	// SizeBytes, if known, is about what the record will take. It saves growing a large one step by step.
+	SizeBytes int
+	claims    []claim
+	// touches have no revision yet.
+	touches []touch
+}
+
+// Prepare returns a proposal ready for a Sequencer.
+func Prepare(p *change.Proposal) *Prepared {
+	touches := make([]touch, len(p.Updates))
+	for i := range touches {
+		touches[i] = touchOf(&p.Updates[i])
+	}
+	return &Prepared{Proposal: p, claims: claimsOf(p), touches: touches}
+}
+
+func touchOf(u *tuple.Update) touch {
 	t := touch{
-		revision: revision, fingerprint: change.Fingerprint(u.Key), head: headOf(u.Resource.ID), effect: setsLasting,
+		fingerprint: change.Fingerprint(u.Key), head: headOf(u.Resource.ID), effect: setsLasting,
 		shape: shape{
 			hash(u.Resource.Type), hash(u.Resource.ID), hash(u.Relation),
 			hash(u.Subject.Type), hash(u.Subject.ID), hash(u.Subject.Relation), hash(u.Caveat),
