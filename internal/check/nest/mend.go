@@ -14,34 +14,59 @@ const (
 	maxSearched = 1 << 15
 )
 
-// Touch notes that a set's usersets have changed at a revision. Call it after Lists has the change,
-// and before any check can run at that revision. A closure that cannot be mended is dropped.
-func (g *Graph) Touch(s Set, revision tuple.Revision) {
-	if !g.used.Load() {
+// Edge is a change to the usersets of a relation that Nests.
+type Edge struct {
+	From, To Set
+	Remove   bool
+	// Conditional is set if the relationship has a condition or an expiry.
+	Conditional bool
+}
+
+// Touch applies the edges that one record changes. Call it after Lists has them, and before any check
+// can run at the revision. It needs no list of a loaded set, since those that only the graph reads are
+// soon evicted. A closure that cannot be mended is dropped.
+func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
+	if len(edges) == 0 || !g.used.Load() {
 		return
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	n, known := g.numbers[s]
-	if !known || !g.vertices[n].loaded {
-		return
+	var changed, lost, spoiled []int32
+	for _, e := range edges {
+		from, known := g.numbers[e.From]
+		if !known || !g.vertices[from].loaded {
+			continue
+		}
+		if e.Conditional || g.vertices[from].conditional {
+			g.unload(from)
+			spoiled = append(spoiled, from)
+			continue
+		}
+		to := g.number(e.To)
+		g.unlink(from, to) // The vertex may have been loaded with the change already made.
+		if e.Remove {
+			lost = append(lost, to)
+		} else {
+			g.link(from, to)
+		}
+		g.vertices[from].from, changed = revision, append(changed, from)
 	}
-	lost := g.unload(n)
-	mendable := g.load(n) && !g.vertices[n].conditional
-	var kept bitmap
-	for _, child := range g.vertices[n].below {
-		kept.add(child)
+	if len(changed)+len(spoiled) > 0 {
+		g.mendAll(revision, changed, lost, spoiled)
 	}
-	lost = slices.DeleteFunc(lost, kept.has)
+}
+
+func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32) {
 	isAcyclic := sync.OnceValue(func() bool { return g.isAcyclic(lost) })
 	for root, c := range g.closures {
-		if !c.members.has(n) {
+		isSpoiled := slices.ContainsFunc(spoiled, c.members.has)
+		if !isSpoiled && !slices.ContainsFunc(changed, c.members.has) {
 			continue
 		}
 		mended := &closure{members: slices.Clone(c.members), size: c.size}
-		if !mendable || c.conditional || !g.mend(mended, root, n, lost) || !isAcyclic() {
+		if isSpoiled || c.conditional || !g.mend(mended, root, changed, lost) || !isAcyclic() {
 			delete(g.closures, root)
-		} else if mended.conditional || !slices.Equal(mended.members, c.members) {
+		} else if !slices.Equal(mended.members, c.members) {
 			mended.from, mended.older, g.closures[root] = revision, c, mended
 			for i := 1; c != nil; i, c = i+1, c.older {
 				if i == olderKept {
@@ -52,14 +77,16 @@ func (g *Graph) Touch(s Set, revision tuple.Revision) {
 	}
 }
 
-// mend adds what a changed vertex now leads to, and removes what has lost its last way in.
+// mend adds what the changed vertices now lead to, and removes what has lost its last way in.
 //
 // A vertex stays if any member is above it. That is exact only if no cycle lies below the lost
 // edges, since the members of one would hold each other in.
-func (g *Graph) mend(c *closure, root, changed int32, lost []int32) bool {
-	for _, n := range g.vertices[changed].below {
-		if !c.members.has(n) && !g.extend(c, n) {
-			return false
+func (g *Graph) mend(c *closure, root int32, changed, lost []int32) bool {
+	for _, from := range changed {
+		for _, n := range g.vertices[from].below {
+			if c.members.has(from) && !c.members.has(n) && !g.extend(c, n) {
+				return false
+			}
 		}
 	}
 	for doubtful := slices.Clone(lost); len(doubtful) > 0; doubtful = doubtful[1:] {

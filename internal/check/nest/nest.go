@@ -215,17 +215,21 @@ func (g *Graph) extend(c *closure, first int32) bool {
 	return true
 }
 
-// unload removes a vertex's edges, and returns where they led.
-func (g *Graph) unload(n int32) []int32 {
-	v := &g.vertices[n]
-	was := v.below
-	v.below, v.loaded = nil, false
-	for _, child := range was {
-		above := g.vertices[child].above
-		i := slices.Index(above, n)
-		g.vertices[child].above = slices.Delete(above, i, i+1)
+func (g *Graph) link(from, to int32) {
+	g.vertices[from].below, g.vertices[to].above = append(g.vertices[from].below, to), append(g.vertices[to].above, from)
+}
+
+func (g *Graph) unlink(from, to int32) {
+	g.vertices[from].below = slices.DeleteFunc(g.vertices[from].below, func(n int32) bool { return n == to })
+	g.vertices[to].above = slices.DeleteFunc(g.vertices[to].above, func(n int32) bool { return n == from })
+}
+
+func (g *Graph) unload(n int32) {
+	below := g.vertices[n].below
+	g.vertices[n].below, g.vertices[n].loaded = nil, false
+	for _, child := range below {
+		g.unlink(n, child)
 	}
-	return was
 }
 
 func (g *Graph) load(n int32) bool {

@@ -48,18 +48,16 @@ func TestMendedClosuresMatchASearch(t *testing.T) {
 		g.Learn(Set{idOf(0), member})
 		history := []edges{{}}
 		for revision := tuple.Revision(1); revision < 80; revision++ {
-			now, touched := maps.Clone(history[revision-1]), []uint64(nil)
+			now, touched := maps.Clone(history[revision-1]), []Edge(nil)
 			for range 1 + random.IntN(3) {
 				from, to, remove := random.Uint64N(groups), random.Uint64N(groups), random.IntN(10) < 7
 				if seed%2 == 0 && from >= to {
 					continue
 				}
 				lists[from] = list.Apply(nil, lists[from], []list.Edit{{Entry: entry(member.Usersets[0], to), Remove: remove}})
-				now[[2]uint64{from, to}], changed[from], touched = !remove, revision, append(touched, from)
+				now[[2]uint64{from, to}], changed[from], touched = !remove, revision, append(touched, Edge{From: Set{idOf(from), member}, To: Set{idOf(to), member}, Remove: remove})
 			}
-			for _, group := range touched {
-				g.Touch(Set{idOf(group), member}, revision)
-			}
+			g.Touch(revision, touched)
 			history = append(history, now)
 			for range 30 {
 				root, group, at := random.Uint64N(4), random.Uint64N(groups), revision-min(revision, tuple.Revision(random.IntN(4)))

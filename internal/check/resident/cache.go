@@ -105,7 +105,7 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 }
 
 func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list.Limits) {
-	var renested []nest.Set
+	var renested []nest.Edge
 	s.begin(record.Revision)
 	for i := range record.Updates {
 		u := &record.Updates[i]
@@ -129,13 +129,14 @@ func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list
 			edit(list.Probe, list.ProbeKey(resource, kind, subject), subject)
 		}
 		if kind.Userset != nil && relation.Nests {
-			renested = append(renested, nest.Set{ID: resource, Relation: relation})
+			renested = append(renested, nest.Edge{
+				From: nest.Set{ID: resource, Relation: relation}, To: nest.Set{ID: subject, Relation: kind.Userset},
+				Remove: u.Delete, Conditional: !u.Delete && u.Payload != tuple.Payload{},
+			})
 		}
 	}
 	s.end()
-	for _, set := range renested {
-		s.nests.Touch(set, record.Revision)
-	}
+	s.nests.Touch(record.Revision, renested)
 }
 
 // oldPlansKept bounds the plans that are kept for reads at earlier schemas.
