@@ -12,12 +12,13 @@ import (
 
 const (
 	// precision is how near the lowest rate that missed is to the highest that held, when the search ends.
-	precision = 1.07
+	precision = 1.05
+	stride    = 1.5
 	maxSteps  = 16
 )
 
-// Top searches for the highest rate that holds the latency target, from a first guess: it doubles or
-// halves the rate, then bisects. It returns the run at that rate; or the first that broke a promise; or,
+// Top searches for the highest rate that holds the latency target, from a first guess: it raises or
+// lowers the rate by half as much again, then bisects. It returns the run at that rate; or the first that broke a promise; or,
 // if no rate held, the slowest.
 func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) driver.Config) (*report.Report, error) {
 	var held, missed *report.Report
@@ -40,11 +41,11 @@ func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) 
 		}
 		switch {
 		case missed == nil:
-			rate *= 2
+			rate = math.Ceil(rate * stride)
 		case held == nil && rate < guess/16:
 			return missed, nil
 		case held == nil:
-			rate = math.Ceil(rate / 2)
+			rate = math.Ceil(rate / stride)
 		case missed.Settings.Rate <= held.Settings.Rate*precision:
 			return held, nil
 		default:

@@ -31,6 +31,7 @@ type benchFlags struct {
 	security  clientFlags
 	endpoints []string
 	cluster   string
+	avoided   []string
 	pids      []int
 
 	spec      workload.Spec
@@ -58,6 +59,7 @@ type benchFlags struct {
 func (f *benchFlags) registerTarget(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&f.endpoints, "endpoint", nil, "the nodes, each as `[REGION=]HOST:PORT` (default "+defaultEndpoint+")")
 	cmd.Flags().StringVar(&f.cluster, "cluster", "", "the `DIR` of a running pemba local, or its cluster.json")
+	cmd.Flags().StringSliceVar(&f.avoided, "avoid", nil, "`NODES` of the cluster to send nothing to")
 	cmd.MarkFlagsMutuallyExclusive("endpoint", "cluster")
 	f.security.registerSecurity(cmd)
 }
@@ -215,7 +217,7 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 	f.netem = manifest.Netem
 	for _, p := range manifest.Nodes {
 		role := report.RoleOther
-		if p.Role == local.RoleNode {
+		if p.Role == local.RoleNode && !slices.Contains(f.avoided, p.Name) {
 			nodes = append(nodes, &target.Node{Name: p.Name, Region: p.Region, Addr: p.API})
 			if len(f.checkRegions) == 0 || slices.Contains(f.checkRegions, p.Region) {
 				role = report.RoleNode

@@ -1,12 +1,14 @@
 #!/bin/bash
 # One node on four cores. It is restarted before a run of the cold scenario.
 # With ON_DISK=1, its memory and page cache are capped at a tenth of RESIDENT_BYTES a tuple, plus 256 MB.
+# Flags that begin with FLOOD=RATE have a second key send that many checks a second, for 8 s from 3 s in.
 #
 #   scripts/measure/one-node.sh "--top --rate 100000" "--top --rate 400000 --bulk 50"
 source "$(dirname "$0")/common.sh"
 : "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}" "${RESIDENT_BYTES:=64}"
-serve=("$PEMBA" serve --data "$WORK/node" --listen "127.0.0.1:$PORT")
+serve=("$PEMBA" serve --data "$WORK/node" --listen "127.0.0.1:$PORT" --key "$PEMBA_KEY" --keys "$WORK/keys")
 prefix=(taskset -c "$SERVER_CORES")
+echo "flood read-only flood-of-benchmark-checks" >"$WORK/keys"
 
 # cap makes later starts run in a memory cgroup below this script's own.
 cap() {
@@ -30,19 +32,35 @@ restart() {
 		sync
 		find "$WORK/node" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 	fi
+	local since=$SECONDS
 	launch node.log "${prefix[@]}" "${serve[@]}"
 	await listening "$PORT"
+	if [[ $flags == *cold* ]]; then
+		await curl -sf "http://127.0.0.1:$PORT/healthz"
+		echo "serving after $((SECONDS - since)) s"
+	fi
 }
 
 if ! loaded; then
 	launch node.log "${serve[@]}"
 	await listening "$PORT"
 	bench load --endpoint "127.0.0.1:$PORT"
-	sleep "${SETTLE:-10}"
+	sleep "${SETTLE:-45}"
 	stop
 fi
 if [[ -n ${ON_DISK:-} ]]; then cap; fi
 for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then restart; fi
+	flood=
+	if [[ $flags =~ ^FLOOD=([0-9]+)(.*) ]]; then
+		flags=${BASH_REMATCH[2]}
+		sleep 3 && WORK=$scratch/flood bench --endpoint "127.0.0.1:$PORT" --key flood-of-benchmark-checks --pid "$pid" --brief \
+			--rate "${BASH_REMATCH[1]}" --write-rate 0 --sample 0 --warmup 0s --duration 8s &
+		flood=$!
+	fi
 	bench --endpoint "127.0.0.1:$PORT" --pid "$pid" $flags
+	if [[ -n $flood ]]; then
+		wait "$flood"
+		grep VmHWM "/proc/$pid/status"
+	fi
 done

@@ -50,13 +50,17 @@ type Row struct {
 	Latency
 	// WorstSecond is the highest p99 of any one second.
 	WorstSecond Millis `json:"worst_second_p99_ms"`
+	// SlowSeconds counts the seconds whose p99 missed the Target.
+	SlowSeconds int `json:"slow_seconds"`
 	// Series holds each second, the warm-up's first.
 	Series []Latency `json:"series,omitempty"`
 }
 
 // CPU summarizes the CPU time taken.
 type CPU struct {
-	ServerCores     float64 `json:"server_cores"`
+	ServerCores float64 `json:"server_cores"`
+	// NodeCores is the part of ServerCores that the nodes which got checks took.
+	NodeCores       float64 `json:"node_cores"`
 	GeneratorCores  float64 `json:"generator_cores"`
 	ChecksPerSecond float64 `json:"checks_per_server_cpu_second"`
 	// Busiest is the busiest node's CPU time over the median node's.
@@ -134,6 +138,9 @@ func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
 	for i := range seconds {
 		if row.Series = append(row.Series, seconds[i].summary()); i >= s.Warmup {
 			row.WorstSecond = max(row.WorstSecond, row.Series[i].P99)
+			if row.Series[i].P99 > targetMillis {
+				row.SlowSeconds++
+			}
 		}
 	}
 	return row
@@ -167,7 +174,7 @@ func (m *Measurement) cpu(checksPerSecond float64) CPU {
 			continue
 		}
 		if cpu.ServerCores += cores; u.Role == RoleNode && cores > 0 {
-			nodes = append(nodes, cores)
+			nodes, cpu.NodeCores = append(nodes, cores), cpu.NodeCores+cores
 		}
 	}
 	if cpu.ServerCores > 0 {

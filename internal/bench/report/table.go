@@ -83,8 +83,12 @@ func (r *Report) Line() string {
 	if s.Bulk > 0 {
 		line += fmt.Sprintf(" bulk %d", s.Bulk)
 	}
-	line += fmt.Sprintf(": p50 %v, p99 %v, %d failed, %.0f/CPU-s, generator late %v; %s",
-		r.Checks.P50, r.Checks.P99, r.Checks.Failed, r.CPU.ChecksPerSecond, r.Lateness.P99, r.verdict())
+	line += fmt.Sprintf(": %.0f answered/s, %d failed, p50 %v, p99 %v, %d slow seconds; %s; writes p99 %v; %.1f cores, %.0f/CPU-s",
+		r.Checks.PerSecond, r.Checks.Failed, r.Checks.P50, r.Checks.P99, r.Checks.SlowSeconds, r.verdict(), r.Writes.P99, r.CPU.ServerCores, r.CPU.ChecksPerSecond)
+	if r.CPU.Busiest > 0 {
+		line += fmt.Sprintf(", checked nodes %.1f cores, busiest %.2fx", r.CPU.NodeCores, r.CPU.Busiest)
+	}
+	line += fmt.Sprintf("; generator late %v", r.Lateness.P99)
 	if len(r.Nodes) > 1 {
 		line += "; rounds " + r.rounds()
 	}
