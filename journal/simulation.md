@@ -33,6 +33,7 @@ nearly the same times, but the interleaving differs. Seed 10's failure below rec
 | 236 | A node with a full disk never stopped | The test was wrong. Pebble's `errorfs` does not wrap recycled journal files, so the disk was not full. It now wraps those too |
 
 With those fixed, seeds 0 to 999 passed at commit cf60b57, each in a process of its own. That took 20 minutes on five shared cores.
+A further 462 passed at a24fdd8, and seeds 2000 to 2149 at 15ca2f4.
 
 ## It can fail
 
