@@ -67,6 +67,9 @@ func (f *Fetcher) keepWarm() {
 				quiet = time.After(headTime)
 				continue
 			}
+			if w.first.Revision == 0 {
+				continue // The replica has yet to say what it holds, and will reset the cache when it does.
+			}
 			if f.replica.Store().Loading() {
 				f.started.Store(true)
 				quiet = time.After(quietTime)
