@@ -2,6 +2,7 @@ package resident
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,7 @@ func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	g := &generation{since: since, applied: since, recent: newRecent(since)}
 	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes/copiesMemoryShare)
 	g.copies.LimitWeight(leastCopies)
+	g.copies.KeepsAll = os.Getenv("PEMBA_NESTING_EVERYWHERE") != ""
 	return g
 }
 
