@@ -105,6 +105,9 @@ func New(maxBytes int) *Table {
 // Usage returns what the table holds.
 func (t *Table) Usage() Usage { return t.usage }
 
+// LimitBytes sets the size that the table stays near. It must not be more than New was given.
+func (t *Table) LimitBytes(limit int) { t.maxBytes = limit }
+
 // LimitWeight sets the weight above which values are evicted.
 func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
 

@@ -2,6 +2,7 @@ package resident
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -162,4 +163,33 @@ func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	expect(f.write("group:b#member@group:c#member", true), false, true)
 	expect(nested, true, true)
 	expect(f.write("group:b#member@group:unread#member", false), false, false)
+}
+
+func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {
+	const maxBytes = 1 << 20
+	var cluster ident.Cluster
+	var own ident.SlotSet
+	for slot := range ident.Slot(ident.Slots / 2) {
+		own.Add(slot)
+	}
+	g := newGeneration(0, maxBytes)
+	g.setOwn(own)
+	view, next := View{state: &state{generation: g}}, 0
+	// fill adopts twice as many lists as the whole cache could hold.
+	fill := func(owned bool) Usage {
+		for added := 0; added < maxBytes/16; next++ {
+			if key := ident.Of(&cluster, "doc", strconv.Itoa(next)); own.Has(key.Slot()) == owned {
+				view.Adopt(false, Reading{Key: key})
+				added++
+			}
+		}
+		return view.Usage()
+	}
+	if u := fill(false); u.Copies.Bytes < maxBytes*3/4 {
+		t.Errorf("beside no lists of its own, a cache of %d bytes holds %d of copies", maxBytes, u.Copies.Bytes)
+	}
+	fill(true)
+	if u := fill(false); u.Owned.Bytes < maxBytes/2 || u.Owned.Bytes+u.Copies.Bytes > maxBytes+maxBytes/4 {
+		t.Errorf("a full cache of %d bytes holds %d of its own and %d of copies", maxBytes, u.Owned.Bytes, u.Copies.Bytes)
+	}
 }

@@ -13,8 +13,9 @@ import (
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// Copies of other nodes' lists get a quarter of the memory, and hold less than a tenth of all
-// relationships, as estimated from the node's own.
+// Copies of other nodes' lists get a quarter of the memory, and whatever the node's own lists leave
+// of the rest: in a wide cell, the nesting above a node's lists is as large as they are. Copies hold
+// about a tenth of all relationships at most, as estimated from the node's own.
 const (
 	copiesMemoryShare    = 4
 	relationshipsPerCopy = 11
@@ -27,6 +28,7 @@ var ErrBehind = errors.New("the list's source is too far behind the log")
 // generation holds the lists over a stretch of the log in which it has seen every change.
 type generation struct {
 	since         tuple.Revision
+	maxBytes      int
 	owned, copies *arena.Table
 	// edited holds, for each hash of a key, the last revision that edited a list with that hash.
 	// It shows without the lock that a list is unchanged, as nearly every fetched one is.
@@ -47,9 +49,9 @@ type generation struct {
 }
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
-	g := &generation{since: since, applied: since, recent: newRecent(since)}
-	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes/copiesMemoryShare)
-	g.copies.LimitWeight(leastCopies)
+	g := &generation{since: since, maxBytes: maxBytes, applied: since, recent: newRecent(since)}
+	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes)
+	g.limitCopies()
 	g.copies.KeepsAll = os.Getenv("PEMBA_NESTING_EVERYWHERE") != ""
 	return g
 }
@@ -107,8 +109,16 @@ func (g *generation) end() {
 		}
 	}
 	g.touched = g.touched[:0]
-	everything := g.owned.Usage().Weight * ident.Slots / max(g.ownSlots, 1)
+	g.limitCopies()
+}
+
+// limitCopies must follow whatever makes the node's own lists grow. Otherwise a node that warms
+// between two records would keep no more nesting than an empty one.
+func (g *generation) limitCopies() {
+	owned := g.owned.Usage()
+	everything := owned.Weight * ident.Slots / max(g.ownSlots, 1)
 	g.copies.LimitWeight(max(everything/relationshipsPerCopy, leastCopies))
+	g.copies.LimitBytes(max(g.maxBytes-owned.Bytes, g.maxBytes/copiesMemoryShare))
 }
 
 // advance returns a list as it is at a later revision.

@@ -111,6 +111,7 @@ func (v *View) Adopt(keep bool, readings ...Reading) {
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
 	v.state.adoptAll(readings, keep)
+	v.state.limitCopies()
 }
 
 // Offer adopts a copy of another node's list, and those that came with it, if there is room or it
