@@ -79,9 +79,6 @@ func (c collector) collectLists(out samples) {
 		labels := prometheus.Labels{"kind": kind}
 		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
 		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
-		for name, n := range map[string]int{"live_bytes": usage.LiveBytes, "kept_bytes": usage.KeptBytes, "kept": usage.KeptWeight, "edits": usage.Edits} {
-			out.add(prometheus.GaugeValue, "nesting_"+name, "Part of an experiment.", float64(n), labels)
-		}
 	}
 	for source, n := range map[string]uint64{"disk": stats.Disk, "peer": stats.Remote, "second_peer": stats.Hedged} {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",

@@ -79,9 +79,6 @@ type Table struct {
 	stride, written int
 	oldest, newest  uint32 // Chunk numbers, modulo chunkNumbers.
 	usage           Usage
-
-	// KeepsAll exempts Kept values from the limit on weight. It is part of an experiment.
-	KeepsAll bool
 }
 
 // Usage is what a table holds.
@@ -89,8 +86,6 @@ type Usage struct {
 	// Bytes counts chunks and index. LiveBytes counts only current versions.
 	Bytes, LiveBytes   int
 	Weight, KeptWeight int
-	// These are counted for an experiment.
-	KeptBytes, Edits int
 }
 
 // New returns a table that stays near maxBytes, and has no limit on weight.
@@ -115,18 +110,11 @@ func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
 func (t *Table) Full() bool { return t.usage.Bytes > t.maxBytes/10*9 }
 
 // Crowded reports whether the table is near either of its limits.
-func (t *Table) Crowded() bool { return t.Full() || t.limitedWeight() > t.maxWeight/10*9 }
-
-func (t *Table) limitedWeight() int {
-	if t.KeepsAll {
-		return t.usage.Weight - t.usage.KeptWeight
-	}
-	return t.usage.Weight
-}
+func (t *Table) Crowded() bool { return t.Full() || t.usage.Weight > t.maxWeight/10*9 }
 
 // CanKeep reports whether there is room for more Kept values, which may take three quarters of the table.
 func (t *Table) CanKeep() bool {
-	return t.KeepsAll || t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
+	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
 }
 
 // bytesPerWeight is a generous guess, which makes the limit on bytes a limit on Kept values too.
@@ -160,9 +148,6 @@ func (t *Table) Newest(key ident.ID) (Version, bool) {
 func (t *Table) Put(key ident.ID, v Version) {
 	v.Weight = min(v.Weight, maxWeight)
 	if cell, word, r := t.find(key); r != nil {
-		if r.from() != v.From {
-			t.usage.Edits++
-		}
 		t.count(r.version(), -1)
 		cell.Store(cellOf(key, v, t.write(key, v, word&positionMask)) | word&usedFlag)
 	} else {
@@ -179,7 +164,6 @@ func (t *Table) count(v Version, sign int) {
 	t.usage.Weight += sign * v.Weight
 	if v.Kept {
 		t.usage.KeptWeight += sign * v.Weight
-		t.usage.KeptBytes += sign * recordBytes(v.Value)
 	}
 }
 

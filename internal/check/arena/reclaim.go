@@ -24,7 +24,7 @@ func (t *Table) tidy() {
 			t.reclaim(dropAll)
 		case i >= sifts:
 			return
-		case u.Bytes > t.maxBytes || t.limitedWeight() > t.maxWeight:
+		case u.Bytes > t.maxBytes || u.Weight > t.maxWeight:
 			t.reclaim(dropUnused)
 		case u.Bytes > u.LiveBytes+u.LiveBytes/2+128*t.stride:
 			t.reclaim(dropNone)

@@ -47,7 +47,6 @@ type Fetcher struct {
 	endpoint *mesh.Endpoint
 	cache    *resident.Cache
 	resume   func([]Waiter)
-	nesting  nesting
 
 	ctx   context.Context
 	stop  context.CancelFunc
@@ -92,7 +91,7 @@ type flight struct {
 // New starts a fetcher. The cache must already observe the replica. Waiters are resumed in batches, as they become ready.
 func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache, resume func([]Waiter)) *Fetcher {
 	f := &Fetcher{
-		replica: r, endpoint: endpoint, cache: cache, resume: resume, nesting: readNesting(),
+		replica: r, endpoint: endpoint, cache: cache, resume: resume,
 		diskJobs: make(chan diskJob, diskQueue), active: make(chan struct{}, 1),
 		flights: map[list.Key]*flight{}, links: map[string]*link{},
 	}
@@ -102,9 +101,6 @@ func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache, res
 	}
 	f.tasks.Go(f.watchLinks)
 	f.tasks.Go(f.keepWarm)
-	if len(f.nesting.everywhere) > 0 {
-		mesh.Handle(endpoint, objectsMethod, f.objects)
-	}
 	endpoint.HandleStream(service, f.serve)
 	return f
 }

@@ -162,9 +162,6 @@ func (out *responder) extend(view *resident.View) {
 				if place++; len(out.keys) == bundleLists {
 					break
 				}
-				if out.fetcher.nesting.isOnDemand(next.Subject) {
-					continue
-				}
 				word, bit := &filter[id.Lo/64%16], uint64(1)<<(id.Lo%64)
 				if *word&bit == 0 || !slices.Contains(out.keys, id) {
 					*word |= bit

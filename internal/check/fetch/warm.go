@@ -142,9 +142,6 @@ func (w *warmer) run(slots ident.SlotSet) error {
 		return err
 	}
 	w.fetcher.started.Store(true)
-	if err := w.noteEverything(); err != nil {
-		return err
-	}
 	return w.keepAbove()
 }
 
@@ -252,7 +249,7 @@ func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
 	defer w.mu.Unlock()
 	for i := range readings {
 		for next, id := range readings[i].List.Onward(p) {
-			if !routes.Serves(id.Slot()) && !w.fetcher.nesting.isOnDemand(next.Subject) && !w.seen[id] && len(w.seen) < maxAbove {
+			if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
 				w.seen[id], w.above = true, append(w.above, list.Name{Type: next.Subject, ID: id})
 			}
 		}

@@ -2,7 +2,6 @@ package resident
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,7 +51,6 @@ func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	g := &generation{since: since, maxBytes: maxBytes, applied: since, recent: newRecent(since)}
 	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes)
 	g.limitCopies()
-	g.copies.KeepsAll = os.Getenv("PEMBA_NESTING_EVERYWHERE") != ""
 	return g
 }
 
