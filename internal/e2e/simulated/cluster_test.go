@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"flag"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,14 +9,18 @@ import (
 	"quillhouse.example/pemba/internal/testcluster"
 )
 
-// today lies between the past and the future expirations of the conformance cases.
-var today = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+var realClock = flag.Bool("real-clock", false, "use the real clock, on which work takes time and timers interrupt it")
 
 // simulate runs a test on a cluster of its own, beside other tests.
 func simulate(t *testing.T, options testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
+	if *realClock {
+		test(t, testcluster.Start(t, options))
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(today))
+		// This date lies between the past and the future expirations of the conformance cases.
+		time.Sleep(time.Until(time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)))
 		test(t, testcluster.Start(t, options))
 	})
 }

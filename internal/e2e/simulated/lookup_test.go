@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -153,7 +154,7 @@ func TestConformanceThroughLookups(t *testing.T) {
 	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
 		p := newPager(cluster, 0)
 		for _, s := range scenarios {
-			oracle, err := s.Evaluator(tuple.TimeOf(today))
+			oracle, err := s.Evaluator(tuple.TimeOf(time.Now()))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -172,9 +173,8 @@ func TestConformanceThroughLookups(t *testing.T) {
 
 // Each case is looked up at an old snapshot, after later writes have changed and then removed it.
 func TestLookupsAgreeWithTheReference(t *testing.T) {
-	now := tuple.TimeOf(today)
 	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
-		p := newPager(cluster, 0)
+		p, now := newPager(cluster, 0), tuple.TimeOf(time.Now())
 		for seed := range uint64(12) {
 			c := randomcase.Generate(seed, randomcase.Options{Now: now, Steps: 4})
 			var tokens []*v1.ZedToken

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -78,7 +79,7 @@ type replay struct {
 
 func newReplay(t *testing.T, cluster *testcluster.Cluster) *replay {
 	r := &replay{
-		t: t, cluster: cluster, random: rand.New(rand.NewPCG(*firstSeed, 0)), now: tuple.TimeOf(today),
+		t: t, cluster: cluster, random: rand.New(rand.NewPCG(*firstSeed, 0)), now: tuple.TimeOf(time.Now()),
 	}
 	for _, p := range r.cluster.Nodes {
 		r.clients = append(r.clients, p.Client())
