@@ -69,6 +69,10 @@ type inlineCall struct {
 }
 
 func (m *inlineMethod) start(call *front.Call, message string) bool {
+	if call.Shed() {
+		m.meter.Observe(codes.Unavailable, 0)
+		return true
+	}
 	c := m.calls.Get().(*inlineCall)
 	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
 		m.calls.Put(c)

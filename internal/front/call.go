@@ -91,6 +91,21 @@ func (call *Call) Reply(message []byte) {
 	c.wakeWriter()
 }
 
+var floodRefusal = appendStatus([]byte(okHeaders), status.New(codes.Unavailable, "this node is overloaded; try another"))
+
+// Shed refuses the call with UNAVAILABLE if it has waited behind a flood, and reports whether it did.
+// Only the inline handler may call it, before it returns.
+func (call *Call) Shed() bool {
+	c := call.conn
+	if !c.backlog.late {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.refuse(floodRefusal)
+	return true
+}
+
 // Fail ends the call with an error. It does not block.
 func (call *Call) Fail(s *status.Status) {
 	c := call.conn
@@ -163,6 +178,7 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	}
 	client, identified := c.server.config.Identify(o.authorization)
 	c.client = client
+	c.backlog.calls++
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

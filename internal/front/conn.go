@@ -49,6 +49,7 @@ type conn struct {
 	unacked   int // Bytes received since the connection's window was last topped up.
 	client    string
 	busySince time.Time
+	backlog   backlog
 	turn      *turn
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
@@ -116,7 +117,9 @@ func (c *conn) Read(p []byte) (int, error) {
 
 	before := time.Now()
 	n, err := c.socket.Read(p)
-	switch waited := time.Since(before); {
+	waited := time.Since(before)
+	ping := c.backlog.read(before.Add(waited), waited > waitedTime && n < len(p) || n < shortReadBytes)
+	switch {
 	case waited > waitedTime && n < len(p):
 		c.busySince = before.Add(waited)
 	case before.Sub(c.busySince) > sliceTime:
@@ -124,7 +127,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.busySince = before
 	}
 	c.mu.Lock()
-	c.readerWillFlush = true
+	if c.readerWillFlush = true; ping {
+		_ = c.framer.WritePing(false, backlogPing)
+	}
 	c.mu.Unlock()
 	return n, err
 }
@@ -191,6 +196,9 @@ func (c *conn) handle(frame http2.Frame) error {
 	case *http2.PingFrame:
 		if !f.IsAck() {
 			return c.framer.WritePing(true, f.Data)
+		}
+		if f.Data == backlogPing {
+			c.backlog.answered()
 		}
 		if f.Data == drainPing && c.finalStream == math.MaxInt32 {
 			c.finalStream = c.lastStream
