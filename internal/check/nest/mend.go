@@ -2,7 +2,6 @@ package nest
 
 import (
 	"slices"
-	"sync"
 
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -31,6 +30,7 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.forgetIfFull()
 	var changed, lost, spoiled []int32
 	for _, e := range edges {
 		from, known := g.numbers[e.From]
@@ -57,17 +57,25 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 }
 
 func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32) {
-	isAcyclic := sync.OnceValue(func() bool { return g.isAcyclic(lost) })
+	mended := map[int32]*closure{}
 	for root, c := range g.closures {
 		isSpoiled := slices.ContainsFunc(spoiled, c.members.has)
 		if !isSpoiled && !slices.ContainsFunc(changed, c.members.has) {
 			continue
 		}
-		mended := &closure{members: slices.Clone(c.members), size: c.size}
-		if isSpoiled || c.conditional || !g.mend(mended, root, changed, lost) || !isAcyclic() {
+		if next := (&closure{members: slices.Clone(c.members), size: c.size}); !isSpoiled && !c.conditional && g.mend(next, root, changed, lost) {
+			mended[root] = next
+		} else {
 			delete(g.closures, root)
-		} else if !slices.Equal(mended.members, c.members) {
-			mended.from, mended.older, g.closures[root] = revision, c, mended
+		}
+	}
+	// The search comes last, because mending any closure may load a cycle.
+	exact := len(mended) == 0 || g.isAcyclic(lost)
+	for root, next := range mended {
+		if c := g.closures[root]; !exact {
+			delete(g.closures, root)
+		} else if !slices.Equal(next.members, c.members) {
+			next.from, next.older, g.closures[root] = revision, c, next
 			for i := 1; c != nil; i, c = i+1, c.older {
 				if i == olderKept {
 					c.older = nil

@@ -94,16 +94,21 @@ func (g *Graph) Learn(root Set) {
 	g.used.Store(true)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.vertices) >= maxVertices {
-		clear(g.numbers)
-		clear(g.closures)
-		g.vertices, g.closureBytes = nil, 0
-		for i := range g.roots {
-			g.roots[i].Store(0)
-		}
-	}
+	g.forgetIfFull()
 	g.roots[root.ID.Lo>>6%rootWords].Or(1 << (root.ID.Lo & 63))
 	g.number(root)
+}
+
+func (g *Graph) forgetIfFull() {
+	if len(g.vertices) < maxVertices {
+		return
+	}
+	clear(g.numbers)
+	clear(g.closures)
+	g.vertices, g.closureBytes = nil, 0
+	for i := range g.roots {
+		g.roots[i].Store(0)
+	}
 }
 
 // Knows reports whether the set was learned. It may also be true of a set below one that was.

@@ -1,6 +1,7 @@
 package nest
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -28,51 +29,99 @@ func (e edges) reaches(from, to uint64, seen *[groups]bool) bool {
 
 func idOf(group uint64) ident.ID { return ident.ID{Hi: group << 60, Lo: group} }
 
-// Odd seeds allow cycles. Each revision changes up to three edges, and is then asked about along with those before it.
-func TestMendedClosuresMatchASearch(t *testing.T) {
+// hierarchy is a graph with the lists that it reads, and the edges of every revision.
+type hierarchy struct {
+	*Graph
+	member  *plan.Relation
+	lists   [groups]list.List
+	changed [groups]tuple.Revision
+	history []edges
+}
+
+func newHierarchy(t *testing.T) *hierarchy {
 	s, err := schema.Compile("definition user {} definition group { relation member: user | group#member }")
 	if err != nil {
 		t.Fatal(err)
 	}
 	p := plan.Compile(s)
-	member := p.Type("group").Relation("member")
-	entry := func(kind *plan.Kind, group uint64) list.Entry {
-		return list.Entry{Tag: kind.Tag, ID: idOf(group), Limit: groups}
+	h := &hierarchy{member: p.Type("group").Relation("member"), history: []edges{{}}}
+	h.Graph = New(p, func(id ident.ID) (list.List, tuple.Revision, bool) { return h.lists[id.Lo], h.changed[id.Lo], true })
+	h.Learn(h.set(0))
+	return h
+}
+
+func (h *hierarchy) set(group uint64) Set { return Set{idOf(group), h.member} }
+
+func (h *hierarchy) add(from, to uint64) Edge { return Edge{From: h.set(from), To: h.set(to)} }
+
+func (h *hierarchy) remove(from, to uint64) Edge {
+	return Edge{From: h.set(from), To: h.set(to), Remove: true}
+}
+
+func edit(l list.List, kind *plan.Kind, id ident.ID, remove bool) list.List {
+	return list.Apply(nil, l, []list.Edit{{Entry: list.Entry{Tag: kind.Tag, ID: id, Limit: groups}, Remove: remove}})
+}
+
+// write makes the changes in one revision, and returns it.
+func (h *hierarchy) write(changes ...Edge) tuple.Revision {
+	revision, now := tuple.Revision(len(h.history)), maps.Clone(h.history[len(h.history)-1])
+	for _, e := range changes {
+		from := e.From.ID.Lo
+		h.lists[from], h.changed[from] = edit(h.lists[from], h.member.Usersets[0], e.To.ID, e.Remove), revision
+		now[[2]uint64{from, e.To.ID.Lo}] = !e.Remove
 	}
+	h.Touch(revision, changes)
+	h.history = append(h.history, now)
+	return revision
+}
+
+// ask fails the test if the graph is wrong about a member of group, or unsure of the present.
+func (h *hierarchy) ask(t *testing.T, root, group uint64, at tuple.Revision) (sure bool) {
+	t.Helper()
+	holds, sure := h.Holds(h.set(root), edit(nil, h.member.Direct[0], idOf(group), false), at, 0)
+	if !sure && int(at) == len(h.history)-1 || sure && holds != h.history[at].reaches(root, group, new([groups]bool)) {
+		t.Fatalf("at %d of %d: %d above %d is %v, sure %v", at, len(h.history)-1, root, group, holds, sure)
+	}
+	return sure
+}
+
+// Odd seeds allow cycles. Each revision changes up to three edges, and is then asked about along with those before it.
+func TestMendedClosuresMatchASearch(t *testing.T) {
 	sureOfThePast := 0
 	for seed := range uint64(200) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var lists [groups]list.List
-		var changed [groups]tuple.Revision
-		g := New(p, func(id ident.ID) (list.List, tuple.Revision, bool) { return lists[id.Lo], changed[id.Lo], true })
-		g.Learn(Set{idOf(0), member})
-		history := []edges{{}}
-		for revision := tuple.Revision(1); revision < 80; revision++ {
-			now, touched := maps.Clone(history[revision-1]), []Edge(nil)
-			for range 1 + random.IntN(3) {
-				from, to, remove := random.Uint64N(groups), random.Uint64N(groups), random.IntN(10) < 7
-				if seed%2 == 0 && from >= to {
-					continue
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			h, random := newHierarchy(t), rand.New(rand.NewPCG(seed, 0))
+			for range 79 {
+				var changes []Edge
+				for range 1 + random.IntN(3) {
+					from, to, remove := random.Uint64N(groups), random.Uint64N(groups), random.IntN(10) < 7
+					if seed%2 == 1 || from < to {
+						changes = append(changes, Edge{From: h.set(from), To: h.set(to), Remove: remove})
+					}
 				}
-				lists[from] = list.Apply(nil, lists[from], []list.Edit{{Entry: entry(member.Usersets[0], to), Remove: remove}})
-				now[[2]uint64{from, to}], changed[from], touched = !remove, revision, append(touched, Edge{From: Set{idOf(from), member}, To: Set{idOf(to), member}, Remove: remove})
-			}
-			g.Touch(revision, touched)
-			history = append(history, now)
-			for range 30 {
-				root, group, at := random.Uint64N(4), random.Uint64N(groups), revision-min(revision, tuple.Revision(random.IntN(4)))
-				subject := list.Apply(nil, nil, []list.Edit{{Entry: entry(member.Direct[0], group)}})
-				holds, sure := g.Holds(Set{idOf(root), member}, subject, at, 0)
-				if !sure && at == revision || sure && holds != history[at].reaches(root, group, new([groups]bool)) {
-					t.Fatalf("seed %d, at %d of %d: %d above %d is %v, sure %v", seed, at, revision, root, group, holds, sure)
-				}
-				if sure && at < revision {
-					sureOfThePast++
+				revision := h.write(changes...)
+				for range 30 {
+					root, group, at := random.Uint64N(4), random.Uint64N(groups), revision-min(revision, tuple.Revision(random.IntN(4)))
+					if h.ask(t, root, group, at) && at < revision {
+						sureOfThePast++
+					}
 				}
 			}
-		}
+		})
 	}
 	if sureOfThePast < 100_000 {
 		t.Errorf("only %d questions about earlier revisions were answered", sureOfThePast)
+	}
+}
+
+// One record takes 2 from under 0, and puts under 2 a cycle that the graph has never read. The cycle
+// must not hold itself in the closure of 0, whether or not that of 1 is mended first.
+func TestACycleFirstMetWhileMendingDoesNotStay(t *testing.T) {
+	for range 100 {
+		h := newHierarchy(t)
+		before := h.write(h.add(0, 2), h.add(3, 4), h.add(4, 3))
+		h.ask(t, 0, 2, before)
+		h.ask(t, 1, 2, before)
+		h.ask(t, 0, 3, h.write(h.remove(0, 2), h.add(2, 3), h.add(1, 5)))
 	}
 }
