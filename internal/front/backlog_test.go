@@ -5,18 +5,18 @@ import (
 	"time"
 )
 
-// drive plays a second of reads, a millisecond and 100 calls each, from a socket that is never empty
-// and in which a ping waits behind queued calls. It reports whether any read was late.
+// drive plays two seconds of reads, a millisecond and 100 calls each, in which a ping waits behind
+// queued calls. It reports whether any read of the second second was late.
 func drive(b *backlog, now *time.Time, queued int) (late bool) {
 	ahead := 0
-	for range 1000 {
+	for i := range 2000 {
 		*now = now.Add(time.Millisecond)
-		if b.read(*now, false) {
+		if b.read(*now, true) {
 			ahead = queued
 		}
-		late, b.calls = late || b.late, b.calls+100
-		if ahead -= 100; ahead < 0 {
-			b.answered()
+		late, b.calls = i > 1000 && (late || b.late), b.calls+100
+		if ahead -= 100; ahead < 0 && !b.pinged.IsZero() {
+			b.answered(*now)
 		}
 	}
 	return late
@@ -25,19 +25,12 @@ func drive(b *backlog, now *time.Time, queued int) (late bool) {
 func TestOnlyAFloodIsRefused(t *testing.T) {
 	var b backlog
 	now := time.Unix(1, 0)
-	b.read(now, true)
-	if drive(&b, &now, 1000) {
-		t.Error("a client that keeps 1,000 calls open was refused")
-	}
-	if !drive(&b, &now, maxStreams) {
-		t.Error("a client at its limit of calls was not refused")
-	}
-	b.answered()
-	if b.read(now, true); b.late {
-		t.Error("requests that have not waited were refused")
-	}
-	now = now.Add(calmTime)
-	if b.read(now, true); drive(&b, &now, 1000) {
-		t.Error("the flood was not forgotten")
+	for _, step := range []struct {
+		queued  int
+		refused bool
+	}{{0, false}, {2000, false}, {maxStreams, true}, {2000, false}} {
+		if drive(&b, &now, step.queued) != step.refused {
+			t.Errorf("with %d calls queued, want refused to be %v", step.queued, step.refused)
+		}
 	}
 }

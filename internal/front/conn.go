@@ -118,14 +118,15 @@ func (c *conn) Read(p []byte) (int, error) {
 	before := time.Now()
 	n, err := c.socket.Read(p)
 	waited := time.Since(before)
-	ping := c.backlog.read(before.Add(waited), waited > waitedTime && n < len(p) || n < shortReadBytes)
+	busy := false
 	switch {
 	case waited > waitedTime && n < len(p):
 		c.busySince = before.Add(waited)
 	case before.Sub(c.busySince) > sliceTime:
 		c.turn = c.server.turns.take(c.client)
-		c.busySince = before
+		c.busySince, busy = before, true
 	}
+	ping := c.backlog.read(before.Add(waited), busy)
 	c.mu.Lock()
 	if c.readerWillFlush = true; ping {
 		_ = c.framer.WritePing(false, backlogPing)
@@ -198,7 +199,7 @@ func (c *conn) handle(frame http2.Frame) error {
 			return c.framer.WritePing(true, f.Data)
 		}
 		if f.Data == backlogPing {
-			c.backlog.answered()
+			c.backlog.answered(time.Now())
 		}
 		if f.Data == drainPing && c.finalStream == math.MaxInt32 {
 			c.finalStream = c.lastStream

@@ -17,7 +17,7 @@ import (
 // about a tenth of all relationships at most, as estimated from the node's own.
 const (
 	copiesMemoryShare    = 4
-	relationshipsPerCopy = 11
+	relationshipsPerCopy = 12
 	leastCopies          = 100_000
 )
 
