@@ -1,0 +1,67 @@
+package fetch
+
+import (
+	"quillhouse.example/pemba/internal/check/list"
+	"quillhouse.example/pemba/internal/check/plan"
+	"quillhouse.example/pemba/internal/check/resident"
+)
+
+// note queues the lists of other nodes that some lists lead to.
+func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
+	routes := w.fetcher.replica.Routes()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i := range readings {
+		for next, id := range readings[i].List.Onward(p) {
+			if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
+				w.seen[id], w.above = true, append(w.above, list.Name{Type: next.Subject, ID: id})
+			}
+		}
+	}
+}
+
+// keepAbove fetches and keeps everything that the node's shared lists lead to, such as the
+// ancestors of its folders. Then it can send a whole chain at once.
+func (w *warmer) keepAbove() error {
+	for {
+		view, err := w.view()
+		if err != nil {
+			return err
+		}
+		w.mu.Lock()
+		names := w.above[:min(len(w.above), aboveWave)]
+		w.above = w.above[len(names):]
+		w.mu.Unlock()
+		if len(names) == 0 || !view.Usage().CanKeep {
+			return nil
+		}
+		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(names))}
+		for i := range names {
+			w.fetcher.start(&names[i], view, true, wave)
+		}
+		for range names {
+			select {
+			case <-wave.arrived:
+			case <-w.fetcher.ctx.Done():
+				return nil
+			}
+		}
+	}
+}
+
+// wave waits for some lists. One that fails is left for a check to fetch.
+type wave struct {
+	warmer  *warmer
+	view    *resident.View
+	arrived chan struct{}
+}
+
+func (w *wave) View() *resident.View { return w.view }
+
+func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) bool {
+	if err == nil {
+		w.warmer.note(w.view.Plan, readings[0])
+	}
+	w.arrived <- struct{}{}
+	return false
+}

@@ -1,0 +1,65 @@
+package fetch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/pause"
+)
+
+// watch hedges the requests of a peer that has become slow, and reports whether the link still needs watching.
+// Requests that are late for other reasons, such as a stuck disk, are found by a rarer sweep.
+func (l *link) watch(now time.Time) bool {
+	l.mu.Lock()
+	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience {
+		l.state.CompareAndSwap(int32(good), int32(slow))
+	}
+	isSlow := l.health() == slow
+	if isSlow && len(l.unanswered) == 0 && now.Sub(l.lastDue) > pingEvery {
+		l.makeDue(now)
+	}
+	var late, lost []*flight
+	if isSlow && !l.wasSlow || now.Sub(l.lastSweep) > regionPatience {
+		l.lastSweep = now
+		for id, r := range l.pending {
+			switch age := now.Sub(r.sent); {
+			case age > flightTimeout:
+				delete(l.pending, id)
+				lost = append(lost, r.flight)
+			case isSlow || age > l.patience+regionPatience:
+				late = append(late, r.flight)
+			}
+		}
+	}
+	l.wasSlow = isSlow
+	busy := isSlow || len(l.pending) > 0 || len(l.unanswered) > 0
+	l.mu.Unlock()
+	for _, fl := range late {
+		l.fetcher.hedge(fl, now)
+	}
+	for _, fl := range lost {
+		l.fetcher.missed(fl, errSilent)
+	}
+	return busy
+}
+
+// watchLinks sleeps while no link has anything outstanding.
+func (f *Fetcher) watchLinks() {
+	for {
+		select {
+		case <-f.active:
+		case <-f.ctx.Done():
+			return
+		}
+		for busy := true; busy && pause.For(f.ctx, watchEvery); {
+			f.mu.Lock()
+			links := slices.Collect(maps.Values(f.links))
+			f.mu.Unlock()
+			busy = false
+			for _, l := range links {
+				busy = l.watch(time.Now()) || busy
+			}
+		}
+	}
+}
