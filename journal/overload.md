@@ -1,0 +1,34 @@
+# Tails and floods
+
+## The collector was the whole p99
+
+One node on 4 cores, 10 million tuples, 170,000 checks/s: p99 was 23 ms. Second by second it was 1 to 4 ms, and 32 to 41 ms in every fourth second. Those
+seconds held a collection, whose marking took one core for 60 ms.
+
+| Guess | Test | Result |
+|---|---|---|
+| Write barriers slow the checks | Profile | 0.3% of the time |
+| Too few processors while one marks | 6 threads on 4 cores | p99 38 ms at 210,000/s, against 44 |
+| A connection is stuck | Execution trace | Connections stayed runnable for 8 to 20 ms at a time, again and again, during marking |
+
+The lists need no scanning. What is marked is mostly Pebble's block cache, which lives on Go's heap without cgo. We could not make that short, so we made it
+rare: the heap may grow by 30 s of allocation, and frames and call headers no longer allocate. The same machine then held **240,000 checks/s at a p99 of 5.9 ms**
+(one run of 6 s). It costs memory: up to 2 GiB more under load, within the node's budget.
+
+## A flood
+
+| Design | Offered | Answered in time |
+|---|---|---|
+| Flow control alone: 4,096 calls a connection | 600,000/s in bulk, 4 cores | None, in three runs |
+| Refuse once the socket has not been empty for 8 ms (`285a5fc`) | 700,000/s, 4 cores that hold 240,000 | 43,000/s |
+| **Refuse once a ping has been out for 8 ms** (`a93251b`) | 350,000/s, 2 cores that hold about 105,000 | 133,000/s |
+| The same, over 64 connections | 350,000/s | 74,000/s |
+
+With flow control alone the queue moves into the client, which sends its oldest request first, so each arrives with no time left. An empty socket said nothing
+about that queue. A ping does, because its answer waits behind everything that the client has written.
+
+A client that keeps 1,000 calls open and waits for each also has a standing queue, and must not be refused. So refusing starts only at 3,072 calls or 250 ms, and stops after a second
+unless that recurs. Our first version stayed in that mode while any call waited 8 ms, which one pause would have made permanent for such a client.
+
+Not shown: a flood from grpc-go clients. At 200,000 calls/s on a busy machine almost nothing was answered in time. Writes from the same process also took 195 ms, so the
+generator was probably the one overloaded, but we did not prove it.
