@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"strings"
@@ -22,8 +24,8 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 //
 // Pebble takes damage in its manifest for a write torn by a crash, and opens with the tables that it
 // knew of before that point. Rows would then be missing below the applied revision, and a missing ban
-// allows. The seal tells the two cases apart. It is not itself synced: an older one proves less, but
-// nothing false.
+// allows. The seal tells the two cases apart. It is replaced whole, so a crash cannot tear it, and an
+// unsound one is damage too. A crash may bring back an older one, which proves less, but nothing false.
 type sealingFS struct {
 	vfs.FS
 	sealPath string
@@ -57,18 +59,25 @@ func (f *sealedFile) Sync() error {
 		return err
 	}
 	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, f.name), f.length), uint64(f.checksum))
-	file, err := CreateChecked(f.fs.FS, f.fs.sealPath, seal)
+	next := f.fs.sealPath + ".new"
+	file, err := CreateChecked(f.fs.FS, next, seal)
 	if err != nil {
 		return err
 	}
-	return file.Close()
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return f.fs.Rename(next, f.fs.sealPath)
 }
 
 // verify compares the manifest in Pebble's directory with its seal, if it has one.
 func (fs sealingFS) verify(dir string) error {
+	if _, err := fs.Stat(fs.sealPath); err != nil {
+		return IgnoreNotExist(err)
+	}
 	seal, err := ReadChecked(fs.FS, fs.sealPath)
 	if seal == nil {
-		return err
+		return cmp.Or(err, fmt.Errorf("%w: %s is not as it was written", ErrCorrupt, fs.sealPath))
 	}
 	d := tuple.NewDecoder(string(seal))
 	name, length, checksum := d.Text(), d.Uvarint(), uint32(d.Uvarint())

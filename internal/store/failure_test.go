@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -125,6 +126,71 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 	}
 	if detected == 0 {
 		t.Fatal("no damage was noticed")
+	}
+}
+
+// Pebble alone would open most of these with tables missing, or fail in a way that does not say why.
+func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := newStore(t, sound)
+	for range 12 {
+		check(grow(t, s))
+	}
+	check(s.Close())
+	find := func(part string) string {
+		names := slices.Sorted(slices.Values(must(sound.List("data/tuples"))))
+		return "data/tuples/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, part) })]
+	}
+	edit := func(fs vfs.FS, path string, change func([]byte) []byte) {
+		data := change(must(disk.ReadFile(fs, path)))
+		file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
+		must(file.Write(data))
+		check(file.Close())
+	}
+	damages := map[string]func(vfs.FS){
+		"a lost table":  func(fs vfs.FS) { check(fs.Remove(find(".sst"))) },
+		"a short table": func(fs vfs.FS) { edit(fs, find(".sst"), func(data []byte) []byte { return data[:len(data)/2] }) },
+	}
+	for tenth := range 10 {
+		damages[fmt.Sprintf("the seal, and the manifest at %d/10", tenth)] = func(fs vfs.FS) {
+			for _, path := range []string{"data/seal", find("MANIFEST")} {
+				edit(fs, path, func(data []byte) []byte { data[len(data)*tenth/10] ^= 0x10; return data })
+			}
+		}
+	}
+	for name, damage := range damages {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+		damage(fs)
+		if s, err := Open(Config{FS: fs, Dir: "data"}); err == nil {
+			t.Errorf("%s: opened at revision %d with %d relationships", name, s.Applied(), must(count(t, s)))
+			check(s.Close())
+		} else if !IsCorrupt(err) {
+			t.Errorf("%s: not reported as damage: %v", name, err)
+		}
+	}
+}
+
+func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := newStore(t, sound)
+	for range 13 {
+		check(grow(t, s))
+	}
+	check(s.Close())
+	for _, name := range must(sound.List("data/tuples")) {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+		check(fs.Remove("data/tuples/" + name))
+		s, err := Open(Config{FS: fs, Dir: "data"})
+		if err != nil {
+			if !IsCorrupt(err) {
+				t.Errorf("without %s: not reported as damage: %v", name, err)
+			}
+			continue
+		}
+		if n := must(count(t, s)); n != 50*int(max(s.Applied(), 1)-1) {
+			t.Errorf("without %s: %d relationships at revision %d", name, n, s.Applied())
+		}
+		check(s.Close())
 	}
 }
 

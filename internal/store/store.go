@@ -89,7 +89,7 @@ func Open(config Config) (*Store, error) {
 	}
 	config.FS = sealing
 	s.options = pebbleOptions(config, s.failure, &s.compactions)
-	db, err := pebble.Open(dir, s.options)
+	db, err := disk.Open(dir, s.options)
 	if err != nil {
 		s.compactions.Unregister()
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, cmp.Or(s.Err(), err))

@@ -52,7 +52,7 @@ func openRows(fs vfs.FS, dir string, logger *slog.Logger) (*rows, error) {
 		return nil, d.Check(err)
 	}
 	d.Watch(options, fs, logger)
-	if d.db, err = pebble.Open(dir, options); err != nil {
+	if d.db, err = disk.Open(dir, options); err != nil {
 		return nil, d.Check(err)
 	}
 	if err := d.checkVersion(); err != nil {
