@@ -32,3 +32,15 @@ unless that recurs. Our first version stayed in that mode while any call waited 
 
 Not shown: a flood from grpc-go clients. At 200,000 calls/s on a busy machine almost nothing was answered in time. Writes from the same process also took 195 ms, so the
 generator was probably the one overloaded, but we did not prove it.
+
+## Compactions
+
+A compaction holds a processor for as long as it runs, and up to half of them may. It now works 250 µs and rests 750 µs while the node answers over 2,000 checks/s,
+unless level 0 has grown 32 layers deep. One node on 4 cores of a busy machine, 170,000 checks/s straight after loading 10 million tuples, two runs each with the cores swapped:
+
+| Compactions | Seconds in which over 1% failed, of 18 | p99 after a 3 s warm-up | Checks a CPU-second |
+|---|---|---|---|
+| At full speed | The first 7, in both | Failed | 44,000 and 45,000 |
+| Giving way | The first 1 and 2 | 6.4 ms in both | 49,000 and 48,000 |
+
+The cost is that a load's compaction takes about four times as long under traffic, and reads from disk are slower until it ends.

@@ -129,6 +129,7 @@ func (n *Node) assemble(c Config) error {
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
 	n.parts.Go(func() { n.logServing(c.Logger) })
 	n.parts.Go(func() { n.Meter.Run(n.ctx) })
+	n.parts.Go(n.paceCompactions)
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
 }
@@ -144,6 +145,15 @@ func (n *Node) logServing(log *slog.Logger) {
 			was = false
 			log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
 		}
+	}
+}
+
+// busyChecksPerSecond is the load above which compactions give way to checks.
+const busyChecksPerSecond = 2000
+
+func (n *Node) paceCompactions() {
+	for pause.For(n.ctx, time.Second/2) {
+		n.Replica.Store().GiveWay(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// compactions have brought that down to fewLayers.
 	maxHeldLayers = 32
 	fewLayers     = 8
+	// A compaction that gives way works and rests in turn.
+	workSlice, restSlice = 250 * time.Microsecond, 750 * time.Microsecond
 )
 
 // compactions is Pebble's scheduler, replaced by one that starts nothing while imports arrive.
@@ -36,6 +38,7 @@ type compactions struct {
 	lastImport atomic.Pointer[time.Time]
 	// lastStaging is how long the last share took to arrive, in nanoseconds.
 	lastStaging atomic.Int64
+	givingWay   atomic.Bool
 
 	mu       sync.Mutex // guards the fields below
 	running  int
@@ -82,7 +85,7 @@ func (c *compactions) Unregister() {
 // grant starts the compactions that Pebble was refused earlier.
 func (c *compactions) grant() {
 	for c.reserve() {
-		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(grant{c}) {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(&grant{from: c}) {
 			c.release()
 			return
 		}
@@ -106,7 +109,7 @@ func (c *compactions) release() {
 }
 
 func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return c.reserve(), grant{c}
+	return c.reserve(), &grant{from: c}
 }
 
 func (c *compactions) UpdateGetAllowedWithoutPermission() {
@@ -114,13 +117,26 @@ func (c *compactions) UpdateGetAllowedWithoutPermission() {
 }
 
 // grant is the permission for one compaction.
-type grant struct{ from *compactions }
+type grant struct {
+	from *compactions
+	// resumed is when the compaction last ended a rest, or had no need of one.
+	resumed time.Time
+}
 
-func (grant) Started()                                          {}
-func (grant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (grant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (*grant) Started()                                  {}
+func (*grant) MeasureCPU(pebble.CompactionGoroutineKind) {}
 
-func (g grant) Done() {
+// CumulativeStats is called every hundred or so rows, and may block.
+func (g *grant) CumulativeStats(pebble.CompactionGrantHandleStats) {
+	if worked := time.Since(g.resumed); worked > workSlice {
+		if g.from.givingWay.Load() {
+			time.Sleep(restSlice)
+		}
+		g.resumed = time.Now()
+	}
+}
+
+func (g *grant) Done() {
 	g.from.release()
 	g.from.UpdateGetAllowedWithoutPermission()
 }
@@ -128,5 +144,14 @@ func (g grant) Done() {
 // Loading reports whether another large import is likely to follow soon, so that work which each one
 // undoes had better wait.
 func (s *Store) Loading() bool { return s.compactions.isLoading(0) }
+
+// GiveWay says whether compactions should leave most of their processors to other work. They do
+// so only while they keep up, so it must be called again every second or so.
+func (s *Store) GiveWay(busy bool) {
+	if s.enter() == nil {
+		defer s.gate.leave()
+		s.compactions.givingWay.Store(busy && s.db.Metrics().Levels[0].Sublevels < maxHeldLayers)
+	}
+}
 
 func (s *Store) holdCompactions() { s.compactions.hold(int(s.db.Metrics().Levels[0].Sublevels)) }
