@@ -64,3 +64,6 @@ Go's race detector can itself crash under `testing/synctest` (golang/go#78156). 
 timers share one detector context, and a timer that is already due runs on the caller's thread. Avoiding such timers
 everywhere would be fragile, so CI gives those packages one processor each. That makes them the longest step.
 CI retries nothing.
+
+Running packages twelve times over found one flaky test, and it was the code's fault: the benchmark's lean client
+counted a call as unavailable if the server noticed its deadline first.

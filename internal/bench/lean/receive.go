@@ -105,8 +105,15 @@ func (r *receiver[T]) frame(h http2.FrameHeader, payload []byte) error {
 			return r.settings(payload)
 		}
 	case http2.FrameRSTStream:
+		if len(payload) != 4 {
+			return errMalformed
+		}
+		code := codes.Unavailable
+		if http2.ErrCode(binary.BigEndian.Uint32(payload)) == http2.ErrCodeCancel {
+			code = codes.DeadlineExceeded // It is how grpc-go ends a call that is out of time.
+		}
 		if p := r.stream(h.StreamID); p != nil {
-			r.finish(p, codes.Unavailable)
+			r.finish(p, code)
 		}
 	case http2.FrameWindowUpdate:
 		if len(payload) != 4 {
