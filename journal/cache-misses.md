@@ -38,3 +38,9 @@ Wrong guesses:
 
 About 6.7 µs a check: 1.9 in the scout's loads, 0.9 in its walk, 3.6 in passes. A list of each group's descendants would cut
 the lists of a denial from 45 to 16. It needs a second kind of invalidation, and we estimated its gain at a fifth.
+
+## Closures for hot sets after all
+
+`hot-folder` names 80 groups, about 300 with their subgroups: under the 512 that earn a closure, and searched by a third of all checks. A set now earns one at 64 if it is searched
+often. Four nodes on 8 cores of a busy machine, 150,000 checks/s with three scenarios, one run each: p99 fell from 170 ms, with 3,864 failures, to 70 ms with none. At 170,000 plain checks/s nothing
+changed (p99 12.8 ms in both).

@@ -12,7 +12,15 @@ const (
 	filterWords = 8
 	// A subject with more sets than this would fill its filter.
 	filteredSets = 256
+	// A set that is searched often earns a closure at an eighth of the usual size, once its searches
+	// have added up to eight times that size.
+	hotShare, hotWork = 8, 8
 )
+
+type heat struct {
+	id   ident.ID
+	work int
+}
 
 // flatWalk searches Flat sets, which are most of what a check visits: groups in groups. Being in
 // one means only that the subject's list has it or a set below it. So the search needs no gate and
@@ -27,6 +35,7 @@ type flatWalk struct {
 	// filter has a bit for each object in the subject's list, once filtered is set.
 	filter     [filterWords]uint64
 	filtered   bool
+	heat       [128]heat
 	prefetcher arena.Prefetcher
 }
 
@@ -82,26 +91,49 @@ func (p *Pass) below(o *object, r *plan.Relation) (value, bool) {
 	if !f.filtered {
 		f.fill(held)
 	}
-	root, wide := nest.Set{ID: o.id, Relation: r}, len(f.ids) > p.NestSteps
-	v, ended := no, false
-	if f.usable && (p.view.Nests == nil || !p.view.Nests.Knows(root)) {
-		v, ended = p.search(held)
-		p.steps += len(f.ids)
+	root, nests := nest.Set{ID: o.id, Relation: r}, p.view.Nests
+	if !f.usable {
+		return no, false
 	}
+	if nests != nil && nests.Knows(root) {
+		switch holds, sure := nests.Holds(root, held, p.view.Revision, p.view.Time); {
+		case holds:
+			return yes, true
+		case sure:
+			return no, true
+		}
+	}
+	wide := len(f.ids) > p.NestSteps
+	v, ended := p.search(held)
+	p.steps += len(f.ids)
 	switch {
-	case ended || !f.usable:
-		return v, f.usable
+	case !f.usable:
+		return no, false
+	case ended:
+		if nests != nil && v != wanted && len(f.ids) > p.NestSteps/hotShare && f.isHot(root, p.NestSteps*hotWork) {
+			nests.Learn(root)
+		}
+		return v, true
 	case !r.Flat && !wide:
 		// A resource that merely names large groups gets no closure: theirs serve every such resource.
 		return no, false
-	case p.view.Nests == nil:
+	case nests == nil || nests.Knows(root):
 		f.usable = false
 		return no, false
-	case !p.view.Nests.Knows(root):
-		p.view.Nests.Learn(root)
 	}
-	v = p.closure(root, held) // It may clear usable.
-	return v, f.usable
+	nests.Learn(root)
+	return p.closure(root, held), f.usable
+}
+
+// isHot counts the search that has just ended, and reports whether the set's searches have come to
+// so much work before another set took its place in a small table.
+func (f *flatWalk) isHot(root nest.Set, work int) bool {
+	h := &f.heat[(root.ID.Lo+uint64(root.Relation.Index))%uint64(len(f.heat))]
+	if h.id != root.ID || h.work > work {
+		*h = heat{id: root.ID}
+	}
+	h.work += len(f.ids)
+	return h.work > work
 }
 
 func (p *Pass) closure(root nest.Set, held list.List) value {
