@@ -44,3 +44,10 @@ unless level 0 has grown 32 layers deep. One node on 4 cores of a busy machine, 
 | Giving way | The first 1 and 2 | 6.4 ms in both | 49,000 and 48,000 |
 
 The cost is that a load's compaction takes about four times as long under traffic, and reads from disk are slower until it ends.
+
+## Still open: `on-disk`
+
+With memory and page cache capped, one node with 100 million tuples answered about 3,000 checks/s, against a target near 80,000. A model at a fifth of the size
+(`--memory 45MiB`, page cache free) showed why. A check needed 4.3 lists from disk, because a tenth of the memory does not hold even the groups and upper folders. Each read then cost over 100 µs,
+since the store's index did not fit its cache either, and each block that it loaded was garbage for the collector. Tuning will not close a factor of 25. It needs the lists themselves in
+a flat file with one read each, and a far denser form for groups with no subgroups, which cost 48 bytes each to say nothing.
