@@ -64,3 +64,67 @@ Each bug was planted alone, and run once: seed 3, 12 s, only the fault named. No
 
 All seven were caught. `internal/chaos/witness` also has a test that spoils a sound record in 13 ways.
 
+## Runs
+
+All ran on 16 shared cores with two to twelve times more work than cores, so the times below are pessimistic. The
+default is five regions of three nodes, 100,000 relationships, 500 checks/s and 50 writes/s, beside the witness's calls.
+
+| Seed | Commit | Minutes | Differences | Faults | Answers judged | Writes logged | Result |
+|---|---|---|---|---|---|---|---|
+| 1 | before a485400 | 30, faults for 26 | | 143 | 1,202,003 | 185,237 | **Did not converge**; see below |
+| 2 | before a485400 | 3 | The 11 hardest faults | 14 | 115,202 | 18,652 | Passed |
+| 3 | before 24342a8 | 3 | Membership and `storm`; the Go client | 14 | 126,530 | 18,312 | Passed |
+| 4 | 24342a8 | 8 | Three regions, one cell of three | 52 | 307,226 | 51,352 | Passed |
+| 5 | 24342a8 | 8 | 20 nodes, 5,000 bulk checks/s, 400 writes/s | 23 | 888,955 | 212,415 | Passed |
+| 6 | 15ca2f4 | 30 | The Go client | 177 | 1,287,192 | 193,771 | Passed |
+| 7 | 15ca2f4 | 7 | Only the leader, and its region | 24 | 292,506 | 44,631 | Passed |
+| 8 | 8992fca | 8 | Only flipped bits; bulk checks | 130 | 344,206 | 52,082 | Passed |
+
+Seed 5 ran with about twelve times more work than cores. Up to 44% of checks in spared regions then failed during a fault,
+and none was answered wrongly. It was not repeated on a quiet machine.
+
+## What it found
+
+At 1,464 s of seed 1, `corrupt-node` flipped a bit in both Pebble's manifest and the seal that guards it. A seal that
+failed its checksum was ignored, because a crash could tear it. Pebble took the damaged manifest for a torn one, looked
+for a table that was long gone, and the node failed on every start without ever refilling.
+
+That was the lucky outcome. A unit test of the same damage opened the store **at its newest revision with 200 of its 600
+relationships**, and a missing ban allows. The existing test damaged one file at a time, so it could not see this.
+
+Commit 8992fca replaces the seal whole (write, sync, rename), so an unsound one can only be damage. A lost or short
+table, and a lost manifest marker, now count as corruption too; they used to stop the node for good, or start Pebble afresh.
+The cost is one more fsync for each flush or compaction. Voters share the code.
+
+A wrong "yes" in the mending of large group hierarchies (a1790e4) was found by reading the code, not here. It needs a cycle in a
+large hierarchy, and this load's cycles are all in a small one.
+
+## What faults cost
+
+From seeds 1, 2, 6 and 7. The pause is the longest time with no acknowledgement in any region.
+
+| Fault | Times | Writes paused, median and worst | Checks refused in spared regions | Converged after the repair, median and worst |
+|---|---|---|---|---|
+| Leader killed | 16 | 0.85 s, 0.91 s | 0 of 97,715 | 1.6 s, 2.6 s |
+| Leader paused | 8 | 1.38 s, 1.44 s | 0 of 43,460 | 0.4 s, 0.7 s |
+| Leader isolated | 9 | 1.45 s, 1.52 s | 0 of 51,886 | 0.8 s, 1.2 s |
+| Leader's region cut one way | 8 | 3.50 s, 4.08 s | 1 of 40,679 | 1.8 s, 2.1 s |
+| Two regions destroyed, with the leader | 17 | 0.92 s, 2.66 s | 0 of 168,766 | 15 s, 22 s |
+| One or two regions cut off | 32 | 1.36 s, 1.84 s | 0 of 144,414 | 1.6 s, 2.5 s |
+| Everything killed and restarted | 10 | 3.76 s, 4.86 s | | 15 s, 24 s |
+
+A region that was cut off answered its last check, and last called itself healthy, at most 4.61 s later.
+
+The one-way cut is the weak spot. A leader that can send but not hear keeps the others from electing, probably until it notices that
+it has no quorum. The pause comes close to the 4.7 s for which a freshness proof lasts, so a slower machine would refuse checks everywhere
+for a moment. That breaks no promise, and was left.
+
+## Tests that were changed after they failed
+
+| Change | As strict as before? |
+|---|---|
+| 7510d45, 3baaf65: the simulation's full disk also fails recycled journals (seed 236 had waited for a failure that was never injected) | Yes, and stricter: more writes fail, and no assertion changed |
+| 3784f5c, 36f5916: tests of answers moved to a simulated clock, after starved nodes refused checks under the race detector | Not at first. The cases and assertions were the same, but work takes no simulated time, so a slow engine would pass. 526903f runs them on the real clock too, without the race detector. With that, yes |
+
+One change that followed no failure lost a little: since cf60b57 the simulation's "nodes cut from each other" is no longer laid over other
+faults. `storm` has that overlap.
