@@ -44,6 +44,6 @@ applied in part. Each gives its own violation.
 no work gave 77,000, 108,000 and 153,000 a second in three such searches. Use the default 15 s for figures that matter.
 
 **The cluster's first limit was the set-up.** Its top rate was 143,000 in three searches out of three. The 37
-processes outside the measured region had 8 cores, and need about 10 while they compact after a load or a restart.
+processes outside the measured region had 8 cores, and use about 11 for the first half minute after a restart (then 6).
 With 12 cores for them and 4 for the generator, the cluster held 200,000. The engine's garbage collection also
 changed between the two measurements, so the cores may not be the whole cause.
