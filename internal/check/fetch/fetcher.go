@@ -23,7 +23,7 @@ import (
 const (
 	// A list that has not come after flightTimeout fails the checks that wait for it.
 	flightTimeout = 4 * time.Second
-	// Other regions are asked after regionPatience, or at once if no owner in this one can be reached.
+	// Other regions are asked after regionPatience (longer if every peer is slow), or at once if no owner in this one can be reached.
 	regionPatience = 150 * time.Millisecond
 	// When every source has refused, they are asked again after a pause that grows with the wait.
 	leastPause = time.Millisecond
@@ -57,6 +57,7 @@ type Fetcher struct {
 	warming  atomic.Bool
 	started  atomic.Bool
 	counts   counters
+	usual    usualWait
 
 	mu sync.Mutex // Guards the maps, and the state of every flight.
 	// flights holds the flights that later checks may join.
@@ -211,7 +212,7 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 	if try(near, 1, good) || fl.open == 0 && try(near, 1, slow) {
 		return true
 	}
-	if reachable && now.Sub(fl.started) < regionPatience {
+	if reachable && now.Sub(fl.started) < max(regionPatience, patienceFactor*f.usual.allowed()) {
 		return false
 	}
 	far := routes.Remote(slot)

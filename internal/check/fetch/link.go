@@ -19,12 +19,10 @@ const (
 	// While a frame is unanswered, requests gather for the next, but for no longer than gatherTime.
 	// So a batch grows with the load, and an idle link adds no delay.
 	gatherTime = 3 * time.Millisecond
-	// A peer is slow if it takes longer than this to answer a frame.
-	nearPatience = 10 * time.Millisecond
-	farPatience  = 500 * time.Millisecond
 
 	watchEvery = 5 * time.Millisecond
 	// A slow peer gets no requests, so it is sent empty frames to learn when it has recovered.
+	// Slow peers share one such frame in each pingEvery, so that many of them make no flood.
 	pingEvery  = 50 * time.Millisecond
 	redialTime = 250 * time.Millisecond
 	reviveTime = time.Second
@@ -48,11 +46,11 @@ const (
 
 // link carries this node's requests to one peer.
 type link struct {
-	fetcher  *Fetcher
-	addr     string
-	patience time.Duration
-	state    atomic.Int32
-	wake     chan struct{}
+	fetcher *Fetcher
+	addr    string
+	far     bool
+	state   atomic.Int32
+	wake    chan struct{}
 
 	mu sync.Mutex // Guards the rest.
 	// connected is set from the start of a dial until the stream has failed.
@@ -79,10 +77,7 @@ type request struct {
 func (f *Fetcher) link(m, self *placement.Member) *link {
 	l := f.links[m.Addr]
 	if l == nil {
-		l = &link{fetcher: f, addr: m.Addr, patience: nearPatience, wake: make(chan struct{}, 1), pending: map[uint32]request{}}
-		if m.Region != self.Region {
-			l.patience = farPatience
-		}
+		l = &link{fetcher: f, addr: m.Addr, far: m.Region != self.Region, wake: make(chan struct{}, 1), pending: map[uint32]request{}}
 		f.links[m.Addr] = l
 		l.connect()
 	} else if l.health() == down {
@@ -216,7 +211,11 @@ func (l *link) acknowledged() {
 		return
 	}
 	now := time.Now()
-	if now.Sub(l.unanswered[0]) < l.patience {
+	wait := now.Sub(l.unanswered[0])
+	if !l.far {
+		l.fetcher.usual.note(wait)
+	}
+	if wait < l.patience() {
 		l.state.Store(int32(good))
 	} else {
 		l.state.Store(int32(slow))

@@ -10,13 +10,13 @@ import (
 
 // watch hedges the requests of a peer that has become slow, and reports whether the link still needs watching.
 // Requests that are late for other reasons, such as a stuck disk, are found by a rarer sweep.
-func (l *link) watch(now time.Time) bool {
+func (l *link) watch(now time.Time, pingGap time.Duration) bool {
 	l.mu.Lock()
-	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience {
+	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience() {
 		l.state.CompareAndSwap(int32(good), int32(slow))
 	}
 	isSlow := l.health() == slow
-	if isSlow && len(l.unanswered) == 0 && now.Sub(l.lastDue) > pingEvery {
+	if isSlow && len(l.unanswered) == 0 && now.Sub(l.lastDue) > pingGap {
 		l.makeDue(now)
 	}
 	var late, lost []*flight
@@ -27,7 +27,7 @@ func (l *link) watch(now time.Time) bool {
 			case age > flightTimeout:
 				delete(l.pending, id)
 				lost = append(lost, r.flight)
-			case isSlow || age > l.patience+regionPatience:
+			case isSlow || age > l.patience()+regionPatience:
 				late = append(late, r.flight)
 			}
 		}
@@ -57,8 +57,14 @@ func (f *Fetcher) watchLinks() {
 			links := slices.Collect(maps.Values(f.links))
 			f.mu.Unlock()
 			busy = false
+			var pingGap time.Duration
 			for _, l := range links {
-				busy = l.watch(time.Now()) || busy
+				if l.health() == slow {
+					pingGap += pingEvery
+				}
+			}
+			for _, l := range links {
+				busy = l.watch(time.Now(), max(pingEvery, pingGap)) || busy
 			}
 		}
 	}
