@@ -67,3 +67,5 @@ CI retries nothing.
 
 Running packages twelve times over found one flaky test, and it was the code's fault: the benchmark's lean client
 counted a call as unavailable if the server noticed its deadline first.
+Running on two cores found a test that could hang. It assumed that a gRPC client which does not read takes less than
+4 MB, but gRPC widens its window by a guess at the bandwidth. The test now fixes the window.

@@ -108,8 +108,13 @@ func TestVersionAndReflection(t *testing.T) {
 }
 
 func TestIdleStreamsEnd(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		watch := must(c.Watch(t.Context(), &v1.WatchRequest{}))
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		// Left to itself, gRPC may widen its window to take all that is sent, and the server then has no wait.
+		node := cluster.Nodes[0]
+		c := testcluster.Connect(t, node.API, testcluster.Key, grpc.WithContextDialer(node.Dial), grpc.WithStaticStreamWindowSize(1<<16))
+		watching, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		watch := must(c.Watch(watching, &v1.WatchRequest{}))
 		must(watch.Header())
 		long := numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", 4000)
 		for batch := range slices.Chunk(long, 500) {
