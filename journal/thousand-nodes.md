@@ -1,0 +1,61 @@
+# 1,000 nodes: hedging kept the cluster down
+
+The set-up and the final figures are in [docs/thousand-nodes.md](../docs/thousand-nodes.md).
+
+## What we expected to break
+
+The first placement (960 nodes share the last turn to propose it), the stewards' surveys and the feed's tree. None did:
+all 1,000 nodes served 6 s after they started.
+
+## What broke
+
+At 734fdc8 the cluster failed 85% of 50,000 checks/s, which is only 200 a core. No answer was wrong.
+
+Our first guess was the feed, since a relay sends each batch to about 12 children. That was wrong: with 20 writes/s in place of 500, and
+half the checks, it still collapsed. Every machine was full, at over 4,000 packets a second each way for 100 checks a second. A profile showed
+little but the fetch links' frames, `watchLinks`, and new connections being greeted.
+
+A peer was slow after a fixed 10 ms. Once a machine's own core was the delay, all its peers were slow at once, and three things kept them so:
+
+- each slow link got a ping every 50 ms, and a node has up to 79 links in its region and 160 beyond;
+- each request was sent again to other cells, and after 150 ms to other regions;
+- each of those first needed a TLS handshake.
+
+In a cell four wide all this is a few packets, which is why no smaller test showed it.
+
+## The fix (50ff643)
+
+A peer is now slow only beside the others: after four times a running median of all near answers, from 10 to 500 ms. Slow links
+share one ping in each 50 ms. A paused peer gives no answers, so it cannot raise the median. While that is under 2.5 ms, the patience is as before.
+
+| Checks/s | Writes/s | Before: failed | p50 / p99 ms | Packets in a second, a machine | After: failed | p50 / p99 ms | Packets |
+|---|---|---|---|---|---|---|---|
+| 10,000 | 100 | 0.05% | 5.3 / 500 | 2,657 | 0 | 3.8 / 22 | 1,596 |
+| 25,000 | 20 | 19% | 860 / failed | 4,113 | 0 | 3.8 / 23 | 1,513 |
+| 50,000 | 20 | 15% | 760 / failed | 4,540 | 0 | 4.0 / 31 | 1,695 |
+| 50,000 | 500 | 85% | failed | 3,296 | 0 | 4.7 / 74 | 2,034 |
+| 300,000 | 20 | not run | | | 0.02% | 56 / 490 | 3,405 |
+
+These are single runs on the same machines and data, with a restart between the two builds. Both changes went in together, so we do not
+know each one's share. The cost: on a node that is itself overloaded, a paused peer is bypassed after up to 500 ms. The paused-node
+benchmark was not repeated.
+
+We did not try a budget of hedges, or counting slow links. A count cannot tell a paused cell, which should be bypassed at once, from a busy one.
+
+## Surprises that remain
+
+- **An idle machine still received 1,100 packets a second, and was 22% busy** (measured while generators connected). The likely
+  cause is that every stream beats once a second and fetch links are never closed. Closing idle links is the next thing to try.
+- **Loading slows with the cluster:** 147,000 relationships a second at 40 nodes, 123,000 at 200 and 35,000 at 1,000. One node in each region
+  deals an import to the other 199, which is ten copies through one core. A relay for each cell should mend it. Not profiled.
+- **Fetching ancestors after the load filled the machines for about 100 s** (before the fix), while `pemba status` said that nothing was wrong.
+- **40 nodes did over ten times as much a core as 200.** We meant them as the base of a straight line, but with two machines a region they
+  are another design. We ran out of steps before finding their limit.
+- We chose the 100 ms bound after seeing the first runs. The rates double, so capacities are known only within a factor of two.
+- Generators needed up to 17 s to reach 240 nodes through new tunnels, and five runs missed their start time and sent nothing.
+
+## Power cuts
+
+These passed at the first attempt, at 734fdc8 ([docs/testing.md](../docs/testing.md#power-cuts-on-real-machines)). The benchmark undoes most of
+its writes, so a read-back alone could miss the loss of a write together with its undoing. `tools/logcheck` therefore looks for each one in the log.
+The generators had no delay to any region, so an acknowledgement arrived as early as it could.
