@@ -79,9 +79,24 @@ default is five regions of three nodes, 100,000 relationships, 500 checks/s and 
 | 6 | 15ca2f4 | 30 | The Go client | 177 | 1,287,192 | 193,771 | Passed |
 | 7 | 15ca2f4 | 7 | Only the leader, and its region | 24 | 292,506 | 44,631 | Passed |
 | 8 | 8992fca | 8 | Only flipped bits; bulk checks | 130 | 344,206 | 52,082 | Passed |
+| 1 | 8992fca | 30 | After the fix. Four more kinds of fault, so another schedule | 188 | 1,227,630 | 193,142 | Passed |
 
 Seed 5 ran with about twelve times more work than cores. Up to 44% of checks in spared regions then failed during a fault,
-and none was answered wrongly. It was not repeated on a quiet machine.
+and none was answered wrongly. Seed 14, below, had the same rate of checks on cores that were less busy.
+
+## The check repeated on the last change to serving code
+
+On 7675be0, four runs at once. The first three each had all 41 kinds of fault.
+
+| Seed | Minutes | Checks sent as | Faults | Answers judged | Writes logged | Refused in spared regions | Result |
+|---|---|---|---|---|---|---|---|
+| 10 | 8 | Single calls | 48 | 330,166 | 51,881 | 0 of 165,730 | Passed |
+| 11 | 8 | Bulk calls | 50 | 322,296 | 51,411 | 0 of 144,551 | Passed |
+| 12 | 8 | The Go client | 48 | 342,718 | 51,493 | 0 of 141,366 | Passed |
+| 14 | 6 | Bulk calls, 5,000/s, to 20 nodes | 36 | 1,016,570 | 91,406 | 9 of 1,143,878 | Passed |
+
+Writes paused for at most 0.83 s when the leader was killed (3 times), and 0.99 s when two regions were destroyed (4 times),
+with no check refused elsewhere. The simulation passed 319 further seeds, from 3,000 up, on the same commit.
 
 ## What it found
 
@@ -125,6 +140,7 @@ for a moment. That breaks no promise, and was left.
 |---|---|
 | 7510d45, 3baaf65: the simulation's full disk also fails recycled journals (seed 236 had waited for a failure that was never injected) | Yes, and stricter: more writes fail, and no assertion changed |
 | 3784f5c, 36f5916: tests of answers moved to a simulated clock, after starved nodes refused checks under the race detector | Not at first. The cases and assertions were the same, but work takes no simulated time, so a slow engine would pass. 526903f runs them on the real clock too, without the race detector. With that, yes |
+| 5b7bfae: the test of idle streams gives its client a fixed window and a deadline, after it hung | Yes. The client had sometimes buffered the whole watch, so the server was never idle. The assertions are the same, and a hang is now a failure |
 
 One change that followed no failure lost a little: since cf60b57 the simulation's "nodes cut from each other" is no longer laid over other
 faults. `storm` has that overlap.
