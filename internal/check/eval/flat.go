@@ -122,7 +122,8 @@ func (p *Pass) below(o *object, r *plan.Relation) (value, bool) {
 		return no, false
 	}
 	nests.Learn(root)
-	return p.closure(root, held), f.usable
+	v = p.closure(root, held) // It may clear usable, and Go does not order a call before a read in one statement.
+	return v, f.usable
 }
 
 // isHot counts the search that has just ended, and reports whether the set's searches have come to
