@@ -17,7 +17,7 @@ can reach 10 ms there.
 
 ## `deep` collapsed the cluster, twice
 
-On one node `deep` looked fine. At 2 million checks/s with the scenarios, nine checks in ten failed.
+We had not timed `deep` on this engine before this run. At 2 million checks/s with the scenarios, nine checks in ten failed.
 
 1. **Closures were voided by each re-nesting and derived again.** We had guessed 20 µs a derivation; it took 300 to 500. Worse, a check that had waited
    a round found the new closure younger than its snapshot, and walked 5,000 groups. Slower checks made that likelier. We considered deriving 64 roots at
