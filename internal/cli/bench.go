@@ -44,12 +44,9 @@ func newBenchCommand() *cobra.Command {
 	f.registerOutput(cmd)
 	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
-	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand())
+	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand(), newBenchLagCommand())
 	return cmd
 }
-
-// enemyLag is how far one node of each region lags in the new-enemy scenario.
-const enemyLag = 300 * time.Millisecond
 
 // measure loads what is missing, then makes one run or searches for the top rate.
 func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (err error) {

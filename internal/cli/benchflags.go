@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,7 +22,6 @@ import (
 	"quillhouse.example/pemba/internal/bench/target"
 	"quillhouse.example/pemba/internal/bench/workload"
 	"quillhouse.example/pemba/internal/local"
-	"quillhouse.example/pemba/internal/netem"
 )
 
 // benchFlags are the flags that the bench commands share.
@@ -129,26 +127,6 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	}
 	session.Bars = showsBars()
 	return use(session)
-}
-
-// lag sets how far one node of each region lags behind the log, if the scenarios ask for such a node.
-func (f *benchFlags) lag(ctx context.Context, cmd *cobra.Command, delay time.Duration) error {
-	if !slices.Contains(f.scenarios, workload.NewEnemy) {
-		return nil
-	}
-	if f.netem == "" {
-		if delay > 0 {
-			fmt.Fprintln(cmd.ErrOrStderr(), "no node is made to lag, since that needs --cluster")
-		}
-		return nil
-	}
-	for _, region := range f.target.Regions() {
-		nodes := f.target.In(region)
-		if err := (netem.Control{Addr: f.netem, Key: f.target.Key}).Lag(ctx, nodes[len(nodes)-1].Name, delay); err != nil {
-			return fmt.Errorf("set a node's lag: %w", err)
-		}
-	}
-	return nil
 }
 
 // inherit takes what the command line leaves unsaid from the data set that is loaded.

@@ -144,3 +144,27 @@ func TestControlRefuses(t *testing.T) {
 		t.Errorf("an unknown host gave %v", err)
 	}
 }
+
+func TestLaggingDelaysOnlyTheLog(t *testing.T) {
+	n := startNetwork(t)
+	proxy, err := net.Listen("tcp", "127.0.0.1:0")
+	n.must(err)
+	const lag = 100 * time.Millisecond
+	served := make(chan error)
+	go func() {
+		served <- Lagging("a", []string{n.listeners["log"].Addr().String()}, lag).Serve(t.Context(), proxy)
+	}()
+	t.Cleanup(func() { n.must(<-served) })
+	n.control = Control{Addr: proxy.Addr().String()}
+
+	node, voter := n.connect("a", "log")
+	if took := n.send(voter, node); took < lag {
+		t.Errorf("the log took %v, want at least %v", took, lag)
+	}
+	if near, far := n.connect("a", "far"); near.LocalAddr().String() != far.RemoteAddr().String() {
+		t.Error("the proxy carries a link between two nodes")
+	}
+	if n.control.Lag(t.Context(), "a", 0) == nil {
+		t.Error("the proxy took an order")
+	}
+}

@@ -8,6 +8,7 @@ package netem
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -55,6 +56,18 @@ func New(config Config) *Proxy {
 	for _, h := range config.Hosts {
 		p.byName[h.Name], p.byAddr[h.Addr] = h, h
 	}
+	return p
+}
+
+// Lagging returns a proxy for one node on a real network. It only delays what the voters at the given
+// addresses send to that node, which makes its other connections directly. It takes no orders.
+func Lagging(node string, voters []string, delay time.Duration) *Proxy {
+	hosts := []Host{{Name: node}}
+	for _, addr := range voters {
+		hosts = append(hosts, Host{Name: addr, Addr: addr, Voter: true})
+	}
+	p := New(Config{Hosts: hosts, Key: rand.Text()})
+	p.faults.change(func(c *conditions) { c.lag[node] = delay })
 	return p
 }
 
