@@ -215,6 +215,8 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
+	flags.BoolVar(&f.failover, "failover", false, "follow the nodes' health: use those that serve, and other regions' if none does")
+	flags.BoolVar(&f.retry, "retry", false, "try a check that is refused as UNAVAILABLE on another node, and report that beside the failure")
 	flags.IntVar(&f.connections, "connections", 4, "connections to each node")
 	flags.IntVar(&f.bulk, "bulk", 0, "send this many checks in each CheckBulkPermissions call")
 	flags.Float64Var(&f.consistent, "consistent", 0, "`SHARE` of checks that are fully consistent")
@@ -234,6 +236,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,
+			Failover: f.failover, Retry: f.retry,
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,

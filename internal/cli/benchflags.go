@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -41,6 +42,7 @@ type benchFlags struct {
 	rate, writeRate, consistent float64
 	checkRegions                []string
 	client                      string
+	failover, retry             bool
 	gather                      time.Duration
 	connections, bulk, sample   int
 	warmup, duration, timeout   time.Duration
@@ -104,6 +106,9 @@ func (f *benchFlags) stateDir() string {
 	return filepath.Join("pemba-bench", defaultEndpoint)
 }
 
+// generatorBudgetBytes lets a generator collect garbage rarely enough to keep that out of p99.
+const generatorBudgetBytes = 2 << 30
+
 // withSession calls use with the target and the state open.
 func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) error) error {
 	dir := ""
@@ -126,6 +131,9 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 		return err
 	}
 	session.Bars = showsBars()
+	ctx, cancel := context.WithCancel(cmd.Context())
+	defer cancel()
+	go paceCollector(ctx, generatorBudgetBytes)
 	return use(session)
 }
 
@@ -154,6 +162,9 @@ func (f *benchFlags) open() error {
 	for _, n := range nodes {
 		if n.Options, err = f.security.dialOptions(n.Addr); err != nil {
 			return err
+		}
+		if f.failover {
+			n.Options = append(n.Options, driver.Keepalive())
 		}
 		if n.TLS = f.security.usesTLS(n.Addr); n.TLS {
 			if f.client == driver.Lean {

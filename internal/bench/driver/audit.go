@@ -40,11 +40,11 @@ func (r *run) audit(ctx context.Context) (err error) {
 	if len(doubtful) > 0 {
 		r.sleepUntil(ctx, r.now()+settleFor)
 	}
-	if record.End, err = r.target.Head(ctx, r.target.Nodes...); err != nil {
+	if record.End, err = r.target.Head(ctx, r.askable(r.target.Nodes)...); err != nil {
 		return fmt.Errorf("read the final snapshot: %w", err)
 	}
 	if len(doubtful) > 0 && !record.Opaque {
-		err := r.Changes(ctx, r.traffic.World, record.Start, record.End, func(c history.Change) {
+		err := r.Changes(ctx, r.traffic.World, *r.doubtAfter, record.End, func(c history.Change) {
 			if !acknowledged[c.Revision] && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
 				record.Seen = append(record.Seen, c)
 			}
@@ -70,12 +70,13 @@ func (r *run) readBack(ctx context.Context) error {
 			}
 		}
 	}
+	nodes := r.askable(r.checked)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	for i := range record.Reads {
 		group.Go(func() (err error) {
 			read := &record.Reads[i]
-			read.Present, err = r.target.Exists(ctx, r.checked, r.traffic.Spell(read.Tuple).Key, record.End)
+			read.Present, err = r.target.Exists(ctx, nodes, r.traffic.Spell(read.Tuple).Key, record.End)
 			return err
 		})
 	}

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"iter"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,10 @@ type call struct {
 	due   time.Duration
 	draw  uint64
 	class history.Class
+	// retry marks a second try.
+	retry bool
+	// from is the region whose clients make the call.
+	from int
 	// token is nil for the classes that send none.
 	token *ack
 	// floor is a revision that the answer's snapshot should have reached.
@@ -43,17 +48,50 @@ type endpoint struct {
 	*run
 	node   *target.Node
 	region int
+	health *health
+	// sender is set for a line's endpoint.
+	sender *sender
 }
 
-func (r *run) endpoint(n *target.Node) endpoint { return endpoint{r, n, r.regions[n]} }
-
-func (e *endpoint) place(c *call) report.Call {
-	return report.Call{Due: c.due, Region: e.region, Series: report.Series(c.class)}
+func (r *run) endpoint(n *target.Node) endpoint {
+	return endpoint{run: r, node: n, region: r.regions[n], health: r.health[n]}
 }
 
-// failed counts a call of n checks that got no reply.
+// places yields where a call is counted.
+func (e *endpoint) places(c *call) iter.Seq[report.Call] {
+	return func(yield func(report.Call) bool) {
+		place := report.Call{Due: c.due, Region: c.from, Series: report.Series(c.class)}
+		if c.retry {
+			place.Series = report.Retried
+		}
+		if yield(place) && !c.retry && c.from != e.region {
+			place.Series = report.Moved
+			yield(place)
+		}
+	}
+}
+
+func (e *endpoint) countFailed(c *call, code codes.Code, n int) {
+	for place := range e.places(c) {
+		e.meter.Failed(place, e.node.Name, code, n)
+	}
+}
+
+// failed counts a call of n checks that got no reply, and has it retried if it should be.
 func (e *endpoint) failed(c *call, code codes.Code, n int) {
-	e.meter.Failed(e.place(c), e.node.Name, code, n)
+	if e.countFailed(c, code, n); code != codes.Unavailable {
+		return
+	}
+	e.health.refused(e.now())
+	// A new-enemy check is a question to one node, and a fully consistent one is reported apart.
+	if e.Retry && !c.retry && c.class < history.Enemy {
+		again := errand{*c, *e}
+		again.retry = true
+		select {
+		case e.sender.errands <- again:
+		default: // It stays failed.
+		}
+	}
 }
 
 // replied counts a call's outcomes, and records those that are in the sample or from too old a snapshot.
@@ -63,7 +101,7 @@ func (e *endpoint) replied(c *call, revision tuple.Revision, outcomes []outcome)
 	answered, allowed := 0, 0
 	for i, o := range outcomes {
 		if o.code != codes.OK {
-			e.failed(c, o.code, 1)
+			e.countFailed(c, o.code, 1)
 			continue
 		}
 		if answered++; o.answer == history.Allowed {
@@ -77,14 +115,17 @@ func (e *endpoint) replied(c *call, revision tuple.Revision, outcomes []outcome)
 			e.keep(check)
 		}
 	}
-	e.meter.Answered(e.place(c), now, answered, allowed)
+	e.health.answered()
+	for place := range e.places(c) {
+		e.meter.Answered(place, now, answered, allowed)
+	}
 }
 
 // keep records a check, unless a server that is always stale has filled the record.
 func (r *run) keep(check history.Check) {
 	const slack = 1_000_000
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.checksMu.Lock()
+	defer r.checksMu.Unlock()
 	if len(r.record.Checks) < 2*r.Sample+slack {
 		r.record.Checks = append(r.record.Checks, check)
 	}

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -83,6 +84,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
 	case c.Bulk > 0 && c.Client == Stream:
 		return errors.New("the stream client makes its own batches, and sends no bulk calls")
+	case c.Retry && c.Client == Stream:
+		return errors.New("the stream client makes its own retries")
 	case c.Connections < 1 || c.Connections > 1024:
 		return errors.New("a generator has from 1 to 1,024 connections to each node")
 	case c.Part < 0 || c.Part >= c.Generators:
@@ -103,8 +106,11 @@ type run struct {
 	// checked are the nodes that get the checks, and regions gives each node's index in the meter.
 	checked []*target.Node
 	regions map[*target.Node]int
-	meter   *report.Meter
-	acks    *acks
+	// health is empty without Failover, and senderTo holds a sender for each node that has a line for single checks.
+	health   map[*target.Node]*health
+	senderTo map[*target.Node]*sender
+	meter    *report.Meter
+	acks     *acks
 	// origin is time zero, and length when the last call is due.
 	origin time.Time
 	length time.Duration
@@ -112,9 +118,14 @@ type run struct {
 	items int
 	// sampled is the bound below which a check's hash has it recorded.
 	sampled uint64
+	// plotting is set while new-enemy sequences may still hand checks to the senders.
+	plotting atomic.Bool
 
-	mu     sync.Mutex // guards record's Writes and Checks
-	record *history.Record
+	record   *history.Record
+	checksMu sync.Mutex // guards record.Checks
+	writesMu sync.Mutex // guards record.Writes, doubtAfter and additions to acks
+	// doubtAfter is a snapshot from before every write that failed.
+	doubtAfter *history.Snapshot
 }
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }
@@ -148,13 +159,16 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 		return nil, err
 	}
 	writer := newWriter(r)
-	if err := r.greet(ctx, slices.Concat(r.checked, writer.nodes)); err != nil {
+	if c.Failover {
+		defer r.watchHealth(ctx, slices.Concat(r.enemyNodes(), writer.nodes))()
+	}
+	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes))); err != nil {
 		return nil, err
 	}
 	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
 		r.awaitWarm(ctx)
 	}
-	senders, err := r.connect(ctx)
+	senders, err := r.connect(ctx, writer.nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -171,13 +185,17 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	}
 
 	var running sync.WaitGroup
+	if r.traffic.Has(workload.NewEnemy) {
+		r.plotting.Store(true)
+		running.Go(func() {
+			defer r.plotting.Store(false)
+			writer.enemies(ctx)
+		})
+	}
 	for _, s := range senders {
 		running.Go(func() { s.send(ctx) })
 	}
 	running.Go(func() { writer.send(ctx) })
-	if r.traffic.Has(workload.NewEnemy) {
-		running.Go(func() { writer.enemies(ctx) })
-	}
 	if c.Beside != nil {
 		running.Go(func() { c.Beside(ctx, r.origin) })
 	}
@@ -208,6 +226,7 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 	r := &run{
 		Config: c, traffic: traffic, target: t, checked: t.In(c.CheckRegions...), regions: map[*target.Node]int{},
 		meter: report.NewMeter(c.Settings, regions), length: time.Duration(c.Warmup+c.Seconds) * time.Second,
+		health: map[*target.Node]*health{}, senderTo: map[*target.Node]*sender{},
 		items: max(1, c.Bulk), record: &history.Record{Spec: c.Spec},
 	}
 	for _, n := range t.Nodes {
@@ -231,7 +250,7 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 
 // greet finds the snapshot that the run starts from, and has every node reach it.
 func (r *run) greet(ctx context.Context, nodes []*target.Node) (err error) {
-	if r.record.Start, err = r.target.Head(ctx, r.checked...); err != nil {
+	if r.record.Start, err = r.target.Head(ctx, r.askable(r.checked)...); err != nil {
 		return fmt.Errorf("read the schema, which loading installs: %w", err)
 	}
 	r.record.Opaque = r.record.Start.Revision == 0

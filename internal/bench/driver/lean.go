@@ -39,10 +39,14 @@ func dialLean(ctx context.Context, e endpoint, capacity int) (channel, error) {
 	if e.Bulk > 0 {
 		method = v1.PermissionsService_CheckBulkPermissions_FullMethodName
 	}
-	conn, err := lean.Dial(ctx, lean.Config[call]{
+	config := lean.Config[call]{
 		Addr: e.node.Addr, Method: method, Key: e.target.Key, Capacity: capacity,
 		Now: e.now, Encode: codec.encode, Done: codec.done,
-	})
+	}
+	if e.Failover {
+		config.MaxSilence = maxSilence
+	}
+	conn, err := lean.Dial(ctx, config)
 	if err != nil {
 		return nil, err
 	}

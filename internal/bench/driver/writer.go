@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -25,8 +26,7 @@ const (
 	// undoAfter is the least time for which an edit stands.
 	undoAfter = 2 * time.Second
 	// editEvery spaces the edits of one object, so that with their undoing it gets 10 writes a second at most.
-	editEvery        = 200 * time.Millisecond
-	enemiesPerSecond = 5
+	editEvery = 200 * time.Millisecond
 	// The random streams of the writer, after any sender's.
 	writerStream, enemyStream, auditStream = -1, -2, -3
 )
@@ -66,14 +66,15 @@ func newWriter(r *run) *writer {
 }
 
 // pick chooses a node at random, passing over those that are down.
-func (w *writer) pick(random *rand.Rand) (n *target.Node) {
-	for range 16 {
-		if n = w.nodes[random.IntN(len(w.nodes))]; n.Conn().GetState() == connectivity.Ready {
-			break
+func (w *writer) pick(random *rand.Rand) *target.Node {
+	up := choose(random, w.nodes, func(n *target.Node) bool {
+		state := n.Conn().GetState()
+		if state == connectivity.Idle {
+			n.Conn().Connect()
 		}
-		n.Conn().Connect()
-	}
-	return n
+		return state == connectivity.Ready && w.health[n].serves()
+	})
+	return cmp.Or(up, w.nodes[random.IntN(len(w.nodes))])
 }
 
 func (w *writer) send(ctx context.Context) {
@@ -147,13 +148,17 @@ func (w *writer) write(ctx context.Context, node *target.Node, due time.Duration
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
+	before := w.acks.get(w.acks.last.Load())
 	entry := history.Write{Edit: edit, Sent: w.now()}
 	snapshot, err := node.Write(ctx, w.traffic.World, write.Updates)
 
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.writesMu.Lock()
+	defer w.writesMu.Unlock()
 	entry.Done = w.now()
 	if err != nil {
+		if w.doubtAfter == nil || before.Revision < w.doubtAfter.Revision {
+			w.doubtAfter = &before.Snapshot
+		}
 		w.record.Writes = append(w.record.Writes, entry)
 		w.meter.Failed(place, node.Name, status.Code(err), 1)
 		return nil
@@ -167,42 +172,4 @@ func (w *writer) write(ctx context.Context, node *target.Node, due time.Duration
 	done := &ack{Snapshot: snapshot, at: entry.Done, probe: write.Probe}
 	w.acks.add(done)
 	return done
-}
-
-// enemies runs the new-enemy sequences. Each ends with a check through every node at once, so that
-// any lagging one is among them.
-func (w *writer) enemies(ctx context.Context) {
-	random := w.random(enemyStream)
-	perSecond := enemiesPerSecond / float64(w.Generators)
-	var running sync.WaitGroup
-	defer running.Wait()
-	for due, draw := gap(random, perSecond), random.Uint64(); due < w.length && w.sleepUntil(ctx, due); due += gap(random, perSecond) {
-		draw++
-		edits, node := w.traffic.Enemy(draw), w.pick(random)
-		running.Go(func() {
-			var last *ack
-			for _, edit := range edits {
-				if last = w.write(ctx, node, w.now(), edit, w.traffic.Write(edit)); last == nil {
-					return
-				}
-			}
-			c := call{due: w.now(), class: history.Enemy, token: last}
-			for _, n := range w.enemyNodes() {
-				running.Go(func() {
-					ctx, cancel := context.WithTimeout(ctx, w.Timeout)
-					defer cancel()
-					e := w.endpoint(n)
-					e.check(ctx, n.Conn(), &c)
-				})
-			}
-		})
-	}
-}
-
-// enemyNodes is every node when one generator is near them all. Of several, each takes its own regions.
-func (r *run) enemyNodes() []*target.Node {
-	if r.Generators == 1 {
-		return r.target.Nodes
-	}
-	return r.checked
 }

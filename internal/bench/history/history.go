@@ -25,8 +25,8 @@ type Record struct {
 	Checks []Check
 	// Reads holds written tuples as they were read back at End.
 	Reads []Read
-	// Watched is set if Watch was read from Start to End. Seen then holds every change in it, other
-	// than the acknowledged writes, that touched a tuple of an unacknowledged write.
+	// Watched is set if Watch was read from before the first unacknowledged write to End. Seen then holds
+	// every change in it, other than the acknowledged writes, that touched a tuple of an unacknowledged write.
 	Watched bool
 	Seen    []Change
 }

@@ -12,8 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +30,8 @@ const (
 	receiveWindow = 1 << 30
 	// maxUnwrittenBytes is how much may wait for the socket before calls stay unencoded.
 	maxUnwrittenBytes = 64 << 10
+	// firstSlots is the room for calls that a connection starts with. The collector scans it, so it grows on demand.
+	firstSlots = 256
 	// maxCalls leaves a margin below the last stream id.
 	maxCalls = 1<<30 - 1<<24
 )
@@ -39,6 +41,9 @@ type Config[T any] struct {
 	Addr, Method, Key string
 	// Capacity is the most calls outstanding. One more makes the oldest fail as timed out.
 	Capacity int
+	// MaxSilence, if set, is how long the server's machine may leave data unacknowledged before the
+	// connection breaks, as with grpc-go's keepalive timeout.
+	MaxSilence time.Duration
 	// Now is the clock that deadlines refer to.
 	Now func() time.Duration
 	// Encode appends a call's request, of at most 48 KiB so that any server's flow control admits it.
@@ -93,13 +98,17 @@ func Dial[T any](ctx context.Context, config Config[T]) (*Conn[T], error) {
 	c := &Conn[T]{
 		Config: config, socket: socket.(*net.TCPConn), ended: make(chan struct{}),
 		headers: newHeaderWriter(config.Addr, config.Method, config.Key),
-		calls:   make([]pending[T], 1<<bits.Len(uint(config.Capacity-1))),
+		calls:   make([]pending[T], firstSlots),
 		maxOpen: math.MaxInt, window: defaultWindow,
 	}
-	clear(c.calls) // Takes the page faults before any call is timed.
 	c.framer, c.controller = http2.NewFramer(&c.out, nil), http2.NewFramer(&c.control, nil)
 	c.write = c.writeSome
-	if c.raw, err = c.socket.SyscallConn(); err != nil {
+	if c.raw, err = c.socket.SyscallConn(); err == nil {
+		var refused error
+		err = c.raw.Control(func(fd uintptr) { refused = limitSilence(fd, config.MaxSilence) })
+		err = errors.Join(err, refused)
+	}
+	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
 	// A Framer that writes to a buffer fails only on arguments out of range, which these never are.
@@ -138,12 +147,15 @@ func (c *Conn[T]) Close() {
 	<-c.ended
 }
 
-// Start queues a call, for Flush to send. Deadlines must not decrease.
+// Start queues a call, for Flush to send. Its deadline is noticed only once the calls before it have ended.
 func (c *Conn[T]) Start(call T, deadline time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.started-c.oldest == uint64(len(c.calls)) {
+	if outstanding := int(c.started - c.oldest); outstanding == c.Capacity {
 		c.abandonOldest(codes.DeadlineExceeded)
+	} else if outstanding == len(c.calls) {
+		// Call n keeps its place in one half or the other.
+		c.calls = slices.Concat(c.calls, c.calls)
 	}
 	*c.slot(c.started) = pending[T]{call: call, deadline: deadline, live: true}
 	if c.started++; c.started == maxCalls {
@@ -162,11 +174,12 @@ func (c *Conn[T]) Flush() (waiting bool) {
 	for c.oldest < c.started && c.slot(c.oldest).deadline <= now {
 		c.abandonOldest(codes.DeadlineExceeded)
 	}
-	_, _ = c.control.WriteTo(&c.out)
 	for c.sent < c.started && c.open < c.maxOpen && c.out.Len() < maxUnwrittenBytes && c.encodeNext(now) {
 		c.sent++
 		c.open++
 	}
+	// A server that is stopping serves the calls that come before the answer to its ping.
+	_, _ = c.control.WriteTo(&c.out)
 	waiting = c.sent < c.started
 	c.mu.Unlock()
 	if c.out.Len() > 0 && c.raw.Write(c.write) != nil {
@@ -197,7 +210,7 @@ func (c *Conn[T]) encodeNext(now time.Duration) bool {
 	}
 	c.window -= len(c.message)
 	binary.BigEndian.PutUint32(c.message[1:], uint32(len(c.message)-prefixBytes))
-	c.block = c.headers.append(c.block[:0], p.deadline-now)
+	c.block = c.headers.append(c.block[:0], max(p.deadline-now, time.Microsecond))
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.block, EndHeaders: true})
 	for rest := c.message; len(rest) > 0; {
 		n := min(len(rest), maxFrameBytes)

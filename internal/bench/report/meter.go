@@ -21,8 +21,12 @@ type Series uint8
 const (
 	// Writes is the latency of writes.
 	Writes = Series(history.Classes) + iota
-	// Lateness is how long after it was due the generator got to a check.
+	// Lateness is how long after it was due the generator had sent a check.
 	Lateness
+	// Moved repeats the checks that were sent to another region than their clients'.
+	Moved
+	// Retried is the second tries of checks that were refused, and counted as failed.
+	Retried
 	seriesCount
 )
 
@@ -36,6 +40,10 @@ type Settings struct {
 	Connections int `json:"connections_per_node"`
 	// Gather, if set, has each sender hold its calls for this long and send them together to one node.
 	Gather time.Duration `json:"gather_ns,omitempty"`
+	// Failover has calls avoid nodes that do not serve, and checks move to other regions if they must.
+	Failover bool `json:"failover,omitempty"`
+	// Retry sends a check that failed as UNAVAILABLE once more, to another node. It still counts as failed.
+	Retry bool `json:"retry,omitempty"`
 	// Rate and WriteRate are the checks and ordinary writes offered each second, by all generators.
 	Rate      float64 `json:"offered_checks_per_second"`
 	WriteRate float64 `json:"offered_writes_per_second"`
@@ -156,6 +164,7 @@ func NewMeter(s Settings, regions []string) *Meter {
 }
 
 // Call places a call: when it was due, counted from the start of the warm-up, and its region's index.
+// A check's region is that of its clients, and a write's that of its node.
 type Call struct {
 	Due    time.Duration
 	Region int
@@ -179,6 +188,9 @@ func (m *Meter) Answered(c Call, at time.Duration, n, allowed int) {
 // Failed counts n items of a call that got no answer.
 func (m *Meter) Failed(c Call, node string, code codes.Code, n int) {
 	m.cell(c).counts[failedBucket].Add(uint32(n))
+	if c.Series > Writes {
+		return // It has been described under its class.
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.failures[failure{node, c.Series == Writes, code}] += uint64(n)

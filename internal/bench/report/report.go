@@ -24,6 +24,10 @@ type Report struct {
 	Writes          Row     `json:"writes"`
 	RegionWrites    []Row   `json:"region_writes"`
 	AllowedShare    float64 `json:"allowed_share"`
+	// Moved repeats, for each region, those of its checks that went to another.
+	Moved []Row `json:"moved"`
+	// Retried holds, for each region, the second tries of its failed checks, timed from when the first was due.
+	Retried []Row `json:"retried"`
 	// Lateness is the part of the latency that is the generator's own.
 	Lateness Row `json:"generator_lateness"`
 	CPU      CPU `json:"cpu"`
@@ -45,7 +49,9 @@ type Latency struct {
 
 // Row summarizes the measured seconds of some calls.
 type Row struct {
-	Name      string  `json:"name"`
+	Name string `json:"name"`
+	// Region is set if the calls are all one region's.
+	Region    string  `json:"region,omitempty"`
 	PerSecond float64 `json:"per_second"`
 	Latency
 	// WorstSecond is the highest p99 of any one second.
@@ -94,6 +100,8 @@ func New(m *Measurement, verification *verify.Result) *Report {
 	}
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
 		add(&r.Regions, m.row(region, region, local))
+		add(&r.Moved, m.row("moved from "+region, region, is(Moved)))
+		add(&r.Retried, m.row("retried in "+region, region, is(Retried)))
 		add(&r.RegionWrites, m.row("writes to "+region, region, is(Writes)))
 		for class := range history.FullyConsistent {
 			add(&r.RegionClasses, m.row(region+", "+class.String(), region, is(Series(class))))
@@ -117,6 +125,15 @@ func (r *Report) Worst() Row {
 	return worst
 }
 
+// FailedAfterRetry returns how many checks got no answer from either try.
+func (r *Report) FailedAfterRetry() uint64 {
+	failed := r.Checks.Failed
+	for _, row := range r.Retried {
+		failed -= row.Answered
+	}
+	return failed
+}
+
 // local reports whether the series is of checks that stay in their region.
 func local(s Series) bool { return s < Series(history.FullyConsistent) }
 
@@ -133,7 +150,7 @@ func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
 			c.addTo(&all)
 		}
 	}
-	row := Row{Name: name, Latency: all.summary()}
+	row := Row{Name: name, Region: region, Latency: all.summary()}
 	row.PerSecond = float64(row.Answered) / float64(s.Seconds)
 	for i := range seconds {
 		if row.Series = append(row.Series, seconds[i].summary()); i >= s.Warmup {

@@ -25,10 +25,18 @@ func (r *Report) WriteTable(w io.Writer) {
 		strings.Join(append([]string{s.Workload}, s.Scenarios...), " + "), s.Tuples, s.Seed, s.Rate, s.Seconds, calls, s.Client, s.Connections)
 	const layout = "%-22s %11v %9v %8v %8v %8v %12v\n"
 	fmt.Fprintf(w, layout, "", "answered/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "worst second")
-	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites)) {
+	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites)) {
 		if row.Answered+row.Failed > 0 {
 			fmt.Fprintf(w, layout, row.Name, fmt.Sprintf("%.0f", row.PerSecond), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
 		}
+	}
+	if r.Checks.Failed > 0 {
+		share := func(n uint64) float64 { return 100 * float64(n) / float64(r.Checks.Answered+r.Checks.Failed) }
+		fmt.Fprintf(w, "failed: %.4f%% of checks", share(r.Checks.Failed))
+		if s.Retry {
+			fmt.Fprintf(w, "; %d, or %.4f%%, after one retry", r.FailedAfterRetry(), share(r.FailedAfterRetry()))
+		}
+		fmt.Fprintln(w)
 	}
 	kinds := slices.Sorted(maps.Keys(r.Failures))
 	for _, kind := range kinds[:min(len(kinds), maxFailureLines)] {

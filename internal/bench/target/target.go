@@ -31,8 +31,10 @@ type Node struct {
 	conn *grpc.ClientConn
 }
 
-// Dial returns a further connection to the node.
-func (n *Node) Dial() (*grpc.ClientConn, error) { return grpc.NewClient(n.Addr, n.Options...) }
+// Dial returns a further connection to the node. Each attempt looks its name up, which may not exist at first.
+func (n *Node) Dial(options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+n.Addr, slices.Concat(n.Options, options)...)
+}
 
 // Conn returns the connection that is shared by everything but the measured checks.
 func (n *Node) Conn() *grpc.ClientConn { return n.conn }
@@ -46,6 +48,8 @@ type Target struct {
 	turn atomic.Uint64
 }
 
+const windowBytes = 16 << 20
+
 // Open prepares a connection to each node, which is made on first use.
 func Open(nodes []*Node, key string) (*Target, error) {
 	if len(nodes) == 0 {
@@ -54,7 +58,8 @@ func Open(nodes []*Node, key string) (*Target, error) {
 	t := &Target{Key: key}
 	for _, n := range nodes {
 		var err error
-		if n.conn, err = n.Dial(); err != nil {
+		// With windows that it may resize, grpc-go follows nearly every reply with a ping and a window update.
+		if n.conn, err = n.Dial(grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes)); err != nil {
 			t.Close()
 			return nil, fmt.Errorf("%s: %w", n.Addr, err)
 		}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package lean
+
+import "time"
+
+// limitSilence does nothing, as in grpc-go.
+func limitSilence(uintptr, time.Duration) error { return nil }
