@@ -67,6 +67,7 @@ func (c *caller) run(e *Endpoint, addr string) error {
 		return err
 	}
 	defer context.AfterFunc(c.ctx, s.Close)()
+	s.StayAwakeWhile(c.isWaiting)
 	e.spawn(func() { c.requests.drain(s) })
 	receiveMessages(s, func(reply *message) {
 		if waiter := c.forget(reply.ID); waiter != nil {
@@ -76,11 +77,13 @@ func (c *caller) run(e *Endpoint, addr string) error {
 	return context.Cause(s.ctx)
 }
 
-func (c *caller) idle() bool {
+func (c *caller) isWaiting() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.waiting) == 0 && time.Since(c.usedAt) > idleTimeout
+	return len(c.waiting) > 0
 }
+
+func (c *caller) idle() bool { return !c.isWaiting() && time.Since(c.usedAt) > idleTimeout }
 
 func (c *caller) forget(id uint64) chan *message {
 	c.mu.Lock()

@@ -21,6 +21,8 @@ const (
 	// maxGreeting bounds the connections that have yet to show credentials.
 	maxGreeting = 1024
 	acceptPause = 50 * time.Millisecond
+	// protocol is offered in the TLS handshake. A peer of the first release names none.
+	protocol = "pemba.2"
 )
 
 // Credentials prove that a process belongs to the cluster.
@@ -108,7 +110,7 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 		// Not wrapped: that this took too long must not look as if the caller's own deadline had passed.
 		return nil, fmt.Errorf("reach %s: %s", addr, err.Error())
 	}
-	s := e.track(raw, tls.Client)
+	s := e.track(raw, true)
 	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
 	defer stop()
 	if err := s.Send([]byte(service)); err != nil {
@@ -122,16 +124,23 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 		s.Close()
 		return nil, fmt.Errorf("%s refused: %s", addr, refusal)
 	}
+	s.noteProtocol()
 	return s, nil
 }
 
 // track makes a stream that is tended until it closes, and closed when the endpoint is.
-func (e *Endpoint) track(raw net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *Stream {
+func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 	conn := raw
 	if e.credentials != nil {
-		conn = secure(raw, e.credentials.TLS())
+		config := e.credentials.TLS().Clone()
+		config.NextProtos = []string{protocol}
+		if opener {
+			conn = tls.Client(raw, config)
+		} else {
+			conn = tls.Server(raw, config)
+		}
 	}
-	s := newStream(e.ctx, raw, conn)
+	s := newStream(e.ctx, raw, conn, opener)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.streams[s] = struct{}{}
@@ -155,7 +164,7 @@ func (e *Endpoint) accept() {
 			slog.Warn("cannot accept a connection from a peer", "error", err)
 			time.Sleep(acceptPause)
 		case tryAcquire(greeting):
-			s := e.track(raw, tls.Server)
+			s := e.track(raw, false)
 			e.spawn(func() {
 				handler := e.greet(s)
 				release(greeting)
@@ -177,6 +186,7 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	if err != nil {
 		return nil
 	}
+	s.noteProtocol()
 	e.mu.Lock()
 	handler := e.services[string(service)]
 	e.mu.Unlock()
@@ -188,6 +198,12 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 		return nil
 	}
 	return handler
+}
+
+// noteProtocol is called after the handshake. Without one, both ends are in this process.
+func (s *Stream) noteProtocol() {
+	secured, ok := s.conn.(*tls.Conn)
+	s.current.Store(!ok || secured.ConnectionState().NegotiatedProtocol == protocol)
 }
 
 // beat tends all streams together, so that an idle process wakes once for them.

@@ -17,20 +17,19 @@ import (
 // MaxFrameBytes is the size of the largest frame, and so of the largest call or reply.
 const MaxFrameBytes = 64 << 20
 
-// A frame is a big-endian length and that many bytes. Two lengths are signals, and have no bytes.
+// A frame is a big-endian length and that many bytes. Three lengths are signals, and have no bytes.
+// Only a peer that has agreed on the protocol is sent rest, or a length with packedFlag.
 const (
 	headerBytes = 4
 	heartbeat   = math.MaxUint32
 	goodbye     = math.MaxUint32 - 1
+	rest        = math.MaxUint32 - 2
+	packedFlag  = 1 << 30
 )
 
 const (
 	// bufferBytes is one TLS record: a frame that fits is one write.
 	bufferBytes = 16 << 10
-	// beatInterval is how often streams are tended.
-	beatInterval = time.Second
-	// deadAfterBeats counts beats rather than time, so that a process that was itself paused blames nobody.
-	deadAfterBeats = 5
 	// finishTimeout is how long a peer may take to read the last frames of a finished stream.
 	finishTimeout = time.Minute
 )
@@ -43,27 +42,27 @@ var (
 
 // Stream is an ordered sequence of frames each way, on a connection of its own. Its methods may be
 // called concurrently. Any failure closes it, and so does a peer that is silent for about 5 s; an
-// idle or slow peer is not silent, because both ends send heartbeats.
+// idle or slow peer is not silent (see pulse).
 type Stream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	raw    net.Conn
 	conn   net.Conn // raw, or TLS on top of it
+	opener bool
+	// current is set once the peer is known to speak this release's protocol.
+	current atomic.Bool
 
 	// sending and receiving are locks. They are channels because they are held across network waits.
 	sending, receiving chan struct{}
 	out                []byte        // guarded by sending
 	in                 *bufio.Reader // guarded by receiving
+	compressed         []byte        // guarded by receiving
 
-	sent, received atomic.Bool   // since the last beat
-	reads          atomic.Uint64 // odd while a read waits for the peer
-	// Only the endpoint's beat uses these.
-	readsAtBeat uint64
-	silentBeats int
+	pulse
 }
 
-func newStream(ctx context.Context, raw, conn net.Conn) *Stream {
-	s := &Stream{raw: raw, conn: conn, sending: make(chan struct{}, 1), receiving: make(chan struct{}, 1)}
+func newStream(ctx context.Context, raw, conn net.Conn, opener bool) *Stream {
+	s := &Stream{raw: raw, conn: conn, opener: opener, sending: make(chan struct{}, 1), receiving: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.in = bufio.NewReaderSize(watchedReader{s}, bufferBytes)
 	return s
@@ -73,17 +72,23 @@ func newStream(ctx context.Context, raw, conn net.Conn) *Stream {
 func (s *Stream) Context() context.Context { return s.ctx }
 
 // Send writes one frame, waiting while the peer's buffers are full. It does not keep the slice.
-func (s *Stream) Send(frame []byte) error {
+func (s *Stream) Send(frame []byte) error { return s.send(0, frame) }
+
+func (s *Stream) send(flags uint32, frame []byte) error {
 	if len(frame) > MaxFrameBytes {
 		return ErrTooLarge
 	}
 	s.sending <- struct{}{}
 	defer release(s.sending)
 	s.sent.Store(true)
-	return s.write(uint32(len(frame)), frame)
+	s.answered.Store(false)
+	return s.write(flags|uint32(len(frame)), frame)
 }
 
 func (s *Stream) write(header uint32, frame []byte) error {
+	if s.opener {
+		s.resting.Store(header == rest)
+	}
 	first := min(len(frame), bufferBytes-headerBytes)
 	s.out = append(binary.BigEndian.AppendUint32(s.out[:0], header), frame[:first]...)
 	_, err := s.conn.Write(s.out)
@@ -104,34 +109,50 @@ func (s *Stream) RecvInto(buffer []byte) ([]byte, error) {
 	s.receiving <- struct{}{}
 	defer release(s.receiving)
 	s.received.Store(true)
-	size, err := s.awaitFrame()
+	header, err := s.awaitFrame()
 	if err != nil {
 		return nil, err
 	}
 	_, _ = s.in.Discard(headerBytes) // They were peeked at.
-	frame := slices.Grow(buffer[:0], int(size))[:size]
-	if _, err := io.ReadFull(s.in, frame); err != nil {
+	if header&packedFlag == 0 {
+		buffer, err = s.read(buffer, header)
+	} else if s.compressed, err = s.read(s.compressed, header&^packedFlag); err == nil {
+		buffer, err = unpack(buffer, s.compressed)
+	}
+	if err != nil {
 		return nil, s.fail(err)
 	}
-	return frame, nil
+	s.answered.Store(true)
+	return buffer, nil
 }
 
-// awaitFrame consumes signals until a frame's header is next, and returns the frame's size.
+func (s *Stream) read(buffer []byte, size uint32) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	_, err := io.ReadFull(s.in, buffer)
+	return buffer, err
+}
+
+// awaitFrame consumes signals until a frame's header is next, and returns that.
 func (s *Stream) awaitFrame() (uint32, error) {
 	for s.ctx.Err() == nil {
-		header, err := s.in.Peek(headerBytes)
+		peeked, err := s.in.Peek(headerBytes)
 		if err != nil {
 			return 0, s.fail(err)
 		}
-		switch size := binary.BigEndian.Uint32(header); {
-		case size == heartbeat:
+		header := binary.BigEndian.Uint32(peeked)
+		if !s.opener {
+			s.resting.Store(header == rest)
+		}
+		s.pulsed.Store(header == heartbeat)
+		switch {
+		case header == heartbeat, header == rest:
 			_, _ = s.in.Discard(headerBytes)
-		case size == goodbye:
+		case header == goodbye:
 			return 0, s.closeWith(io.EOF)
-		case size > MaxFrameBytes:
+		case header&^packedFlag > MaxFrameBytes:
 			return 0, s.fail(ErrTooLarge)
 		default:
-			return size, nil
+			return header, nil
 		}
 	}
 	return 0, context.Cause(s.ctx)
@@ -163,38 +184,6 @@ func (s *Stream) closeWith(cause error) error {
 	s.cancel(cause)
 	_ = s.raw.Close() // Not conn: closing TLS writes, and so may wait.
 	return context.Cause(s.ctx)
-}
-
-// beat proves this end alive and judges the other. What may wait is handed to spawn.
-func (s *Stream) beat(spawn func(func())) {
-	if reads := s.reads.Load(); reads%2 == 0 || reads != s.readsAtBeat {
-		s.readsAtBeat, s.silentBeats = reads, 0
-	} else if s.silentBeats++; s.silentBeats >= deadAfterBeats {
-		_ = s.fail(errSilent)
-		return
-	}
-	if !s.sent.Swap(false) && tryAcquire(s.sending) {
-		spawn(func() {
-			defer release(s.sending)
-			_ = s.write(heartbeat, nil)
-		})
-	}
-	// An end that only sends must still listen, or it would never notice silence.
-	if !s.received.Swap(false) && tryAcquire(s.receiving) {
-		spawn(func() {
-			defer release(s.receiving)
-			_, _ = s.awaitFrame()
-		})
-	}
-}
-
-// watchedReader lets beat see whether a read is waiting.
-type watchedReader struct{ s *Stream }
-
-func (r watchedReader) Read(into []byte) (int, error) {
-	r.s.reads.Add(1)
-	defer r.s.reads.Add(1)
-	return r.s.conn.Read(into)
 }
 
 func tryAcquire(lock chan struct{}) bool {
