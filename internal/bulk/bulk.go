@@ -4,7 +4,7 @@
 // the node that receives it coordinates three steps:
 //
 //  1. Stage. It sorts the rows and sends each node its share, to be stored durably but unseen. The rows
-//     cross to each region once, and a node there deals them out.
+//     cross to each region once, and pass down a tree of its cells, in each of which one node deals them out.
 //  2. Verify. For each slot, one node that holds it checks at a current snapshot that no row exists yet.
 //  3. Commit. Once every slot's rows are staged in a majority of regions, it proposes a small Import record.
 //     The proposal carries a fingerprint of each relationship, so the log rejects it if one was written
@@ -81,9 +81,7 @@ func New(config Config) *Importer {
 	im := &Importer{Config: config, large: make(chan struct{}, maxLarge)}
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	mesh.Handle(im.Endpoint, verifyMethod, im.serveVerify)
-	mesh.Handle(im.Endpoint, unstageMethod, func(_ context.Context, id store.ImportID) (struct{}, error) {
-		return struct{}{}, im.Store.Unstage(id)
-	})
+	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
 	return im
 }
 

@@ -9,30 +9,10 @@ import (
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/store"
-	"quillhouse.example/pemba/internal/tuple"
 )
 
 // A stage stream carries an order, then the store's frames of rows. The reply is a receipt.
 const stageService = "bulk.stage"
-
-// How long one step may stall before the receiver is given up. A relay gives up first, so that one
-// stuck disk does not cost its whole region.
-const (
-	relayPatience       = 45 * time.Second
-	coordinatorPatience = 2 * time.Minute
-)
-
-// order tells its first target to stage a share, and to pass the other targets theirs.
-type order struct {
-	ID      store.ImportID
-	Expires tuple.Time
-	Targets []target
-}
-
-type target struct {
-	Name, Addr string
-	Slots      ident.SlotSet
-}
 
 // receipt maps each target that has durably staged its share to the slots that it serves.
 type receipt map[string]ident.SlotSet
@@ -49,21 +29,17 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 		return err
 	}
 	self := o.Targets[0]
-	var onward []order
-	for _, t := range o.Targets[1:] {
-		onward = append(onward, order{ID: o.ID, Expires: o.Expires, Targets: []target{t}})
-	}
-	out := openFanOut(ctx, im.Endpoint, onward, relayPatience)
+	out := openFanOut(ctx, im.Endpoint, o.onward())
 	defer out.close()
 	err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, func() ([]byte, error) {
 		frame, err := stream.Recv()
-		if err != nil || len(onward) == 0 {
+		if err != nil || len(out.branches) == 0 {
 			return frame, err
 		}
 		if err := out.send(frame); err != nil {
 			return nil, err
 		}
-		return store.SelectRows(frame[:0], frame, &self.Slots)
+		return out.index.Select(frame[:0], &self.Slots), nil
 	})
 	if err != nil {
 		return err
@@ -71,7 +47,8 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	staged := receipt{self.Name: im.Replica.Routes().Served()}
 	for _, b := range out.finish() {
 		if b.err != nil {
-			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name, "error", b.err)
+			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,
+				"nodes_behind_it", len(b.order.Targets)-1, "error", b.err)
 		}
 		maps.Copy(staged, b.receipt)
 	}
@@ -82,7 +59,10 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 // fails is left behind.
 type fanOut struct {
 	branches []*branch
+	// index is that of the last frame.
+	index    store.SlotRuns
 	selected []byte
+	packed   mesh.Packed
 }
 
 type branch struct {
@@ -96,14 +76,10 @@ type branch struct {
 	err     error
 }
 
-func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order, patience time.Duration) *fanOut {
+func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order) *fanOut {
 	f := &fanOut{}
 	for _, o := range orders {
-		b := &branch{order: o, patience: patience}
-		for _, t := range o.Targets {
-			b.slots = b.slots.Union(t.Slots)
-		}
-		f.branches = append(f.branches, b)
+		f.branches = append(f.branches, &branch{order: o, slots: o.slots(), patience: o.patience()})
 	}
 	f.each(func(b *branch) {
 		if b.stream, b.err = endpoint.OpenStream(ctx, b.order.Targets[0].Addr, stageService); b.err == nil {
@@ -124,15 +100,19 @@ func (f *fanOut) each(do func(*branch)) {
 
 // send fails only for a malformed frame.
 func (f *fanOut) send(frame []byte) (err error) {
+	if f.index, err = store.IndexFrame(frame); err != nil {
+		return err
+	}
+	var packedFor ident.SlotSet // Relays all take every slot, so one packing serves them.
 	for _, b := range f.branches {
-		selected := frame
-		if b.err == nil && b.slots != ident.AllSlots() {
-			if f.selected, err = store.SelectRows(f.selected[:0], frame, &b.slots); err != nil {
-				return err
+		b.step(func() error {
+			if b.slots != packedFor {
+				f.selected, packedFor = f.index.Select(f.selected[:0], &b.slots), b.slots
+				f.packed.Set(f.selected)
 			}
-			selected = f.selected
-		}
-		b.step(func() error { return b.stream.Send(selected) })
+			_, err := b.stream.SendPacked(&f.packed)
+			return err
+		})
 	}
 	return nil
 }

@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/ident"
-	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/store"
@@ -21,9 +19,6 @@ import (
 )
 
 const (
-	unstageMethod  = "bulk.unstage"
-	unstageTimeout = 2 * time.Second
-
 	// A staging may be proposed at snapshots up to stagingLife after it began, in log time. Nodes keep it
 	// for stagingGrace more, which is far longer than the log accepts a proposal after its snapshot.
 	stagingLife  = 20 * time.Minute
@@ -63,8 +58,8 @@ func (tx *transaction) stage(ctx context.Context) error {
 		return nil
 	}
 	failures := map[string]int{}
-	for range stageRounds {
-		relays := s.chooseRelays(failures)
+	for round := range stageRounds {
+		relays := s.chooseRelays(failures, round == stageRounds-1)
 		if len(relays) == 0 {
 			break
 		}
@@ -85,32 +80,76 @@ func (tx *transaction) stage(ctx context.Context) error {
 }
 
 // chooseRelays returns an order for each region that has nodes left to reach.
-func (s *staging) chooseRelays(failures map[string]int) (orders []order) {
+//
+// A region's first dealing goes down a tree of cells, where a relay that fails takes others with it. So those
+// left over are dealt to directly, by a node that has just shown that it works, and so is everyone in the
+// last round. That node stages its share again, which changes nothing.
+func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []order) {
 	for _, region := range s.routes.Placement.Regions() {
-		o := order{ID: s.id, Expires: s.deadline + tuple.Time(stagingGrace.Microseconds())}
-		for _, m := range region.Members {
-			slots := s.routes.Placement.Slots(m.Name)
-			if _, staged := s.holders[m.Name]; !staged && failures[m.Name] < chancesToFail && m.State != placement.Failed && slots.Len() > 0 {
-				o.Targets = append(o.Targets, target{Name: m.Name, Addr: m.Addr, Slots: slots})
+		var left, proven []*placement.Member
+		for _, m := range s.byTrust(region, failures) {
+			if _, staged := s.holders[m.Name]; staged && failures[m.Name] == 0 {
+				proven = append(proven, m)
+			} else if !staged && failures[m.Name] < chancesToFail && m.State != placement.Failed {
+				left = append(left, m)
 			}
 		}
-		rand.Shuffle(len(o.Targets), func(i, j int) { o.Targets[i], o.Targets[j] = o.Targets[j], o.Targets[i] })
-		rank := func(t target) int {
-			if t.Name == s.routes.Self.Name {
-				return 2*failures[t.Name] - 1
-			}
-			return 2 * failures[t.Name]
-		}
-		if slices.SortStableFunc(o.Targets, func(a, b target) int { return cmp.Compare(rank(a), rank(b)) }); len(o.Targets) > 0 {
-			orders = append(orders, o)
+		targets := s.targets(left, len(proven) == 0 && !last)
+		if len(targets) > 0 {
+			targets = append(s.targets(proven[:min(1, len(proven))], false), targets...)
+			orders = append(orders, order{ID: s.id, Expires: s.deadline + tuple.Time(stagingGrace.Microseconds()), Targets: targets})
 		}
 	}
 	return orders
 }
 
+// targets returns those of the members that keep any slots.
+func (s *staging) targets(members []*placement.Member, grouped bool) (targets []target) {
+	for _, m := range members {
+		t := target{Name: m.Name, Addr: m.Addr, Slots: s.routes.Placement.Slots(m.Name)}
+		if grouped {
+			t.Group = m.Cell
+		}
+		if !t.Slots.Empty() {
+			targets = append(targets, t)
+		}
+	}
+	return targets
+}
+
+// byTrust returns a region's members cell by cell. Cells and members that have failed come last, and the rest
+// in random order, so that the work of relaying falls on different nodes each time.
+func (s *staging) byTrust(region *placement.Region, failures map[string]int) []*placement.Member {
+	rank := func(m *placement.Member) int {
+		if m.Name == s.routes.Self.Name && len(region.Cells) == 1 {
+			return -1 // To deal one copy costs this node no more than to send it.
+		}
+		return failures[m.Name]
+	}
+	cellRank := func(members []*placement.Member) (sum int) {
+		for _, m := range members {
+			sum += rank(m)
+		}
+		return sum
+	}
+	var cells [][]*placement.Member
+	for _, cell := range region.Cells {
+		cells = append(cells, shuffledBy(cell.Members, rank))
+	}
+	return slices.Concat(shuffledBy(cells, cellRank)...)
+}
+
+// shuffledBy returns the items by rising rank, and otherwise in random order.
+func shuffledBy[T any](items []T, rank func(T) int) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	slices.SortStableFunc(items, func(a, b T) int { return cmp.Compare(rank(a), rank(b)) })
+	return items
+}
+
 // deal makes one pass over the spool, and notes who has staged their share and who has failed to.
 func (tx *transaction) deal(ctx context.Context, orders []order, failures map[string]int) error {
-	out := openFanOut(ctx, tx.Endpoint, orders, coordinatorPatience)
+	out := openFanOut(ctx, tx.Endpoint, orders)
 	defer out.close()
 	if err := tx.spool.Send(ctx, out.send); err != nil {
 		return err
@@ -149,23 +188,4 @@ func (s *staging) checkDurable() error {
 		return fmt.Errorf("some relationships could be stored in only %d of the %d regions, and a majority is needed", fewest, len(regions))
 	}
 	return nil
-}
-
-// unstage frees the disk space of a staging that will not be committed. What it misses expires.
-func (tx *transaction) unstage(ctx context.Context) {
-	s := tx.staging
-	if tx.staging = nil; s == nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unstageTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for name := range s.holders {
-		calls.Go(func() {
-			if _, err := mesh.Call[store.ImportID, struct{}](ctx, tx.Endpoint, s.routes.Placement.Member(name).Addr, unstageMethod, s.id); err != nil {
-				tx.Logger.Debug("import: a share is left to expire", "node", name, "error", err)
-			}
-		})
-	}
-	calls.Wait()
 }

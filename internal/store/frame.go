@@ -19,19 +19,22 @@ const (
 	frameRows byte = iota
 	frameEnd
 
-	frameBytes = 256 << 10
+	// An export runs beside checks, so each of its frames takes either end a fraction of a millisecond.
+	importFrameBytes = 256 << 10
+	exportFrameBytes = 32 << 10
 )
 
 var errBadTransfer = errors.New("the transfer from another node is malformed or cut short")
 
 type frameWriter struct {
 	frame []byte
+	limit int
 	send  func([]byte) error
 	err   error
 }
 
-func (s *Store) newFrameWriter(ctx context.Context, send func([]byte) error) *frameWriter {
-	return &frameWriter{frame: []byte{format, frameRows}, send: func(frame []byte) error {
+func (s *Store) newFrameWriter(ctx context.Context, limit int, send func([]byte) error) *frameWriter {
+	return &frameWriter{frame: []byte{format, frameRows}, limit: limit, send: func(frame []byte) error {
 		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
 			return err
 		}
@@ -40,7 +43,7 @@ func (s *Store) newFrameWriter(ctx context.Context, send func([]byte) error) *fr
 }
 
 func (w *frameWriter) add(key, value []byte) {
-	if w.frame = appendRow(w.frame, key, value); len(w.frame) >= frameBytes {
+	if w.frame = appendRow(w.frame, key, value); len(w.frame) >= w.limit {
 		w.flush()
 	}
 }
@@ -59,23 +62,47 @@ func (w *frameWriter) finish(span Span) error {
 	return w.send(binary.AppendUvarint(binary.AppendUvarint([]byte{format, frameEnd}, uint64(span.Oldest)), uint64(span.Applied)))
 }
 
-// SelectRows appends to b the frame with only the rows of the slots left in it.
-func SelectRows(b, frame []byte, slots *ident.SlotSet) ([]byte, error) {
+// SlotRuns is a frame, indexed so that cutting it to a set of slots costs little more than a copy.
+type SlotRuns struct {
+	// head is what every cut starts with: all of a frame that has no rows.
+	head []byte
+	runs []slotRun
+}
+
+type slotRun struct {
+	slot ident.Slot
+	rows []byte
+}
+
+// IndexFrame finds the runs of rows that share a slot. The result refers to the frame.
+func IndexFrame(frame []byte) (SlotRuns, error) {
 	if len(frame) < 2 || frame[1] != frameRows {
-		return append(b, frame...), nil
+		return SlotRuns{head: frame}, nil
 	}
-	b = append(b, frame[:2]...)
+	index := SlotRuns{head: frame[:2]}
 	for rows := frame[2:]; len(rows) > 0; {
 		key, _, rest, ok := cutRow(rows)
 		if !ok || !isRow(key) {
-			return nil, errBadTransfer
+			return SlotRuns{}, errBadTransfer
 		}
-		if slots.Has(anchorOf(key).Slot()) {
-			b = append(b, rows[:len(rows)-len(rest)]...)
+		if slot := anchorOf(key).Slot(); len(index.runs) == 0 || index.runs[len(index.runs)-1].slot != slot {
+			index.runs = append(index.runs, slotRun{slot: slot, rows: rows[:0]})
 		}
-		rows = rest
+		run := &index.runs[len(index.runs)-1]
+		run.rows, rows = run.rows[:len(run.rows)+len(rows)-len(rest)], rest
 	}
-	return b, nil
+	return index, nil
+}
+
+// Select appends to b the frame with only the rows of the slots left in it.
+func (f SlotRuns) Select(b []byte, slots *ident.SlotSet) []byte {
+	b = append(b, f.head...)
+	for _, run := range f.runs {
+		if slots.Has(run.slot) {
+			b = append(b, run.rows...)
+		}
+	}
+	return b
 }
 
 func appendRow(b, key, value []byte) []byte {

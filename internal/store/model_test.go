@@ -63,7 +63,7 @@ func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
 		}
 	}
 	var frames pipe
-	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must(SelectRows(nil, frame, &share.Slots))) })
+	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must(IndexFrame(frame)).Select(nil, &share.Slots)) })
 	if err != nil {
 		return err
 	}

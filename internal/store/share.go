@@ -47,7 +47,7 @@ func (e *MissingShareError) Error() string {
 
 var errNotStaged = errors.New("this node has no such share of the import")
 
-// Stage durably stores the share from the frames of Spool.Send, cut to its slots by SelectRows.
+// Stage durably stores the share from the frames of Spool.Send, cut to its slots by SlotRuns.
 // No read sees it until its Import record is applied.
 func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) (err error) {
 	if err := s.enter(); err != nil {

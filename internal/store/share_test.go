@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
@@ -94,7 +95,9 @@ func FuzzIngest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		s, all := newStore(t, vfs.NewMem()), ident.AllSlots()
 		frames := func() func() ([]byte, error) { return (&pipe{frame, rows[1]}).recv }
-		_, _ = SelectRows(nil, frame, &all)
+		if index, err := IndexFrame(frame); err == nil && !bytes.Equal(index.Select(nil, &all), frame) {
+			t.Fatal("cutting a frame to every slot changed it")
+		}
 		_, _ = s.Ingest(t.Context(), all, frames())
 		_, _ = s.IngestTimeline(t.Context(), frames())
 		_ = s.Stage(t.Context(), Share{Slots: all}, frames())

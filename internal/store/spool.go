@@ -113,10 +113,10 @@ func (p *Spool) read(upper []byte, visit func(Position, []byte) error) error {
 	})
 }
 
-// Send sends everything added, as frames for SelectRows and Stage. It stops with a *RepeatError if a
+// Send sends everything added, as frames for IndexFrame and Stage. It stops with a *RepeatError if a
 // relationship was added twice. It may be called again, and send must not keep a frame.
 func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
-	w := p.store.newFrameWriter(ctx, send)
+	w := p.store.newFrameWriter(ctx, importFrameBytes, send)
 	var previous []byte
 	err := p.read(nil, func(position Position, value []byte) error {
 		if bytes.Equal(position, previous) {

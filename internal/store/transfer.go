@@ -47,7 +47,7 @@ func (s *Store) export(ctx context.Context, lower, upper []byte, send func([]byt
 		return Span{}, err
 	}
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
-	w := s.newFrameWriter(ctx, send)
+	w := s.newFrameWriter(ctx, exportFrameBytes, send)
 	c.seek(lower)
 	fill(c, w)
 	if err := c.close(); err != nil {
@@ -75,7 +75,7 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 		if position, v := splitVersion(key); v.isTag() || !isSound(position, value, &slots) {
 			return errBadTransfer
 		}
-		return tables.add(key, value)
+		return tables.addToColumn(key, value)
 	})
 	if err := cmp.Or(err, tables.finish()); err != nil {
 		return Span{}, err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/testcluster"
 	"quillhouse.example/pemba/internal/tuple"
 	"quillhouse.example/pemba/internal/wire"
@@ -173,6 +174,37 @@ func TestAnImportNeedsAMajorityOfRegionsAndReachesTheRestLater(t *testing.T) {
 		for _, node := range cluster.Nodes[1:] {
 			cluster.AwaitServing()
 			wantImported(t, node.Client(), "", largeImport)
+		}
+	})
+}
+
+func TestADeadCellCostsNoOtherNodeItsShare(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 1, Nodes: 12, Cells: 6}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		routes := map[*testcluster.Process]*replica.Routes{}
+		for _, node := range cluster.Nodes {
+			if r := node.Node.Replica.Routes(); r.Self.Cell == 3 {
+				node.Stop()
+			} else {
+				routes[node] = r
+			}
+		}
+		// The dead cell has another place in each import's tree.
+		for i := range 5 {
+			if got := sendImport(t.Context(), t, c, fmt.Sprint("i", i, "-"), largeImport).commit(); got != codes.OK {
+				t.Fatal(got)
+			}
+		}
+		if got := sendImport(t.Context(), t, c, "i0-", largeImport).commit(); got != codes.AlreadyExists {
+			t.Fatal(got)
+		}
+		wantImported(t, c, "", 5*largeImport)
+		for node, before := range routes {
+			cluster.Await("stagings to be removed", func() bool { return len(stagings(t, node)) == 0 })
+			if node.Node.Replica.Routes() != before {
+				t.Errorf("%s had to copy its slots again", before.Self.Name)
+			}
 		}
 	})
 }
