@@ -1,14 +1,11 @@
 package meter
 
 import (
-	"context"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 )
-
-const loadWindow = time.Second
 
 // Load is what a node did in one recent second.
 type Load struct {
@@ -20,7 +17,7 @@ type Load struct {
 	P99Millis float64 `json:"p99_ms"`
 }
 
-// Load returns the load in the last whole window. It is zero unless the meter is Run.
+// Load returns the load between the last two samples, or zero before there are two.
 func (m *Meter) Load() Load {
 	if last := m.load.Load(); last != nil {
 		return *last
@@ -28,20 +25,13 @@ func (m *Meter) Load() Load {
 	return Load{}
 }
 
-// Run keeps Load current until ctx ends.
-func (m *Meter) Run(ctx context.Context) {
-	ticker := time.NewTicker(loadWindow)
-	defer ticker.Stop()
-	for before, since := m.Totals(), time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		after, now := m.Totals(), time.Now()
-		m.load.Store(new(loadBetween(before, after, now.Sub(since))))
-		before, since = after, now
+// Sample brings Load up to date. One goroutine should call it about once a second.
+func (m *Meter) Sample() {
+	totals, now := m.Totals(), time.Now()
+	if !m.sampledAt.IsZero() {
+		m.load.Store(new(loadBetween(m.sampled, totals, now.Sub(m.sampledAt))))
 	}
+	m.sampled, m.sampledAt = totals, now
 }
 
 func loadBetween(before, after Totals, elapsed time.Duration) Load {

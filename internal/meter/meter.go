@@ -27,6 +27,9 @@ var Bounds = [...]time.Duration{
 type Meter struct {
 	byRounds [ManyRounds + 1]atomic.Uint64
 	load     atomic.Pointer[Load]
+	// Only Sample uses these.
+	sampled   Totals
+	sampledAt time.Time
 
 	mu      sync.Mutex // guards methods
 	methods map[string]*Method

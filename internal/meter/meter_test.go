@@ -11,8 +11,7 @@ import (
 func TestLoadDescribesTheLastSecondAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m Meter
-		go m.Run(t.Context())
-		synctest.Wait()
+		m.Sample()
 		checks, writes := m.Method("/service/CheckPermission"), m.Method("/service/WriteRelationships")
 		for range 98 {
 			checks.Observe(codes.OK, 70*time.Microsecond)
@@ -23,12 +22,14 @@ func TestLoadDescribesTheLastSecondAlone(t *testing.T) {
 		checks.Observe(codes.DeadlineExceeded, 9*time.Millisecond)
 		writes.Observe(codes.OK, time.Minute)
 
-		time.Sleep(loadWindow + time.Millisecond)
+		time.Sleep(time.Second)
+		m.Sample()
 		got := m.Load()
 		if got.ChecksPerSecond != 98 || got.WritesPerSecond != 1 || got.RefusalsPerSecond != 2 || got.P99Millis <= 5 || got.P99Millis > 10 {
 			t.Errorf("the busy second gave %+v", got)
 		}
-		time.Sleep(loadWindow)
+		time.Sleep(time.Second)
+		m.Sample()
 		if got := m.Load(); got != (Load{}) {
 			t.Errorf("the idle second gave %+v", got)
 		}

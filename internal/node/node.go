@@ -92,11 +92,12 @@ func (n *Node) assemble(c Config) error {
 	n.closeAtEnd(n.Feed.Close)
 
 	n.Meter = new(meter.Meter)
+	n.Meter.Sample()
 	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
 	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, ColumnBlocks: c.ColumnBlocks,
-		History: c.History, Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
+		History: c.History, Endpoint: endpoint, Log: n.Feed, Busy: n.isBusy, Logger: c.Logger,
 	})
 	if err != nil {
 		return err
@@ -117,6 +118,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
+		Warming:   func() bool { return n.Engine.Stats().Warming },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
@@ -127,16 +129,22 @@ func (n *Node) assemble(c Config) error {
 	n.run(n.Replica.Run)
 	n.run(n.Steward.Run)
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
-	n.parts.Go(func() { n.logServing(c.Logger) })
-	n.parts.Go(func() { n.Meter.Run(n.ctx) })
-	n.parts.Go(n.paceCompactions)
+	n.parts.Go(func() { n.tend(c.Logger) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
 }
 
-// logServing notes when the node starts and ceases to answer. Freshness lapses without any event, so it polls.
-func (n *Node) logServing(log *slog.Logger) {
+// busyChecksPerSecond is the load above which compactions and copies of slots give way to checks.
+const busyChecksPerSecond = 50
+
+func (n *Node) isBusy() bool { return n.Meter.Load().ChecksPerSecond > busyChecksPerSecond }
+
+// tend does what the node does once a second, on one timer, since waking costs more than the work.
+// Freshness lapses without any event, so it polls.
+func (n *Node) tend(log *slog.Logger) {
 	for was := false; pause.For(n.ctx, time.Second); {
+		n.Meter.Sample()
+		n.Replica.Store().GiveWay(n.isBusy())
 		switch is := n.Replica.Ready(); {
 		case is && !was:
 			was = true
@@ -145,15 +153,6 @@ func (n *Node) logServing(log *slog.Logger) {
 			was = false
 			log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
 		}
-	}
-}
-
-// busyChecksPerSecond is the load above which compactions give way to checks.
-const busyChecksPerSecond = 2000
-
-func (n *Node) paceCompactions() {
-	for pause.For(n.ctx, time.Second/2) {
-		n.Replica.Store().GiveWay(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -90,40 +91,48 @@ func (r *Replica) Enrolled(ctx context.Context) (enrolled bool, err error) {
 	return enrolled, err
 }
 
-// remove empties the given slots and every partial one. No fill may be in progress.
-func (d *disk) remove(ctx context.Context, slots ident.SlotSet) error {
-	var partial ident.SlotSet
+// tidy empties the given slots and every partial one. No fill may be in progress.
+func (d *disk) tidy(ctx context.Context, slots ident.SlotSet) error {
 	err := d.inTurn(ctx, func() error {
-		if partial = d.held.Partial.Union(slots); partial.Empty() {
-			return nil
-		}
-		return d.withdraw(partial)
+		slots = slots.Union(d.held.Partial)
+		return nil
 	})
-	if err != nil || partial.Empty() {
+	if err != nil || slots.Empty() {
 		return err
 	}
-	if err := d.store.Drop(partial); err != nil {
+	return d.remove(ctx, slots)
+}
+
+// remove empties the slots, which no fill may be writing to.
+func (d *disk) remove(ctx context.Context, slots ident.SlotSet) error {
+	if err := d.inTurn(ctx, func() error { return d.withdraw(slots) }); err != nil {
+		return err
+	}
+	if err := d.store.Drop(slots); err != nil {
 		return err
 	}
 	return d.inTurn(ctx, func() error {
-		d.held.Partial = d.held.Partial.Minus(partial)
+		d.held.Partial = d.held.Partial.Minus(slots)
 		return d.save()
 	})
 }
 
-// startFill writes every later record to the slots, which must be empty.
+// startFill writes every later record to the slots, which must be empty. Fills of other slots may be in progress.
 func (d *disk) startFill(ctx context.Context, slots ident.SlotSet) error {
 	return d.inTurn(ctx, func() error {
-		d.held.Partial, d.filling = d.held.Partial.Union(slots), slots
+		if !d.held.Partial.Intersect(slots).Empty() {
+			return errors.New("an earlier copy of the slots has not been removed")
+		}
+		d.held.Partial, d.filling = d.held.Partial.Union(slots), d.filling.Union(slots)
 		return d.save()
 	})
 }
 
-// finishFill serves the slots being filled, except those that have missed a record since startFill.
-func (d *disk) finishFill(ctx context.Context) error {
+// finishFill serves the slots, except those that have missed a record since startFill.
+func (d *disk) finishFill(ctx context.Context, slots ident.SlotSet) error {
 	return d.inTurn(ctx, func() error {
-		d.held.Whole, d.held.Partial = d.held.Whole.Union(d.filling), d.held.Partial.Minus(d.filling)
-		d.filling = ident.SlotSet{}
+		filled := d.filling.Intersect(slots)
+		d.held.Whole, d.held.Partial, d.filling = d.held.Whole.Union(filled), d.held.Partial.Minus(filled), d.filling.Minus(filled)
 		return d.save()
 	})
 }

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/pause"
@@ -68,7 +70,7 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	if dropSurplus {
 		surplus = routes.served.Minus(wanted)
 	}
-	if err := r.disk.remove(ctx, surplus); err != nil {
+	if err := r.disk.tidy(ctx, surplus); err != nil {
 		return err
 	}
 	timelineErr := r.fillTimeline(ctx, routes)
@@ -85,53 +87,113 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSet) error {
 	started, total := time.Now(), missing.Len()
 	r.logger.Info("copying slots", "slots", total)
-	var firstErr error
-	for _, table := range routes.allTables() {
-		shares := table.Split(missing)
-		delete(shares, routes.Self)
-		// In random order, so that nodes that fill together do not all start with one peer.
-		peers := slices.Collect(maps.Keys(shares))
-		rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-		for _, peer := range peers {
-			for batch := range slices.Chunk(slices.Collect(shares[peer].All()), fillBatch) {
-				if ctx.Err() != nil || r.Routes().Placement != routes.Placement {
-					return nil
-				}
-				copied, err := r.fillFrom(ctx, peer, batch)
-				if err != nil {
-					firstErr = cmp.Or(firstErr, fmt.Errorf("%s: %w", peer.Name, err))
-					break
-				}
-				missing = missing.Minus(copied)
+	f := &filling{Replica: r, routes: routes, missing: missing, tried: map[*placement.Member]ident.SlotSet{}}
+	for _, tables := range routes.copyTables() {
+		for {
+			sources := chooseSources(tables, f.missing, f.mayAsk)
+			if len(sources) == 0 {
+				break
+			}
+			if f.copyFrom(ctx, sources); f.missing.Empty() {
+				r.logger.Info("copied slots", "slots", total, "took", time.Since(started).Round(time.Millisecond))
+				return nil
+			}
+			if ctx.Err() != nil || r.Routes().Placement != routes.Placement {
+				return nil
 			}
 		}
-		if missing.Empty() {
-			r.logger.Info("copied slots", "slots", total, "took", time.Since(started).Round(time.Millisecond))
+	}
+	return errors.Join(fmt.Errorf("no node could send %d of its slots", f.missing.Len()), f.firstErr)
+}
+
+// filling is the state of one call of fill.
+type filling struct {
+	*Replica
+	routes *Routes
+
+	mu       sync.Mutex // guards the fields below while copyFrom runs
+	missing  ident.SlotSet
+	tried    map[*placement.Member]ident.SlotSet
+	firstErr error
+}
+
+func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
+	tried := f.tried[peer]
+	return peer != f.routes.Self && !tried.Has(slot)
+}
+
+// copyFrom copies from several machines at once, and from one node at a time on each.
+func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
+	gentle := gentleRate(min(len(sources), maxSources), nodesOnMachine(f.routes))
+	var machines errgroup.Group
+	machines.SetLimit(maxSources)
+	for _, onMachine := range sources {
+		machines.Go(func() error {
+			for _, s := range onMachine {
+				f.copyShare(ctx, s, gentle)
+			}
 			return nil
+		})
+	}
+	_ = machines.Wait() // Failures are in firstErr.
+}
+
+func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
+	wanted := f.routes.Placement.Slots(f.routes.Self.Name)
+	for batch := range slices.Chunk(slices.Collect(s.slots.All()), fillBatch) {
+		if ctx.Err() != nil || f.Routes().Placement.Slots(f.routes.Self.Name) != wanted {
+			return
+		}
+		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
+		for _, slot := range batch {
+			request.Slots.Add(slot)
+		}
+		copied, err := f.fillFrom(ctx, s.peer, request)
+		f.mu.Lock()
+		if err == nil {
+			f.missing, f.tried[s.peer] = f.missing.Minus(copied), f.tried[s.peer].Union(request.Slots)
+		} else {
+			f.firstErr, f.tried[s.peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", s.peer.Name, err)), ident.AllSlots()
+		}
+		f.mu.Unlock()
+		if err != nil {
+			return
 		}
 	}
-	return errors.Join(fmt.Errorf("no node could send %d of its slots", missing.Len()), firstErr)
 }
 
 // fillFrom copies as many of the slots as the peer serves, and returns those.
-func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, batch []ident.Slot) (offered ident.SlotSet, _ error) {
-	var wanted ident.SlotSet
-	for _, slot := range batch {
-		wanted.Add(slot)
-	}
-	err := r.fetch(ctx, peer, exportRequest{Slots: wanted}, func(offer exportOffer, start startTransfer) error {
-		if offered = offer.Slots.Intersect(wanted); offered.Empty() {
+func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request exportRequest) (offered ident.SlotSet, _ error) {
+	err := r.fetch(ctx, peer, request, func(offer exportOffer, start startTransfer) error {
+		if offered = offer.Slots.Intersect(request.Slots); offered.Empty() {
 			return nil
 		}
 		if err := r.disk.startFill(ctx, offered); err != nil {
 			return err
 		}
-		if err := start(func(recv receiver) (store.Span, error) { return r.store.Ingest(ctx, offered, recv) }); err != nil {
+		ingest := func(recv receiver) (store.Span, error) {
+			return r.store.Ingest(ctx, offered, r.whileWanted(offered, recv))
+		}
+		if err := start(ingest); err != nil {
 			return errors.Join(err, r.disk.remove(ctx, offered))
 		}
-		return r.disk.finishFill(ctx)
+		return r.disk.finishFill(ctx, offered)
 	})
 	return offered, err
+}
+
+// whileWanted ends a transfer once most of its slots are no longer meant for this node, as happens to the
+// first node of a new cell when the others join.
+func (r *Replica) whileWanted(slots ident.SlotSet, recv receiver) receiver {
+	var judged *placement.Placement
+	return func() ([]byte, error) {
+		if p := r.Routes().Placement; p != judged {
+			if judged = p; 2*slots.Intersect(p.Slots(r.config.Self.Name)).Len() < slots.Len() {
+				return nil, errors.New("the slots are now meant for other nodes")
+			}
+		}
+		return recv()
+	}
 }
 
 // fillTimeline copies the times and schemas of the revisions from before this disk started, if it lacks them.
@@ -140,7 +202,7 @@ func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
 		return nil
 	}
 	err := errors.New("there is no other node")
-	for _, table := range routes.allTables() {
+	for _, table := range slices.Concat(routes.copyTables()...) {
 		peer := table.Owner(ident.Slot(rand.IntN(ident.Slots)))
 		if peer == routes.Self {
 			continue

@@ -19,7 +19,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"quillhouse.example/pemba/internal/change"
 	"quillhouse.example/pemba/internal/ident"
@@ -56,7 +55,9 @@ type Config struct {
 	History  time.Duration
 	Endpoint *mesh.Endpoint
 	Log      Log
-	Logger   *slog.Logger
+	// Busy reports whether the node is answering checks, which copying must not disturb. Nil means never.
+	Busy   func() bool
+	Logger *slog.Logger
 }
 
 // Replica is one node's copy.
@@ -72,23 +73,25 @@ type Replica struct {
 	newHead signal
 	router  router
 
-	observers observers
-	schemas   schemaCache
-	disk      *disk
-	history   history
-	suspects  suspects
-	// exportRate limits what this node sends to all the nodes that copy slots from it.
-	exportRate *rate.Limiter
+	observers    observers
+	schemas      schemaCache
+	disk         *disk
+	history      history
+	suspects     suspects
+	exportLimits exportLimits
 }
 
 // Open opens the node's disk and starts to answer other nodes. Nothing can be read until Run has reached the log.
 func Open(config Config) (*Replica, error) {
 	config.History = cmp.Or(config.History, DefaultHistory)
+	if config.Busy == nil {
+		config.Busy = func() bool { return false }
+	}
 	r := &Replica{
-		config:     config,
-		log:        config.Log,
-		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		exportRate: rate.NewLimiter(exportBytesPerSecond, exportBurstBytes),
+		config:       config,
+		log:          config.Log,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		exportLimits: newExportLimits(),
 	}
 	r.head.Store(&Snapshot{})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))

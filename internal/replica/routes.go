@@ -107,12 +107,6 @@ func (r *Routes) remoteTables(limit int) []*placement.Table {
 	return slices.Concat(ranks...)
 }
 
-// allTables returns the table of every filled cell in the cluster, nearest first.
-func (r *Routes) allTables() []*placement.Table {
-	all := len(r.Placement.Members())
-	return append(nearestTables(r.Placement.Region(r.Self.Region), r.Self.Cell, all), r.remoteTables(all)...)
-}
-
 // Region returns the members of this node's region, ordered by cell and name.
 func (r *Routes) Region() []*placement.Member {
 	if r.Placement == nil || r.Placement.Region(r.Self.Region) == nil {

@@ -17,8 +17,6 @@ import (
 const exportService = "replica.export"
 
 const (
-	exportBytesPerSecond = 48 << 20
-	exportBurstBytes     = 512 << 10
 	// connectTimeout is how long a receiver waits to learn whether a peer is there.
 	connectTimeout = 2 * time.Second
 	// stallTimeout ends a transfer from a peer that is alive but sends nothing, as with a hung disk.
@@ -28,9 +26,15 @@ const (
 type exportRequest struct {
 	Slots    ident.SlotSet
 	Timeline bool
+	// GentleRate is the bytes a second to keep to while either end is busy. Busy says that the receiver is.
+	GentleRate int
+	Busy       bool
 }
 
-type exportOffer exportRequest
+type exportOffer struct {
+	Slots    ident.SlotSet
+	Timeline bool
+}
 
 type receiver = func() ([]byte, error)
 
@@ -93,15 +97,19 @@ func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
 	if err := r.AwaitDisk(ctx, through); err != nil {
 		return err
 	}
+	pace := r.exportLimits.forTransfer(request, r.config.Busy)
+	var packed mesh.Packed
 	// The last frame completes the copy, so no frame may follow a break in serving.
 	sendFrame := func(frame []byte) error {
 		if !r.router.keptAll(routes, offer.Slots) {
 			return ErrNotServed
 		}
-		if err := r.exportRate.WaitN(ctx, min(len(frame), exportBurstBytes)); err != nil {
+		packed.Set(frame)
+		sentBytes, err := stream.SendPacked(&packed)
+		if err != nil {
 			return err
 		}
-		return stream.Send(frame)
+		return pace(ctx, sentBytes)
 	}
 	var err error
 	if offer.Timeline {

@@ -53,6 +53,10 @@ func symptoms() []symptom {
 			func(n Node) bool { return n.RefusalsPerSecond > 0 },
 			"Refusing some calls. If that lasts, the region needs more nodes",
 		},
+		{
+			func(n Node) bool { return n.Warming },
+			"Still reading relationships into memory, so checks are slower there. Nothing needs doing",
+		},
 	}
 }
 
@@ -152,6 +156,8 @@ func (n Node) condition() string {
 		return "refusing"
 	case n.MissingSlots > 0:
 		return "copying"
+	case n.Warming:
+		return "warming"
 	default:
 		return n.State
 	}

@@ -46,6 +46,7 @@ func TestDiagnose(t *testing.T) {
 				region.Voter.Serving, region.Voter.Problem = false, "voter "+region.Voter.Name+" has restarted"
 			}
 		}, []string{"losing one more", "d-log, e-log: Not voting, as the voter has restarted"}},
+		"warming":     {func(r *Report) { r.Regions[1].Nodes[2].Warming = true }, []string{"b-3: Still reading"}},
 		"an election": {func(r *Report) { r.Leader = "" }, []string{"no leader"}},
 		"many nodes":  {loseNodes(7), []string{"b-5 and 2 more: No answer"}},
 		"a region":    {loseNodes(8), []string{"No node of b"}},

@@ -87,7 +87,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 func nodeOf(n steward.NodeStatus) Node {
 	node := Node{
 		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
-		Reachable: n.Alive, Fresh: n.Fresh, Revision: uint64(n.Head), LagMillis: n.Lag.Milliseconds(),
+		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), LagMillis: n.Lag.Milliseconds(),
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
 	}
 	node.Condition = node.condition()

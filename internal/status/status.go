@@ -48,7 +48,9 @@ type Node struct {
 	Condition string `json:"condition"`
 	Reachable bool   `json:"reachable"`
 	// Fresh says that it can prove its data recent enough to answer checks.
-	Fresh     bool   `json:"fresh"`
+	Fresh bool `json:"fresh"`
+	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
+	Warming   bool   `json:"warming"`
 	Revision  uint64 `json:"revision"`
 	LagMillis int64  `json:"lag_ms"`
 	// Slots counts those that it serves, and MissingSlots those that it has yet to copy.

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/meter"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
@@ -19,6 +20,8 @@ const (
 	statusMethod = "steward.status"
 	// contacts is how many of another region's nodes are tried before it is called unreachable.
 	contacts = 8
+	// headStart is how long the first of them is given alone. It covers a new connection across the world.
+	headStart = 750 * time.Millisecond
 )
 
 // Status is the state of every node, as one node could find it out.
@@ -46,7 +49,9 @@ type NodeStatus struct {
 	Member placement.Member
 	Alive  bool
 	// Fresh says that the node can prove its data recent enough to answer checks.
-	Fresh         bool
+	Fresh bool
+	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
+	Warming       bool
 	Head, Durable tuple.Revision
 	// Lag is how far, in the log's time, the node is behind the node that surveyed its region.
 	Lag time.Duration
@@ -96,6 +101,7 @@ func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, regi
 }
 
 // contact returns the first fresh node to answer from among a few of the region's, or else any that answers.
+// It prefers the region's first steward, because any other would have to connect to all its nodes as well.
 func (s *Steward) contact(ctx context.Context, region *placement.Region) (contact *placement.Member) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
@@ -106,10 +112,17 @@ func (s *Steward) contact(ctx context.Context, region *placement.Region) (contac
 		report *report
 	}
 	n := min(contacts, len(region.Members))
+	firstAsked, askOthers := context.WithCancel(ctx)
+	defer askOthers()
 	answers := make(chan answer, n)
 	for i := range n {
 		m := region.Members[i*len(region.Members)/n]
-		asking.Go(func() { answers <- answer{m, s.ask(ctx, m, nil)} })
+		asking.Go(func() {
+			if i > 0 {
+				pause.For(firstAsked, headStart)
+			}
+			answers <- answer{m, s.ask(ctx, m, nil)}
+		})
 	}
 	for range n {
 		if a := <-answers; a.report != nil {
@@ -117,6 +130,7 @@ func (s *Steward) contact(ctx context.Context, region *placement.Region) (contac
 				break
 			}
 		}
+		askOthers()
 	}
 	return contact
 }
@@ -140,7 +154,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 		node := NodeStatus{Member: *m}
 		if r := survey.reports[m.Name]; r != nil {
 			node = NodeStatus{
-				Member: *m, Alive: true, Fresh: r.Fresh, Head: r.Head, Durable: r.Durable,
+				Member: *m, Alive: true, Fresh: r.Fresh, Warming: r.Warming, Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
 			}

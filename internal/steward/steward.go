@@ -51,6 +51,8 @@ type Config struct {
 	Self placement.Member
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
+	// Warming reports whether it is reading its relationships into memory, for Status.
+	Warming func() bool
 	// DeadAfter and LogTail take their defaults when zero.
 	DeadAfter time.Duration
 	LogTail   time.Duration

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/meter"
+	"quillhouse.example/pemba/internal/pause"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/store"
@@ -18,6 +19,11 @@ import (
 const (
 	reportMethod  = "steward.report"
 	reportTimeout = 1500 * time.Millisecond
+	// A survey asks surveyWave nodes at a time, so that it never takes the processor from checks for long.
+	// In a very large region the waves are larger, so that all start within surveySpread.
+	surveyWave   = 8
+	waveGap      = 10 * time.Millisecond
+	surveySpread = 400 * time.Millisecond
 )
 
 // advice is what a region's steward tells each node as it asks for a report.
@@ -31,6 +37,7 @@ type report struct {
 	Name      string
 	Addr      string
 	Fresh     bool
+	Warming   bool
 	Head      tuple.Revision
 	HeadTime  tuple.Time
 	Placement tuple.Revision
@@ -59,6 +66,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
+		Warming: s.config.Warming(),
 	}, err
 }
 
@@ -90,7 +98,11 @@ func (s *Steward) survey(ctx context.Context, routes *replica.Routes, a *advice)
 	result := &survey{region: routes.Placement.Region(routes.Self.Region), placement: routes.Revision, reports: map[string]*report{}}
 	reports := make([]*report, len(result.region.Members))
 	var asking sync.WaitGroup
+	wave := max(surveyWave, 1+len(reports)/int(surveySpread/waveGap))
 	for i, m := range result.region.Members {
+		if i > 0 && i%wave == 0 {
+			pause.For(ctx, waveGap)
+		}
 		asking.Go(func() { reports[i] = s.ask(ctx, m, a) })
 	}
 	asking.Wait()
