@@ -16,11 +16,13 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	if err := ctx.Err(); err != nil {
 		return reply, err
 	}
-	body, err := encodeBody(request)
+	m, err := messageOf(request)
 	if err != nil {
 		return reply, fmt.Errorf("encode a request for %s: %w", method, err)
 	}
-	if body, err = e.callerOf(addr).call(ctx, method, body); err != nil {
+	m.Method = method
+	body, err := e.callerOf(addr).call(ctx, m)
+	if err != nil {
 		return reply, err
 	}
 	if err := decoding.Unmarshal(body, &reply); err != nil {
@@ -93,8 +95,8 @@ func (c *caller) forget(id uint64) chan *message {
 	return waiter
 }
 
-func (c *caller) call(ctx context.Context, method string, body []byte) ([]byte, error) {
-	request, replied := &message{Method: method, Body: body}, make(chan *message, 1)
+func (c *caller) call(ctx context.Context, request *message) ([]byte, error) {
+	replied := make(chan *message, 1)
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Timeout = max(time.Until(deadline), 1)
 	}
@@ -113,7 +115,7 @@ func (c *caller) call(ctx context.Context, method string, body []byte) ([]byte, 
 			}
 			return reply.Body, nil
 		case <-c.ctx.Done():
-			return nil, fault.Unavailable("%s: %v", method, context.Cause(c.ctx))
+			return nil, fault.Unavailable("%s: %v", request.Method, context.Cause(c.ctx))
 		case <-ctx.Done():
 			c.forget(request.ID)
 			select {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"reflect"
@@ -28,11 +29,29 @@ type message struct {
 	Timeout time.Duration
 	Body    []byte
 	Err     *fault.Error
+
+	linger time.Duration
+}
+
+// Lingerer is a request or a reply that may wait for others to share its frame, and so its packet.
+type Lingerer interface {
+	// Linger returns how long it waits if it is the first in its frame.
+	Linger() time.Duration
+}
+
+// messageOf returns a message whose body is the value.
+func messageOf(value any) (*message, error) {
+	body, err := encodeBody(value)
+	m := &message{Body: body}
+	if l, ok := value.(Lingerer); ok {
+		m.linger = l.Linger()
+	}
+	return m, err
 }
 
 // The options are constants, which the tests show to be valid.
 var (
-	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 	decoding, _ = cbor.DecOptions{
 		MaxArrayElements: math.MaxInt32,
 		MaxMapPairs:      math.MaxInt32,
@@ -60,24 +79,38 @@ func (o outbox) put(ctx context.Context, m *message) {
 	}
 }
 
-// drain sends messages, as many to a frame as are waiting, until the stream ends.
+// drain sends messages until the stream ends.
 func (o outbox) drain(s *Stream) {
-	for {
-		var frame []byte
-		for len(frame) == 0 || len(o) > 0 && len(frame) < batchBytes {
-			select {
-			case m := <-o:
-				encoded, _ := encoding.Marshal(m) // Every field can be encoded.
-				frame = append(frame, encoded...)
-			case <-s.ctx.Done():
-				return
-			}
-		}
-		if s.Send(frame) != nil {
+	var frame bytes.Buffer
+	for o.gather(s.ctx, &frame) {
+		if s.Send(frame.Bytes()) != nil {
 			s.Close()
 			return
 		}
+		if frame.Reset(); frame.Cap() > 2*batchBytes {
+			frame = bytes.Buffer{}
+		}
 	}
+}
+
+// gather fills a frame with the messages that are waiting and, while all of them linger, with those that come.
+// It reports false if the context ends first.
+func (o outbox) gather(ctx context.Context, frame *bytes.Buffer) bool {
+	var lingered <-chan time.Time
+	for hurried := false; frame.Len() < batchBytes && (!hurried || len(o) > 0); {
+		select {
+		case m := <-o:
+			_ = encoding.MarshalToBuffer(m, frame) // Every field can be encoded.
+			if hurried = hurried || m.linger == 0; !hurried && lingered == nil {
+				lingered = time.After(m.linger)
+			}
+		case <-lingered:
+			hurried = true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // receiveMessages hands over each message that arrives, until the stream ends.
