@@ -128,7 +128,7 @@ func (c *core) round() (wait time.Duration) {
 		c.handle(c.raft.Ready())
 	}
 	c.flushDisk()
-	c.flushPeers()
+	c.flushPeers(c.sequencer != nil && wait > 0)
 	return wait
 }
 

@@ -53,7 +53,7 @@ func (c *core) tickElection() {
 // If the leader lives, the next heartbeat undoes this, and one doubter cannot unseat it.
 func (c *core) doubt(p *peer) {
 	if p.doubted = true; p.id == c.leader {
-		c.silentTicks = max(c.silentTicks, forgetTicks-2*heartbeatTicks)
+		c.silentTicks = max(c.silentTicks, campaignTicks-2*heartbeatTicks)
 	}
 }
 
@@ -73,7 +73,7 @@ func (v *Voter) Resign(ctx context.Context) {
 		c.resigned = true
 		if best := c.successor(); best != nil {
 			successor.Store(best)
-			c.raft.TransferLeader(best.id)
+			c.heir = best.id
 		}
 		w.answer(0, nil)
 	})
@@ -131,8 +131,16 @@ func (c *core) yieldLeadership() {
 	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
-		c.outshoneTicks = 0
-		c.raft.TransferLeader(best.id)
+		c.outshoneTicks, c.heir = 0, best.id
+	}
+}
+
+// handOver passes the lead to the heir once every batch is committed and the followers have been told. News
+// of a commit that reached them in the next term would be ignored, and its tokens unusable until the election ended.
+func (c *core) handOver() {
+	if c.heir != raft.None && c.inFlightBytes == 0 {
+		c.raft.TransferLeader(c.heir)
+		c.heir = raft.None
 	}
 }
 

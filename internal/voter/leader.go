@@ -14,8 +14,8 @@ import (
 
 const (
 	// batchInterval is the least time between two entries in a group of voters. Each entry costs a sync on every
-	// voter and a frame to every node, so under load this buys much for the 2 ms that a write waits on average.
-	batchInterval = 4 * time.Millisecond
+	// voter and a frame to every node, so under load this buys much for the 4 ms that a write waits on average.
+	batchInterval = 8 * time.Millisecond
 	// idleInterval is how long the log's time may stand still.
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
@@ -33,6 +33,8 @@ type leading struct {
 	batchedAt, recordedAt time.Time
 	// outshoneTicks counts the ticks for which another voter would have made a better leader.
 	outshoneTicks int
+	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
+	heir uint64
 }
 
 // takeOffice starts resolving requests, once the entry that opened this voter's term is applied.
@@ -53,7 +55,7 @@ func (c *core) enqueue(r request) {
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
 	idle := time.Since(c.recordedAt) >= idleInterval
-	if len(c.queue) == 0 && !idle || c.inFlightBytes > maxInFlightBytes {
+	if len(c.queue) == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None {
 		return 0
 	}
 	if len(c.members.Seats) == 1 {
@@ -132,6 +134,7 @@ func (c *core) logTime() (tuple.Time, bool) {
 func (c *core) tickLeader() {
 	if c.sequencer != nil && c.leads() {
 		c.yieldLeadership()
+		c.handOver()
 		c.completeSwap()
 	}
 }

@@ -72,6 +72,7 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting hello) (*mesh.St
 func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
+	var packed mesh.Packed
 	for {
 		select {
 		case e := <-l.queue:
@@ -80,8 +81,12 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 			if err != nil {
 				return err
 			}
-			if err := stream.Send(frame); err != nil {
+			packed.Set(frame)
+			if _, err := stream.SendPacked(&packed); err != nil {
 				return err
+			}
+			if len(frame) > maxMessageBytes {
+				packed = mesh.Packed{}
 			}
 		case <-stream.Context().Done():
 			return context.Cause(stream.Context())

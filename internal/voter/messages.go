@@ -95,6 +95,7 @@ func (c *core) sendRaft(m *raftpb.Message) {
 	}
 	e := c.envelopeFor(p, l, proto.Size(m))
 	e.messages = append(e.messages, m)
+	e.urgent = e.urgent || m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0
 	if m.GetType() == raftpb.MsgSnap {
 		// A snapshot is one small message. If it is lost, Raft's next probe finds that out.
 		c.raft.ReportSnapshot(p.id, raft.SnapshotFinish)
@@ -104,7 +105,7 @@ func (c *core) sendRaft(m *raftpb.Message) {
 func (c *core) sendRequest(to uint64, r request) {
 	if p := c.peers[to]; p != nil {
 		e := c.envelopeFor(p, p.bulk, r.footprint())
-		e.Requests = append(e.Requests, r)
+		e.Requests, e.urgent = append(e.Requests, r), true
 	}
 }
 
@@ -120,10 +121,13 @@ func (c *core) envelopeFor(p *peer, l *link, size int) *envelope {
 	return l.filling
 }
 
-func (c *core) flushPeers() {
+// flushPeers sends the round's envelopes. If a batch is about to follow, news of commits waits to travel with it.
+func (c *core) flushPeers(batchDue bool) {
 	for _, p := range c.peers {
 		c.flushLink(p, p.control)
-		c.flushLink(p, p.bulk)
+		if e := p.bulk.filling; e != nil && (e.urgent || !batchDue) {
+			c.flushLink(p, p.bulk)
+		}
 	}
 }
 

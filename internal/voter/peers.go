@@ -148,6 +148,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
 		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
+		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(),
 	}
 }
 

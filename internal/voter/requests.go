@@ -16,7 +16,7 @@ const (
 	// maxPendingBytes bounds the requests that a voter holds for its callers, and those that a leader queues.
 	maxPendingBytes = 128 << 20
 	// forwardInterval is the least time between two frames of requests, so that a busy voter batches them.
-	forwardInterval = 2 * time.Millisecond
+	forwardInterval = 4 * time.Millisecond
 	// resendTicks is how long a request or a read goes unanswered before it is sent again.
 	resendTicks = 30
 )

@@ -20,6 +20,8 @@ type Status struct {
 	Recovering bool
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
+	HeadStart time.Duration
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
 }
@@ -46,7 +48,7 @@ func (v *Voter) Status() Status {
 func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
-		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed,
+		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, HeadStart: c.headStart(),
 	}
 	s.Serving = s.Problem == ""
 	for _, seat := range c.roster.Seats {

@@ -49,6 +49,8 @@ type Voter struct {
 	tail   tail
 	status atomic.Pointer[Status]
 	inbox  chan func(*core)
+	// onwardTrip is a time.Duration. See SetOnwardTrip.
+	onwardTrip atomic.Int64
 
 	// running ends when the voter is closed or has failed.
 	running context.Context

@@ -36,6 +36,8 @@ type envelope struct {
 	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
 	messages []*raftpb.Message
 	bytes    int
+	// urgent is set if it holds more than appends with no entries, which only bring news of commits.
+	urgent bool
 }
 
 // incarnation is one run of a voter.
@@ -59,6 +61,8 @@ type report struct {
 	Roster roster
 	Clock  tuple.Time
 	Cost   time.Duration
+	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
+	OnwardTrip, Reach time.Duration
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {
