@@ -23,6 +23,11 @@ const (
 	proposeTimeout = 15 * time.Second
 	// maxProposals bounds a node's writes in flight.
 	maxProposals = 8192
+	// With busyProposals in flight more are sure to follow, so each waits up to proposalLinger to share a frame.
+	busyProposals  = 32
+	proposalLinger = 4 * time.Millisecond
+	// usualProposalBytes holds a few relationships.
+	usualProposalBytes = 256
 )
 
 // Config says how a node finds the log.
@@ -45,6 +50,7 @@ type Client struct {
 	cluster       atomic.Pointer[clusterName] // the first that any upstream named
 	voters        *voters
 	subscriptions *subscriptions
+	standby       standby
 	window        window
 	proofs        proofs
 	probes        merger
@@ -65,6 +71,7 @@ func Connect(config Config) *Client {
 	c.endpoint.HandleStream(recordsService, c.relay)
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.keepProving)
+	c.running.Go(c.keepStandby)
 	return c
 }
 
@@ -95,12 +102,17 @@ func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) er
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
 func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
 	defer c.proposals.Add(-1)
-	if c.proposals.Add(1) > maxProposals {
+	inFlight := c.proposals.Add(1)
+	if inFlight > maxProposals {
 		return 0, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
 	}
 	bounded, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
-	r, resent, err := c.insist(bounded, proposeMethod, request{Proposal: change.AppendProposal(nil, &p)})
+	req := request{Proposal: change.AppendProposal(make([]byte, 0, usualProposalBytes), &p)}
+	if inFlight >= busyProposals && !c.voters.lone() {
+		req.linger = proposalLinger
+	}
+	r, resent, err := c.insist(bounded, proposeMethod, req)
 	switch {
 	case err == nil:
 		c.subscriptions.expect(r.Revision)

@@ -10,6 +10,7 @@ package feed
 
 import (
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -27,7 +28,6 @@ const (
 	readMethod       = "feed.read"
 	checkpointMethod = "feed.checkpoint"
 	trimMethod       = "feed.trim"
-	reachMethod      = "feed.reach"
 )
 
 // batchBytes is about the most that is read from the log, sent or delivered at once.
@@ -48,7 +48,12 @@ type request struct {
 	Patient bool
 	// Proposal is encoded.
 	Proposal []byte
+
+	linger time.Duration
 }
+
+// Linger implements mesh.Lingerer.
+func (r request) Linger() time.Duration { return r.linger }
 
 // reply is what every call to a voter returns. Each method uses the fields that it needs.
 type reply struct {
@@ -61,7 +66,12 @@ type reply struct {
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
 	Checkpoint *change.Checkpoint
+
+	linger time.Duration
 }
+
+// Linger implements mesh.Lingerer.
+func (r reply) Linger() time.Duration { return r.linger }
 
 // address says where a voter is.
 type address struct {

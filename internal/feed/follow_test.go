@@ -137,7 +137,7 @@ func TestNoProcessFeedsMoreThanItsShare(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	f.Add(appendFrame(nil, clusterName{1}, batch{after: 3, last: 3}))
-	f.Add(appendFrame(nil, clusterName{1}, batch{3, 4, change.AppendRecord(nil, &change.Record{Revision: 4, Body: change.Body{Kind: change.Tick}})}))
+	f.Add(appendFrame(nil, clusterName{1}, batch{after: 3, last: 4, records: change.AppendRecord(nil, &change.Record{Revision: 4, Body: change.Body{Kind: change.Tick}})}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		cluster, b, err := parseFrame(frame)
 		if err != nil {
@@ -152,6 +152,21 @@ func FuzzFrame(f *testing.F) {
 			if records, err := c.recordsAfter(t.Context(), b.last-1); err == nil && len(records) != 1 {
 				t.Fatalf("got %d records for one revision", len(records))
 			}
+		}
+	})
+}
+
+func TestASubscriberThatNamesNoRegionIsFed(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodes[0]
+		stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], recordsService)
+		c.must(err)
+		defer stream.Close()
+		c.must(stream.Send(appendFrame(nil, clusterName{}, batch{})))
+		revision := c.write(n)
+		for b := (batch{}); b.last < revision; {
+			_, b, err = receiveFrame(stream)
+			c.must(err)
 		}
 	})
 }

@@ -60,3 +60,18 @@ func TestRefusalsKeepTheirIdentity(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstLengthensTheHold(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodes[0]
+		took := func(sizeBytes int) time.Duration {
+			start := time.Now()
+			_, err := n.Propose(c.Context(), n.proposal(sizeBytes))
+			c.must(err)
+			return time.Since(start)
+		}
+		if small, large := took(0), took(followBytesPerSecond/4); large-small < 200*time.Millisecond {
+			c.Errorf("in simulated time a small write took %v, and a quarter of a second's worth %v", small, large)
+		}
+	})
+}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"sync"
 
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
 // A frame on a records stream is the sender's cluster, a batch's two revisions, and its records.
-// The subscriber sends one empty batch, at its own head; the rest flow the other way.
+// The subscriber sends one empty batch, at its own head, and then the name of its region; the rest flow the other way.
 const frameHeaderBytes = 24
 
 func appendFrame(frame []byte, cluster clusterName, b batch) []byte {
@@ -43,23 +44,35 @@ func receiveFrame(s *mesh.Stream) (clusterName, batch, error) {
 }
 
 // push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
-func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clusterName) {
+// It passes the subscriber's region to admit, but does not wait for it, since the first release sends none.
+func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clusterName, admit func(context.Context, string)) {
 	_, has, err := receiveFrame(s)
 	if err != nil {
 		return
 	}
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	defer s.Close()
+	listening.Go(func() {
+		if region, err := s.Recv(); err == nil {
+			admit(ctx, string(region))
+		}
+	})
 	// The first frame says where the stream starts. A subscriber with nothing starts from now.
 	start := from.head()
 	if has.last != 0 {
 		start = min(start, has.last)
 	}
 	var frame []byte
+	var packed mesh.Packed
 	for b := (batch{after: start, last: start}); err == nil; b, err = from.next(ctx, b.last) {
-		if frame = appendFrame(frame[:0], cluster(), b); s.Send(frame) != nil {
+		frame = appendFrame(frame[:0], cluster(), b)
+		packed.Set(frame)
+		if _, err := s.SendPacked(&packed); err != nil {
 			return
 		}
 		if len(frame) > batchBytes {
-			frame = nil
+			frame, packed = nil, mesh.Packed{}
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/change"
@@ -24,6 +23,8 @@ const (
 	pushGap = 4 * time.Millisecond
 	// gatherTime is how long standing probes wait for each other at the voter.
 	gatherTime = 50 * time.Millisecond
+	// replyLinger lets the acknowledgements of one batch, whose holds end together, share a frame.
+	replyLinger = time.Millisecond
 	// catchUpBytes is larger than a batch, because each read may cost a trip between regions.
 	catchUpBytes = 4 * batchBytes
 )
@@ -36,10 +37,9 @@ type Server struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	window window
-	probes merger
-	hold   atomic.Int64 // a time.Duration
-	alone  atomic.Bool
+	window   window
+	probes   merger
+	audience audience
 }
 
 // Serve offers a log on an endpoint until Close.
@@ -47,20 +47,18 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter) *Server {
 	s := &Server{endpoint: endpoint, log: log}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.probes.ctx, s.probes.send = s.ctx, log.ReadIndex
-	s.alone.Store(len(log.Status().Peers) <= 1)
+	s.audience.log = log
 	s.handle(pingMethod, s.ping)
 	s.handle(probeMethod, s.probe)
 	s.handle(proposeMethod, s.propose)
 	s.handle(readMethod, s.read)
 	s.handle(checkpointMethod, s.checkpoint)
 	s.handle(trimMethod, s.trim)
-	mesh.Handle(endpoint, reachMethod, s.reach)
 	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {
 		defer context.AfterFunc(s.ctx, stream.Close)()
-		push(ctx, stream, &s.window, s.log.Lineage)
+		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
 	})
 	s.running.Go(s.pump)
-	s.running.Go(s.keepMeasuring)
 	return s
 }
 
@@ -87,6 +85,7 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 
 // pump moves committed records into the window: at once when the log is idle, and in batches when it is busy.
 func (s *Server) pump() {
+	var applied time.Time
 	for s.ctx.Err() == nil {
 		after := s.window.head()
 		if after == 0 {
@@ -100,13 +99,16 @@ func (s *Server) pump() {
 		case err != nil:
 			pause.For(s.ctx, retryPause)
 		default:
-			s.window.add(batch{after, last, records})
-			if len(records) < batchBytes/2 && !s.alone.Load() {
+			applied = appliedBy(applied, len(records))
+			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
+			if len(records) < batchBytes/2 && !s.alone() {
 				pause.For(s.ctx, pushGap)
 			}
 		}
 	}
 }
+
+func (s *Server) alone() bool { return len(s.log.Status().Peers) <= 1 }
 
 func (s *Server) skipToHead() tuple.Revision {
 	head := s.log.Checkpoint().Revision
@@ -161,11 +163,11 @@ func (s *Server) propose(ctx context.Context, req request) (reply, error) {
 		return reply{}, err
 	}
 	revision, err := s.log.Propose(ctx, proposal)
-	if err != nil {
-		return reply{}, err
+	if err != nil || s.alone() {
+		return reply{Revision: revision}, err
 	}
-	s.holdAcknowledgement(ctx)
-	return reply{Revision: revision}, nil
+	s.holdAcknowledgement(ctx, revision)
+	return reply{Revision: revision, linger: replyLinger}, nil
 }
 
 func (s *Server) read(ctx context.Context, req request) (reply, error) {

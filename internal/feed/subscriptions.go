@@ -66,7 +66,7 @@ func (c *Client) SetRelays(self string, region []string) {
 // relay feeds one child.
 func (c *Client) relay(ctx context.Context, s *mesh.Stream) {
 	defer context.AfterFunc(c.ctx, s.Close)()
-	push(ctx, s, &c.window, c.clusterName)
+	push(ctx, s, &c.window, c.clusterName, func(context.Context, string) {})
 }
 
 func (ss *subscriptions) expect(revision tuple.Revision) {
@@ -156,6 +156,9 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 			ss.client.logger.Info("not receiving the log", "from", upstream.addr, "error", err)
 			offer(ss.changed, struct{}{})
 		}
+		if s.addr == theVoter && attempt.Err() == nil {
+			ss.client.failOver(upstream.addr)
+		}
 		pause.For(attempt, backoff)
 		stop()
 		cancel()
@@ -164,7 +167,7 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 
 func (ss *subscriptions) receive(ctx context.Context, addr string, s *subscription) error {
 	c := ss.client
-	stream, err := c.endpoint.OpenStream(ctx, addr, recordsService)
+	stream, err := c.openRecords(ctx, addr)
 	if err != nil {
 		return err
 	}
@@ -172,6 +175,9 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, s *subscripti
 	defer context.AfterFunc(ctx, stream.Close)()
 	head := c.window.head()
 	if err := stream.Send(appendFrame(nil, c.clusterName(), batch{after: head, last: head})); err != nil {
+		return err
+	}
+	if err := stream.Send([]byte(c.voters.region)); err != nil {
 		return err
 	}
 	for {

@@ -8,8 +8,13 @@ import (
 	"time"
 )
 
-// patience is how long a voter's answer counts for, and how long it may take to come.
-const patience = time.Second
+const (
+	// patience is how long a voter's answer counts for, and how long it may take to come.
+	patience = time.Second
+	// loyalty is how long a reachable voter is kept after a farther one has become healthy. As an election
+	// ends, the new leader is healthy a round trip before its followers are.
+	loyalty = 500 * time.Millisecond
+)
 
 // standing ranks what a voter has lately done for this node.
 type standing int
@@ -35,6 +40,8 @@ type voters struct {
 type voterState struct {
 	addr  string
 	until [healthy + 1]time.Time // when each standing lapses
+	// healthySince is when it last became healthy.
+	healthySince time.Time
 }
 
 // choice is a voter, and a context that ends when another is chosen.
@@ -69,8 +76,10 @@ func (s *voterState) standing(now time.Time) standing {
 func (v *voters) choose() (rank int, best standing) {
 	now := time.Now()
 	rank = max(0, v.index(v.chosen.addr))
+	current := rank
+	loyal := v.ranked[current].standing(now) == reachable
 	for i, s := range v.ranked {
-		if s.standing(now) > best {
+		if s.standing(now) > best && (!loyal || i <= current || now.Sub(s.healthySince) >= loyalty) {
 			rank, best = i, s.standing(now)
 		}
 	}
@@ -95,6 +104,30 @@ func (v *voters) current() choice {
 	return v.chosen
 }
 
+// lone reports whether the log has only one voter, as far as this node knows.
+func (v *voters) lone() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.ranked) == 1
+}
+
+// next returns the nearest voter beyond the chosen one, or "" if there is none.
+func (v *voters) next() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if i := v.index(v.chosen.addr) + 1; i < len(v.ranked) {
+		return v.ranked[i].addr
+	}
+	return ""
+}
+
+// replace takes all standing from a voter that is gone, in favour of one that is known to be reachable.
+func (v *voters) replace(gone, reached string) {
+	v.note(reached, reachable, true)
+	v.note(gone, reachable, false)
+	v.note(gone, healthy, false)
+}
+
 // toProbe returns the chosen voter and those nearer or, if it is not healthy, all of them.
 func (v *voters) toProbe() (addrs []string, searching bool) {
 	v.mu.Lock()
@@ -113,9 +146,13 @@ func (v *voters) note(addr string, test standing, passed bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if i := v.index(addr); i >= 0 {
-		v.ranked[i].until[test] = time.Time{}
+		s, now := v.ranked[i], time.Now()
+		if test == healthy && s.standing(now) != healthy {
+			s.healthySince = now
+		}
+		s.until[test] = time.Time{}
 		if passed {
-			v.ranked[i].until[test] = time.Now().Add(patience)
+			s.until[test] = now.Add(patience)
 		}
 		v.choose()
 	}

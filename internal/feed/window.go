@@ -4,6 +4,7 @@ import (
 	"context"
 	"sort"
 	"sync"
+	"time"
 
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -19,6 +20,8 @@ const (
 type batch struct {
 	after, last tuple.Revision
 	records     []byte
+	// appliedBy is when nodes beside a voter should have applied the batch. It is set only in the voter's window.
+	appliedBy time.Time
 }
 
 // window holds the newest stretch of the log for any number of readers, which cost it no memory
@@ -72,8 +75,13 @@ func (w *window) headLocked() tuple.Revision {
 // next waits until the window reaches past a revision, and returns its earliest records that do.
 // These may begin before the revision or, if the window no longer holds what follows it, later.
 func (w *window) next(ctx context.Context, after tuple.Revision) (batch, error) {
+	return w.await(ctx, after, batchBytes)
+}
+
+// await is next, and joins batches only up to maxBytes.
+func (w *window) await(ctx context.Context, after tuple.Revision, maxBytes int) (batch, error) {
 	for ctx.Err() == nil {
-		b, grown := w.peek(after)
+		b, grown := w.peek(after, maxBytes)
 		if grown == nil {
 			return b, nil
 		}
@@ -85,7 +93,7 @@ func (w *window) next(ctx context.Context, after tuple.Revision) (batch, error) 
 	return batch{}, ctx.Err()
 }
 
-func (w *window) peek(after tuple.Revision) (batch, <-chan struct{}) {
+func (w *window) peek(after tuple.Revision, maxBytes int) (batch, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := sort.Search(len(w.batches), func(i int) bool { return w.batches[i].last > after })
@@ -98,7 +106,7 @@ func (w *window) peek(after tuple.Revision) (batch, <-chan struct{}) {
 	joined := w.batches[i]
 	joined.records = joined.records[:len(joined.records):len(joined.records)] // So that append copies.
 	for _, b := range w.batches[i+1:] {
-		if b.after != joined.last || len(joined.records)+len(b.records) > batchBytes {
+		if b.after != joined.last || len(joined.records)+len(b.records) > maxBytes {
 			break
 		}
 		joined.last, joined.records = b.last, append(joined.records, b.records...)
