@@ -72,6 +72,7 @@ func Connect(config Config) *Client {
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.keepProving)
 	c.running.Go(c.keepStandby)
+	c.running.Go(c.coverStalls)
 	return c
 }
 

@@ -63,3 +63,19 @@ func TestAnElectionMovesNoNodeWhoseVoterLives(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyFeedOutlastsAVoterThatFallsSilent(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const region = "eu-north"
+		orphan := c.nodeIn(region)
+		c.keepWriting(c.nodes[0], 5*time.Millisecond)
+		time.Sleep(time.Second)
+		c.isolate(region)
+		time.Sleep(2*stallTime + 100*time.Millisecond)
+		for start := time.Now(); time.Since(start) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+			if acked := c.acked.Load(); orphan.applied.Load() < acked {
+				c.Fatalf("after %v the node is at %d, and %d has been acknowledged", time.Since(start), orphan.head(), acked)
+			}
+		}
+	})
+}

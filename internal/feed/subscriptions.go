@@ -35,6 +35,7 @@ type subscriptions struct {
 	relays   atomic.Pointer[[]string]
 	changed  chan struct{}       // the relays have changed, or a subscription has failed
 	expected chan tuple.Revision // what the voter has had since a moment ago
+	batches  atomic.Uint64       // how many the subscriptions have received
 
 	// Only run uses these.
 	candidates []string
@@ -149,7 +150,11 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		}
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(upstream.ctx, cancel)
-		err := ss.receive(attempt, upstream.addr, s)
+		err := ss.receive(attempt, upstream.addr, func(last tuple.Revision) {
+			s.head.Store(uint64(last))
+			s.failed.Store(false)
+			ss.batches.Add(1)
+		})
 		if s.failed.Swap(true) {
 			backoff = min(backoff+retryPause, maxRedialPause)
 		} else if backoff = 0; attempt.Err() == nil {
@@ -165,7 +170,8 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 	}
 }
 
-func (ss *subscriptions) receive(ctx context.Context, addr string, s *subscription) error {
+// receive fills the window from one stream, and reports the end of each batch.
+func (ss *subscriptions) receive(ctx context.Context, addr string, reached func(tuple.Revision)) error {
 	c := ss.client
 	stream, err := c.openRecords(ctx, addr)
 	if err != nil {
@@ -192,7 +198,6 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, s *subscripti
 			return err
 		}
 		c.window.add(b)
-		s.head.Store(uint64(b.last))
-		s.failed.Store(false)
+		reached(b.last)
 	}
 }
