@@ -14,6 +14,7 @@ Somebody must wait for light to arrive. The question is who.
 - **The check waits** (commit 6c0312a). The write is acknowledged when its voter learns of the commit.
 - **The acknowledgement is held.** The voter waits for half the difference between the leader's round trip to the farthest
   healthy voter and to itself, and about 18 ms more for nodes to apply the record. It is an estimate, and needs no messages.
+  voter-failover.md says what was added to it later.
 
 Waiting for every region to confirm was not built. It costs the way back as well, which by the table of delays puts a write
 from asia-east at 300 ms before any work is done, and one slow region would slow every write.
