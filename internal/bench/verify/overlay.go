@@ -1,8 +1,10 @@
 package verify
 
 import (
-	"iter"
+	"cmp"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"quillhouse.example/pemba/internal/bench/history"
@@ -19,42 +21,88 @@ const (
 // version is one write's update of one tuple.
 type version struct {
 	workload.Update
+	stamp
+	user workload.Object
+}
+
+// stamp says when a write was made.
+type stamp struct {
 	revision   tuple.Revision
 	sent, done time.Duration
 }
 
-// slot is the versions that a check needs together: one user's on a resource, or all the others'.
-type slot struct{ resource, user workload.Object }
+// shards is how many parts of an overlay are built at once.
+const shards = 16
 
-const others = workload.Object(math.MaxUint64)
-
-// overlay is every change to the loaded data, each slot's in the order applied.
-type overlay struct {
-	world *workload.World
-	slots map[slot][]version
+func shardOf(resource workload.Object) int {
+	return int(uint64(resource) * 0x9e3779b97f4a7c15 >> 32 % shards)
 }
 
-func newOverlay(w *workload.World, state *history.State) *overlay {
-	o := &overlay{world: w, slots: map[slot][]version{}}
-	o.add(state.Changed, version{sent: -never, done: -never})
-	for _, t := range state.Unsure {
-		o.add([]workload.Update{{Tuple: t}}, version{revision: unplaced, sent: -never, done: -never})
+// overlay is every change to the loaded data. It is immutable.
+type overlay struct {
+	world *workload.World
+	// A resource's versions are sorted by user, then by tuple, then in the order applied.
+	shards [shards]map[workload.Object][]version
+}
+
+// newOverlay returns the state's changes, followed by n writes in the order applied.
+func newOverlay(w *workload.World, state *history.State, n int, write func(i int) ([]workload.Update, stamp)) *overlay {
+	o := &overlay{world: w}
+	const chunkWrites = 1 << 14
+	chunks := make([][shards][]version, 2+n/chunkWrites)
+	add := func(chunk int, updates []workload.Update, s stamp) {
+		for _, u := range updates {
+			list := &chunks[chunk][shardOf(u.Resource)]
+			*list = append(*list, version{u, s, o.userOf(u.Tuple)})
+		}
 	}
+	add(0, state.Changed, stamp{sent: -never, done: -never})
+	for _, t := range state.Unsure {
+		add(0, []workload.Update{{Tuple: t}}, stamp{revision: unplaced, sent: -never, done: -never})
+	}
+	inParallel(len(chunks)-1, func(chunk int) {
+		for i := chunk * chunkWrites; i < min(n, (chunk+1)*chunkWrites); i++ {
+			updates, s := write(i)
+			add(chunk+1, updates, s)
+		}
+	})
+	inParallel(shards, func(shard int) {
+		resources := map[workload.Object][]version{}
+		for i := range chunks {
+			for _, v := range chunks[i][shard] {
+				resources[v.Resource] = append(resources[v.Resource], v)
+			}
+			chunks[i][shard] = nil
+		}
+		for _, versions := range resources {
+			slices.SortStableFunc(versions, func(a, b version) int {
+				return cmp.Or(cmp.Compare(a.user, b.user), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.Form, b.Form))
+			})
+		}
+		o.shards[shard] = resources
+	})
 	return o
 }
 
-func (o *overlay) slotOf(t workload.Tuple) slot {
+// others stands for the user of every tuple whose subject is not one.
+const others = workload.Object(math.MaxUint64)
+
+func (o *overlay) userOf(t workload.Tuple) workload.Object {
 	if o.world.IsUser(t.Subject) {
-		return slot{t.Resource, t.Subject}
+		return t.Subject
 	}
-	return slot{t.Resource, others}
+	return others
 }
 
-func (o *overlay) add(updates []workload.Update, v version) {
-	for _, v.Update = range updates {
-		s := o.slotOf(v.Tuple)
-		o.slots[s] = append(o.slots[s], v)
-	}
+func (o *overlay) versions(resource workload.Object) []version {
+	return o.shards[shardOf(resource)][resource]
+}
+
+// ofUser returns the part of a resource's versions that is one user's.
+func ofUser(versions []version, user workload.Object) []version {
+	first := sort.Search(len(versions), func(i int) bool { return versions[i].user >= user })
+	end := sort.Search(len(versions), func(i int) bool { return versions[i].user > user })
+	return versions[first:end]
 }
 
 // moment is a snapshot, as well as it is known.
@@ -68,97 +116,61 @@ type moment struct {
 
 // fate is what the versions in a moment have made of a tuple.
 type fate struct {
+	workload.Tuple
 	present, unsure bool
-	done            time.Duration
 }
 
-// fates adds to into what a slot's versions amount to at the moment.
-func (o *overlay) fates(into map[workload.Tuple]fate, s slot, m moment) map[workload.Tuple]fate {
-	for _, v := range o.slots[s] {
-		next := fate{present: !v.Delete, unsure: v.revision == unplaced, done: v.done}
+// appendFates appends the fate of each tuple that has a version in the moment.
+func appendFates(fates []fate, versions []version, m moment) []fate {
+	var last *version // the latest that is in the moment
+	for i := range versions {
+		v := &versions[i]
+		unsure, written := v.revision == unplaced, last != nil && last.Tuple == v.Tuple
 		if m.opaque {
 			if v.sent > m.until {
-				break
+				continue
 			}
 			// Two overlapping writes of one tuple can have been applied in either order.
-			last, written := into[v.Tuple]
-			raced := written && last.done > v.sent && last.present != next.present
-			next.unsure = next.unsure || raced || (v.done >= m.from && v.revision != m.revision)
-		} else if v.revision > m.revision && !next.unsure {
+			raced := written && last.done > v.sent && last.Delete != v.Delete
+			unsure = unsure || raced || (v.done >= m.from && v.revision != m.revision)
+		} else if v.revision > m.revision && !unsure {
 			continue
 		}
-		if into == nil {
-			into = map[workload.Tuple]fate{}
+		if written {
+			fates = fates[:len(fates)-1]
 		}
-		into[v.Tuple] = next
+		fates, last = append(fates, fate{v.Tuple, !v.Delete, unsure}), v
 	}
-	return into
+	return fates
 }
 
 // fate returns what became of one tuple.
 func (o *overlay) fate(t workload.Tuple, m moment) fate {
-	if f, written := o.fates(nil, o.slotOf(t), m)[t]; written {
-		return f
+	for _, f := range appendFates(nil, ofUser(o.versions(t.Resource), o.userOf(t)), m) {
+		if f.Tuple == t {
+			return f
+		}
 	}
-	return fate{present: o.world.InBase(t)}
+	return fate{Tuple: t, present: o.world.InBase(t)}
 }
 
 // settle makes the state describe the moment.
 func (o *overlay) settle(state *history.State, m moment) {
-	state.Changed, state.Unsure = nil, nil
-	for s := range o.slots {
-		if o.world.Fleeting(s.resource) {
-			continue
-		}
-		for t, f := range o.fates(nil, s, m) {
-			if f.unsure {
-				state.Unsure = append(state.Unsure, t)
-			} else if f.present != o.world.InBase(t) {
-				state.Changed = append(state.Changed, workload.Update{Tuple: t, Delete: !f.present})
+	var changed [shards][]workload.Update
+	var unsure [shards][]workload.Tuple
+	inParallel(shards, func(shard int) {
+		for resource, versions := range o.shards[shard] {
+			if o.world.Fleeting(resource) {
+				continue
 			}
-		}
-	}
-}
-
-// view gives the reference evaluator the data at one moment.
-type view struct {
-	*overlay
-	moment
-	// unsure is set once the evaluator has asked for a tuple whose fate is not known.
-	unsure bool
-}
-
-// Subjects implements reference.Source.
-func (v *view) Subjects(name tuple.Object, relation string, subject tuple.Subject) iter.Seq[tuple.Tuple] {
-	return func(yield func(tuple.Tuple) bool) {
-		resource, known := v.world.Parse(name)
-		if !known {
-			return
-		}
-		fates := v.fates(nil, slot{resource, others}, v.moment)
-		var only *workload.Object
-		if user, known := v.world.Parse(subject.Object); known {
-			only = &user
-			fates = v.fates(fates, slot{resource, user}, v.moment)
-		}
-		var present []workload.Tuple
-		for t, f := range fates {
-			if r, _ := v.world.Relations(t); r == relation {
-				v.unsure = v.unsure || f.unsure
-				if f.present {
-					present = append(present, t)
+			for _, f := range appendFates(nil, versions, m) {
+				if f.unsure {
+					unsure[shard] = append(unsure[shard], f.Tuple)
+				} else if f.present != o.world.InBase(f.Tuple) {
+					changed[shard] = append(changed[shard], workload.Update{Tuple: f.Tuple, Delete: !f.present})
 				}
 			}
 		}
-		for t := range v.world.Base(resource, relation, only) {
-			if _, written := fates[t]; !written {
-				present = append(present, t)
-			}
-		}
-		for _, t := range present {
-			if !yield(v.world.Spell(t)) {
-				return
-			}
-		}
-	}
+	})
+	state.Changed, state.Unsure = slices.Concat(changed[:]...), slices.Concat(unsure[:]...)
 }

@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -106,27 +105,17 @@ func Run(w *workload.World, state *history.State, records ...*history.Record) (*
 	}
 	v := &verifier{
 		world: w, schema: compiled, records: records, opaque: records[0].Opaque, start: records[0].Start.Revision,
-		overlay: newOverlay(w, state), result: &Result{Checks: map[string]int{}, Violations: map[Violation]int{}},
+		acks: make([]*acks, len(records)), result: &Result{Checks: map[string]int{}, Violations: map[Violation]int{}},
 	}
 	for _, r := range records {
 		v.start = min(v.start, r.Start.Revision)
-		v.acks = append(v.acks, newAcks(r))
 	}
-	v.placeWrites()
-	for _, r := range records {
+	inParallel(len(records), func(i int) { v.acks[i] = newAcks(records[i]) })
+	v.placeWrites(state)
+	for i, r := range records {
 		v.checkReads(r)
+		inParallel(len(r.Checks), func(j int) { v.checkAnswer(&r.Checks[j], v.acks[i]) })
 	}
-	var workers sync.WaitGroup
-	for worker, n := 0, runtime.GOMAXPROCS(0); worker < n; worker++ {
-		workers.Go(func() {
-			for i, r := range records {
-				for j := worker; j < len(r.Checks); j += n {
-					v.checkAnswer(&r.Checks[j], v.acks[i])
-				}
-			}
-		})
-	}
-	workers.Wait()
 
 	last := slices.MaxFunc(records, func(x, y *history.Record) int { return cmp.Compare(x.End.Revision, y.End.Revision) })
 	v.overlay.settle(state, v.end(last))
@@ -152,17 +141,16 @@ func compatible(w *workload.World, state *history.State, records []*history.Reco
 
 // Adopt advances the state over changes that no record holds, such as those of an interrupted run.
 func Adopt(w *workload.World, state *history.State, changes []history.Change, through history.Snapshot) {
-	o := newOverlay(w, state)
-	for _, c := range changes {
-		o.add(c.Updates, version{revision: c.Revision})
-	}
+	o := newOverlay(w, state, len(changes), func(i int) ([]workload.Update, stamp) {
+		return changes[i].Updates, stamp{revision: changes[i].Revision}
+	})
 	o.settle(state, moment{revision: through.Revision})
 	state.At, state.Behind = through, false
 }
 
 func (v *verifier) checkAnswer(c *history.Check, told *acks) {
 	m, known := v.momentOf(c, told)
-	data := &view{overlay: v.overlay, moment: m, unsure: !known}
+	data := &view{overlay: v.overlay, moment: m, user: c.Query.Subject, unsure: !known}
 	var want history.Answer
 	var err error
 	if known {

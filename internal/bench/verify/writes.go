@@ -3,7 +3,6 @@ package verify
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -47,12 +46,11 @@ func (a *acks) before(t time.Duration) tuple.Revision {
 	return a.start
 }
 
-// placeWrites puts every record's writes into the overlay, in the order applied.
-func (v *verifier) placeWrites() {
-	placed := map[tuple.Revision]history.Write{}
+// placeWrites makes the overlay from the state and every record's writes, in the order applied.
+func (v *verifier) placeWrites(state *history.State) {
+	var order, lost []history.Write
 	// doubtful counts the unacknowledged writes of each set of updates.
 	doubtful := map[string]int{}
-	var lost []history.Write
 	for i, r := range v.records {
 		for _, w := range r.Writes {
 			v.result.Writes++
@@ -65,43 +63,50 @@ func (v *verifier) placeWrites() {
 				}
 				continue
 			}
-			if _, taken := placed[w.Revision]; taken {
-				v.fail(BadWrite, "two writes were acknowledged with revision %d", w.Revision)
-			}
 			if known := v.acks[i].before(w.Sent); w.Revision <= known {
 				v.fail(BadWrite, "a write got revision %d, although %d was acknowledged before it was sent", w.Revision, known)
 			}
-			placed[w.Revision] = w
+			order = append(order, w)
 		}
 	}
-	seen := v.placeSeen(placed, doubtful)
+	slices.SortFunc(order, byRevision)
+	for i := 1; i < len(order); i++ {
+		if order[i].Revision == order[i-1].Revision {
+			v.fail(BadWrite, "two writes were acknowledged with revision %d", order[i].Revision)
+		}
+	}
+	seen := v.placeSeen(order, doubtful)
 
-	order := append(slices.Collect(maps.Values(placed)), lost...)
+	order = append(order, lost...)
 	for revision := range seen {
 		order = append(order, history.Write{Revision: revision})
 	}
 	slices.SortFunc(order, func(x, y history.Write) int {
-		if v.opaque {
-			return cmp.Or(cmp.Compare(x.Sent, y.Sent), cmp.Compare(x.Revision, y.Revision))
+		if v.opaque && x.Sent != y.Sent {
+			return cmp.Compare(x.Sent, y.Sent)
 		}
-		return cmp.Compare(x.Revision, y.Revision)
+		return byRevision(x, y)
 	})
-	for _, w := range order {
+	v.overlay = newOverlay(v.world, state, len(order), func(i int) ([]workload.Update, stamp) {
+		w := order[i]
 		updates, watched := seen[w.Revision]
 		if !watched {
 			updates = v.world.Write(w.Edit).Updates
 		}
-		v.overlay.add(updates, version{revision: w.Revision, sent: w.Sent, done: w.Done})
-	}
+		return updates, stamp{w.Revision, w.Sent, w.Done}
+	})
 }
 
-// placeSeen returns the changes that were applied without an acknowledgement. Each must be the whole
-// of an unacknowledged write that no other change accounts for.
-func (v *verifier) placeSeen(placed map[tuple.Revision]history.Write, doubtful map[string]int) map[tuple.Revision][]workload.Update {
+func byRevision(x, y history.Write) int { return cmp.Compare(x.Revision, y.Revision) }
+
+// placeSeen returns the changes that were applied without an acknowledgement, given the acknowledged writes
+// by revision. Each must be the whole of an unacknowledged write that no other change accounts for.
+func (v *verifier) placeSeen(placed []history.Write, doubtful map[string]int) map[tuple.Revision][]workload.Update {
 	seen := map[tuple.Revision][]workload.Update{}
 	for _, r := range v.records {
 		for _, c := range r.Seen {
-			if _, acknowledged := placed[c.Revision]; acknowledged || seen[c.Revision] != nil || len(c.Updates) == 0 {
+			_, acknowledged := slices.BinarySearchFunc(placed, history.Write{Revision: c.Revision}, byRevision)
+			if acknowledged || seen[c.Revision] != nil || len(c.Updates) == 0 {
 				continue
 			}
 			seen[c.Revision] = c.Updates
