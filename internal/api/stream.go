@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -23,6 +24,8 @@ const (
 	maxStreamChecks = 4096
 	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
 	checksPerTurn = 256
+	// replyPatience is the most that a reply waits for the rest of its batch. A packet costs as much as several checks.
+	replyPatience = time.Millisecond
 )
 
 func checkStreamService() *grpc.ServiceDesc {
@@ -37,7 +40,7 @@ func checkStreamService() *grpc.ServiceDesc {
 }
 
 // checkStream is one client's stream of batched checks (see package checkstream). One goroutine reads
-// and starts checks, and another sends whatever replies have gathered.
+// and starts checks, and another sends whatever replies have gathered each time that a batch is complete.
 type checkStream struct {
 	*Server
 	stream grpc.ServerStream
@@ -58,7 +61,8 @@ type checkStream struct {
 	open, gathered int
 	messages       [][]byte
 	lastToken      string // in the last message
-	starting       bool
+	// overdue wakes the sender, and runs while replies are gathered.
+	overdue *time.Timer
 }
 
 // streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere.
@@ -68,6 +72,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	c := &checkStream{Server: s, stream: stream, ctx: ctx, ready: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
 	c.takeTurn = front.Turns(ctx)
+	c.overdue = time.AfterFunc(replyPatience, func() { pause.Wake(c.ready) })
 	if err := c.send(); err != nil {
 		return err
 	}
@@ -125,21 +130,13 @@ func (c *checkStream) awaitOpenBelow(limit int) {
 	}
 }
 
-// expect counts checks that are about to start. Until the returned function is called, replies
-// gather without waking the sender. A batch of no checks is a ping, and gets a message of no replies.
-func (c *checkStream) expect(checks int) (started func()) {
+// expect counts checks that are about to start. A batch of none is a ping, and gets a message of no replies.
+func (c *checkStream) expect(checks int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.open, c.starting = c.open+checks, true
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if c.starting = false; checks == 0 {
-			c.lastMessage()
-		}
-		if len(c.messages) > 0 {
-			pause.Wake(c.ready)
-		}
+	if c.open += checks; checks == 0 {
+		c.lastMessage()
+		pause.Wake(c.ready)
 	}
 }
 
@@ -147,16 +144,20 @@ func (c *checkStream) expect(checks int) (started func()) {
 func (c *checkStream) lastMessage() *[]byte {
 	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
 		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
-		if !c.starting {
-			pause.Wake(c.ready)
-		}
 	}
 	return &c.messages[len(c.messages)-1]
 }
 
-func (c *checkStream) reply(r *checkstream.Reply) {
+// reply gathers one of the batch's replies.
+func (b *streamBatch) reply(r *checkstream.Reply) {
+	c := b.checkStream
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if b.unanswered--; b.unanswered == 0 {
+		pause.Wake(c.ready)
+	} else if c.gathered == 0 {
+		c.overdue.Reset(replyPatience)
+	}
 	message := c.lastMessage()
 	if r.Token == c.lastToken {
 		r.Token = ""
@@ -175,6 +176,7 @@ func (c *checkStream) send() error {
 	c.mu.Lock()
 	messages, replies := c.messages, c.gathered
 	c.messages, c.gathered = nil, 0
+	c.overdue.Stop()
 	c.mu.Unlock()
 	if routes := c.Replica.Routes(); routes.Revision != c.placement {
 		encoded, err := routes.Placement.Encode()

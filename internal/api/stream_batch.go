@@ -22,6 +22,8 @@ type streamBatch struct {
 	// token names the snapshot of the checks that could start at once.
 	token string
 	asked []asked
+	// unanswered is guarded by the stream's mutex.
+	unanswered int
 }
 
 // asked is what a reply needs from its query.
@@ -42,11 +44,11 @@ func (c *checkStream) startBatch(message []byte) error {
 		c.sinceTurn = 0
 		defer c.takeTurn()()
 	}
-	defer c.expect(len(c.queries))()
+	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
 	head := c.Replica.Head()
 	b := &streamBatch{checkStream: c, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
-	b.asked = make([]asked, len(c.queries))
+	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
 	batch := c.Checker.NewBatch()
 	defer batch.Flush()
 	for i := range c.queries {
