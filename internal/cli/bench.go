@@ -217,7 +217,7 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
 	flags.BoolVar(&f.failover, "failover", false, "follow the nodes' health: use those that serve, and other regions' if none does")
 	flags.BoolVar(&f.retry, "retry", false, "try a check that is refused as UNAVAILABLE on another node, and report that beside the failure")
-	flags.IntVar(&f.connections, "connections", 4, "connections to each node")
+	flags.IntVar(&f.connections, "connections", 0, "connections to each node (default 4), or stream clients for each region (default: as few as can send the rate)")
 	flags.IntVar(&f.bulk, "bulk", 0, "send this many checks in each CheckBulkPermissions call")
 	flags.Float64Var(&f.consistent, "consistent", 0, "`SHARE` of checks that are fully consistent")
 	flags.DurationVar(&f.timeout, "timeout", 3*time.Second, "deadline of each check")
@@ -240,6 +240,9 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
+	}
+	if c.Connections == 0 {
+		c.Connections = c.UsualConnections()
 	}
 	if c.WriteRate < 0 {
 		c.WriteRate = rate / 100

@@ -9,15 +9,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/bench/report"
 	"quillhouse.example/pemba/internal/bench/target"
 	"quillhouse.example/pemba/internal/pause"
 )
 
 const (
 	// checksPerSender is the rate that one sender has time for, with room to spare.
-	checksPerSender = 150_000
-	redialPause     = 200 * time.Millisecond
-	dialTimeout     = 10 * time.Second
+	checksPerSender  = 150_000
+	maxStreamClients = 16
+	redialPause      = 200 * time.Millisecond
+	dialTimeout      = 10 * time.Second
 )
 
 // line is a place for one connection to one node.
@@ -27,13 +29,33 @@ type line struct {
 	channel channel
 	dialing bool
 	dialed  chan channel
-	unsent  bool
+	// unsent and blocked say whether the line is in its sender's lists, and started holds the calls since its last flush.
+	unsent, blocked bool
+	started         []report.Call
 }
 
 func (l *line) usable() bool { return l.channel != nil && l.channel.Usable() }
 
+// unblock sends what it can, and reports whether that was all.
+func (l *line) unblock() bool {
+	l.blocked = l.channel != nil && l.channel.Flush()
+	return !l.blocked
+}
+
 // open reports whether the line should get its share of calls.
 func (l *line) open(now time.Duration) bool { return l.usable() && l.health.admits(now) }
+
+// senders returns how many goroutines the generator's rate calls for.
+func (c *Config) senders() int { return 1 + int(c.Rate/float64(c.Generators)/checksPerSender) }
+
+// UsualConnections returns four, as the benchmark's rules ask, or for Stream one for each sender: an
+// application shares one such client, and each further one makes all batches smaller.
+func (c *Config) UsualConnections() int {
+	if c.Client == Stream {
+		return min(c.senders(), maxStreamClients)
+	}
+	return 4
+}
 
 // connect opens every connection, and deals them out to senders. With Failover, the checked nodes' lines
 // are followed by lines to the spare nodes, and a node that is down is dialed once it serves.
@@ -43,7 +65,7 @@ func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, er
 		dialed = slices.CompactFunc(slices.Clone(dialed), func(a, b *target.Node) bool { return a.Region == b.Region })
 	}
 	home, checks := len(dialed)*r.Connections, r.Rate/float64(r.Generators)
-	count := min(home, 1+int(checks/checksPerSender), max(1, runtime.GOMAXPROCS(0)/2))
+	count := min(home, r.senders(), max(1, runtime.GOMAXPROCS(0)/2))
 	if r.Failover && r.Client != Stream {
 		count = min(count, r.Connections) // Each sender has a line to each node.
 		dialed = slices.Concat(dialed, slices.DeleteFunc(slices.Clone(spares), func(n *target.Node) bool { return slices.Contains(r.checked, n) }))

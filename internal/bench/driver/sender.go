@@ -22,6 +22,8 @@ const (
 	tendEvery = 5 * time.Millisecond
 	// errandsEvery is how often a sender that may get errands looks for them, unless it gathers calls for longer.
 	errandsEvery = 200 * time.Microsecond
+	// unblockEvery is how often a blocked line is tried again.
+	unblockEvery = 100 * time.Microsecond
 	maxErrands   = 1 << 17
 )
 
@@ -37,9 +39,8 @@ type sender struct {
 	byRegion    map[int][]*line
 	// errands is nil if the run has none.
 	errands chan errand
-	// started holds the calls since the last flush, and unsent the lines to flush.
-	started []report.Call
-	unsent  []*line
+	// unsent holds the lines with calls started, oldest first. blocked holds those that the server or the socket held up.
+	unsent, blocked []*line
 	// retired holds the channels that are finishing their last calls.
 	retired []channel
 	dialing sync.WaitGroup
@@ -57,20 +58,27 @@ func newSender(r *run, index int, perSecond float64) *sender {
 	return s
 }
 
-// send starts each call when it is due. Calls leave in one write only if they are already due together.
+// send starts each call when it is due. Calls leave in one write only if they are all due before it begins.
 func (s *sender) send(ctx context.Context) {
 	defer s.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	due := gap(s.random, s.perSecond)
-	for tend := time.Duration(0); s.sleepUntil(ctx, 0); {
+	var tend, unblock time.Duration
+	for s.sleepUntil(ctx, 0) {
 		now := s.now()
 		s.runErrands(now)
 		due = s.startDue(due, now)
-		s.flush()
+		// Looking for due calls between writes halves their wait, when writes take all of a sender's time.
+		for more := true; more; {
+			more = s.flushOldest() && s.Gather > 0
+		}
+		if now >= unblock {
+			s.blocked, unblock = slices.DeleteFunc(s.blocked, (*line).unblock), now+unblockEvery
+		}
 		if now >= tend {
 			// Errands come from new-enemy sequences and from calls in progress, so those are looked at first.
-			if alone := !s.plotting.Load(); s.tend(ctx) && alone && len(s.errands) == 0 && due >= s.length {
+			if alone := !s.plotting.Load(); s.tend(ctx) && alone && len(s.errands)+len(s.unsent) == 0 && due >= s.length {
 				return
 			}
 			tend = now + tendEvery
@@ -82,11 +90,11 @@ func (s *sender) send(ctx context.Context) {
 		if s.errands != nil {
 			wake = min(wake, now+max(errandsEvery, s.Gather))
 		}
-		if due <= now && due < s.length {
+		if due <= now && due < s.length || len(s.unsent) > 0 {
 			wake = now
 		}
-		if len(s.unsent) > 0 {
-			wake = min(wake, now+100*time.Microsecond)
+		if len(s.blocked) > 0 {
+			wake = min(wake, unblock)
 		}
 		nap(wake - s.now())
 	}
@@ -138,9 +146,6 @@ func (s *sender) draw(due time.Duration, from int) call {
 
 // start begins a call on a line. If there is no line, or it is down, the call fails at the blamed endpoint.
 func (s *sender) start(c call, l *line, blamed *endpoint) {
-	if !c.retry {
-		s.started = append(s.started, report.Call{Due: c.due, Region: c.from, Series: report.Lateness})
-	}
 	if l == nil || l.channel == nil {
 		blamed.failed(&c, codes.Unavailable, s.items)
 		return
@@ -148,17 +153,26 @@ func (s *sender) start(c call, l *line, blamed *endpoint) {
 	if l.channel.Start(c, c.due+s.Timeout); !l.unsent {
 		l.unsent, s.unsent = true, append(s.unsent, l)
 	}
+	if !c.retry {
+		l.started = append(l.started, report.Call{Due: c.due, Region: c.from, Series: report.Lateness})
+	}
 }
 
-// flush sends the calls started. Their lateness includes the time that this takes.
-func (s *sender) flush() {
-	s.unsent = slices.DeleteFunc(s.unsent, func(l *line) bool {
-		l.unsent = l.channel != nil && l.channel.Flush()
-		return !l.unsent
-	})
+// flushOldest sends the calls of the line that has waited longest, and reports whether others still wait.
+// The calls' lateness includes the time that this takes.
+func (s *sender) flushOldest() (more bool) {
+	if len(s.unsent) == 0 {
+		return false
+	}
+	l := s.unsent[0]
+	s.unsent = slices.Delete(s.unsent, 0, 1)
+	if l.channel != nil && l.channel.Flush() && !l.blocked {
+		l.blocked, s.blocked = true, append(s.blocked, l)
+	}
 	now := s.now()
-	for _, c := range s.started {
+	for _, c := range l.started {
 		s.meter.Answered(c, now, 1, 0)
 	}
-	s.started = s.started[:0]
+	l.unsent, l.started = false, l.started[:0]
+	return len(s.unsent) > 0
 }

@@ -23,7 +23,11 @@ type streamChannel struct {
 }
 
 func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
-	c, err := client.New(client.Config{Endpoints: []string{e.node.Addr}, Key: e.target.Key, DialOptions: e.node.Options})
+	seed := e.node
+	if e.Failover {
+		seed = e.askable(e.target.In(seed.Region))[0]
+	}
+	c, err := client.New(client.Config{Endpoints: []string{seed.Addr}, Key: e.target.Key, DialOptions: e.node.Options})
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -30,8 +29,6 @@ const (
 	receiveWindow = 1 << 30
 	// maxUnwrittenBytes is how much may wait for the socket before calls stay unencoded.
 	maxUnwrittenBytes = 64 << 10
-	// firstSlots is the room for calls that a connection starts with. The collector scans it, so it grows on demand.
-	firstSlots = 256
 	// maxCalls leaves a margin below the last stream id.
 	maxCalls = 1<<30 - 1<<24
 )
@@ -69,8 +66,8 @@ type Conn[T any] struct {
 	block, message []byte
 
 	mu sync.Mutex // guards the rest
-	// Call n is calls[n%len(calls)] and has stream id 2n+1. oldest <= sent <= started.
-	calls                 []pending[T]
+	// Call n has stream id 2n+1. oldest <= sent <= started.
+	calls                 ring[pending[T]]
 	oldest, sent, started uint64
 	// open counts the calls sent and unfinished.
 	open, maxOpen int
@@ -98,7 +95,7 @@ func Dial[T any](ctx context.Context, config Config[T]) (*Conn[T], error) {
 	c := &Conn[T]{
 		Config: config, socket: socket.(*net.TCPConn), ended: make(chan struct{}),
 		headers: newHeaderWriter(config.Addr, config.Method, config.Key),
-		calls:   make([]pending[T], firstSlots),
+		calls:   newRing[pending[T]](config.Capacity),
 		maxOpen: math.MaxInt, window: defaultWindow,
 	}
 	c.framer, c.controller = http2.NewFramer(&c.out, nil), http2.NewFramer(&c.control, nil)
@@ -151,13 +148,10 @@ func (c *Conn[T]) Close() {
 func (c *Conn[T]) Start(call T, deadline time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if outstanding := int(c.started - c.oldest); outstanding == c.Capacity {
+	if int(c.started-c.oldest) == c.Capacity {
 		c.abandonOldest(codes.DeadlineExceeded)
-	} else if outstanding == len(c.calls) {
-		// Call n keeps its place in one half or the other.
-		c.calls = slices.Concat(c.calls, c.calls)
 	}
-	*c.slot(c.started) = pending[T]{call: call, deadline: deadline, live: true}
+	c.calls.add(c.started, c.oldest, pending[T]{call: call, deadline: deadline, live: true})
 	if c.started++; c.started == maxCalls {
 		c.retired.Store(true)
 	}
@@ -171,7 +165,7 @@ func (c *Conn[T]) Start(call T, deadline time.Duration) {
 func (c *Conn[T]) Flush() (waiting bool) {
 	now := c.Now()
 	c.mu.Lock()
-	for c.oldest < c.started && c.slot(c.oldest).deadline <= now {
+	for c.oldest < c.started && c.calls.at(c.oldest).deadline <= now {
 		c.abandonOldest(codes.DeadlineExceeded)
 	}
 	for c.sent < c.started && c.open < c.maxOpen && c.out.Len() < maxUnwrittenBytes && c.encodeNext(now) {
@@ -203,7 +197,7 @@ func (c *Conn[T]) encodeNext(now time.Duration) bool {
 	if c.window < len(c.message) {
 		return false
 	}
-	p, id := c.slot(c.sent), streamID(c.sent)
+	p, id := c.calls.at(c.sent), streamID(c.sent)
 	c.message = c.Encode(append(c.message[:0], 0, 0, 0, 0, 0), &p.call)
 	if c.window < len(c.message) {
 		return false
@@ -220,8 +214,6 @@ func (c *Conn[T]) encodeNext(now time.Duration) bool {
 	return true
 }
 
-func (c *Conn[T]) slot(n uint64) *pending[T] { return &c.calls[n&uint64(len(c.calls)-1)] }
-
 func streamID(n uint64) uint32 { return uint32(2*n + 1) }
 
 func (c *Conn[T]) abandonOldest(code codes.Code) {
@@ -231,7 +223,7 @@ func (c *Conn[T]) abandonOldest(code codes.Code) {
 	} else if !c.broken {
 		_ = c.controller.WriteRSTStream(streamID(c.oldest), http2.ErrCodeCancel)
 	}
-	c.finish(c.slot(c.oldest), code)
+	c.finish(c.calls.at(c.oldest), code)
 }
 
 // finish ends a call that was sent, and moves oldest on to the next live one.
@@ -250,7 +242,7 @@ func (c *Conn[T]) finish(p *pending[T], code codes.Code) {
 	}
 	p.reply, p.live = nil, false
 	c.open--
-	for c.oldest < c.sent && !c.slot(c.oldest).live {
+	for c.oldest < c.sent && !c.calls.at(c.oldest).live {
 		c.oldest++
 	}
 }

@@ -122,12 +122,32 @@ func TestCallsEndWhenTheServerDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestARingKeepsItsRangeAsThatGrowsAndShrinks(t *testing.T) {
+	for _, capacity := range []int{1, pageSlots - 1, pageSlots, 3*pageSlots + 7} {
+		r, oldest := newRing[uint64](capacity), uint64(0)
+		for n := range uint64(20 * pageSlots) {
+			if n%2000 == 0 {
+				oldest = n
+			} else if int(n-oldest) == capacity {
+				oldest++
+			}
+			r.add(n, oldest, n)
+			for i := oldest; i <= n; i++ {
+				if *r.at(i) != i {
+					t.Fatalf("with room for %d, and %d to %d held, %d is %d", capacity, oldest, n, i, *r.at(i))
+				}
+			}
+		}
+	}
+}
+
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte("\x00\x00\x05\x00\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00" + "\x00\x00\x01\x01\x05\x00\x00\x00\x01\x88"))
 	f.Add([]byte("\x00\x00\x06\x04\x00\x00\x00\x00\x00\x00\x03\x00\x00\x00\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ends := 0
-		c := &Conn[int]{calls: []pending[int]{{live: true}}, sent: 1, started: 1}
+		c := &Conn[int]{calls: newRing[pending[int]](1), sent: 1, started: 1}
+		c.calls.add(0, 0, pending[int]{live: true})
 		c.Done, c.controller = func(*int, []byte, codes.Code) { ends++ }, http2.NewFramer(&c.control, nil)
 		if _, _ = newReceiver(c).frames(data); ends > 1 {
 			t.Fatal("one call ended twice")

@@ -137,8 +137,8 @@ func (r *receiver[T]) frame(h http2.FrameHeader, payload []byte) error {
 
 // stream returns the call on a stream, or nil if it has ended.
 func (r *receiver[T]) stream(id uint32) *pending[T] {
-	if n := uint64(id / 2); id%2 == 1 && n >= r.oldest && n < r.sent && r.slot(n).live {
-		return r.slot(n)
+	if n := uint64(id / 2); id%2 == 1 && n >= r.oldest && n < r.sent && r.calls.at(n).live {
+		return r.calls.at(n)
 	}
 	return nil
 }
