@@ -21,8 +21,6 @@ const (
 	// compactions have brought that down to fewLayers.
 	maxHeldLayers = 32
 	fewLayers     = 8
-	// A compaction that gives way works and rests in turn.
-	workSlice, restSlice = 250 * time.Microsecond, 750 * time.Microsecond
 )
 
 // compactions is Pebble's scheduler, replaced by one that starts nothing while imports arrive.
@@ -85,7 +83,7 @@ func (c *compactions) Unregister() {
 // grant starts the compactions that Pebble was refused earlier.
 func (c *compactions) grant() {
 	for c.reserve() {
-		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(&grant{from: c}) {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(c.newGrant()) {
 			c.release()
 			return
 		}
@@ -109,7 +107,7 @@ func (c *compactions) release() {
 }
 
 func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	return c.reserve(), &grant{from: c}
+	return c.reserve(), c.newGrant()
 }
 
 func (c *compactions) UpdateGetAllowedWithoutPermission() {
@@ -119,22 +117,16 @@ func (c *compactions) UpdateGetAllowedWithoutPermission() {
 // grant is the permission for one compaction.
 type grant struct {
 	from *compactions
-	// resumed is when the compaction last ended a rest, or had no need of one.
-	resumed time.Time
+	pacer
 }
+
+func (c *compactions) newGrant() *grant { return &grant{c, pacer{givingWay: &c.givingWay}} }
 
 func (*grant) Started()                                  {}
 func (*grant) MeasureCPU(pebble.CompactionGoroutineKind) {}
 
 // CumulativeStats is called every hundred or so rows, and may block.
-func (g *grant) CumulativeStats(pebble.CompactionGrantHandleStats) {
-	if worked := time.Since(g.resumed); worked > workSlice {
-		if g.from.givingWay.Load() {
-			time.Sleep(restSlice)
-		}
-		g.resumed = time.Now()
-	}
-}
+func (g *grant) CumulativeStats(pebble.CompactionGrantHandleStats) { g.pace() }
 
 func (g *grant) Done() {
 	g.from.release()
@@ -144,14 +136,5 @@ func (g *grant) Done() {
 // Loading reports whether another large import is likely to follow soon, so that work which each one
 // undoes had better wait.
 func (s *Store) Loading() bool { return s.compactions.isLoading(0) }
-
-// GiveWay says whether compactions should leave most of their processors to other work. They do
-// so only while they keep up, so it must be called again every second or so.
-func (s *Store) GiveWay(busy bool) {
-	if s.enter() == nil {
-		defer s.gate.leave()
-		s.compactions.givingWay.Store(busy && s.db.Metrics().Levels[0].Sublevels < maxHeldLayers)
-	}
-}
 
 func (s *Store) holdCompactions() { s.compactions.hold(int(s.db.Metrics().Levels[0].Sublevels)) }

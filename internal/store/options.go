@@ -30,16 +30,16 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		CacheSize:                   memory,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
-		// A shallow tree: level 0 is merged when it is six layers deep, into a level that may be large.
-		// A load is then rewritten once, where it would be rewritten at each level that it sank through.
+		// Level 0 is merged when it is six layers deep. Writes fall all over the keys, so each merge rewrites
+		// the whole of the next level, which is therefore kept to about the size of what is merged into it.
 		L0CompactionThreshold:      12,
 		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              max(24*memTable, 128<<20),
+		LBaseMaxBytes:              max(4*memTable, 128<<20),
 		FlushSplitBytes:            tableBytes,
 		MaxOpenFiles:               16384,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
-	failure.Watch(o, config.FS, config.Logger)
+	failure.Watch(o, pacedFlushes{config.FS, &compactions.givingWay}, config.Logger)
 	// Pebble takes the rows of one prefix for versions of one key, and would store all values but the first apart.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
