@@ -182,13 +182,13 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 	return offered, err
 }
 
-// whileWanted ends a transfer once most of its slots are no longer meant for this node, as happens to the
+// whileWanted ends a transfer once over a quarter of its slots are no longer meant for this node, as happens to the
 // first node of a new cell when the others join.
 func (r *Replica) whileWanted(slots ident.SlotSet, recv receiver) receiver {
 	var judged *placement.Placement
 	return func() ([]byte, error) {
 		if p := r.Routes().Placement; p != judged {
-			if judged = p; 2*slots.Intersect(p.Slots(r.config.Self.Name)).Len() < slots.Len() {
+			if judged = p; 4*slots.Minus(p.Slots(r.config.Self.Name)).Len() > slots.Len() {
 				return nil, errors.New("the slots are now meant for other nodes")
 			}
 		}
