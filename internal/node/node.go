@@ -151,7 +151,9 @@ func (n *Node) tend(log *slog.Logger) {
 			log.Info("serving", "revision", n.Replica.Head().Revision)
 		case was && !is:
 			was = false
-			log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
+			if !n.Replica.Fresh() { // Other causes, such as having left, are logged where they arise.
+				log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
+			}
 		}
 	}
 }

@@ -13,7 +13,7 @@ const (
 	// fullRate bounds all that a node sends.
 	fullRate = 48 << 20
 	// While a node is busy with checks, it sends and receives threadRate for each of its threads, which takes
-	// about a quarter of one.
+	// about an eighth of one.
 	threadRate = 6 << 20
 	// pairRate is then the most between two machines. Above it, small virtual machines stall every connection
 	// between the two.
