@@ -45,9 +45,9 @@ We did not try a budget of hedges, or counting slow links. A count cannot tell a
 ## Surprises that remain
 
 - **An idle machine still received 1,100 packets a second, and was 22% busy** (measured while generators connected). The likely
-  cause is that every stream beats once a second and fetch links are never closed. Closing idle links is the next thing to try.
+  cause is that every stream beats once a second and fetch links are never closed. [Resting streams](resting-streams.md) followed this up.
 - **Loading slows with the cluster:** 147,000 relationships a second at 40 nodes, 123,000 at 200 and 35,000 at 1,000. One node in each region
-  deals an import to the other 199, which is ten copies through one core. A relay for each cell should mend it. Not profiled.
+  deals an import to the other 199, which is ten copies through one core. [A tree of cells](import-tree.md) replaced that.
 - **Fetching ancestors after the load filled the machines for about 100 s** (before the fix), while `pemba status` said that nothing was wrong.
 - **40 nodes did over ten times as much a core as 200.** We meant them as the base of a straight line, but with two machines a region they
   are another design. We ran out of steps before finding their limit.

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Hundreds of nodes on one machine: what a load costs the busiest process, and what an idle one costs.
-# An argument is more flags for `pemba bench load`.
+# An argument is more flags for `pemba bench load`. IDLE=0 measures the load alone.
 #
 #   REGIONS=1 NODES=200 CELLS=10 scripts/measure/wide.sh
 : "${TUPLES:=2000000}"
@@ -53,6 +53,7 @@ launch cluster.log taskset -c "$SERVER_CORES" "$PEMBA" local --dir "$cluster" --
 await test -f "$cluster/cluster.json"
 sleep 5
 measure "The load, in all (mean / most)" 1 bench load --cluster "$cluster" ${1:-}
+if ((IDLE == 0)); then exit; fi
 # Checks open the links that a cluster in use has.
 bench --cluster "$cluster" --rate 2000 --duration 5s >"$scratch/run.txt" 2>&1 || cat "$scratch/run.txt"
 sleep 10
