@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"net/http"
 	"strconv"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -41,6 +42,7 @@ type Call struct {
 
 	// These are guarded by the connection's lock.
 	stage    stage
+	readAt   time.Time
 	window   int
 	received []byte
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
@@ -88,7 +90,7 @@ func (call *Call) Reply(message []byte) {
 		c.headers(call.id, []byte(okTrailers), true)
 	}
 	call.release()
-	c.wakeWriter()
+	c.wakeWriterSoon(call.readAt)
 }
 
 var floodRefusal = appendStatus([]byte(okHeaders), status.New(codes.Unavailable, "this node is overloaded; try another"))
@@ -147,8 +149,15 @@ func (call *Call) end(block []byte) {
 func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
+	call.leaveInline()
 	if call.stage != ordinary && cap(call.received) <= spareBytes {
 		c.spare = append(c.spare, call)
+	}
+}
+
+func (call *Call) leaveInline() {
+	if call.stage == inlined {
+		call.conn.inlined--
 	}
 }
 
@@ -251,7 +260,8 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	}
 	whole := ended && len(data) >= prefixBytes && data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
 	if whole {
-		call.stage = inlined
+		call.stage, call.readAt = inlined, c.readAt
+		c.inlined++
 		c.mu.Unlock()
 		if call.method.inline(call, string(data[prefixBytes:])) {
 			return

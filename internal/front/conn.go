@@ -41,22 +41,24 @@ type conn struct {
 	handlers sync.WaitGroup
 
 	// The reader's own.
-	in        *bufio.Reader
-	framer    *http2.Framer
-	decoder   *hpack.Decoder
-	opening   opening
-	batch     Batch
-	unacked   int // Bytes received since the connection's window was last topped up.
-	client    string
-	busySince time.Time
-	backlog   backlog
-	turn      *turn
+	in                *bufio.Reader
+	framer            *http2.Framer
+	decoder           *hpack.Decoder
+	opening           opening
+	batch             Batch
+	unacked           int // Bytes received since the connection's window was last topped up.
+	client            string
+	readAt, busySince time.Time
+	backlog           backlog
+	turn              *turn
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
 	output
 	calls      map[uint32]*Call
 	spare      []*Call
 	lastStream uint32
+	// inlined counts the calls that inline handlers have yet to end.
+	inlined int
 	// finalStream is the last stream that will be served, once the client has been told.
 	finalStream uint32
 	// window is what may be sent on the connection, and newWindow on a new stream.
@@ -126,7 +128,8 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.turn = c.server.turns.take(c.client)
 		c.busySince, busy = before, true
 	}
-	ping := c.backlog.read(before.Add(waited), busy)
+	c.readAt = before.Add(waited)
+	ping := c.backlog.read(c.readAt, busy)
 	c.mu.Lock()
 	if c.readerWillFlush = true; ping {
 		_ = c.framer.WritePing(false, backlogPing)

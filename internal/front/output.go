@@ -3,6 +3,7 @@ package front
 import (
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 
@@ -11,6 +12,13 @@ import (
 
 // Past maxPendingBytes, streams and the reader wait for the client to read.
 const maxPendingBytes = 256 << 10
+
+// A reply waits for others only while lingerCalls are still open, for lingerTime, and until its call is lingerAge old.
+const (
+	lingerCalls = 2
+	lingerTime  = 1500 * time.Microsecond
+	lingerAge   = 4 * time.Millisecond
+)
 
 // output holds the frames that are yet to be written. It is guarded by the connection's lock.
 type output struct {
@@ -21,11 +29,18 @@ type output struct {
 	// While either of these is set, whatever is appended will be sent without waking the writer.
 	readerWillFlush, flushing bool
 	failed                    bool
+	// linger wakes the writer for replies that wait for company, while lingering is set.
+	linger    *time.Timer
+	lingering bool
 	// tableResized is set until a header block has acknowledged the client's new table size.
 	tableResized bool
 }
 
-func (o *output) init(mu *sync.Mutex) { o.changed.L, o.wake = mu, make(chan struct{}, 1) }
+func (o *output) init(mu *sync.Mutex) {
+	o.changed.L, o.wake = mu, make(chan struct{}, 1)
+	o.linger = time.AfterFunc(time.Hour, func() { pause.Wake(o.wake) })
+	o.linger.Stop()
+}
 
 // Write lets the framer append to the output.
 func (o *output) Write(p []byte) (int, error) {
@@ -63,6 +78,24 @@ func (o *output) wakeWriter() {
 	pause.Wake(o.wake)
 }
 
+// wakeWriterSoon is wakeWriter for the reply to an inline call that was read at the given time.
+//
+// Calls that arrive together end a few at a time, as each peer answers, and a packet for each few costs
+// more than the calls did. So an early reply may wait for the others. A late one, which is what the
+// client's tail is made of, never does.
+func (c *conn) wakeWriterSoon(readAt time.Time) {
+	if c.readerWillFlush || c.flushing {
+		return
+	}
+	switch left := lingerAge - time.Since(readAt); {
+	case left <= 0 || c.inlined < lingerCalls:
+		c.wakeWriter()
+	case !c.lingering:
+		c.lingering = true
+		c.linger.Reset(min(left, lingerTime))
+	}
+}
+
 func (o *output) fail() {
 	o.failed, o.pending = true, nil
 	o.changed.Broadcast()
@@ -73,6 +106,10 @@ func (o *output) fail() {
 func (c *conn) flush() {
 	if c.flushing || c.failed || len(c.pending) == 0 {
 		return
+	}
+	if c.lingering {
+		c.lingering = false
+		c.linger.Stop()
 	}
 	c.flushing, c.written, c.pending = true, c.pending, c.written[:0]
 	c.mu.Unlock()

@@ -35,6 +35,7 @@ type stream struct {
 }
 
 func (call *Call) makeOrdinary() *stream {
+	call.leaveInline()
 	s := &stream{call: call, arrived: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
 	call.stage, call.stream = ordinary, s
