@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/check/fetch"
-	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/replica"
 )
@@ -50,12 +49,8 @@ func (e *Engine) runAll(tasks []fetch.Waiter) {
 	}
 	scout, view := e.scouts.Get().(*resident.Scout), *tasks[0].View()
 	for _, waiter := range tasks {
-		if t := waiter.(*task); t.lane == nil {
-			scout.Read(list.SubjectKey(t.query.Subject))
-			scout.Walk(t.query.Resource)
-		} else {
-			t.fetched.Announce(scout, t.query.Resource, t.view.Plan)
-		}
+		t := waiter.(*task)
+		t.fetched.Announce(scout, &t.query, t.view.Plan)
 	}
 	scout.Run(&view, false)
 	open := tasks[:0]
@@ -69,4 +64,5 @@ func (e *Engine) runAll(tasks []fetch.Waiter) {
 	for _, t := range open {
 		t.(*task).run()
 	}
+	e.fetcher.Flush()
 }

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
 )
 
@@ -67,7 +68,7 @@ func New(cfg Config) *Engine {
 	e.scouts.New = func() any { return new(resident.Scout) }
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
-	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll)
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll, e.decide)
 	return e
 }
 
@@ -131,6 +132,9 @@ type Stats struct {
 
 // Starting reports whether the engine is still reading its lists after a start, and had better be spared.
 func (e *Engine) Starting() bool { return e.fetcher.Starting() }
+
+// Trusts reports whether a peer has lately been neither slow nor down.
+func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(peer) }
 
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/check/eval"
+	"quillhouse.example/pemba/internal/check/fetch"
 	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/replica"
@@ -49,6 +50,8 @@ type job struct {
 	lane  *lane
 	since time.Duration
 	paced bool
+	// guest is set for a peer's question, which ends at once or not at all.
+	guest bool
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
@@ -94,6 +97,7 @@ func (t *task) run() {
 		select {
 		case long <- struct{}{}:
 			defer func() { <-long }()
+			defer t.engine.fetcher.Flush()
 			t.pass(eval.Effort{Steps: MaxSteps}, nil)
 		case <-t.ctx.Done():
 			t.finish(Outcome{Err: t.ctx.Err()})
@@ -152,6 +156,9 @@ func answerOf(v eval.Verdict) Answer {
 
 // mayWait admits the check to its client's lane, or reports why it cannot go on.
 func (t *task) mayWait() error {
+	if t.guest {
+		return errGuest
+	}
 	if t.lane == nil {
 		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
 		return t.lane.enter(t.since, t.paced)
@@ -181,14 +188,17 @@ func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
 
 func (t *task) View() *resident.View { return &t.view }
 
-func (t *task) Arrived(readings []resident.Reading, remote bool, err error) bool {
+func (t *task) Arrived(a *fetch.Arrival) bool {
 	t.mu.Lock()
-	if t.remote = t.remote || remote; err != nil {
-		t.roundErr = err
+	if t.remote = t.remote || a.Remote; a.Err != nil {
+		t.roundErr = a.Err
 	}
-	for i := range readings {
+	if a.Answered != nil {
+		t.fetched.Answer(a.Of, a.Answered, a.Holds)
+	}
+	for i := range a.Readings {
 		// A list that came too late to be brought up to date is simply wanted again.
-		if r, err := t.view.Advance(readings[i]); err == nil {
+		if r, err := t.view.Advance(a.Readings[i]); err == nil {
 			t.fetched.Add(r.Key, r.List)
 		}
 	}
@@ -210,6 +220,8 @@ func (t *task) finish(o Outcome) {
 	}
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
+	}
+	if t.lane != nil || t.guest {
 		t.fetched.Clear()
 		t.roundErr = nil
 	}

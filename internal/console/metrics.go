@@ -84,6 +84,8 @@ func (c collector) collectLists(out samples) {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
 			float64(n), prometheus.Labels{"source": source})
 	}
+	out.add(prometheus.CounterValue, "questions_total", "Requests to peers that were answered with a yes or no in place of lists.",
+		float64(stats.Answered), nil)
 }
 
 func (c collector) collectCalls(out samples) {

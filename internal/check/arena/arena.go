@@ -3,10 +3,12 @@
 //
 // Values are appended to chunks and never changed, so a reader may keep one for as long as it
 // likes. The oldest chunk is reclaimed first: its current values are moved to the newest, or
-// evicted if the table is full and nobody has read them since they were last moved.
+// evicted if the table is full and nobody has read them since they were last moved. Kept values
+// have chunks of their own, so that evicting others need not move them.
 package arena
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"sync/atomic"
@@ -29,7 +31,7 @@ const (
 	keptFlag      = 1 << 63
 )
 
-const chunksPerTable = 24
+const chunksPerQueue = 16
 
 var le = binary.LittleEndian
 
@@ -73,27 +75,41 @@ func recordBytes(value []byte) int {
 type Table struct {
 	shards [shardCount]shard
 	ring   []atomic.Pointer[chunk]
+	// lossy is set before the first eviction.
+	lossy atomic.Bool
+	// Readers' fields end here, and the padding keeps the writer's out of their cache line.
+	_ [cacheLineBytes]byte
 
 	maxBytes, maxWeight int
 	// stride is how much is written between calls of tidy, and how much it sifts at a time.
 	stride, written int
-	oldest, newest  uint32 // Chunk numbers, modulo chunkNumbers.
-	usage           Usage
+	// ordinary has the even chunk numbers, and kept the odd ones.
+	ordinary, kept queue
+	usage          Usage
+	pages          pages
+}
+
+// queue is a sequence of chunks.
+type queue struct {
+	oldest, newest uint32 // Chunk numbers, modulo chunkNumbers.
+	// bytes counts its chunks, and liveBytes the current versions in them.
+	bytes, liveBytes int
 }
 
 // Usage is what a table holds.
 type Usage struct {
-	// Bytes counts chunks and index. LiveBytes counts only current versions.
-	Bytes, LiveBytes   int
+	// Bytes counts chunks and index.
+	Bytes              int
 	Weight, KeptWeight int
 }
 
 // New returns a table that stays near maxBytes, and has no limit on weight.
 func New(maxBytes int) *Table {
-	t := &Table{maxBytes: maxBytes, maxWeight: int(^uint(0) >> 1), oldest: 1}
+	t := &Table{maxBytes: maxBytes, maxWeight: int(^uint(0) >> 1), ordinary: queue{oldest: 2}, kept: queue{oldest: 3, newest: 1}}
 	t.stride = min(max(maxBytes/64, 512), 64<<10)
-	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(2*maxBytes/maxChunkBytes+512)))
-	t.addChunk(0)
+	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(4*maxBytes/maxChunkBytes+1024)))
+	t.addChunk(&t.ordinary, 0)
+	t.addChunk(&t.kept, 0)
 	return t
 }
 
@@ -109,9 +125,6 @@ func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
 // Full reports whether more values would soon push others out.
 func (t *Table) Full() bool { return t.usage.Bytes > t.maxBytes/10*9 }
 
-// Crowded reports whether the table is near either of its limits.
-func (t *Table) Crowded() bool { return t.Full() || t.usage.Weight > t.maxWeight/10*9 }
-
 // CanKeep reports whether there is room for more Kept values, which may take three quarters of the table.
 func (t *Table) CanKeep() bool {
 	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
@@ -120,29 +133,60 @@ func (t *Table) CanKeep() bool {
 // bytesPerWeight is a generous guess, which makes the limit on bytes a limit on Kept values too.
 const bytesPerWeight = 64
 
-// Get returns the key's version at the given revision, and notes the use. It may miss a version
-// that is being moved.
-func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, bool) {
+// Presence is what a table knows of a key.
+type Presence uint8
+
+const (
+	// Missing says nothing: the version may have been evicted, or be on the move.
+	Missing Presence = iota
+	// Found comes with a version.
+	Found
+	// NeverPut means that the table was given no version of the key, and no Mark.
+	NeverPut
+)
+
+// unknown is the From of a mark, which no revision reaches.
+const unknown = ^tuple.Revision(0)
+
+// Get returns the key's version at the given revision, and notes the use.
+func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, Presence) {
 	cell, word, r := t.find(key)
-	if r != nil && word&usedFlag == 0 {
+	if r == nil {
+		return nil, 0, t.absence(word)
+	}
+	if word&usedFlag == 0 {
 		cell.CompareAndSwap(word, word|usedFlag)
 	}
-	for r != nil && r.from() > at {
-		r, _ = t.record(r.older())
+	for r.from() > at {
+		if r, _ = t.record(r.older()); r == nil {
+			return nil, 0, Missing
+		}
 	}
-	if r == nil {
-		return nil, 0, false
-	}
-	return r.value(), r.from(), true
+	return r.value(), r.from(), Found
 }
 
 // Newest returns the key's current version.
-func (t *Table) Newest(key ident.ID) (Version, bool) {
-	if _, _, r := t.find(key); r != nil {
-		return r.version(), true
+func (t *Table) Newest(key ident.ID) (Version, Presence) {
+	switch _, word, r := t.find(key); {
+	case r == nil:
+		return Version{}, t.absence(word)
+	case r.from() == unknown:
+		return Version{}, Missing
+	default:
+		return r.version(), Found
 	}
-	return Version{}, false
 }
+
+// absence judges a search that has found no record. An eviction that disturbed it set lossy first.
+func (t *Table) absence(moved uint64) Presence {
+	if moved != 0 || t.lossy.Load() {
+		return Missing
+	}
+	return NeverPut
+}
+
+// Mark notes that a key which was NeverPut has a value, without saying which. It is then Missing.
+func (t *Table) Mark(key ident.ID) { t.Put(key, Version{From: unknown}) }
 
 // Put copies in a version that directly follows the key's current one, if it has one.
 func (t *Table) Put(key ident.ID, v Version) {
@@ -159,8 +203,15 @@ func (t *Table) Put(key ident.ID, v Version) {
 	}
 }
 
+func (t *Table) queueOf(v Version) *queue {
+	if v.Kept {
+		return &t.kept
+	}
+	return &t.ordinary
+}
+
 func (t *Table) count(v Version, sign int) {
-	t.usage.LiveBytes += sign * recordBytes(v.Value)
+	t.queueOf(v).liveBytes += sign * recordBytes(v.Value)
 	t.usage.Weight += sign * v.Weight
 	if v.Kept {
 		t.usage.KeptWeight += sign * v.Weight
@@ -181,27 +232,24 @@ func (t *Table) record(position uint64) (record, *chunk) {
 	return c.bytes[position%(1<<offsetBits)*alignBytes:], c
 }
 
-// following returns the number of the next chunk. Zero is skipped, so that no position is zero.
-func following(number uint32) uint32 { return max((number+1)%chunkNumbers, 1) }
+// following returns the number of a queue's next chunk. Zero is skipped, so that no position is zero.
+func following(number uint32) uint32 { return cmp.Or((number+2)%chunkNumbers, 2) }
 
 // addChunk makes chunks grow with the table, so that there are few enough to stay in the processor's cache.
-func (t *Table) addChunk(atLeastBytes int) *chunk {
-	t.newest = following(t.newest)
-	c := &chunk{number: t.newest, bytes: make([]byte, max(atLeastBytes, t.stride, min(t.usage.Bytes/chunksPerTable, maxChunkBytes)))}
-	if len(c.bytes) >= maxChunkBytes/2 {
-		useHugePages(c.bytes)
-	}
+func (t *Table) addChunk(q *queue, atLeastBytes int) *chunk {
+	q.newest = following(q.newest)
+	c := &chunk{number: q.newest, bytes: t.pages.take(max(atLeastBytes, t.stride, min(q.bytes/chunksPerQueue, maxChunkBytes)))}
 	t.place(c.number).Store(c)
-	t.usage.Bytes += len(c.bytes)
+	t.usage.Bytes, q.bytes = t.usage.Bytes+len(c.bytes), q.bytes+len(c.bytes)
 	return c
 }
 
 func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
-	size := recordBytes(v.Value)
-	c := t.place(t.newest).Load()
+	size, q := recordBytes(v.Value), t.queueOf(v)
+	c := t.place(q.newest).Load()
 	if c.used+size > len(c.bytes) || c.used >= maxChunkBytes {
 		c.filled.Store(true)
-		c = t.addChunk(size)
+		c = t.addChunk(q, size)
 	}
 	word := older | uint64(v.Weight)<<positionBits
 	if v.Kept {

@@ -36,7 +36,11 @@ func TestReadersSeeTheRightVersionOrNone(t *testing.T) {
 			table := New(maxBytes)
 			var published, hits atomic.Uint64
 			read := func(n int, at tuple.Revision) bool {
-				value, from, ok := table.Get(keyOf(n), at)
+				value, from, presence := table.Get(keyOf(n), at)
+				if presence == NeverPut {
+					t.Errorf("key %d at %d is said never to have been put", n, at)
+				}
+				ok := presence == Found
 				if want := at - (at-tuple.Revision(n))%keys; ok && (from != want || !bytes.Equal(value, valueOf(n, want))) {
 					t.Errorf("key %d at %d: got the version from %d, want that from %d", n, at, from, want)
 				}
@@ -86,11 +90,35 @@ func TestUsedAndKeptValuesOutliveOthers(t *testing.T) {
 		table.Get(used, 1)
 	}
 	for key, want := range map[ident.ID]bool{used: true, kept: true, neither: false} {
-		if _, got := table.Newest(key); got != want {
+		if _, got := table.Newest(key); (got == Found) != want {
 			t.Errorf("%v: present is %v, want %v", key, got, want)
 		}
 	}
 	if weight := table.Usage().Weight; weight > 2500 {
 		t.Errorf("the weight is %d, far over the limit of 2000", weight)
 	}
+}
+
+func TestAbsenceMeansSomethingOnlyUntilTheFirstEviction(t *testing.T) {
+	table := New(1 << 20)
+	absent, marked := keyOf(0), keyOf(1)
+	expect := func(key ident.ID, want Presence) {
+		t.Helper()
+		_, _, got := table.Get(key, 5)
+		if _, newest := table.Newest(key); got != want || newest != want {
+			t.Errorf("Get says %v and Newest %v, want %v", got, newest, want)
+		}
+	}
+	table.Mark(marked)
+	expect(absent, NeverPut)
+	expect(marked, Missing)
+	table.Put(marked, Version{From: 5})
+	expect(marked, Found)
+	if _, _, got := table.Get(marked, 4); got != Missing {
+		t.Errorf("before its first version a marked key is %v, want Missing", got)
+	}
+	for n := 2; n < 50_000; n++ {
+		table.Put(keyOf(n), Version{Value: make([]byte, 100)})
+	}
+	expect(absent, Missing)
 }

@@ -35,21 +35,24 @@ func cellOf(key ident.ID, v Version, position uint64) uint64 {
 	return word
 }
 
-// find returns the key's cell, what it held, and the record there; or a nil record.
+// find returns the key's cell, what it held, and the record there; or a nil record. Then the word is
+// zero, unless the search passed a cell that may be the key's, whose record had just been moved.
 func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
 	loaded := t.shard(key).cells.Load()
 	if loaded == nil {
 		return nil, 0, nil
 	}
-	cells, hash := *loaded, key.Lo&hashMask
+	cells, hash, moved := *loaded, key.Lo&hashMask, uint64(0)
 	for i := hash; ; i++ {
 		cell := &cells[i&uint64(len(cells)-1)]
 		word := cell.Load()
 		if word == 0 {
-			return nil, 0, nil
+			return nil, moved, nil
 		}
 		if hashOf(word) == hash {
-			if r, _ := t.record(word & positionMask); r != nil && r.key() == key {
+			if r, _ := t.record(word & positionMask); r == nil {
+				moved = word
+			} else if r.key() == key {
 				return cell, word, r
 			}
 		}
@@ -63,7 +66,7 @@ func (t *Table) insert(key ident.ID, word uint64) {
 		cells = *loaded
 	}
 	if s.count++; s.count*4 > len(cells)*3 {
-		grown := make([]atomic.Uint64, max(2*len(cells), firstCells))
+		grown := t.pages.cells(max(2*len(cells), firstCells))
 		for i := range cells {
 			if old := cells[i].Load(); old != 0 {
 				settle(grown, old)

@@ -4,6 +4,7 @@ import (
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/ident"
 )
 
 // Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
@@ -14,6 +15,14 @@ type Fetched struct {
 	bytes []byte
 	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
 	cells []int32
+	// answers holds what owners have said in place of sending their lists.
+	answers []answer
+}
+
+type answer struct {
+	id       ident.ID
+	relation *plan.Relation
+	value    value
 }
 
 type fetchedEntry struct {
@@ -22,8 +31,9 @@ type fetchedEntry struct {
 }
 
 const (
-	fetchedCells = 64
-	blockBytes   = 4 << 10
+	fetchedCells = 16
+	blockBytes   = 1 << 10
+	keptBytes    = 16 << 10
 )
 
 func (f *Fetched) cell(key list.Key) *int32 {
@@ -44,7 +54,7 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 	}
 	if c := f.cell(key); *c == 0 {
 		if len(l) > cap(f.bytes)-len(f.bytes) {
-			f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), 4*blockBytes)))
+			f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), keptBytes)))
 		}
 		f.bytes = append(f.bytes, l...)
 		f.entries = append(f.entries, fetchedEntry{key, f.bytes[len(f.bytes)-len(l):]})
@@ -52,18 +62,45 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 	}
 }
 
-// Announce tells a scout where the next pass may go from the resource's list, if that was fetched.
-func (f *Fetched) Announce(scout *resident.Scout, resource list.Key, p *plan.Plan) {
-	if l, ok := f.get(resource); ok && len(f.entries) <= 2 {
+// Answer notes whether the subject is in a relation of an object, at the check's revision.
+func (f *Fetched) Answer(id ident.ID, r *plan.Relation, holds bool) {
+	a := answer{id, r, no}
+	if holds {
+		a.value = yes
+	}
+	f.answers = append(f.answers, a)
+}
+
+func (f *Fetched) answer(id ident.ID, r *plan.Relation) (value, bool) {
+	for _, a := range f.answers {
+		if a.id == id && a.relation == r {
+			return a.value, true
+		}
+	}
+	return no, false
+}
+
+// Announce tells a scout what the next pass will read, unless most of that has been fetched.
+func (f *Fetched) Announce(scout *resident.Scout, q *Query, p *plan.Plan) {
+	if len(f.entries) > 2 || len(f.answers) > 0 {
+		return
+	}
+	subject := list.SubjectKey(q.Subject)
+	if _, ok := f.get(subject); !ok {
+		scout.Read(subject)
+	}
+	if l, ok := f.get(q.Resource); ok {
 		scout.WalkFrom(l, p, false)
+	} else {
+		scout.Walk(q.Resource)
 	}
 }
 
 // Clear forgets every list.
 func (f *Fetched) Clear() {
 	clear(f.entries)
-	f.entries, f.cells, f.bytes = f.entries[:0], f.cells[:0], f.bytes[:0]
-	if cap(f.bytes) > 4*blockBytes || cap(f.entries) > 1024 {
+	f.entries, f.cells, f.bytes, f.answers = f.entries[:0], f.cells[:0], f.bytes[:0], f.answers[:0]
+	if cap(f.bytes) > keptBytes || cap(f.entries) > 1024 {
 		*f = Fetched{}
 	}
 }

@@ -19,15 +19,15 @@ type memoCell struct {
 }
 
 const (
-	firstMemoCells = 256
+	firstMemoCells = 64
 	keptMemoCells  = 1 << 15
 )
 
 func (m *memo) reset() {
-	if m.pass++; m.pass == 0 || m.cells == nil || len(m.cells) > keptMemoCells {
+	if m.pass++; m.pass == 0 || m.cells == nil || cap(m.cells) > keptMemoCells {
 		*m = memo{cells: make([]memoCell, firstMemoCells), pass: 1}
 	}
-	m.visits = m.visits[:0]
+	m.visits, m.cells = m.visits[:0], m.cells[:firstMemoCells] // A short pass then touches few cache lines.
 }
 
 func (m *memo) cell(id ident.ID, r *plan.Relation) *memoCell {
@@ -42,7 +42,8 @@ func (m *memo) cell(id ident.ID, r *plan.Relation) *memoCell {
 // enter returns the index of the visit to a relation of an object, and whether it is new.
 func (m *memo) enter(id ident.ID, r *plan.Relation, parent int32) (int32, bool) {
 	if 2*len(m.visits) >= len(m.cells) {
-		m.cells = make([]memoCell, 4*len(m.cells))
+		size := 4 * len(m.cells)
+		m.cells = append(m.cells[:0], make([]memoCell, size)...)
 		for i, v := range m.visits {
 			if !v.Repeat {
 				*m.cell(v.ID, v.Relation) = memoCell{pass: m.pass, visit: int32(i)}

@@ -47,6 +47,8 @@ type Query struct {
 	SubjectName     string
 
 	Context map[string]any
+	// Blind leaves every condition undecided, for a verdict that must hold whatever the context.
+	Blind bool
 	// Trace asks for every step to be kept in Outcome.Visits.
 	Trace bool
 }
@@ -105,6 +107,8 @@ type Pass struct {
 	memo  memo
 	wants []list.Name
 	held  lazyList
+	// questions holds what the wants point at.
+	questions []list.Question
 
 	postponed []postponed
 	flat      flatWalk
@@ -128,7 +132,7 @@ func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effor
 	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, effort.Steps
 	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]
 	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
-	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
+	p.wants, p.questions, p.postponed = p.wants[:0], p.questions[:0], p.postponed[:0]
 	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
 	p.reset()
 	p.memo.reset()

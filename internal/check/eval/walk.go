@@ -218,9 +218,16 @@ func (p *Pass) follow(run list.Run, i int, target *plan.Relation) value {
 	if guard == no {
 		return no
 	}
-	p.depth++
-	v := p.relation(&object{id: run.ID(i)}, target)
-	p.depth--
+	o, wants := object{id: run.ID(i)}, len(p.wants)
+	v, answered := p.fetched.answer(o.id, target)
+	if !answered {
+		p.depth++
+		v = p.relation(&o, target)
+		p.depth--
+	}
+	if o.looked && !o.found && len(p.wants) == wants+1 {
+		p.askInstead(o.id, target)
+	}
 	return p.and(guard, v)
 }
 
@@ -235,6 +242,8 @@ func (p *Pass) guard(run list.Run, i int) value {
 		return no
 	case payload.Caveat == "":
 		return yes
+	case p.query.Blind:
+		return p.doubt(nil, errBlind)
 	}
 	p.steps += conditionSteps
 	outcome, err := p.view.Schema.Caveat(payload.Caveat).Compiled.Eval(payload.Context, p.query.Context)
@@ -292,11 +301,14 @@ func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
 		Side: list.Probe, Type: kind.Relation.Type, ID: o.id,
 		Kind: kind, SubjectID: p.query.Subject, SubjectName: p.query.SubjectName,
 	}
-	l := p.lookUp(name.Key())
-	if !l.found {
+	if l, ok := p.fetched.get(name.Key()); ok {
+		return l.Find(kind.Tag), true
+	}
+	r, ok := p.view.Find(&name)
+	if !ok {
 		p.wants = append(p.wants, name)
 	}
-	return l.list.Find(kind.Tag), l.found
+	return r.List.Find(kind.Tag), ok
 }
 
 // usersets evaluates whether the subject is in a userset that the relation names.

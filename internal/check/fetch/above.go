@@ -37,8 +37,9 @@ func (w *warmer) keepAbove() error {
 		}
 		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(names))}
 		for i := range names {
-			w.fetcher.start(&names[i], view, true, wave)
+			w.fetcher.start(&names[i], view, kept, wave)
 		}
+		w.fetcher.Flush()
 		for range names {
 			select {
 			case <-wave.arrived:
@@ -58,9 +59,9 @@ type wave struct {
 
 func (w *wave) View() *resident.View { return w.view }
 
-func (w *wave) Arrived(readings []resident.Reading, _ bool, err error) bool {
-	if err == nil {
-		w.warmer.note(w.view.Plan, readings[0])
+func (w *wave) Arrived(a *Arrival) bool {
+	if a.Err == nil {
+		w.warmer.note(w.view.Plan, a.Readings[0])
 	}
 	w.arrived <- struct{}{}
 	return false

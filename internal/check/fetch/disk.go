@@ -47,13 +47,13 @@ func (f *Fetcher) queueDisk(job diskJob) bool {
 func (f *Fetcher) bypassDisk(fl *flight) {
 	now := time.Now()
 	f.hedge(fl, now)
-	f.mu.Lock()
+	fl.mu.Lock()
 	if fl.done || now.Sub(fl.started) >= flightTimeout || f.ctx.Err() != nil {
 		fl.err = cmp.Or(fl.err, errDiskStalled)
 		f.abandon(fl)
 		return
 	}
-	defer f.mu.Unlock()
+	defer fl.mu.Unlock()
 	fl.overdue.Reset(diskPatience)
 }
 
@@ -71,7 +71,7 @@ func (f *Fetcher) readDisk() {
 		} else if r, err := d.read(&job.flight.view, &job.flight.name); err != nil {
 			f.missed(job.flight, err)
 		} else {
-			f.resume(f.landed(nil, job.flight, []resident.Reading{r}, false))
+			f.resume(f.landed(nil, job.flight, &Arrival{Readings: []resident.Reading{r}}))
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (d *diskReader) diskRevision(view *resident.View) (tuple.Revision, error) {
 
 // read returns a list at the view's revision, and leaves it in memory.
 func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Reading, error) {
-	if r, ok := view.Get(name.Key()); ok {
+	if r, ok := view.Find(name); ok {
 		return r, nil
 	}
 	at, err := d.diskRevision(view)

@@ -18,7 +18,7 @@ import (
 const (
 	// While a frame is unanswered, requests gather for the next, but for no longer than gatherTime.
 	// So a batch grows with the load, and an idle link adds no delay.
-	gatherTime = 3 * time.Millisecond
+	gatherTime = time.Millisecond
 
 	watchEvery = 5 * time.Millisecond
 	// A slow peer gets no requests, so it is sent empty frames to learn when it has recovered.
@@ -55,11 +55,10 @@ type link struct {
 	mu sync.Mutex // Guards the rest.
 	// connected is set from the start of a dial until the stream has failed.
 	connected bool
-	pending   map[uint32]request
-	lastID    uint32
-	outbox    []byte
-	// due is set once the writer has been told to send.
-	due bool
+	pending   pending
+	outbox    requestFrame
+	// due is set once the writer has been told to send, and gathering while the link waits for a Flush.
+	due, gathering bool
 	// unanswered holds the times at which frames became due that the peer has not acknowledged.
 	unanswered []time.Time
 	lastDue    time.Time
@@ -68,38 +67,45 @@ type link struct {
 	wasSlow   bool
 }
 
-type request struct {
-	flight *flight
-	sent   time.Time
-}
-
-// link returns the link to a member, and reconnects it if it is time to. The caller holds f.mu.
+// link returns the link to a member, and reconnects it if it is time to.
 func (f *Fetcher) link(m, self *placement.Member) *link {
-	l := f.links[m.Addr]
-	if l == nil {
-		l = &link{fetcher: f, addr: m.Addr, far: m.Region != self.Region, wake: make(chan struct{}, 1), pending: map[uint32]request{}}
-		f.links[m.Addr] = l
-		l.connect()
-	} else if l.health() == down {
+	found, ok := f.links.Load(m.Addr)
+	if !ok {
+		l := &link{fetcher: f, addr: m.Addr, far: m.Region != self.Region, wake: make(chan struct{}, 1)}
+		found, _ = f.links.LoadOrStore(m.Addr, l)
+	}
+	l := found.(*link)
+	if !ok || l.health() == down {
 		l.connect()
 	}
 	return l
 }
 
+// Trusts reports whether a peer has lately been neither slow nor down.
+func (f *Fetcher) Trusts(peer *placement.Member) bool {
+	l, ok := f.links.Load(peer.Addr)
+	return !ok || l.(*link).health() == good
+}
+
 func (l *link) health() health { return health(l.state.Load()) }
 
 // connect dials, unless that is under way or has just failed. A link stays down until its peer has
-// acknowledged a frame. The caller holds the fetcher's lock.
+// acknowledged a frame.
 func (l *link) connect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	if l.connected || now.Sub(l.lastDue) < redialTime || l.fetcher.ctx.Err() != nil {
+	f, now := l.fetcher, time.Now()
+	if l.connected || now.Sub(l.lastDue) < redialTime {
+		return
+	}
+	f.dialing.Lock()
+	defer f.dialing.Unlock()
+	if f.ctx.Err() != nil {
 		return
 	}
 	l.connected = true
 	l.makeDue(now)
-	l.fetcher.tasks.Go(func() {
+	f.tasks.Go(func() {
 		l.fail(l.run())
 		l.revive()
 	})
@@ -111,26 +117,41 @@ func (l *link) revive() {
 	f := l.fetcher
 	isPeer := func(m *placement.Member) bool { return m.Addr == l.addr }
 	if pause.For(f.ctx, reviveTime) && slices.ContainsFunc(f.replica.Routes().Region(), isPeer) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
 		l.connect()
 	}
 }
 
-// send queues a request, and reports whether it could.
+// send queues a request for the next Flush, and reports whether it could.
 func (l *link) send(fl *flight, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.connected || len(l.pending) >= maxPending {
+	if !l.connected || l.pending.open >= maxPending {
 		return false
 	}
-	l.lastID++
-	l.pending[l.lastID] = request{flight: fl, sent: now}
-	l.outbox = appendRequest(l.outbox, l.lastID, &fl.name, &fl.view)
-	if len(l.unanswered) == 0 || now.Sub(l.lastDue) > gatherTime {
-		l.makeDue(now)
+	l.pending.add(request{flight: fl, sent: now})
+	l.outbox.add(&fl.name, fl.view.Snapshot)
+	if !l.due && !l.gathering {
+		l.gathering = true
+		l.fetcher.gathering.add(l)
 	}
 	return true
+}
+
+// flush sends the requests that have gathered, unless it is too soon. It reports whether any are left.
+func (l *link) flush(now time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.outbox.count > 0 && (len(l.unanswered) == 0 || now.Sub(l.lastDue) > gatherTime) {
+		l.makeDue(now)
+	}
+	l.gathering = l.outbox.count > 0 && !l.due
+	return l.gathering
+}
+
+func (l *link) awaits() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pending.open > 0
 }
 
 // makeDue has the writer send the outbox, even if it is empty. The caller holds l.mu.
@@ -156,20 +177,25 @@ func (l *link) run() error {
 	defer stream.Close()
 	defer context.AfterFunc(f.ctx, stream.Close)()
 	writer.Go(func() { l.write(stream) })
+	stream.StayAwakeWhile(l.awaits)
 
-	var b bundle
+	var r response
+	var arrival Arrival
 	var ready []Waiter
 	for frame := []byte(nil); ; {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return err
 		}
-		in := reader{rest: frame}
+		in, answered := reader{rest: frame}, uint64(0)
 		if in.byte() == acknowledges {
 			l.acknowledged()
 		}
-		for len(in.rest) > 0 {
-			if id := in.response(&b); !in.failed {
-				ready = l.deliver(ready, id, &b)
+		for r.number = 0; len(in.rest) > 0; {
+			if in.response(&r); !in.failed {
+				ready = l.deliver(ready, &r, &arrival)
+			}
+			if r.isAnswer() {
+				answered++
 			}
 			// One goroutine could not keep up with all the checks that wait for a busy peer.
 			if len(ready) >= resident.ScoutBatch {
@@ -177,6 +203,7 @@ func (l *link) run() error {
 				ready = make([]Waiter, 0, resident.ScoutBatch)
 			}
 		}
+		f.counts.answered.Add(answered)
 		f.resume(ready)
 		if ready = ready[:0]; in.failed {
 			return errMalformed
@@ -185,7 +212,7 @@ func (l *link) run() error {
 }
 
 func (l *link) write(stream *mesh.Stream) {
-	var frame []byte
+	var frame requestFrame
 	for {
 		select {
 		case <-l.wake:
@@ -195,10 +222,14 @@ func (l *link) write(stream *mesh.Stream) {
 		l.mu.Lock()
 		due := l.due
 		if due {
-			frame, l.outbox, l.due = l.outbox, frame[:0], false
+			frame, l.outbox, l.due = l.outbox, requestFrame{bytes: frame.bytes[:0]}, false
 		}
 		l.mu.Unlock()
-		if due && stream.Send(frame) != nil {
+		if !due {
+			continue
+		}
+		l.fetcher.counts.remote.Add(uint64(frame.count))
+		if stream.Send(frame.bytes) != nil {
 			return
 		}
 	}
@@ -221,35 +252,39 @@ func (l *link) acknowledged() {
 		l.state.Store(int32(slow))
 	}
 	l.unanswered = slices.Delete(l.unanswered, 0, 1)
-	if len(l.outbox) > 0 {
+	if l.outbox.count > 0 {
 		l.makeDue(now)
 	}
 }
 
-func (l *link) deliver(ready []Waiter, id uint32, b *bundle) []Waiter {
+// deliver ends a flight with a response, or sends it elsewhere. The arrival is only working memory.
+func (l *link) deliver(ready []Waiter, r *response, a *Arrival) []Waiter {
 	l.mu.Lock()
-	r, ok := l.pending[id]
-	delete(l.pending, id)
+	fl := l.pending.take(r.number)
 	l.mu.Unlock()
 	switch {
-	case !ok:
-	case len(b.readings) == 0 || b.readings[0].Through > r.flight.view.Revision || !b.name(r.flight.key, r.flight.view.Plan):
-		l.fetcher.missed(r.flight, errRefused)
+	case fl == nil:
+		return ready
+	case r.isAnswer() && fl.name.Instead != nil:
+		*a = Arrival{Answered: fl.name.Instead.Relation, Of: fl.name.ID, Holds: r.form == holds, Remote: true}
+	case r.form == lists && r.complete(fl.key, &fl.view):
+		*a = Arrival{Readings: r.readings, Remote: true}
 	default:
-		ready = l.fetcher.landed(ready, r.flight, b.readings, true)
+		l.fetcher.missed(fl, errRefused)
+		return ready
 	}
-	return ready
+	return l.fetcher.landed(ready, fl, a)
 }
 
 // fail sends every request of a broken link elsewhere.
 func (l *link) fail(cause error) {
 	l.mu.Lock()
-	pending := l.pending
+	lost := l.pending
 	l.state.Store(int32(down))
 	l.connected, l.due, l.lastDue = false, false, time.Now()
-	l.pending, l.outbox, l.unanswered = map[uint32]request{}, nil, nil
+	l.pending, l.outbox, l.unanswered = pending{}, requestFrame{}, nil
 	l.mu.Unlock()
-	for _, r := range pending {
+	for _, r := range lost.all() {
 		l.fetcher.missed(r.flight, fmt.Errorf("its owner at %s: %w", l.addr, cause))
 	}
 }

@@ -39,7 +39,7 @@ type session struct {
 
 // lateAnswer has a nil type if it is a refusal.
 type lateAnswer struct {
-	id      uint32
+	asking  *asking
 	view    resident.View
 	name    list.Name
 	reading resident.Reading
@@ -54,28 +54,24 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 
 	out := responder{session: s}
 	var asked []asking
-	var scout resident.Scout
+	var number uint64
 	for frame := []byte(nil); ; {
 		var err error
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return
 		}
-		out.frame = append(out.frame[:0], acknowledges)
-		head := f.replica.Head()
-		at, view := *head, f.cache.View(head)
+		out.frame.begin(acknowledges)
+		var a asking
 		for in := (reader{rest: frame}); len(in.rest) > 0; {
-			for asked = asked[:0]; len(in.rest) > 0 && len(asked) < resident.ScoutBatch; {
-				asked = append(asked, in.request())
-				asked[len(asked)-1].announce(&scout, view.Plan)
+			for asked = asked[:0]; len(in.rest) > 0 && len(asked) < resident.ScoutBatch; number++ {
+				in.request(&a)
+				a.number = number
+				asked = append(asked, a)
 			}
 			if in.failed {
 				return
 			}
-			scout.Run(&view, true)
-			for i := range asked {
-				at.Revision = min(asked[i].revision, head.Revision)
-				out.answer(&asked[i], &at)
-			}
+			out.answerAll(asked)
 		}
 		out.flush()
 	}
@@ -84,78 +80,154 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 // responder builds response frames.
 type responder struct {
 	*session
-	frame []byte
-	bundle
-	// keys, types and wantedAt name and place the lists that the bundle should have.
+	frame responseFrame
+	response
+	scout resident.Scout
+	// at is the snapshot of the last request, or the head if that is older.
+	at *replica.Snapshot
+	// posed holds a batch's questions, and posedBy their requests.
+	posed   []Posed
+	posedBy []*asking
+	// keys, types and wantedAt name and place the lists that the response should have.
 	wantedAt   []uint64
 	keys       []list.Key
 	types      []*plan.Type
 	prefetcher arena.Prefetcher
 }
 
-func (out *responder) answer(a *asking, at *replica.Snapshot) {
+// answerAll answers the questions that it can, and gives lists for all other requests.
+func (out *responder) answerAll(asked []asking) {
 	f := out.fetcher
-	if at.SchemaRevision == a.schemaRevision {
-		view := f.cache.View(at)
+	head := f.replica.Head()
+	newest := f.cache.View(head)
+	for i := range asked {
+		asked[i].announce(&out.scout, newest.Plan)
+	}
+	out.scout.Run(&newest, true)
+	out.posed, out.posedBy = out.posed[:0], out.posedBy[:0]
+	for i := range asked {
+		if a := &asked[i]; !out.pose(a, head) {
+			out.give(a, head)
+		}
+	}
+	f.decide(out.posed)
+	for i, a := range out.posedBy {
+		switch {
+		case !out.posed[i].Decided:
+			out.give(a, head)
+		case out.posed[i].Holds:
+			out.say(a, holds)
+		default:
+			out.say(a, doesNotHold)
+		}
+	}
+	clear(out.posed) // Their views would keep a generation of the cache alive.
+}
+
+// viewFor returns the cache at the request's snapshot, or at the head if that is older. It fails
+// unless the request's schema is the head's.
+func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View, bool) {
+	if a.schemaRevision != head.SchemaRevision {
+		return resident.View{}, false
+	}
+	at := *head
+	if a.revision < head.Revision {
+		at.Revision, at.Time = a.revision, a.time
+	}
+	if out.at == nil || *out.at != at {
+		out.at = new(at)
+	}
+	return out.fetcher.cache.View(out.at), true
+}
+
+// pose queues a question, and reports whether it did. Unlike a list, an answer cannot be brought
+// up to date, so it must be given at exactly the revision that is wanted.
+func (out *responder) pose(a *asking, head *replica.Snapshot) bool {
+	if a.form != questionForm {
+		return false
+	}
+	view, ok := out.viewFor(a, head)
+	if !ok || view.Revision != a.revision || a.index >= uint64(len(view.Plan.Relations)) || a.subjectType >= uint64(len(view.Plan.Types)) {
+		return false
+	}
+	question := list.Question{Relation: view.Plan.Relations[a.index], SubjectType: view.Plan.Types[a.subjectType], Subject: a.subject, Held: a.held}
+	out.posed, out.posedBy = append(out.posed, Posed{View: view, Resource: a.object, Question: question}), append(out.posedBy, a)
+	return true
+}
+
+// give answers with lists from memory, or leaves the request to the disk, or refuses it.
+func (out *responder) give(a *asking, head *replica.Snapshot) {
+	f := out.fetcher
+	if view, ok := out.viewFor(a, head); ok {
 		if name, ok := f.resolve(a, view.Plan); ok {
-			if r, ok := view.Get(name.Key()); ok {
-				out.respond(a.id, &view, &name, r)
+			if r, ok := view.Find(&name); ok {
+				out.respond(a, &view, &name, r)
 				return
 			}
 		}
 	}
-	asked := *a
-	if at.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: &asked}) {
-		out.frame = appendResponse(out.frame, a.id, bundle{})
+	if head.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: new(*a)}) {
+		out.say(a, refused)
 	}
 }
 
-// announce tells a scout what answering will read. It need not be right.
+// announce tells a scout what giving a list will read. It need not be right.
 func (a *asking) announce(scout *resident.Scout, p *plan.Plan) {
 	switch {
-	case a.side == list.Subject:
+	case a.form == byte(list.Subject):
 		scout.Read(list.SubjectKey(a.object))
-	case int(a.index) < len(p.Types) && p.Types[a.index].Inner:
+	case a.form != byte(list.Resource):
+	case a.index < uint64(len(p.Types)) && p.Types[a.index].Inner:
 		scout.Walk(a.object)
 	default:
 		scout.Read(a.object)
 	}
 }
 
-// resolve names the list that a request asks for, under the plan of the request's schema.
+// resolve names the list that a request asks for, or that a question is about, under the plan of the request's schema.
 func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
-	name := list.Name{Side: a.side, ID: a.object}
+	name := list.Name{Side: list.Side(a.form), ID: a.object}
 	switch {
-	case a.side < list.Probe && int(a.index) < len(p.Types):
+	case a.form == questionForm && a.index < uint64(len(p.Relations)):
+		name.Side, name.Type = list.Resource, p.Relations[a.index].Type
+	case name.Side < list.Probe && a.index < uint64(len(p.Types)):
 		name.Type = p.Types[a.index]
-	case a.side == list.Probe && int(a.index) < len(p.Kinds):
+	case name.Side == list.Probe && a.index < uint64(len(p.Kinds)):
 		name.Kind, name.SubjectName = p.Kinds[a.index], a.subjectName
 		name.Type, name.SubjectID = name.Kind.Relation.Type, ident.Of(f.replica.Cluster(), name.Kind.Subject.Name, a.subjectName)
 	}
 	return name, name.Type != nil
 }
 
-func (out *responder) respond(id uint32, view *resident.View, name *list.Name, r resident.Reading) {
-	out.clear()
-	out.add(r, 0)
-	switch {
-	case len(r.List) > maxListBytes:
-		out.clear()
-	case name.Side == list.Resource && name.Type.Inner:
-		out.extend(view)
+// say gives a response that has no lists.
+func (out *responder) say(a *asking, form byte) {
+	out.begin(a.number, form)
+	out.frame.add(&out.response)
+}
+
+func (out *responder) respond(a *asking, view *resident.View, name *list.Name, r resident.Reading) {
+	if len(r.List) > maxListBytes {
+		out.say(a, refused)
+		return
 	}
-	if out.frame = appendResponse(out.frame, id, out.bundle); len(out.frame) >= fullFrameBytes {
+	out.begin(a.number, lists)
+	out.lag = a.revision - r.Through
+	out.add(r.List, r.Through-r.From, 0)
+	if name.Side == list.Resource && name.Type.Inner {
+		out.extend(view, r.Key)
+	}
+	if out.frame.add(&out.response); len(out.frame.bytes) >= fullFrameBytes {
 		out.flush()
 	}
 }
 
 // extend adds the lists that the first leads to, level by level, so that depth costs the asker no
 // further round. One that is not at hand is fetched and kept for next time.
-func (out *responder) extend(view *resident.View) {
+func (out *responder) extend(view *resident.View, first list.Key) {
 	var filter [16]uint64
 	var place uint64
 	out.wantedAt = append(out.wantedAt[:0], 0)
-	out.keys, out.types = append(out.keys[:0], out.readings[0].Key), append(out.types[:0], nil)
+	out.keys, out.types = append(out.keys[:0], first), append(out.types[:0], nil)
 	for read, expanded, bytes := 1, 0, 0; expanded < len(out.readings); {
 		for ; expanded < len(out.readings); expanded++ {
 			for next, id := range out.readings[expanded].List.Onward(view.Plan) {
@@ -175,7 +247,7 @@ func (out *responder) extend(view *resident.View) {
 				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.keys[read]}, view)
 			} else if bytes+len(r.List) <= bundleBytes {
 				bytes += len(r.List)
-				out.add(r, out.wantedAt[read])
+				out.add(r.List, r.Through-r.From, out.wantedAt[read])
 			}
 		}
 	}
@@ -186,19 +258,20 @@ func (out *responder) extend(view *resident.View) {
 func (f *Fetcher) keep(name *list.Name, asked *resident.View) {
 	head := f.cache.View(f.replica.Head())
 	if _, held := head.Get(name.Key()); !held && head.Plan == asked.Plan && head.Usage().CanKeep {
-		f.start(name, &head, true, nil)
+		f.start(name, &head, kept, nil)
+		f.Flush()
 	}
 }
 
 // flush sends the frame. A failure closes the stream, which ends the session.
 func (out *responder) flush() {
-	_ = out.stream.Send(out.frame)
-	out.frame = append(reusable(out.frame), follows)
+	_ = out.stream.Send(out.frame.bytes)
+	out.frame.begin(follows)
 }
 
 // answerFromDisk runs on a disk reader.
 func (s *session) answerFromDisk(d *diskReader, a *asking) {
-	f, answer := s.fetcher, lateAnswer{id: a.id}
+	f, answer := s.fetcher, lateAnswer{asking: a}
 	at, err := f.replica.Head(), error(nil)
 	if at.Revision > a.revision {
 		at, err = f.replica.At(f.ctx, a.revision)
@@ -220,7 +293,8 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 }
 
 func (s *session) writeLate(ctx context.Context) {
-	out := responder{session: s, frame: []byte{follows}}
+	out := responder{session: s}
+	out.frame.begin(follows)
 	var answers []lateAnswer
 	for {
 		select {
@@ -233,9 +307,9 @@ func (s *session) writeLate(ctx context.Context) {
 		s.mu.Unlock()
 		for i := range answers {
 			if a := &answers[i]; a.name.Type == nil {
-				out.frame = appendResponse(out.frame, a.id, bundle{})
+				out.say(a.asking, refused)
 			} else {
-				out.respond(a.id, &a.view, &a.name, a.reading)
+				out.respond(a.asking, &a.view, &a.name, a.reading)
 			}
 		}
 		clear(answers)

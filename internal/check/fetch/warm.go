@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 	"slices"
@@ -136,8 +137,12 @@ func (w *warmer) run(slots ident.SlotSet) error {
 			leaves = append(leaves, list.Name{Type: t})
 		}
 	}
-	err := w.readAll(slices.Concat(shared, subjects, leaves), slots)
-	if err != nil && !errors.Is(err, errFull) {
+	if err := w.fetcher.replica.AwaitDisk(w.fetcher.ctx, w.first.OwnedSince()); err != nil {
+		return err
+	}
+	if err := w.readAll(slices.Concat(shared, subjects, leaves), slots); err == nil {
+		w.first.Complete(slots)
+	} else if !errors.Is(err, errFull) {
 		return err
 	}
 	w.fetcher.started.Store(true)
@@ -160,7 +165,7 @@ func (w *warmer) readAll(kinds []list.Name, slots ident.SlotSet) error {
 			return nil
 		})
 	}
-	return readers.Wait()
+	return cmp.Or(readers.Wait(), w.fetcher.ctx.Err())
 }
 
 // read adopts the lists of one side and type in some slots.
@@ -186,8 +191,9 @@ func (w *warmer) read(name list.Name, slots []ident.Slot, rests *rests) error {
 	edges := 0
 	finish := func() {
 		start := len(lists)
-		lists = append(lists, d.builder.Finish()...)
-		readings = append(readings, resident.Reading{Key: name.Key(), List: lists[start:], From: at, Through: at})
+		if lists = append(lists, d.builder.Finish()...); len(lists) > start {
+			readings = append(readings, resident.Reading{Key: name.Key(), List: lists[start:], From: at, Through: at})
+		}
 	}
 	err = w.fetcher.replica.Anchors(d.begin(view.Plan, name.Side, name.Type), name.Type.Name, set, at, func(id ident.ID, e *store.Edge) store.Step {
 		if edges > 0 && id != name.ID {

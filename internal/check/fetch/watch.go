@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/pause"
@@ -22,10 +20,10 @@ func (l *link) watch(now time.Time, pingGap time.Duration) bool {
 	var late, lost []*flight
 	if isSlow && !l.wasSlow || now.Sub(l.lastSweep) > regionPatience {
 		l.lastSweep = now
-		for id, r := range l.pending {
+		for id, r := range l.pending.all() {
 			switch age := now.Sub(r.sent); {
 			case age > flightTimeout:
-				delete(l.pending, id)
+				l.pending.take(id)
 				lost = append(lost, r.flight)
 			case isSlow || age > l.patience()+regionPatience:
 				late = append(late, r.flight)
@@ -33,7 +31,7 @@ func (l *link) watch(now time.Time, pingGap time.Duration) bool {
 		}
 	}
 	l.wasSlow = isSlow
-	busy := isSlow || len(l.pending) > 0 || len(l.unanswered) > 0
+	busy := isSlow || l.pending.open > 0 || len(l.unanswered) > 0
 	l.mu.Unlock()
 	for _, fl := range late {
 		l.fetcher.hedge(fl, now)
@@ -53,9 +51,10 @@ func (f *Fetcher) watchLinks() {
 			return
 		}
 		for busy := true; busy && pause.For(f.ctx, watchEvery); {
-			f.mu.Lock()
-			links := slices.Collect(maps.Values(f.links))
-			f.mu.Unlock()
+			var links []*link
+			for _, l := range f.links.Range {
+				links = append(links, l.(*link))
+			}
 			busy = false
 			var pingGap time.Duration
 			for _, l := range links {

@@ -3,29 +3,35 @@ package fetch
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"quillhouse.example/pemba/internal/check/list"
-	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
-// The service's name carries the version of its frames. A request frame is any number of
+// The service's name carries the version of its frames. Bytes between two machines are scarce, so
+// whatever the other end can work out is left out. A request frame is any number of
 //
-//	id u32 | revision u64 | schema revision u64 | side u8 | index of type or kind u32 | ID | subject's name
+//	snapshot: form u8 | revision | schema revision | time      for the requests that follow it
+//	list:     side u8 | index of type | ID
+//	probe:    side u8 | index of kind | ID | subject's name
+//	question: form u8 | index of relation | ID | index of subject's type | subject's ID | subject's list
 //
 // A response frame is one byte, which says whether it acknowledges a request frame, and any number of
 //
-//	id u32 | count u8, zero for a refusal | through u64 | count times: step | through less from | list
+//	request's number less the last one in the frame, signed | form u8
+//	and if the form is lists: count u8 | wanted revision less through | count times: step | through less from | list
 //
-// The first list is the one that was asked for. Each later one is of an object that an earlier one
-// leads to, so it needs no key: its step counts on through what List.Onward yields for them in order.
+// The first list is the one that was asked for, and has no step. Each later one is of an object that an
+// earlier one leads to, so it needs no key: its step counts on through what List.Onward yields for them in order.
 // Most are of groups with no subgroups, and a key would be most of their size.
 //
 // Names and lists follow their length. Numbers without a size are varints.
-const service = "lists/1"
+const service = "lists/2"
 
 // The first byte of a response frame.
 const (
@@ -33,74 +39,148 @@ const (
 	acknowledges
 )
 
+// The forms of a request, after those that are a list.Side.
+const (
+	questionForm = byte(list.Probe) + 1 + iota
+	snapshotForm
+)
+
+// The forms of a response.
+const (
+	refused byte = iota
+	lists
+	holds
+	doesNotHold
+)
+
 var (
 	le           = binary.LittleEndian
 	errMalformed = errors.New("a peer sent a malformed frame of lists")
 )
 
+// moment is a snapshot as a request names it.
+type moment struct {
+	revision, schemaRevision tuple.Revision
+	time                     tuple.Time
+}
+
 // asking is a request as its server reads it.
 type asking struct {
-	id                       uint32
-	revision, schemaRevision tuple.Revision
-	side                     list.Side
-	index                    uint32
-	object                   ident.ID
-	subjectName              string
+	number uint64
+	moment
+	form   byte
+	index  uint64
+	object ident.ID
+	// subjectName is a probe's. The rest is a question's, and held shares the frame's memory.
+	subjectName string
+	subjectType uint64
+	subject     ident.ID
+	held        list.List
+}
+
+// requestFrame is a frame of requests that is being built. The zero value is empty.
+type requestFrame struct {
+	bytes []byte
+	count int
+	at    moment
 }
 
 func appendID(b []byte, id ident.ID) []byte { return le.AppendUint64(le.AppendUint64(b, id.Hi), id.Lo) }
 
-func appendRequest(b []byte, id uint32, name *list.Name, view *resident.View) []byte {
-	index := name.Type.Index
-	if name.Side == list.Probe {
-		index = name.Kind.Index
-	}
-	b = le.AppendUint32(b, id)
-	b = le.AppendUint64(le.AppendUint64(b, uint64(view.Revision)), uint64(view.SchemaRevision))
-	b = appendID(le.AppendUint32(append(b, byte(name.Side)), index), name.ID)
-	return append(binary.AppendUvarint(b, uint64(len(name.SubjectName))), name.SubjectName...)
+func appendSized[T ~string | ~[]byte](b []byte, value T) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
 }
 
-// bundle is a list with some of those that it leads to, all read through one revision.
-type bundle struct {
+func (f *requestFrame) add(name *list.Name, snapshot *replica.Snapshot) {
+	b := f.bytes
+	if at := (moment{snapshot.Revision, snapshot.SchemaRevision, snapshot.Time}); at != f.at {
+		b = binary.AppendUvarint(binary.AppendUvarint(append(b, snapshotForm), uint64(at.revision)), uint64(at.schemaRevision))
+		b, f.at = binary.AppendUvarint(b, uint64(at.time)), at
+	}
+	begin := func(form byte, index uint32) []byte {
+		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), name.ID)
+	}
+	switch q := name.Instead; {
+	case q != nil:
+		b = binary.AppendUvarint(begin(questionForm, q.Relation.Index), uint64(q.SubjectType.Index))
+		b = appendSized(appendID(b, q.Subject), q.Held)
+	case name.Side == list.Probe:
+		b = appendSized(begin(byte(list.Probe), name.Kind.Index), name.SubjectName)
+	default:
+		b = begin(byte(name.Side), name.Type.Index)
+	}
+	f.bytes = b
+	f.count++
+}
+
+// response answers one request.
+type response struct {
+	number uint64
+	form   byte
+	// readings is a list with some of those that it leads to. All were read through one revision, which is
+	// lag below the wanted one, and have been exact for their ages in revisions.
 	readings []resident.Reading
+	lag      tuple.Revision
+	ages     []tuple.Revision
 	// places holds each reading's place among the objects that the readings lead to, counted from one.
 	// The first is zero.
 	places []uint64
 }
 
-func (b *bundle) add(r resident.Reading, place uint64) {
-	b.readings, b.places = append(b.readings, r), append(b.places, place)
+func (r *response) isAnswer() bool { return r.form == holds || r.form == doesNotHold }
+
+func (r *response) begin(number uint64, form byte) {
+	*r = response{number: number, form: form, readings: r.readings[:0], ages: r.ages[:0], places: r.places[:0]}
 }
 
-func (b *bundle) clear() { b.readings, b.places = b.readings[:0], b.places[:0] }
+func (r *response) add(l list.List, age tuple.Revision, place uint64) {
+	r.readings, r.ages, r.places = append(r.readings, resident.Reading{List: l}), append(r.ages, age), append(r.places, place)
+}
 
-// name gives the readings their keys, and reports whether it could.
-func (b *bundle) name(first list.Key, p *plan.Plan) bool {
-	b.readings[0].Key = first
+// complete gives the readings their keys and ranges, and reports whether it could.
+func (r *response) complete(first list.Key, wanted *resident.View) bool {
+	if len(r.readings) == 0 || r.lag > wanted.Revision || slices.Max(r.ages) > wanted.Revision-r.lag {
+		return false
+	}
+	r.readings[0].Key = first
 	named, place := 1, uint64(0)
-	for i := 0; i < named && named < len(b.readings); i++ {
-		for _, id := range b.readings[i].List.Onward(p) {
-			if place++; named < len(b.readings) && place == b.places[named] {
-				b.readings[named].Key = id
+	for i := 0; i < named; i++ {
+		reading := &r.readings[i]
+		reading.Through = wanted.Revision - r.lag
+		reading.From = reading.Through - r.ages[i]
+		if named == len(r.readings) {
+			continue
+		}
+		for _, id := range reading.List.Onward(wanted.Plan) {
+			if place++; named < len(r.readings) && place == r.places[named] {
+				r.readings[named].Key = id
 				named++
 			}
 		}
 	}
-	return named == len(b.readings)
+	return named == len(r.readings)
 }
 
-func appendResponse(frame []byte, id uint32, b bundle) []byte {
-	frame = append(le.AppendUint32(frame, id), byte(len(b.readings)))
-	for i, r := range b.readings {
-		if i == 0 {
-			frame = le.AppendUint64(frame, uint64(r.Through))
-		}
-		frame = binary.AppendUvarint(frame, b.places[i]-b.places[max(i-1, 0)])
-		frame = binary.AppendUvarint(frame, uint64(r.Through-r.From))
-		frame = append(binary.AppendUvarint(frame, uint64(len(r.List))), r.List...)
+// responseFrame is a frame of responses that is being built.
+type responseFrame struct {
+	bytes []byte
+	last  uint64
+}
+
+func (f *responseFrame) begin(first byte) { f.bytes, f.last = append(reusable(f.bytes), first), 0 }
+
+func (f *responseFrame) add(r *response) {
+	b := append(binary.AppendVarint(f.bytes, int64(r.number-f.last)), r.form)
+	if r.form == lists {
+		b = binary.AppendUvarint(append(b, byte(len(r.readings))), uint64(r.lag))
 	}
-	return frame
+	for i := range r.readings {
+		if i > 0 {
+			b = binary.AppendUvarint(b, r.places[i]-r.places[i-1])
+		}
+		b = appendSized(binary.AppendUvarint(b, uint64(r.ages[i])), r.readings[i].List)
+	}
+	f.bytes, f.last = b, r.number
 }
 
 // reader consumes a frame. Past its end it gives zeros, and sets failed.
@@ -120,9 +200,8 @@ func (r *reader) fixed(n int) []byte {
 }
 
 func (r *reader) byte() byte               { return r.fixed(1)[0] }
-func (r *reader) uint32() uint32           { return le.Uint32(r.fixed(4)) }
 func (r *reader) uint64() uint64           { return le.Uint64(r.fixed(8)) }
-func (r *reader) revision() tuple.Revision { return tuple.Revision(r.uint64()) }
+func (r *reader) revision() tuple.Revision { return tuple.Revision(r.varint()) }
 func (r *reader) id() ident.ID             { return ident.ID{Hi: r.uint64(), Lo: r.uint64()} }
 func (r *reader) sized() []byte            { return r.fixed(int(min(r.varint(), mesh.MaxFrameBytes))) }
 
@@ -136,28 +215,45 @@ func (r *reader) varint() uint64 {
 	return value
 }
 
-func (r *reader) request() asking {
-	return asking{
-		id: r.uint32(), revision: r.revision(), schemaRevision: r.revision(),
-		side: list.Side(r.byte()), index: r.uint32(), object: r.id(), subjectName: string(r.sized()),
+func (r *reader) list() list.List {
+	l := list.List(r.sized())
+	r.failed = r.failed || !l.WellFormed()
+	return l
+}
+
+// request overwrites the last request with the next, which keeps its moment unless the frame gives another.
+func (r *reader) request(a *asking) {
+	*a = asking{moment: a.moment, form: r.byte()}
+	if a.form == snapshotForm {
+		a.moment, a.form = moment{r.revision(), r.revision(), tuple.Time(r.varint())}, r.byte()
+	}
+	switch a.index, a.object = r.varint(), r.id(); a.form {
+	case byte(list.Resource), byte(list.Subject):
+	case byte(list.Probe):
+		a.subjectName = string(r.sized())
+	case questionForm:
+		a.subjectType, a.subject, a.held = r.varint(), r.id(), r.list()
+	default:
+		r.failed = true
 	}
 }
 
-// response fills a bundle with readings that share the frame's memory, and have no keys yet.
-func (r *reader) response(b *bundle) (id uint32) {
-	b.clear()
-	id, count := r.uint32(), r.byte()
-	var through tuple.Revision
-	if count > 0 {
-		through = r.revision()
+// response reads the response that follows an earlier one. Its lists share the frame's memory.
+func (r *reader) response(into *response) {
+	zigzag := r.varint()
+	into.begin(into.number+(zigzag>>1^-(zigzag&1)), r.byte())
+	if into.form != lists {
+		return
 	}
-	for place := uint64(0); len(b.readings) < int(count); {
-		place += r.varint()
-		reading := resident.Reading{From: through - tuple.Revision(r.varint()), Through: through, List: r.sized()}
-		r.failed = r.failed || reading.From > through || !reading.List.WellFormed()
-		b.add(reading, place)
+	count := int(r.byte())
+	into.lag = r.revision()
+	for place := uint64(0); len(into.readings) < count; {
+		if len(into.readings) > 0 {
+			place += r.varint()
+		}
+		age := r.revision()
+		into.add(r.list(), age, place)
 	}
-	return id
 }
 
 // reusable returns the memory of a frame, unless it is too large to hold on to.

@@ -6,31 +6,54 @@ import (
 
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
-	"quillhouse.example/pemba/internal/check/resident"
 	"quillhouse.example/pemba/internal/replica"
 )
 
 // Whatever is read without failing is read the same after it has been written again.
 func FuzzFrames(f *testing.F) {
 	one := list.Apply(nil, nil, []list.Edit{{Entry: list.Entry{Tag: 1, Limit: 1}}})
-	f.Add(appendResponse(nil, 7, bundle{[]resident.Reading{{List: one, From: 1, Through: 2}, {Through: 2}}, []uint64{0, 3}}))
-	f.Add(appendRequest(nil, 7, &list.Name{Type: &plan.Type{}, SubjectName: "ana"}, &resident.View{Snapshot: &replica.Snapshot{Revision: 3}}))
+	bundle := response{number: 7, form: lists, lag: 2}
+	bundle.add(one, 1, 0)
+	bundle.add(nil, 2, 3)
+	for _, r := range []*response{&bundle, {number: 300, form: holds}} {
+		var frame responseFrame
+		frame.add(r)
+		f.Add(frame.bytes)
+	}
+	for _, a := range []asking{{form: byte(list.Probe), subjectName: "ana"}, {moment: moment{3, 2, 1}, form: questionForm, held: one}} {
+		f.Add(encode(&a))
+	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		var got, again bundle
+		var got, again response
 		in := reader{rest: frame}
-		if id := in.response(&got); !in.failed {
-			in = reader{rest: appendResponse(nil, id, got)}
-			if in.response(&again) != id || in.failed || !reflect.DeepEqual(got.readings, again.readings) {
-				t.Error("a response changed")
+		if in.response(&got); !in.failed {
+			var out responseFrame
+			out.add(&got)
+			in = reader{rest: out.bytes}
+			if in.response(&again); in.failed || !reflect.DeepEqual(got, again) {
+				t.Errorf("the response %+v became %+v", got, again)
 			}
 		}
+		var asked, askedAgain asking
 		in = reader{rest: frame}
-		if a := in.request(); !in.failed {
-			name := list.Name{Side: a.side, Type: &plan.Type{Index: a.index}, Kind: &plan.Kind{Index: a.index}, ID: a.object, SubjectName: a.subjectName}
-			view := resident.View{Snapshot: &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision}}
-			if in = (reader{rest: appendRequest(nil, a.id, &name, &view)}); in.request() != a {
-				t.Error("a request changed")
+		if in.request(&asked); !in.failed && asked.index|asked.subjectType < 1<<32 {
+			in = reader{rest: encode(&asked)}
+			if in.request(&askedAgain); in.failed || !reflect.DeepEqual(asked, askedAgain) {
+				t.Errorf("the request %+v became %+v", asked, askedAgain)
 			}
 		}
 	})
+}
+
+func encode(a *asking) []byte {
+	index := uint32(a.index)
+	name := list.Name{Side: list.Side(a.form), Type: &plan.Type{Index: index}, Kind: &plan.Kind{Index: index}, ID: a.object, SubjectName: a.subjectName}
+	if a.form == questionForm {
+		name.Instead = &list.Question{
+			Relation: &plan.Relation{Index: index}, SubjectType: &plan.Type{Index: uint32(a.subjectType)}, Subject: a.subject, Held: a.held,
+		}
+	}
+	var frame requestFrame
+	frame.add(&name, &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time})
+	return frame.bytes
 }

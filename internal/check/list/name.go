@@ -30,6 +30,17 @@ type Name struct {
 	Kind        *plan.Kind
 	SubjectID   ident.ID
 	SubjectName string
+	// Instead, if set, is a question about the resource whose answer would do as well as its list.
+	Instead *Question
+}
+
+// Question asks whether a subject is in one relation of a resource. The resource's owner has
+// everything above it at hand, so it needs only the subject's list.
+type Question struct {
+	Relation    *plan.Relation
+	SubjectType *plan.Type
+	Subject     ident.ID
+	Held        List
 }
 
 // Key identifies a list. It lies in the slot of the object that the list belongs to.

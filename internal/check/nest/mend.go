@@ -28,8 +28,8 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 	if len(edges) == 0 || !g.used.Load() {
 		return
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.writing.Lock()
+	defer g.writing.Unlock()
 	g.forgetIfFull()
 	var changed, lost, spoiled []int32
 	for _, e := range edges {
@@ -57,22 +57,29 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 }
 
 func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32) {
+	// A nil closure is one that could not be mended.
 	mended := map[int32]*closure{}
-	for root, c := range g.closures {
+	for _, root := range g.rootsAbove(slices.Concat(changed, spoiled)) {
+		c := g.closures[root]
 		isSpoiled := slices.ContainsFunc(spoiled, c.members.has)
 		if !isSpoiled && !slices.ContainsFunc(changed, c.members.has) {
 			continue
 		}
-		if next := (&closure{members: slices.Clone(c.members), size: c.size}); !isSpoiled && !c.conditional && g.mend(next, root, changed, lost) {
-			mended[root] = next
-		} else {
-			delete(g.closures, root)
+		next := &closure{members: slices.Clone(c.members), size: c.size}
+		if isSpoiled || c.conditional || !g.mend(next, root, changed, lost) {
+			next = nil
 		}
+		mended[root] = next
+	}
+	if len(mended) == 0 {
+		return
 	}
 	// The search comes last, because mending any closure may load a cycle.
-	exact := len(mended) == 0 || g.isAcyclic(lost)
+	exact := g.isAcyclic(lost)
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	for root, next := range mended {
-		if c := g.closures[root]; !exact {
+		if c := g.closures[root]; next == nil || !exact {
 			delete(g.closures, root)
 		} else if !slices.Equal(next.members, c.members) {
 			next.from, next.older, g.closures[root] = revision, c, next
@@ -85,6 +92,23 @@ func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32)
 	}
 }
 
+// rootsAbove returns the vertices with closures that lead to any of the changed ones. That covers every
+// closure that held one before: the way down to the first such member has not changed.
+func (g *Graph) rootsAbove(changed []int32) (roots []int32) {
+	g.marks++
+	for queue := changed; len(queue) > 0; {
+		n := queue[len(queue)-1]
+		if queue = queue[:len(queue)-1]; g.vertices[n].mark == g.marks {
+			continue
+		}
+		g.vertices[n].mark, queue = g.marks, append(queue, g.vertices[n].above...)
+		if g.closures[n] != nil {
+			roots = append(roots, n)
+		}
+	}
+	return roots
+}
+
 // mend adds what the changed vertices now lead to, and removes what has lost its last way in.
 //
 // A vertex stays if any member is above it. That is exact only if no cycle lies below the lost
@@ -92,7 +116,10 @@ func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32)
 func (g *Graph) mend(c *closure, root int32, changed, lost []int32) bool {
 	for _, from := range changed {
 		for _, n := range g.vertices[from].below {
-			if c.members.has(from) && !c.members.has(n) && !g.extend(c, n) {
+			if !c.members.has(from) || c.members.has(n) {
+				continue
+			}
+			if _, ok := g.extend(c, n); !ok {
 				return false
 			}
 		}
@@ -110,17 +137,18 @@ func (g *Graph) mend(c *closure, root int32, changed, lost []int32) bool {
 
 // isAcyclic reports whether it has shown that no cycle lies below the vertices.
 func (g *Graph) isAcyclic(starts []int32) bool {
-	var entered, left bitmap
-	searched := 0
+	g.marks += 2
+	entered, left, searched := g.marks-1, g.marks, 0
 	var hasCycle func(int32) bool
 	hasCycle = func(n int32) bool {
-		if entered.has(n) {
-			return !left.has(n)
+		v := &g.vertices[n]
+		if v.mark >= entered {
+			return v.mark == entered
 		}
-		entered.add(n)
-		defer left.add(n)
+		v.mark = entered
+		defer func() { v.mark = left }()
 		searched++
-		return searched > maxSearched || slices.ContainsFunc(g.vertices[n].below, hasCycle)
+		return searched > maxSearched || slices.ContainsFunc(v.below, hasCycle)
 	}
 	return !slices.ContainsFunc(starts, hasCycle)
 }

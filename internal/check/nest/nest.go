@@ -21,7 +21,7 @@ import (
 const (
 	maxVertices     = 1 << 19
 	maxClosureBytes = 32 << 20 // As derived. Their older versions may take a few times more.
-	maxClosures     = 1 << 13
+	maxClosures     = 1 << 15
 )
 
 const rootWords = 1 << 10
@@ -32,8 +32,9 @@ type Set struct {
 	Relation *plan.Relation
 }
 
-// Lists gives the newest version of a resource's list, if it is in memory.
-type Lists func(ident.ID) (l list.List, from tuple.Revision, ok bool)
+// Lists gives the newest version of a resource's list, if it is in memory. If not, it should
+// have the list fetched: the checks that need it may be too many and too slow to do so.
+type Lists func(*plan.Type, ident.ID) (l list.List, from tuple.Revision, ok bool)
 
 type vertex struct {
 	Set
@@ -44,18 +45,8 @@ type vertex struct {
 	loaded bool
 	// conditional is set if an edge below has a condition or an expiry, which a bitmap cannot show.
 	conditional bool
-}
-
-type bitmap []uint64
-
-func (b bitmap) has(i int32) bool { return int(i>>6) < len(b) && b[i>>6]&(1<<(i&63)) != 0 }
-func (b bitmap) remove(i int32)   { b[i>>6] &^= 1 << (i & 63) }
-
-func (b *bitmap) add(i int32) {
-	if short := int(i>>6) + 1 - len(*b); short > 0 {
-		*b = append(*b, make(bitmap, short)...)
-	}
-	(*b)[i>>6] |= 1 << (i & 63)
+	// mark is the last of the graph's marks that a search left here.
+	mark uint64
 }
 
 // closure is exact from its revision until a newer one takes its place. Every member is loaded.
@@ -76,24 +67,32 @@ type Graph struct {
 	// roots is a filter of the IDs that were given to Learn, which readers consult without the lock.
 	roots [rootWords]atomic.Uint64
 
-	mu           sync.RWMutex // Guards the rest.
-	numbers      map[Set]int32
+	// mu guards what checks read: the maps, and each closure's older. It is held only for the moment of
+	// a change, so that no check waits while a closure is derived or mended.
+	mu       sync.RWMutex
+	numbers  map[Set]int32
+	closures map[int32]*closure
+
+	// writing is held for any change, before mu, and guards the rest.
+	writing      sync.Mutex
 	vertices     []vertex
-	closures     map[int32]*closure
 	closureBytes int
 	queue        []int32
+	marks        uint64
+	// stuckAt holds the vertex at which a root's last derivation failed. Another is futile until that loads.
+	stuckAt map[int32]int32
 }
 
 // New returns an empty graph.
 func New(p *plan.Plan, lists Lists) *Graph {
-	return &Graph{plan: p, lists: lists, numbers: map[Set]int32{}, closures: map[int32]*closure{}}
+	return &Graph{plan: p, lists: lists, numbers: map[Set]int32{}, closures: map[int32]*closure{}, stuckAt: map[int32]int32{}}
 }
 
 // Learn adds a set whose relation Nests.
 func (g *Graph) Learn(root Set) {
 	g.used.Store(true)
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.writing.Lock()
+	defer g.writing.Unlock()
 	g.forgetIfFull()
 	g.roots[root.ID.Lo>>6%rootWords].Or(1 << (root.ID.Lo & 63))
 	g.number(root)
@@ -103,7 +102,10 @@ func (g *Graph) forgetIfFull() {
 	if len(g.vertices) < maxVertices {
 		return
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	clear(g.numbers)
+	clear(g.stuckAt)
 	clear(g.closures)
 	g.vertices, g.closureBytes = nil, 0
 	for i := range g.roots {
@@ -134,8 +136,8 @@ func (g *Graph) Holds(root Set, subject list.List, at tuple.Revision, now tuple.
 	}
 	g.mu.RUnlock()
 
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.writing.Lock()
+	defer g.writing.Unlock()
 	c := g.derive(root)
 	if c == nil {
 		return false, false
@@ -186,26 +188,33 @@ func (g *Graph) derive(root Set) *closure {
 	if c := g.closures[first]; c != nil {
 		return c
 	}
-	c := &closure{}
-	if !g.extend(c, first) {
+	if n, stuck := g.stuckAt[first]; stuck && !g.vertices[n].loaded && !g.load(n) {
 		return nil
 	}
+	c := &closure{}
+	if n, ok := g.extend(c, first); !ok {
+		g.stuckAt[first] = n
+		return nil
+	}
+	delete(g.stuckAt, first)
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if g.closureBytes > maxClosureBytes || len(g.closures) >= maxClosures {
 		clear(g.closures)
 		g.closureBytes = 0
 	}
 	g.closures[first] = c
-	g.closureBytes += 8 * len(c.members)
+	g.closureBytes += wordBytes * len(c.members)
 	return c
 }
 
-// extend adds to a closure a vertex that it lacks, and all below. It fails if a list is not in memory.
-func (g *Graph) extend(c *closure, first int32) bool {
+// extend adds to a closure a vertex that it lacks, and all below. It fails at a vertex whose list is not in memory.
+func (g *Graph) extend(c *closure, first int32) (failedAt int32, ok bool) {
 	c.members.add(first)
 	queue := append(g.queue[:0], first)
 	for i := 0; i < len(queue); i++ {
 		if !g.vertices[queue[i]].loaded && !g.load(queue[i]) {
-			return false
+			return queue[i], false
 		}
 		v := &g.vertices[queue[i]]
 		c.from, c.conditional = max(c.from, v.from), c.conditional || v.conditional
@@ -217,7 +226,7 @@ func (g *Graph) extend(c *closure, first int32) bool {
 		}
 	}
 	g.queue, c.size = queue, c.size+len(queue)
-	return true
+	return 0, true
 }
 
 func (g *Graph) link(from, to int32) {
@@ -248,7 +257,7 @@ func (g *Graph) load(n int32) bool {
 		}
 	})
 	for _, kind := range v.Relation.Usersets {
-		l, from, ok := g.lists(v.ID)
+		l, from, ok := g.lists(v.Relation.Type, v.ID)
 		if !ok {
 			return false
 		}
@@ -269,8 +278,10 @@ func (g *Graph) load(n int32) bool {
 func (g *Graph) number(s Set) int32 {
 	n, known := g.numbers[s]
 	if !known {
-		n = int32(len(g.vertices))
-		g.numbers[s], g.vertices = n, append(g.vertices, vertex{Set: s})
+		n, g.vertices = int32(len(g.vertices)), append(g.vertices, vertex{Set: s})
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.numbers[s] = n
 	}
 	return n
 }

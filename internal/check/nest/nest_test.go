@@ -45,7 +45,9 @@ func newHierarchy(t *testing.T) *hierarchy {
 	}
 	p := plan.Compile(s)
 	h := &hierarchy{member: p.Type("group").Relation("member"), history: []edges{{}}}
-	h.Graph = New(p, func(id ident.ID) (list.List, tuple.Revision, bool) { return h.lists[id.Lo], h.changed[id.Lo], true })
+	h.Graph = New(p, func(_ *plan.Type, id ident.ID) (list.List, tuple.Revision, bool) {
+		return h.lists[id.Lo], h.changed[id.Lo], true
+	})
 	h.Learn(h.set(0))
 	return h
 }

@@ -32,6 +32,7 @@ func Compile(s *schema.Schema) *Plan {
 	for i, r := range relations {
 		r.Expr = compileExpr(r.Type, sources[i].Expr)
 	}
+	p.Relations = relations
 	p.chooseHomes(relations)
 	markFlat(relations)
 	return p

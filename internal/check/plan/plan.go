@@ -10,7 +10,9 @@ import "quillhouse.example/pemba/internal/schema"
 type Plan struct {
 	Schema *schema.Schema
 	Types  []*Type
-	Kinds  []*Kind
+	// Relations includes the permissions.
+	Relations []*Relation
+	Kinds     []*Kind
 
 	types map[string]*Type
 	tags  map[Tag]*Kind

@@ -32,6 +32,8 @@ type Cache struct {
 	limits   list.Limits
 	state    atomic.Pointer[state]
 	emptied  chan struct{}
+	lacking  chan list.Name
+	wanted   doorkeeper
 
 	mu       sync.Mutex // Guards oldPlans.
 	oldPlans map[tuple.Revision]*plan.Plan
@@ -47,15 +49,27 @@ type state struct {
 	// own holds every slot that the node has served during this generation. It only grows, so a
 	// list that stops being maintained among the copies is never looked for there again.
 	own ident.SlotSet
+	// ownSince is the revision at which own last grew.
+	ownSince tuple.Revision
 }
 
 // New returns a cache that stays near maxBytes. It must be Reset before use.
 func New(node Node, maxBytes int, limits list.Limits) *Cache {
-	return &Cache{node: node, maxBytes: maxBytes, limits: limits, emptied: make(chan struct{}, 1), oldPlans: map[tuple.Revision]*plan.Plan{}}
+	return &Cache{
+		node: node, maxBytes: maxBytes, limits: limits,
+		emptied: make(chan struct{}, 1), lacking: make(chan list.Name, 256), oldPlans: map[tuple.Revision]*plan.Plan{},
+	}
 }
 
 // Limits returns the limits that the cache's lists follow.
 func (c *Cache) Limits() list.Limits { return c.limits }
+
+// Admits notes that a list of another node is wanted, and reports whether that has happened often
+// enough lately for a copy to be worth its room.
+func (c *Cache) Admits(key list.Key) bool { return c.wanted.admits(key) }
+
+// Lacking names lists for want of which a closure could not be derived, under the plan of that time.
+func (c *Cache) Lacking() <-chan list.Name { return c.lacking }
 
 // Emptied signals that the cache has started afresh, or that the node has gained slots.
 func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
@@ -63,15 +77,26 @@ func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
 // Reset ends the range of every list.
 func (c *Cache) Reset(head *replica.Snapshot) {
 	routes := c.node.Routes()
-	s := &state{generation: newGeneration(head.Revision, c.maxBytes), routes: routes, own: routes.Served()}
+	s := &state{generation: newGeneration(head.Revision, c.maxBytes), routes: routes, own: routes.Served(), ownSince: head.Revision}
 	s.setOwn(s.own)
-	s.setPlan(plan.Compile(head.Schema), head.SchemaRevision)
+	c.setPlan(s, plan.Compile(head.Schema), head.SchemaRevision)
 	c.state.Store(s)
 	pause.Wake(c.emptied)
 }
 
-func (s *state) setPlan(p *plan.Plan, revision tuple.Revision) {
-	s.plan, s.schemaRevision, s.nests = p, revision, nest.New(p, s.newest)
+func (c *Cache) setPlan(s *state, p *plan.Plan, revision tuple.Revision) {
+	g := s.generation
+	s.plan, s.schemaRevision = p, revision
+	s.nests = nest.New(p, func(t *plan.Type, id ident.ID) (list.List, tuple.Revision, bool) {
+		l, from, ok := g.newest(id)
+		if !ok {
+			select {
+			case c.lacking <- list.Name{Type: t, ID: id}:
+			default: // The next check will ask again.
+			}
+		}
+		return l, from, ok
+	})
 }
 
 // Apply edits the lists that the records touch.
@@ -94,7 +119,10 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 		changed := *s
 		changed.routes, changed.own = routes, s.own.Union(routes.Served())
 		if next != s.plan {
-			changed.setPlan(next, head.SchemaRevision)
+			c.setPlan(&changed, next, head.SchemaRevision)
+		}
+		if changed.own != s.own {
+			changed.ownSince = head.Revision
 		}
 		s.setOwn(changed.own)
 		c.state.Store(&changed)
@@ -117,7 +145,7 @@ func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list
 		resource, subject := cluster.Of(u.Resource), cluster.Of(u.Subject.Object)
 		edit := func(side list.Side, key list.Key, other ident.ID) {
 			entry := list.Entry{Tag: kind.Tag, ID: other, Payload: u.Payload, Limit: limits.Of(side, kind)}
-			s.edit(key, list.Edit{Entry: entry, Remove: u.Delete})
+			s.edit(side, key, list.Edit{Entry: entry, Remove: u.Delete})
 		}
 		if kind.Listed() {
 			edit(list.Resource, resource, subject)

@@ -163,6 +163,45 @@ func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	expect(f.write("group:b#member@group:c#member", true), false, true)
 	expect(nested, true, true)
 	expect(f.write("group:b#member@group:unread#member", false), false, false)
+
+	if lacking := <-f.Lacking(); lacking.ID != f.id("group", "unread") {
+		t.Errorf("the cache asks for %v, want the group that it has not read", lacking)
+	}
+	now := f.tick()
+	now.Adopt(false, empty(f.id("group", "unread"), now))
+	expect(now, false, true)
+}
+
+func TestAnAbsentListIsEmptyOnlyInCompleteSlots(t *testing.T) {
+	f := follow(t)
+	s := *f.state.Load()
+	s.own = ident.AllSlots()
+	s.setOwn(s.own)
+	f.state.Store(&s)
+	unread, unknown, made := f.id("doc", "unread"), f.id("doc", "unknown"), f.id("doc", "made")
+
+	// The disk is read before this write, so it shows neither list.
+	before := f.write("doc:unread#banned@user:ana", false)
+	if got := count(before, unknown); got != -1 {
+		t.Errorf("before its slot is complete, an absent list has %d bans, want a miss", got)
+	}
+	f.tick().Complete(ident.AllSlots())
+	after := f.write("doc:made#banned@user:ana", false)
+	for name, c := range map[string]struct{ got, want int }{
+		"an object that was never written":     {count(after, unknown), 0},
+		"the same, at an earlier snapshot":     {count(before, unknown), -1},
+		"a list that began during the reading": {count(after, unread), -1},
+		"a list that began after the reading":  {count(after, made), 1},
+		"the first, once it has changed again": {count(f.write("doc:unread#banned@user:bob", false), unread), -1},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: the count is %d, want %d", name, c.got, c.want)
+		}
+	}
+	kind := after.Plan.Type("group").Relation("member").Direct[0]
+	if _, ok := after.Find(&list.Name{Side: list.Probe, ID: f.id("group", "a"), Kind: kind, SubjectID: f.id("user", "ana")}); ok {
+		t.Error("a probe that was never read is taken for empty")
+	}
 }
 
 func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {

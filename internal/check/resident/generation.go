@@ -14,10 +14,10 @@ import (
 
 // Copies of other nodes' lists get a quarter of the memory, and whatever the node's own lists leave
 // of the rest: in a wide cell, the nesting above a node's lists is as large as they are. Copies hold
-// about a tenth of all relationships at most, as estimated from the node's own.
+// under a tenth of all relationships, as estimated from the node's own.
 const (
 	copiesMemoryShare    = 4
-	relationshipsPerCopy = 12
+	relationshipsPerCopy = 11
 	leastCopies          = 100_000
 )
 
@@ -31,7 +31,8 @@ type generation struct {
 	owned, copies *arena.Table
 	// edited holds, for each hash of a key, the last revision that edited a list with that hash.
 	// It shows without the lock that a list is unchanged, as nearly every fetched one is.
-	edited [1 << 13]atomic.Uint64
+	edited [1 << 15]atomic.Uint64
+	whole  atomic.Pointer[whole]
 
 	// mu guards the rest, and writing to the tables. since <= recent.floor() <= applied.
 	mu       sync.Mutex
@@ -39,17 +40,32 @@ type generation struct {
 	own      ident.SlotSet
 	ownSlots int
 	recent   recent
-	wanted   doorkeeper
 	// touched holds the lists that the record being applied edits.
-	touched    []list.Key
+	touched    []touch
 	edits      []list.Edit
 	scratch    list.List
 	prefetcher arena.Prefetcher
 }
 
+// whole names slots in which, from a revision on, a list that was never put among the owned ones is empty.
+// So the node spends no memory on empty lists, and no read of its disk on objects that do not exist.
+//
+// It holds because all their lists were read from disk, and every list that an edit found absent since
+// before that read was marked. Probes are left out: there is one for every pair of objects.
+type whole struct {
+	slots ident.SlotSet
+	since tuple.Revision
+}
+
+type touch struct {
+	key  list.Key
+	side list.Side
+}
+
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	g := &generation{since: since, maxBytes: maxBytes, applied: since, recent: newRecent(since)}
 	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes)
+	g.whole.Store(new(whole))
 	g.limitCopies()
 	return g
 }
@@ -70,8 +86,23 @@ func (g *generation) setOwn(own ident.SlotSet) {
 func (g *generation) newest(key list.Key) (list.List, tuple.Revision, bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	v, ok := g.table(&g.own, key).Newest(key)
-	return v.Value, v.From, ok
+	v, presence := g.current(key)
+	return v.Value, v.From, presence == arena.Found
+}
+
+// current returns the newest version of a list that is not a probe. Only an owned one can be NeverPut.
+func (g *generation) current(key list.Key) (arena.Version, arena.Presence) {
+	table := g.table(&g.own, key)
+	v, presence := table.Newest(key)
+	switch whole := g.whole.Load(); {
+	case presence != arena.NeverPut:
+		return v, presence
+	case table != g.owned:
+		return v, arena.Missing
+	case whole.slots.Has(key.Slot()):
+		return arena.Version{From: whole.since}, arena.Found
+	}
+	return v, arena.NeverPut
 }
 
 // begin and end enclose the edits of one record, so that no list is adopted half way through it.
@@ -81,10 +112,10 @@ func (g *generation) begin(revision tuple.Revision) {
 	g.applied = revision
 }
 
-func (g *generation) edit(key list.Key, e list.Edit) {
+func (g *generation) edit(side list.Side, key list.Key, e list.Edit) {
 	if g.recent.add(key, g.applied, e) {
 		g.lastEdit(key).Store(uint64(g.applied))
-		g.touched = append(g.touched, key)
+		g.touched = append(g.touched, touch{key, side})
 	}
 }
 
@@ -98,12 +129,23 @@ func (g *generation) unchanged(r *Reading) bool {
 
 func (g *generation) end() {
 	defer g.mu.Unlock()
-	for _, key := range g.touched {
-		table := g.table(&g.own, key)
-		if v, ok := table.Newest(key); ok {
-			g.edits, _ = g.recent.between(g.edits[:0], key, g.applied-1, g.applied)
+	for _, t := range g.touched {
+		g.prefetcher.Add(g.table(&g.own, t.key), t.key)
+	}
+	g.prefetcher.Flush()
+	for _, t := range g.touched {
+		table := g.table(&g.own, t.key)
+		var v arena.Version
+		var presence arena.Presence
+		if t.side == list.Probe {
+			v, presence = table.Newest(t.key)
+		} else if v, presence = g.current(t.key); presence == arena.NeverPut {
+			table.Mark(t.key)
+		}
+		if presence == arena.Found {
+			g.edits, _ = g.recent.between(g.edits[:0], t.key, g.applied-1, g.applied)
 			g.scratch = list.Apply(g.scratch[:0], v.Value, g.edits)
-			table.Put(key, arena.Version{From: g.applied, Value: g.scratch, Weight: g.scratch.Count(), Kept: v.Kept})
+			table.Put(t.key, arena.Version{From: g.applied, Value: g.scratch, Weight: g.scratch.Count(), Kept: v.Kept})
 		}
 	}
 	g.touched = g.touched[:0]
@@ -154,7 +196,8 @@ const adoptedTogether = 64
 func (g *generation) adopt(r Reading, keep bool) {
 	table := g.table(&g.own, r.Key)
 	keep = keep && table == g.copies && table.CanKeep()
-	if v, ok := table.Newest(r.Key); ok {
+	v, presence := table.Newest(r.Key)
+	if presence == arena.Found {
 		if keep && !v.Kept {
 			v.Kept = true
 			table.Put(r.Key, v)
@@ -163,5 +206,7 @@ func (g *generation) adopt(r Reading, keep bool) {
 	}
 	if r, err := g.advance(r, g.applied); err == nil {
 		table.Put(r.Key, arena.Version{From: r.From, Value: r.List, Weight: r.List.Count(), Kept: keep})
+	} else if presence == arena.NeverPut && table == g.owned {
+		table.Mark(r.Key)
 	}
 }

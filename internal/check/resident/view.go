@@ -40,13 +40,28 @@ func (c *Cache) View(snapshot *replica.Snapshot) View {
 	return v
 }
 
-// Get returns a list, if it is in memory.
+// Get returns the list of a resource or a subject, if it is in memory or known to be empty.
 func (v *View) Get(key list.Key) (Reading, bool) {
-	if v.state == nil {
+	s := v.state
+	if s == nil {
 		return Reading{}, false
 	}
-	value, from, ok := v.state.table(&v.state.own, key).Get(key, v.Revision)
-	return Reading{Key: key, List: value, From: from, Through: v.Revision}, ok
+	table, whole := s.table(&s.own, key), s.whole.Load()
+	value, from, presence := table.Get(key, v.Revision)
+	if presence == arena.NeverPut && table == s.owned && whole.slots.Has(key.Slot()) && whole.since <= v.Revision {
+		from, presence = whole.since, arena.Found
+	}
+	return Reading{Key: key, List: value, From: from, Through: v.Revision}, presence == arena.Found
+}
+
+// Find is Get for a list of any side.
+func (v *View) Find(name *list.Name) (Reading, bool) {
+	key := name.Key()
+	if name.Side != list.Probe || v.state == nil {
+		return v.Get(key)
+	}
+	value, from, presence := v.state.table(&v.state.own, key).Get(key, v.Revision)
+	return Reading{Key: key, List: value, From: from, Through: v.Revision}, presence == arena.Found
 }
 
 // Prefetch makes Get of each of the keys quicker, if it follows soon.
@@ -76,6 +91,29 @@ func (v *View) Owned() ident.SlotSet {
 		return ident.SlotSet{}
 	}
 	return v.state.own
+}
+
+// Owns reports whether a list lies in one of the Owned slots.
+func (v *View) Owns(key list.Key) bool { return v.state != nil && v.state.own.Has(key.Slot()) }
+
+// OwnedSince returns a revision after which every edit in the Owned slots was applied to the node's own lists.
+func (v *View) OwnedSince() tuple.Revision {
+	if v.state == nil {
+		return 0
+	}
+	return v.state.ownSince
+}
+
+// Complete notes that every list in some of the Owned slots has been adopted, unless it was empty.
+// Each must have been read at OwnedSince or later.
+func (v *View) Complete(slots ident.SlotSet) {
+	if v.state == nil || slots.Empty() {
+		return
+	}
+	g := v.state.generation
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.whole.Store(&whole{slots: g.whole.Load().slots.Union(slots), since: g.applied})
 }
 
 // Follows reports whether lists that were read for the other view can be advanced to this one.
@@ -112,19 +150,6 @@ func (v *View) Adopt(keep bool, readings ...Reading) {
 	defer v.state.mu.Unlock()
 	v.state.adoptAll(readings, keep)
 	v.state.limitCopies()
-}
-
-// Offer adopts a copy of another node's list, and those that came with it, if there is room or it
-// has been offered before.
-func (v *View) Offer(readings []Reading) {
-	if v.state == nil {
-		return
-	}
-	v.state.mu.Lock()
-	defer v.state.mu.Unlock()
-	if !v.state.copies.Crowded() || v.state.wanted.admits(readings[0].Key) {
-		v.state.adoptAll(readings, false)
-	}
 }
 
 // Usage is what the cache holds. A weight is a number of relationships.
