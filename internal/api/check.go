@@ -20,10 +20,11 @@ func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionReq
 	if err != nil {
 		return nil, err
 	}
-	if resp := new(v1.CheckPermissionResponse); s.handOver(ctx, v1.PermissionsService_CheckPermission_FullMethodName, req, resp) {
+	requests := []check.Request{request}
+	if resp := new(v1.CheckPermissionResponse); s.handOver(ctx, v1.PermissionsService_CheckPermission_FullMethodName, req, requests, resp) {
 		return resp, nil
 	}
-	snap, outcomes, err := s.checkAll(ctx, req, []check.Request{request})
+	snap, outcomes, err := s.checkAll(ctx, req, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPerm
 			return nil, inItem("items", i, err)
 		}
 	}
-	if resp := new(v1.CheckBulkPermissionsResponse); s.handOver(ctx, v1.PermissionsService_CheckBulkPermissions_FullMethodName, req, resp) {
+	if resp := new(v1.CheckBulkPermissionsResponse); s.handOver(ctx, v1.PermissionsService_CheckBulkPermissions_FullMethodName, req, requests, resp) {
 		return resp, nil
 	}
 	snap, outcomes, err := s.checkAll(ctx, req, requests)

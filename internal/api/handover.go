@@ -2,14 +2,18 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/check"
 	"quillhouse.example/pemba/internal/fault"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/replica"
 	"quillhouse.example/pemba/internal/token"
 	"quillhouse.example/pemba/internal/tuple"
 )
@@ -23,6 +27,9 @@ const (
 	// At most handoverPeers are tried, each for at most handoverTimeout.
 	handoverPeers   = 3
 	handoverTimeout = 50 * time.Millisecond
+	// When all have refused and none has helped for refusedFor, the whole region is probably behind,
+	// and none is asked for as long again.
+	refusedFor = 50 * time.Millisecond
 )
 
 // handover is a call to check that reached a node which is behind the call's token.
@@ -35,8 +42,8 @@ type handover struct {
 
 // helpers remembers which peers are worth handing calls to.
 type helpers struct {
-	next     atomic.Uint32
-	helpedAt atomic.Pointer[time.Time]
+	next                atomic.Uint32
+	helpedAt, refusedAt atomic.Pointer[time.Time]
 }
 
 // handedOver marks the context of a call from a peer, and holds the client's name.
@@ -53,42 +60,66 @@ func (s *Server) clientOf(ctx context.Context) string {
 
 // handOver has a peer in the region answer a call whose token this node has not reached. It reports
 // false if the node reaches it first, or no peer can; the caller then answers or waits.
-func (s *Server) handOver(ctx context.Context, method string, req checkCall, resp proto.Message) bool {
+func (s *Server) handOver(ctx context.Context, method string, req checkCall, checks []check.Request, resp proto.Message) bool {
 	fresh := req.GetConsistency().GetAtLeastAsFresh()
 	if fresh == nil {
 		return false
 	}
 	revision, err := token.Decode(s.Replica.Cluster(), fresh.GetToken())
 	routes := s.Replica.Routes()
-	peers := routes.Region()
-	if err != nil || revision <= s.Replica.Head().Revision || len(peers) < 2 {
+	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false
 	}
-	if last := s.helpers.helpedAt.Load(); (last == nil || time.Since(*last) > laggingFor) && s.reaches(ctx, revision) {
+	if within(&s.helpers.refusedAt, refusedFor) || !within(&s.helpers.helpedAt, laggingFor) && s.reaches(ctx, revision) {
 		return false
 	}
 	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx)}
 	if call.Request, err = req.MarshalVT(); err != nil {
 		return false
 	}
-	for range min(handoverPeers, len(peers)-1) {
-		peer := peers[int(s.helpers.next.Add(1))%len(peers)]
-		if peer.Name == routes.Self.Name {
-			peer = peers[int(s.helpers.next.Add(1))%len(peers)]
-		}
+	for _, peer := range s.helpersFor(routes, checks[0].Resource) {
 		bounded, cancel := context.WithTimeout(ctx, handoverTimeout)
 		reply, err := mesh.Call[handover, []byte](bounded, s.Endpoint, peer.Addr, handoverMethod, call)
 		cancel()
 		if err == nil && proto.Unmarshal(reply, resp) == nil {
-			now := time.Now()
-			s.helpers.helpedAt.Store(&now)
+			s.helpers.helpedAt.Store(new(time.Now()))
 			return true
 		}
 		if revision <= s.Replica.Head().Revision {
-			break
+			return false
 		}
 	}
+	if ctx.Err() == nil && !within(&s.helpers.helpedAt, refusedFor) {
+		s.helpers.refusedAt.Store(new(time.Now()))
+	}
 	return false
+}
+
+func within(last *atomic.Pointer[time.Time], d time.Duration) bool {
+	t := last.Load()
+	return t != nil && time.Since(*t) < d
+}
+
+// helpersFor returns the peers to try. An owner of the resource comes first, since it needs a round less than others.
+func (s *Server) helpersFor(routes *replica.Routes, resource tuple.Object) []*placement.Member {
+	var helpers []*placement.Member
+	add := func(m *placement.Member) {
+		if m.Name != routes.Self.Name && !slices.Contains(helpers, m) {
+			helpers = append(helpers, m)
+		}
+	}
+	for _, owner := range routes.Owners(s.Replica.Cluster().Of(resource).Slot()) {
+		if len(helpers) == 0 && s.Checker.Trusts(owner) {
+			add(owner)
+		}
+	}
+	peers, next := routes.Region(), int(s.helpers.next.Add(1))
+	for i := 0; i < len(peers) && len(helpers) < handoverPeers; i++ {
+		if peer := peers[(next+i)%len(peers)]; s.Checker.Trusts(peer) {
+			add(peer)
+		}
+	}
+	return helpers
 }
 
 // reaches reports whether the node has a revision, or gets it within tokenPatience.
