@@ -104,12 +104,13 @@ func (o *output) fail() {
 // flush writes what is pending, unless another goroutine is doing so. It releases c.mu meanwhile.
 // What gathers during the write is left to the writer, so that a reader gets back to reading.
 func (c *conn) flush() {
-	if c.flushing || c.failed || len(c.pending) == 0 {
-		return
-	}
+	// This comes first, since a cancelled call lingers with nothing to send.
 	if c.lingering {
 		c.lingering = false
 		c.linger.Stop()
+	}
+	if c.flushing || c.failed || len(c.pending) == 0 {
+		return
 	}
 	c.flushing, c.written, c.pending = true, c.pending, c.written[:0]
 	c.mu.Unlock()
