@@ -11,10 +11,10 @@ type gathering struct {
 	links []*link
 }
 
-func (g *gathering) add(links ...*link) {
+func (g *gathering) add(l *link) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.links = append(g.links, links...)
+	g.links = append(g.links, l)
 }
 
 // Flush sends what Fetch has asked of peers, so that a batch of checks costs each peer one frame.
@@ -29,11 +29,8 @@ func (f *Fetcher) Flush() {
 	if len(links) == 0 {
 		return
 	}
-	now, waiting := time.Now(), links[:0]
+	now := time.Now()
 	for _, l := range links {
-		if l.flush(now) {
-			waiting = append(waiting, l)
-		}
+		l.flush(now)
 	}
-	g.add(waiting...)
 }

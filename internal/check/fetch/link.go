@@ -29,6 +29,8 @@ const (
 	dialTime   = 2 * time.Second
 	// maxPending bounds the requests that one peer has yet to answer.
 	maxPending = 1 << 16
+	// maxOutboxBytes bounds those that gather while the peer is not reading, since they go as one frame.
+	maxOutboxBytes = mesh.MaxFrameBytes / 4
 )
 
 var (
@@ -125,7 +127,7 @@ func (l *link) revive() {
 func (l *link) send(fl *flight, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.connected || l.pending.open >= maxPending {
+	if !l.connected || l.pending.open >= maxPending || len(l.outbox.bytes) >= maxOutboxBytes {
 		return false
 	}
 	l.pending.add(request{flight: fl, sent: now})
@@ -137,15 +139,17 @@ func (l *link) send(fl *flight, now time.Time) bool {
 	return true
 }
 
-// flush sends the requests that have gathered, unless it is too soon. It reports whether any are left.
-func (l *link) flush(now time.Time) bool {
+// flush sends the requests that have gathered, unless it is too soon. Then the link goes back among the
+// gathering ones before its lock is released, or the Flush that follows a later send might not find it.
+func (l *link) flush(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.outbox.count > 0 && (len(l.unanswered) == 0 || now.Sub(l.lastDue) > gatherTime) {
 		l.makeDue(now)
 	}
-	l.gathering = l.outbox.count > 0 && !l.due
-	return l.gathering
+	if l.gathering = l.outbox.count > 0 && !l.due; l.gathering {
+		l.fetcher.gathering.add(l)
+	}
 }
 
 func (l *link) awaits() bool {
@@ -222,7 +226,7 @@ func (l *link) write(stream *mesh.Stream) {
 		l.mu.Lock()
 		due := l.due
 		if due {
-			frame, l.outbox, l.due = l.outbox, requestFrame{bytes: frame.bytes[:0]}, false
+			frame, l.outbox, l.due = l.outbox, requestFrame{bytes: reusable(frame.bytes)}, false
 		}
 		l.mu.Unlock()
 		if !due {
