@@ -122,3 +122,46 @@ func TestAbsenceMeansSomethingOnlyUntilTheFirstEviction(t *testing.T) {
 	}
 	expect(absent, Missing)
 }
+
+func spreadKey(n int) ident.ID {
+	r := rand.NewPCG(uint64(n), 1)
+	return ident.ID{Hi: r.Uint64(), Lo: r.Uint64()}
+}
+
+func TestALoweredLimitLeavesRoomForValues(t *testing.T) {
+	const maxBytes, wanted = 4 << 20, 5000
+	table, next := New(maxBytes), 0
+	for _, limit := range []int{maxBytes, maxBytes / 4} {
+		table.LimitBytes(limit)
+		for range maxBytes / headerBytes {
+			table.Put(spreadKey(next), Version{Weight: 1})
+			next++
+		}
+		if u := table.Usage(); u.Weight < wanted || u.Bytes > limit+limit/4 {
+			t.Errorf("under a limit of %d bytes, the table has %d values in %d", limit, u.Weight, u.Bytes)
+		}
+	}
+}
+
+func TestALargeTableUsesPreparedBlocksAndLosesNothing(t *testing.T) {
+	const keys, valueBytes = 40_000, 4 << 10
+	table := New(1 << 40)
+	key := func(n int) ident.ID {
+		id := spreadKey(n)
+		id.Lo &= 1<<33 - 1 // Two shards, so that they grow large enough to share a block.
+		return id
+	}
+	value := make([]byte, valueBytes)
+	for n := range keys {
+		le.PutUint64(value[valueBytes-8:], uint64(n))
+		table.Put(key(n), Version{Value: value})
+	}
+	for n := range keys {
+		if v, presence := table.Newest(key(n)); presence != Found || le.Uint64(v.Value[valueBytes-8:]) != uint64(n) {
+			t.Fatalf("key %d is %v, or has another's value", n, presence)
+		}
+	}
+	if _, presence := table.Newest(key(keys)); presence != NeverPut || table.Usage().Bytes > keys*valueBytes*5/4 || table.pages.slab == nil {
+		t.Errorf("an absent key is %v, in a table of %d bytes", presence, table.Usage().Bytes)
+	}
+}

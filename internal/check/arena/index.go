@@ -66,17 +66,31 @@ func (t *Table) insert(key ident.ID, word uint64) {
 		cells = *loaded
 	}
 	if s.count++; s.count*4 > len(cells)*3 {
-		grown := t.pages.cells(max(2*len(cells), firstCells))
-		for i := range cells {
-			if old := cells[i].Load(); old != 0 {
-				settle(grown, old)
-			}
-		}
-		t.usage.Bytes += (len(grown) - len(cells)) * cellBytes
-		s.cells.Store(&grown)
-		cells = grown
+		cells = t.resize(s, cells, max(2*len(cells), firstCells))
 	}
 	settle(cells, word)
+}
+
+// evict empties a cell of the key's shard. The shard shrinks too, or after the table's limit had been
+// lowered the index might take all of it.
+func (t *Table) evict(key ident.ID, cells []atomic.Uint64, index uint64) {
+	vacate(cells, index)
+	s := t.shard(key)
+	if s.count--; s.count*16 < len(cells)*3 && len(cells) > firstCells {
+		t.resize(s, cells, len(cells)/2)
+	}
+}
+
+func (t *Table) resize(s *shard, cells []atomic.Uint64, count int) []atomic.Uint64 {
+	resized := t.pages.cells(count)
+	for i := range cells {
+		if word := cells[i].Load(); word != 0 {
+			settle(resized, word)
+		}
+	}
+	t.usage.Bytes += (len(resized) - len(cells)) * cellBytes
+	s.cells.Store(&resized)
+	return resized
 }
 
 func settle(cells []atomic.Uint64, word uint64) {

@@ -65,8 +65,7 @@ func (t *Table) reclaim(q *queue, p pressure) {
 				if !t.lossy.Load() {
 					t.lossy.Store(true)
 				}
-				vacate(cells, i)
-				t.shard(key).count--
+				t.evict(key, cells, i)
 				t.count(v, -1)
 			}
 		}
