@@ -36,6 +36,8 @@ type Thresholds struct {
 	NestSteps int
 	// QuickSteps is the length past which a pass leaves the caller's goroutine, and queues.
 	QuickSteps int
+	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
+	AlwaysAsk bool
 }
 
 // Engine answers checks on one node.
@@ -66,6 +68,7 @@ func New(cfg Config) *Engine {
 	e.tasks.New = func() any { return &task{engine: e} }
 	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
 	e.scouts.New = func() any { return new(resident.Scout) }
+	e.cache.AdmitsNothing = t.AlwaysAsk
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll, e.decide)

@@ -81,6 +81,7 @@ func (w *world) startCluster() {
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
 		c.LogTail = 2 * time.Second
+		c.Thresholds.AlwaysAsk = w.seed%2 == 1 // Otherwise so few objects are soon all copied.
 		c.FS = w.fillable(c.FS, c.Self.Name)
 	}
 	w.Cluster = testcluster.Start(w.T, shape)

@@ -27,6 +27,9 @@ type Node interface {
 
 // Cache is a replica.Observer.
 type Cache struct {
+	// AdmitsNothing makes Admits always false. It may be set before Reset.
+	AdmitsNothing bool
+
 	node     Node
 	maxBytes int
 	limits   list.Limits
@@ -66,7 +69,7 @@ func (c *Cache) Limits() list.Limits { return c.limits }
 
 // Admits notes that a list of another node is wanted, and reports whether that has happened often
 // enough lately for a copy to be worth its room.
-func (c *Cache) Admits(key list.Key) bool { return c.wanted.admits(key) }
+func (c *Cache) Admits(key list.Key) bool { return !c.AdmitsNothing && c.wanted.admits(key) }
 
 // Lacking names lists for want of which a closure could not be derived, under the plan of that time.
 func (c *Cache) Lacking() <-chan list.Name { return c.lacking }

@@ -172,12 +172,37 @@ func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	expect(now, false, true)
 }
 
-func TestAnAbsentListIsEmptyOnlyInCompleteSlots(t *testing.T) {
-	f := follow(t)
+func (f *follower) ownEverything() {
 	s := *f.state.Load()
 	s.own = ident.AllSlots()
 	s.setOwn(s.own)
 	f.state.Store(&s)
+}
+
+func TestAListThatWasReadTooLongAgoIsNotTakenForEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(t)
+		f.ownEverything()
+		plan := f.id("doc", "plan")
+		// Its key shares a hash with another that is edited, so the cache cannot tell that it is unchanged.
+		plan.Lo = f.id("doc", "other").Lo
+		read := empty(plan, f.tick())
+		now := f.write("doc:other#banned@user:ana", false)
+		for range 3 {
+			time.Sleep(spanTime)
+			now = f.tick()
+		}
+		now.Adopt(false, read)
+		now.Complete(ident.AllSlots())
+		if got := count(now, plan); got != -1 {
+			t.Errorf("the count is %d, want a miss", got)
+		}
+	})
+}
+
+func TestAnAbsentListIsEmptyOnlyInCompleteSlots(t *testing.T) {
+	f := follow(t)
+	f.ownEverything()
 	unread, unknown, made := f.id("doc", "unread"), f.id("doc", "unknown"), f.id("doc", "made")
 
 	// The disk is read before this write, so it shows neither list.

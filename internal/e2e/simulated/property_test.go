@@ -34,6 +34,7 @@ func shapes() map[string]testcluster.Options {
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
 		"every closure":    withThresholds(check.Thresholds{NestSteps: 2}),
+		"every question":   withThresholds(check.Thresholds{AlwaysAsk: true}),
 		"every probe":      withThresholds(check.Thresholds{NestSteps: 1, QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
 	}
 }
@@ -48,12 +49,21 @@ func TestRandomCasesMatchTheReference(t *testing.T) {
 		r := newReplay(t, cluster)
 		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 			kind := randomcase.Options{Acyclic: seed%3 == 0, FailingConditions: seed%4 == 0, Now: r.now}
+			r.warm = seed%2 == 0
 			r.run(randomcase.Generate(seed, kind), kind.Acyclic, seed%4 == 1)
 		}
+		r.warm = false
 		for _, c := range randomcase.Shapes() {
 			r.run(c, false, false)
 		}
 	})
+}
+
+// awaitWarm waits until every node has read its lists, after which it takes those that it lacks for empty.
+func awaitWarm(cluster *testcluster.Cluster) {
+	for _, p := range cluster.Nodes {
+		cluster.Await(p.Name+" to warm", func() bool { return !p.Node.Engine.Stats().Warming })
+	}
 }
 
 func TestDeepNesting(t *testing.T) {
@@ -75,6 +85,8 @@ type replay struct {
 	clients []*testcluster.Client
 	random  *rand.Rand
 	now     tuple.Time
+	// warm has the nodes read their lists once a case's first graph is written. Otherwise most cases end before that.
+	warm bool
 }
 
 func newReplay(t *testing.T, cluster *testcluster.Cluster) *replay {
@@ -102,6 +114,9 @@ func (r *replay) run(c *randomcase.Case, exactMissing, restart bool) {
 		}
 		written = append(written, step.Updates...)
 		step.Record(history, testcluster.Revision(tokens[i]))
+		if r.warm && i == 1 {
+			awaitWarm(r.cluster)
+		}
 		if restart && i == len(c.Steps)/2 {
 			r.restartOne()
 		}
