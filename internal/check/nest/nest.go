@@ -114,8 +114,11 @@ func (g *Graph) forgetIfFull() {
 }
 
 // Knows reports whether the set was learned. It may also be true of a set below one that was.
-func (g *Graph) Knows(s Set) bool {
-	return g.used.Load() && g.roots[s.ID.Lo>>6%rootWords].Load()&(1<<(s.ID.Lo&63)) != 0 && g.has(s)
+func (g *Graph) Knows(s Set) bool { return g.MayKnow(s.ID) && g.has(s) }
+
+// MayKnow is true of every object with a set that was learned, and of few others. It takes no lock.
+func (g *Graph) MayKnow(id ident.ID) bool {
+	return g.used.Load() && g.roots[id.Lo>>6%rootWords].Load()&(1<<(id.Lo&63)) != 0
 }
 
 func (g *Graph) has(s Set) bool {

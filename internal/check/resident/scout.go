@@ -65,6 +65,9 @@ func (s *Scout) Run(v *View, groups bool) {
 		level := s.walk[next:]
 		v.Prefetch(&s.prefetcher, level)
 		for _, key := range level {
+			if groups && v.Nests != nil && v.Nests.MayKnow(key) {
+				continue // A closure answers for what is below it, which would use up the whole limit.
+			}
 			r, _ := v.Get(key)
 			s.WalkFrom(r.List, v.Plan, groups)
 		}
