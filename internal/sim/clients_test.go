@@ -106,6 +106,14 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 			}
 		})
 	}
+	if w.alwaysAsks() {
+		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
+		running.Go(func() {
+			for pause.For(ctx, between(random, time.Millisecond, 100*time.Millisecond)) {
+				w.checkEveryDocument(random, pick(random, w.clients...))
+			}
+		})
+	}
 }
 
 // timed makes a call and fills in how it went.
@@ -234,6 +242,19 @@ func (w *world) checkSomething(random *rand.Rand, client *testcluster.Client) {
 		op.consistency = wire.Latest()
 	}
 	w.check(op, client, pick(random, 200*time.Millisecond, time.Second, 6*time.Second)) // The last outlasts the service's own limits.
+}
+
+// checkEveryDocument makes many checks at one snapshot, since few of an owner's answers would be
+// different at its own.
+func (w *world) checkEveryDocument(random *rand.Rand, client *testcluster.Client) {
+	consistency := pick(random, wire.AtLeast(w.record.token(random, 1)), wire.Exactly(w.record.token(random, 40)))
+	var checks sync.WaitGroup
+	for i := range objects * objects {
+		t := tuple.MustParse(fmt.Sprintf("doc:%d#view@user:%d", i/objects, i%objects))
+		op := &check{consistency: consistency, query: reference.Query{Resource: t.Resource, Permission: t.Relation, Subject: t.Subject}}
+		checks.Go(func() { w.check(op, client, 200*time.Millisecond) })
+	}
+	checks.Wait()
 }
 
 func (w *world) check(op *check, client *testcluster.Client, timeout time.Duration) {

@@ -81,7 +81,7 @@ func (w *world) startCluster() {
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
 		c.LogTail = 2 * time.Second
-		c.Thresholds.AlwaysAsk = w.seed%2 == 1 // Otherwise so few objects are soon all copied.
+		c.Thresholds.AlwaysAsk = w.alwaysAsks()
 		c.FS = w.fillable(c.FS, c.Self.Name)
 	}
 	w.Cluster = testcluster.Start(w.T, shape)
@@ -89,10 +89,18 @@ func (w *world) startCluster() {
 	for _, p := range w.Nodes {
 		w.clients = append(w.clients, p.Client())
 	}
-	for _, p := range w.Voters {
+	for i, p := range w.Voters {
 		w.log.follow(p)
+		if w.alwaysAsks() && i%2 == 0 {
+			// This owner is behind the log but quick to answer its peers, which no fault brings about.
+			w.Network.Delay(p.Name, w.Nodes[i*shape.Nodes].Name, 250*time.Millisecond)
+		}
 	}
 }
+
+// alwaysAsks reports whether the seed is one in which checks copy no lists. In the others, so few objects are
+// soon all copied, and owners are seldom asked a question.
+func (w *world) alwaysAsks() bool { return w.seed%2 == 1 }
 
 func (w *world) fillable(fs vfs.FS, name string) vfs.FS {
 	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
