@@ -210,13 +210,15 @@ func TestARunAfterAnUnverifiedOneCatchesUp(t *testing.T) {
 	f.clean(f.config(driver.Lean))
 }
 
-func TestSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
-	f := start(t, "quillhouse")
-	var paths []string
+// runParts runs two generators at once, and returns their records.
+func (f *fixture) runParts(t *testing.T, verified bool) (paths []string) {
 	var running sync.WaitGroup
+	defer running.Wait()
 	for part := range 2 {
 		config, path := f.config(driver.Lean), filepath.Join(f.dir, fmt.Sprint(part))
-		config.Generators, config.Part, paths = 2, part, append(paths, path)
+		if config.Generators, config.Part, paths = 2, part, append(paths, path); !verified {
+			config.Sample = 0
+		}
 		running.Go(func() {
 			result, err := driver.Run(t.Context(), f.World, f.Target, config)
 			if err == nil {
@@ -227,7 +229,24 @@ func TestSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
 			}
 		})
 	}
-	running.Wait()
+	return paths
+}
+
+func TestMergeCatchesUpWithAnUnverifiedFirstRun(t *testing.T) {
+	f, state := start(t, "quillhouse"), t.TempDir()
+	_, err := bench.Merge(t.Context(), state, nil, f.runParts(t, false))
+	f.must(err)
+	r, err := bench.Merge(t.Context(), state, f.Target, f.runParts(t, true))
+	f.must(err)
+	f.must(r.Verification.Err())
+	if r.Verification.Compared() == 0 {
+		t.Fatalf("nothing was compared: %+v", r.Verification)
+	}
+}
+
+func TestSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
+	f := start(t, "quillhouse")
+	paths := f.runParts(t, true)
 	if _, err := bench.Merge(t.Context(), f.dir, nil, paths[:1]); err == nil || !strings.Contains(err.Error(), "2 generators") {
 		t.Fatalf("merging one part of two: %v", err)
 	}

@@ -30,10 +30,12 @@ func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*
 		if err := total.Add(result.Measurement); err != nil {
 			return nil, fmt.Errorf("%s is not from the same run: %w", path, err)
 		}
-		if r := result.Record; r != nil && r.End.Token != "" {
-			if records = append(records, r); len(records) == 1 || r.Start.Revision < start.Revision {
-				start = r.Start
-			}
+		r := result.Record
+		if r != nil && (start.Token == "" || r.Start.Revision < start.Revision) {
+			start = r.Start
+		}
+		if r != nil && r.End.Token != "" {
+			records = append(records, r)
 		}
 	}
 	switch {
@@ -41,12 +43,17 @@ func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*
 		return nil, errors.New("none of the files is from a generator")
 	case len(total.Parts) != total.Settings.Generators:
 		return nil, fmt.Errorf("the run had %d generators, and only %d are here", total.Settings.Generators, len(total.Parts))
-	case len(records) < len(total.Parts):
-		return report.New(total, nil), nil
 	}
 	s, err := Open(dir, total.Settings.Spec, t, io.Discard)
 	if err != nil {
 		return nil, err
+	}
+	if s.state.At.Token == "" {
+		s.state.At = start // The first run that is merged began at the data as it was loaded.
+	}
+	if len(records) < len(total.Parts) {
+		s.state.Behind = true
+		return report.New(total, nil), s.save()
 	}
 	if t != nil {
 		s.state.Behind = true
