@@ -65,11 +65,9 @@ func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32)
 		if !isSpoiled && !slices.ContainsFunc(changed, c.members.has) {
 			continue
 		}
-		next := &closure{members: slices.Clone(c.members), size: c.size}
-		if isSpoiled || c.conditional || !g.mend(next, root, changed, lost) {
-			next = nil
+		if mended[root] = nil; !isSpoiled && !c.conditional {
+			mended[root] = g.mend(c, root, changed, lost)
 		}
-		mended[root] = next
 	}
 	if len(mended) == 0 {
 		return
@@ -82,12 +80,8 @@ func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32)
 		if c := g.closures[root]; next == nil || !exact {
 			delete(g.closures, root)
 		} else if !slices.Equal(next.members, c.members) {
-			next.from, next.older, g.closures[root] = revision, c, next
-			for i := 1; c != nil; i, c = i+1, c.older {
-				if i == olderKept {
-					c.older = nil
-				}
-			}
+			next.from = revision
+			g.supersede(root, next)
 		}
 	}
 }
@@ -109,18 +103,16 @@ func (g *Graph) rootsAbove(changed []int32) (roots []int32) {
 	return roots
 }
 
-// mend adds what the changed vertices now lead to, and removes what has lost its last way in.
+// mend returns a closure with what the changed vertices now lead to, and without what has lost its last way in.
 //
 // A vertex stays if any member is above it. That is exact only if no cycle lies below the lost
 // edges, since the members of one would hold each other in.
-func (g *Graph) mend(c *closure, root int32, changed, lost []int32) bool {
+func (g *Graph) mend(old *closure, root int32, changed, lost []int32) *closure {
+	c := &closure{members: slices.Clone(old.members), size: old.size, open: slices.Clone(old.open)}
 	for _, from := range changed {
 		for _, n := range g.vertices[from].below {
-			if !c.members.has(from) || c.members.has(n) {
-				continue
-			}
-			if _, ok := g.extend(c, n); !ok {
-				return false
+			if c.members.has(from) && !c.members.has(n) {
+				g.extend(c, n)
 			}
 		}
 	}
@@ -132,7 +124,8 @@ func (g *Graph) mend(c *closure, root int32, changed, lost []int32) bool {
 			doubtful = append(doubtful, g.vertices[n].below...)
 		}
 	}
-	return true
+	c.open = slices.DeleteFunc(c.open, func(n int32) bool { return !c.members.has(n) })
+	return c
 }
 
 // isAcyclic reports whether it has shown that no cycle lies below the vertices.

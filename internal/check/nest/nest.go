@@ -26,6 +26,9 @@ const (
 
 const rootWords = 1 << 10
 
+// openTried bounds the missing lists that one check looks for, and so asks to have fetched.
+const openTried = 32
+
 // Set is one relation of one object.
 type Set struct {
 	ID       ident.ID
@@ -49,12 +52,14 @@ type vertex struct {
 	mark uint64
 }
 
-// closure is exact from its revision until a newer one takes its place. Every member is loaded.
+// closure is exact from its revision until a newer one takes its place.
 type closure struct {
 	members     bitmap
 	size        int
 	from        tuple.Revision
 	conditional bool
+	// open holds the members whose lists were not in memory. Until it is empty, more may lie below them.
+	open []int32
 	// older serves the checks that began before from.
 	older *closure
 }
@@ -79,13 +84,11 @@ type Graph struct {
 	closureBytes int
 	queue        []int32
 	marks        uint64
-	// stuckAt holds the vertex at which a root's last derivation failed. Another is futile until that loads.
-	stuckAt map[int32]int32
 }
 
 // New returns an empty graph.
 func New(p *plan.Plan, lists Lists) *Graph {
-	return &Graph{plan: p, lists: lists, numbers: map[Set]int32{}, closures: map[int32]*closure{}, stuckAt: map[int32]int32{}}
+	return &Graph{plan: p, lists: lists, numbers: map[Set]int32{}, closures: map[int32]*closure{}}
 }
 
 // Learn adds a set whose relation Nests.
@@ -105,7 +108,6 @@ func (g *Graph) forgetIfFull() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	clear(g.numbers)
-	clear(g.stuckAt)
 	clear(g.closures)
 	g.vertices, g.closureBytes = nil, 0
 	for i := range g.roots {
@@ -133,7 +135,7 @@ func (g *Graph) has(s Set) bool {
 func (g *Graph) Holds(root Set, subject list.List, at tuple.Revision, now tuple.Time) (holds, sure bool) {
 	g.mu.RLock()
 	n, known := g.numbers[root]
-	if c := g.closures[n]; known && c != nil {
+	if c := g.closures[n]; known && c != nil && len(c.open) == 0 {
 		defer g.mu.RUnlock()
 		return g.meet(c, subject, at, now)
 	}
@@ -141,11 +143,7 @@ func (g *Graph) Holds(root Set, subject list.List, at tuple.Revision, now tuple.
 
 	g.writing.Lock()
 	defer g.writing.Unlock()
-	c := g.derive(root)
-	if c == nil {
-		return false, false
-	}
-	return g.meet(c, subject, at, now)
+	return g.meet(g.derive(root), subject, at, now)
 }
 
 // walkAdvantage is how many of a subject's sets can be looked up in the time of one step of a walk.
@@ -158,7 +156,7 @@ func (g *Graph) meet(c *closure, subject list.List, at tuple.Revision, now tuple
 	if c == nil || c.conditional {
 		return false, false
 	}
-	sure = true
+	sure = len(c.open) == 0
 	for len(subject) > 0 {
 		var run list.Run
 		run, subject = subject.Next()
@@ -185,21 +183,14 @@ func (g *Graph) meet(c *closure, subject list.List, at tuple.Revision, now tuple
 	return false, sure
 }
 
-// derive returns the closure of root, or nil if a list that it needs is not in memory.
+// derive returns the closure of root, as complete as the lists in memory allow.
 func (g *Graph) derive(root Set) *closure {
 	first := g.number(root)
 	if c := g.closures[first]; c != nil {
-		return c
-	}
-	if n, stuck := g.stuckAt[first]; stuck && !g.vertices[n].loaded && !g.load(n) {
-		return nil
+		return g.complete(first, c)
 	}
 	c := &closure{}
-	if n, ok := g.extend(c, first); !ok {
-		g.stuckAt[first] = n
-		return nil
-	}
-	delete(g.stuckAt, first)
+	g.extend(c, first)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closureBytes > maxClosureBytes || len(g.closures) >= maxClosures {
@@ -211,13 +202,41 @@ func (g *Graph) derive(root Set) *closure {
 	return c
 }
 
-// extend adds to a closure a vertex that it lacks, and all below. It fails at a vertex whose list is not in memory.
-func (g *Graph) extend(c *closure, first int32) (failedAt int32, ok bool) {
-	c.members.add(first)
-	queue := append(g.queue[:0], first)
+// complete returns the closure with what lies below those open members whose lists have come.
+// So one missing list costs each closure above it a few steps, and not a derivation.
+func (g *Graph) complete(root int32, c *closure) *closure {
+	if !slices.ContainsFunc(c.open[:min(len(c.open), openTried)], g.load) {
+		return c
+	}
+	next := &closure{members: slices.Clone(c.members), size: c.size - len(c.open), from: c.from, conditional: c.conditional}
+	g.extend(next, c.open...)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.supersede(root, next)
+	g.closureBytes += wordBytes * (len(next.members) - len(c.members))
+	return next
+}
+
+// supersede puts a closure in front of the root's earlier versions. The caller holds both locks.
+func (g *Graph) supersede(root int32, next *closure) {
+	next.older, g.closures[root] = g.closures[root], next
+	for i, c := 1, next.older; c != nil; i, c = i+1, c.older {
+		if i == olderKept {
+			c.older = nil
+		}
+	}
+}
+
+// extend adds to a closure some vertices that it lacks or has left open, and all below them.
+func (g *Graph) extend(c *closure, starts ...int32) {
+	queue := append(g.queue[:0], starts...)
+	for _, n := range starts {
+		c.members.add(n)
+	}
 	for i := 0; i < len(queue); i++ {
-		if !g.vertices[queue[i]].loaded && !g.load(queue[i]) {
-			return queue[i], false
+		if !g.load(queue[i]) {
+			c.open = append(c.open, queue[i])
+			continue
 		}
 		v := &g.vertices[queue[i]]
 		c.from, c.conditional = max(c.from, v.from), c.conditional || v.conditional
@@ -229,7 +248,6 @@ func (g *Graph) extend(c *closure, first int32) (failedAt int32, ok bool) {
 		}
 	}
 	g.queue, c.size = queue, c.size+len(queue)
-	return 0, true
 }
 
 func (g *Graph) link(from, to int32) {
@@ -249,7 +267,11 @@ func (g *Graph) unload(n int32) {
 	}
 }
 
+// load reads a vertex's edges unless it has them, and reports whether it has them now.
 func (g *Graph) load(n int32) bool {
+	if g.vertices[n].loaded {
+		return true
+	}
 	if len(g.vertices) >= maxVertices {
 		return false
 	}

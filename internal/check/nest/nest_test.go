@@ -36,6 +36,8 @@ type hierarchy struct {
 	lists   [groups]list.List
 	changed [groups]tuple.Revision
 	history []edges
+	// evicted lists are not in memory.
+	evicted [groups]bool
 }
 
 func newHierarchy(t *testing.T) *hierarchy {
@@ -46,7 +48,7 @@ func newHierarchy(t *testing.T) *hierarchy {
 	p := plan.Compile(s)
 	h := &hierarchy{member: p.Type("group").Relation("member"), history: []edges{{}}}
 	h.Graph = New(p, func(_ *plan.Type, id ident.ID) (list.List, tuple.Revision, bool) {
-		return h.lists[id.Lo], h.changed[id.Lo], true
+		return h.lists[id.Lo], h.changed[id.Lo], !h.evicted[id.Lo]
 	})
 	h.Learn(h.set(0))
 	return h
@@ -81,7 +83,7 @@ func (h *hierarchy) write(changes ...Edge) tuple.Revision {
 func (h *hierarchy) ask(t *testing.T, root, group uint64, at tuple.Revision) (sure bool) {
 	t.Helper()
 	holds, sure := h.Holds(h.set(root), edit(nil, h.member.Direct[0], idOf(group), false), at, 0)
-	if !sure && int(at) == len(h.history)-1 || sure && holds != h.history[at].reaches(root, group, new([groups]bool)) {
+	if !sure && int(at) == len(h.history)-1 && h.evicted == [groups]bool{} || sure && holds != h.history[at].reaches(root, group, new([groups]bool)) {
 		t.Fatalf("at %d of %d: %d above %d is %v, sure %v", at, len(h.history)-1, root, group, holds, sure)
 	}
 	return sure
@@ -126,4 +128,47 @@ func TestACycleFirstMetWhileMendingDoesNotStay(t *testing.T) {
 		h.ask(t, 1, 2, before)
 		h.ask(t, 0, 3, h.write(h.remove(0, 2), h.add(2, 3), h.add(1, 5)))
 	}
+}
+
+// Lists come and go, so closures are derived, mended and completed with members left open.
+func TestClosuresWithMissingListsAreRightOrUnsure(t *testing.T) {
+	sure := 0
+	for seed := range uint64(3000) {
+		h, random := newHierarchy(t), rand.New(rand.NewPCG(seed, 1))
+		for i := range h.evicted {
+			h.evicted[i] = true
+		}
+		for step := range 60 {
+			var changes []Edge
+			for range 1 + random.IntN(3) {
+				if from, to := random.Uint64N(groups), random.Uint64N(groups); seed%2 == 1 || from < to {
+					changes = append(changes, Edge{From: h.set(from), To: h.set(to), Remove: random.IntN(10) < 5})
+				}
+			}
+			revision := h.write(changes...)
+			if h.evicted[random.IntN(groups)] = random.IntN(3) == 0; step == 59 {
+				h.evicted = [groups]bool{}
+			}
+			for range 4 {
+				if h.ask(t, random.Uint64N(4), random.Uint64N(groups), revision-min(revision, tuple.Revision(random.IntN(4)))) {
+					sure++
+				}
+			}
+		}
+	}
+	if sure < 200_000 {
+		t.Errorf("only %d questions were answered", sure)
+	}
+}
+
+func TestAMissingListLeavesAClosureItsMembers(t *testing.T) {
+	h := newHierarchy(t)
+	h.ask(t, 0, 1, h.write(h.add(0, 1), h.add(2, 3)))
+	h.evicted[2] = true
+	joined := h.write(h.add(1, 2))
+	if !h.ask(t, 0, 2, joined) || h.ask(t, 0, 3, joined) {
+		t.Error("the closure must be sure of its members, and of nothing else")
+	}
+	h.evicted[2] = false
+	h.ask(t, 0, 3, joined)
 }
