@@ -116,9 +116,11 @@ func (g *Graph) mend(old *closure, root int32, changed, lost []int32) *closure {
 			}
 		}
 	}
+	// An open member may have been loaded for another closure, with conditions that this one knows nothing of.
+	holdsIn := func(n int32) bool { return c.members.has(n) && !g.vertices[n].conditional }
 	for doubtful := slices.Clone(lost); len(doubtful) > 0; doubtful = doubtful[1:] {
 		n := doubtful[0]
-		if n != root && c.members.has(n) && !slices.ContainsFunc(g.vertices[n].above, c.members.has) {
+		if n != root && c.members.has(n) && !slices.ContainsFunc(g.vertices[n].above, holdsIn) {
 			c.members.remove(n)
 			c.size--
 			doubtful = append(doubtful, g.vertices[n].below...)

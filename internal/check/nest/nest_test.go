@@ -172,3 +172,23 @@ func TestAMissingListLeavesAClosureItsMembers(t *testing.T) {
 	h.evicted[2] = false
 	h.ask(t, 0, 3, joined)
 }
+
+// 2 is open in the closure of 0 when another closure reads its list, which has an edge to 3 that has expired.
+// That edge must not keep 3 under 0 once its own is gone.
+func TestAnOpenMembersConditionalEdgeHoldsNothingIn(t *testing.T) {
+	h := newHierarchy(t)
+	expired := list.Entry{Tag: h.member.Usersets[0].Tag, ID: idOf(3), Payload: tuple.Payload{Expires: 1}, Limit: groups}
+	h.lists[2] = list.Apply(nil, nil, []list.Edit{{Entry: expired}})
+	h.evicted[1], h.evicted[2] = true, true
+	before := h.write(h.add(0, 1), h.add(0, 2), h.add(0, 3))
+	h.ask(t, 0, 3, before)
+	h.evicted[2] = false
+	h.ask(t, 2, 2, before)
+
+	revoked := h.write(h.remove(0, 3))
+	h.write(h.add(1, 4)) // So the completed closure is too new for a check at revoked.
+	h.evicted[1] = false
+	if holds, _ := h.Holds(h.set(0), edit(nil, h.member.Direct[0], idOf(3), false), revoked, 2); holds {
+		t.Error("3 is still below 0")
+	}
+}
