@@ -144,3 +144,68 @@ for a moment. That breaks no promise, and was left.
 
 One change that followed no failure lost a little: since cf60b57 the simulation's "nodes cut from each other" is no longer laid over other
 faults. `storm` has that overlap.
+
+## 2027-01-05: the check repeated after questions, failover and resting streams
+
+A model-made check, by an author of none of the code. It ran on 74821b1, and again more briefly on d9487b9, which landed meanwhile.
+Seeds were fixed beforehand, and runs shared 14 cores. **None of P1 to P6 was broken.** The manual's rolling restart does fail checks in the upgrade from the first release.
+
+| Seed | Commit | Minutes | Regions × cells × width | Checks sent as | Faults | Checks judged | Writes logged |
+|---|---|---|---|---|---|---|---|
+| 7102 | 74821b1 | 11 | 5 × 2 × 3 | Single calls | 67 | 390,090 | 69,848 |
+| 7103 | 74821b1 | 11 | 5 × 2 × 3 | Bulk calls | 72 | 398,519 | 70,635 |
+| 7104 | 74821b1 | 11 | 5 × 1 × 4 | The Go client | 70 | 392,873 | 71,622 |
+| 7107 | 74821b1 | 7 | 3 × 5 × 4, so with relays | The Go client | 46 | 534,747 | 45,321 |
+| 7111 | d9487b9 | 5 | 5 × 2 × 3 | Single calls | 34 | 180,299 | 32,080 |
+| 7112 | d9487b9 | 5 | 5 × 2 × 3 | Bulk calls | 32 | 185,949 | 32,721 |
+| 7113 | d9487b9 | 5 | 5 × 1 × 4 | The Go client | 33 | 177,553 | 32,006 |
+
+The first four each had all 41 kinds of fault, and `pemba_questions_total` passed 41,000 in each of the first three. The last three had all 41 between them.
+The simulation passed 200 seeds from 71,000 on the first commit, and 40 from 72,000 on the second. By coverage the first eight reach questions, the standby
+voter and the import tree, but not the stand-in for a stalled feed. Two runs by hand, on 74821b1, filled the gaps:
+
+- **Wide (7106).** 5 × 2 × 4, 6,000 checks and 500 writes a second for 170 s. Nodes, voters and leaders were killed and paused, and a node
+  joined, refilled and left, each while a peer failed. No check failed, 1,018,733 were right, and about 85,000 questions were answered.
+  It ran twice: the first script restarted a node before its port was free, and so missed the refill and the leave under load.
+- **Imports (7108).** 3 × 7 × 2. Five nodes were killed or paused during each of eight imports. All committed, in 2 s after kills
+  and 12 to 17 s after pauses, and an export from each of the 21 cells had the same 849,111 relationships.
+
+| Promise | Found |
+|---|---|
+| P1 to P6, Watch, expiry, atomic imports, recovery with no operator | Held, by the checks listed at the top |
+| A cut-off region refuses and is unhealthy within 5 s | 4.61 s at worst |
+| Losing a node or a voter fails no check elsewhere | None failed. With both owners of a slot down, p99 was 100 to 400 ms, from other regions |
+| A frozen voter's records flow again after 300 ms and a round trip | Only its effect was measured: p99.9 with new tokens was at most 143 ms |
+| A dead peer is found about 5 s after it is needed, and a resting stream is tested about every 30 s | 6.2 s after the generator was started; the last stream closed after 29.4 s |
+| The slowest write takes about 1.1 s when the leader is killed | p99.9 was 1.06 s in that second, and 1.72 s when it froze |
+| A node that has left stops 10 s later | 9.3 s after the command returned |
+| The first release's data opens whole | Yes, from `pemba serve` and `pemba local`, also after SIGKILL: equal exports, and right answers afterwards |
+
+Costs, from the first four seeds. In spared regions 12 of 1,049,676 checks were refused.
+
+| Fault | Times | Writes paused, median and worst | Refused |
+|---|---|---|---|
+| Leader killed | 6 | 0.68 s, 0.75 s | 0 |
+| Leader paused or isolated | 14 | 1.5 s, 1.55 s | 0 |
+| Leader restarted at once, with an empty disk | 7 | 2.14 s, 2.22 s | 0 |
+| Leader's region cut one way | 5 | 3.24 s, 4.15 s | 12, all in the worst |
+| Two regions destroyed | 6 | 0.71 s, 0.94 s | 0 |
+| Everything killed and restarted | 5 | 3.78 s, 3.80 s | |
+
+The one-way cut is still the weak spot, and the first release pauses as long (seed 7109: up to 3.99 s). The emptied leader's 2.2 s is unexplained:
+it came in four of those seven, but in none of 17 on seeds 7109 and 7110, where the pause was at most 0.74 s and the first release's 1.15 s.
+
+### Upgrading from the first release
+
+Old and new nodes cannot fetch lists from each other, yet a node with no peer of its own release still reports SERVING. No answer was wrong in any order.
+Voters went first, one at a time. Regions had two cells four wide (seed 7105); single checks followed the nodes' health.
+
+| Order | Regions | Single checks failed | The Go client's |
+|---|---|---|---|
+| One node at a time, as the manual says | 3 | 0.76% | 0.48% |
+| **A cell at a time: one SIGTERM to all its nodes, start them together, wait for a clean status** | 3, and 1 | **0** | **0** |
+| A cell at a time, but stopped one by one and started 2 s apart | 1 | 3.5% | 2.0% |
+| The same, started 0.33 s apart | 1 | 1.8%, all on the last old nodes | 1.2% |
+| 2 s apart, with the cell taken off the clients' list | 1 | 0 | 0.7%: it finds nodes by itself |
+
+The order that works lost no check on d9487b9 either. Two writes failed as UNAVAILABLE in its run on one region.
