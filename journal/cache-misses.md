@@ -44,3 +44,16 @@ the lists of a denial from 45 to 16. It needs a second kind of invalidation, and
 `hot-folder` names 80 groups, about 300 with their subgroups: under the 512 that earn a closure, and searched by a third of all checks. A set now earns one at 64 if it is searched
 often. Four nodes on 8 cores of a busy machine, 150,000 checks/s with three scenarios, one run each: p99 fell from 170 ms, with 3,864 failures, to 70 ms with none. At 170,000 plain checks/s nothing
 changed (p99 12.8 ms in both).
+
+## The scout was walking hierarchies that nobody read
+
+With all scenarios on real machines, the scout took a third of a node's time, about 700 ns a list. We blamed the machines, and measured them:
+64 independent loads from 2 GB cost 12 to 21 ns each, and 8 cost 35 to 80. So the loads were not the reason.
+
+Splitting the profile by caller was. The second stage cost 7.9 s under client connections and 0.7 s under replies from peers, which
+resume more checks. A `deep` check names one group with 5,000 below it. Its closure answers at once, but the scout did not know, and spent the whole
+batch's limit there. It now skips sets that have a closure (`8e756b1`). That stage fell from 24 to 26% of a node's time to 4%.
+No change to the network gained as much.
+
+A page that a virtual machine has never touched cost 9 µs, so a new 8 MiB chunk held the log up for 15 ms. Chunks are now touched in the
+background, and the index is cut from them so that it has huge pages too.

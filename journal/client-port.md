@@ -46,3 +46,21 @@ Between virtual machines the tunnel is short of packets, not bytes. One cell of 
 The second row changed two things at once, so we cannot say how its gain divides. Holding replies gained nothing there, and on one machine raised p99 from
 13 to 22 ms at 160,000 checks/s, so it was dropped without being committed. On the same machines the server that does no work had a p99 of 4.8 ms when
 idle, 8.1 ms at 40,000 calls/s and 16 ms at 90,000.
+
+## Holding replies after all
+
+The row above that held every reply lost because it delayed the late ones, which are the tail. But a burst of 57 checks on a node of a
+6-wide cell still caused about 12 packets of replies, one for each frame from a peer. So now only early replies wait (`db2c2ff`).
+
+2 million checks/s, five regions with different machines, 12 s each, in this order. The columns are the region of six 6-core machines and that of eight 4-core ones.
+
+| Gap between frames to a peer | A reply waits | Packets/s from a node | To a generator | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| 800 µs | Never | 33,200; 19,000 | 23,100; 17,500 | 4.5; 3.9 | 11; 12 |
+| 800 µs | 1 ms, until 3 ms old | 28,900; 17,300 | 16,400; 13,200 | 4.4; 4.1 | 10; 10 |
+| 800 µs | 2 ms, until 4.5 ms old | 26,800; 15,100 | 10,500; 9,900 | 4.8; 4.9 | 10; 12 |
+| 400 µs | The same | 34,200; 18,600 | 10,900; 9,400 | 4.8; 4.8 | 11; 12 |
+| 1,300 µs | The same | 22,100; 13,000 | 11,100; 9,500 | 4.7; 4.6 | 11; 9.4 |
+
+Packets fall by a third, the median rises by up to 1 ms, and **the change in p99 is within the noise**. We had expected a shorter gap to cut the
+tail, since a check can wait for it twice. It did not. We took 1 ms, and 1.5 ms until 4 ms old, for the packets.
