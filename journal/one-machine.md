@@ -41,8 +41,34 @@ With `--client stream` the generator ran late by 13, 58 and 14 ms at p99 before,
   the other regions. The checked nodes use up to 5% less.
 - Bulk calls have half the p99. A lightly loaded cluster is no slower.
 - **`library` lost.** Its median latency rose by 45%, and under half as many checks are answered without a round. Its nodes use
-  4% more CPU. The cause was not looked for. These runs began 4 s after a restart, so copies may only be filling more slowly.
+  4% more CPU. Most of the loss is because the old code held more copies than is allowed: see [below](#why-library-lost).
 - Writes at 600 to 4,000 a second take about 10 ms longer at p99: 265 to 275 ms against 255 to 270. One run of each commit, just after
   a restart, was slower: 380 ms before and 340 after.
 
 Not measured: one node, top rates, `conditional`, and the profile's own share of the gain.
+
+## Why `library` lost
+
+**7ebbc29 overshot its limit on copies.** A node held 16% of all relationships as copies, where its limit was 8.3% and the benchmark
+allows 10%. So its `library` figures broke the rule, and are no mark to return to. A node now holds 9.1%.
+
+We ran `pemba local --regions 1 --cells 1 --nodes 4 --memory 2GiB` with 1.95 million tuples, at 20,000 checks/s for 4, 4, 12 and 8 s in turn,
+starting 4 s after the load. Each row is one such series. The machine was busy, so latencies are left out. No check failed.
+
+| Code | Rounds 0, 1, 2 in the first 4 s | In the last 8 s | Copies on a node at the end, mean | Questions in the last 8 s |
+|---|---|---|---|---|
+| 7ebbc29 | 30%, 50%, 20% | 37%, 48%, 16% | 319,000 | |
+| fa81bcd | 15%, 53%, 32% | 15%, 53%, 32% | 176,000 | 9,900 |
+| With a copy admitted on its first use while there is room | 15%, 53%, 32% | 15%, 53%, 32% | 177,000 | 9,900 |
+| With no list put off for the subject's | 15%, 59%, 26% | 15%, 59%, 26% | 177,000 | 7,700 |
+| With the limit raised to a sixth | 32%, 46%, 23% | 37%, 45%, 18% | 326,000 | 9,500 |
+| With both of the last two | 32%, 49%, 19% | 37%, 48%, 15% | 326,000 | 7,500 |
+
+- The limit explains all of the fall in checks without a round. Kept copies used to share a queue with the others, and probably used up
+  the bounded work of eviction in being moved. Since 5ae0277 they have their own. We read that in the code, and did not test it.
+- Waiting for the subject's list, in order to ask a [question](questions.md), moves 6% of checks from one round to two.
+- Admission on the second use costs nothing here. Copies reach their limit within 4 s.
+
+Nothing was changed. Not waiting also alters `quillhouse`: at 2 million tuples its rounds went from 31%, 48%, 21% to 32%, 51%, 18%, but
+it asked 15% fewer questions, and questions save bytes between real machines. Waiting only for a list that is small enough to send
+would need a guess at its size before it has come. That was not built, and would win back those 6% at most.
