@@ -209,3 +209,52 @@ Voters went first, one at a time. Regions had two cells four wide (seed 7105); s
 | 2 s apart, with the cell taken off the clients' list | 1 | 0 | 0.7%: it finds nodes by itself |
 
 The order that works lost no check on d9487b9 either. Two writes failed as UNAVAILABLE in its run on one region.
+
+## 2027-01-05: the check repeated after open closures and the profiled build
+
+A model-made check, by an author of none of the code, on 491c480 built with `default.pgo`. Seeds were fixed beforehand, and none was run twice on that code.
+The promises are still those listed at the top. **None was broken, but the simulation's default seeds have become less strict.**
+
+| Seed | Minutes | Regions × cells × width | Run | Faults | Checks judged | Writes |
+|---|---|---|---|---|---|---|
+| 8101 | 11 | 5 × 2 × 3 | `pemba chaos`, single calls | 67 | 395,287 | 69,105 |
+| 8102 | 11 | 5 × 2 × 3 | The same, bulk calls | 63 | 402,000 | 69,169 |
+| 8103 | 11 | 5 × 1 × 4 | The same, the Go client | 67 | 390,328 | 69,388 |
+| 8111 | 5 | 5 × 2 × 3 | The same, bulk calls, six kinds of fault | 40 | 192,238 | 33,556 |
+| 8104 | 4 | 3 × 2 × 4 | `pemba bench`, `quillhouse`, 8 MiB a node | 37 | 991,548 | 32,788 |
+| 8105 | 4 | 3 × 1 × 4 | The same, `conditional`, 4 MiB, the Go client | 37 | 747,924 | 33,165 |
+
+The first three each had all 41 kinds of fault. The simulation passed 160 seeds from 81,000.
+
+The last two aimed at missing lists: 4 million tuples with `deep,hot-folder,new-enemy`, and every answer verified. One to three nodes at a time, sometimes
+with a voter, were killed, paused or restarted. Seed 8105's build counted coverage: a member was left open at least 27,125 times, and an open closure extended 9,121 times.
+As a control, a build whose open closures were sure of "no" gave 356 wrong answers in a minute. The hierarchy has no cycles or conditional edges, so e540a1a's case rests on its unit test.
+
+| Promise | Found |
+|---|---|
+| P1 | Held. Each acknowledged write was logged at its revision, and the others whole and once or not at all |
+| P2, P3, P4 | Held, in every answer judged |
+| P5 | Held. Every failure was UNAVAILABLE or a deadline |
+| P6, and recovery with no operator | Held. The cluster converged within 15 s of each repair, and no process ended by itself |
+| Watch, expiry, preconditions, atomic imports | Held |
+| A cut-off region refuses and is unhealthy within 5 s | 4.58 s at worst |
+| Losing a voter leaves checks unaffected | Not on starved cores. The first three ran beside other work, at a load of up to 150 on 16 cores, and spared regions refused 454 of 736,343 checks. Seed 8111 had the same six kinds of fault on quiet cores: 1 of 158,410, in a one-way cut of the leader's region |
+
+That cut is still the weak spot: writes paused for up to 4.37 s.
+
+### Are 4df8c47 and b154c73 as strict as 7ebbc29?
+
+No assertion, limit, fault or seed was removed or loosened, and the old tests pass on the new code. But both tests *changed* half their seeds rather than adding runs.
+Four bugs were planted, and the old and new tests run against each with their default seeds.
+
+| Planted bug | Simulation's seeds that fail, old | New | Property test, old and new |
+|---|---|---|---|
+| **An import leaves copies of other nodes' lists in place** | **1, in 9 runs of 9** | **None, in 9 runs** | Both pass; it has no imports |
+| The log does not edit copies of subjects' lists | 0, 1, 2, 3 | 0, 2 | Both fail |
+| An import leaves the whole cache in place | 1 | 1 | Both pass |
+| A node that is still warming takes absent lists for empty | 1, 2 | 1 | Both fail, on every shape |
+
+- **The simulation is less strict.** The default seeds share the 16 faults between them, and odd seeds now set `AlwaysAsk`, so checks copy nothing. The eight faults of
+  seeds 1 and 3 (an import, two regions destroyed, a node joining and others) no longer meet the setting that is shipped. `TestWhatEndsEveryRange` still catches
+  the first bug, and the even seeds of a long run draw every fault. Running each default seed both ways would restore what was lost.
+- **The property test showed no loss.** Its even seeds now wait for warm nodes, which halves the random cases that meet cold ones, and it has one more shape.
