@@ -258,3 +258,6 @@ Four bugs were planted, and the old and new tests run against each with their de
   seeds 1 and 3 (an import, two regions destroyed, a node joining and others) no longer meet the setting that is shipped. `TestWhatEndsEveryRange` still catches
   the first bug, and the even seeds of a long run draw every fault. Running each default seed both ways would restore what was lost.
 - **The property test showed no loss.** Its even seeds now wait for warm nodes, which halves the random cases that meet cold ones, and it has one more shape.
+
+**Restored.** Every seed of the simulation runs as at 7ebbc29, and then again with `AlwaysAsk` as the subtest `N-asking`, which doubles the runs.
+With the first bug planted again, seed 1 fails in 9 runs of 9, as it does with 7ebbc29's tests; with b154c73's it fails in none.

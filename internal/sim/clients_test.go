@@ -106,7 +106,7 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 			}
 		})
 	}
-	if w.alwaysAsks() {
+	if w.alwaysAsks {
 		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
 		running.Go(func() {
 			for pause.For(ctx, between(random, time.Millisecond, 100*time.Millisecond)) {

@@ -3,7 +3,8 @@
 // Each seed runs five regions of real voters and nodes under testing/synctest, so time is fake, on a network
 // in memory and on disks that drop unsynced writes. Clients write and check through gRPC while a seeded
 // schedule of faults runs. Afterwards all that they sent and got is checked against the log and the reference
-// evaluator, and the cluster must converge.
+// evaluator, and the cluster must converge. Then the seed runs again, as the subtest "117-asking" for
+// seed 117, with checks that copy no lists and so ask their owners.
 //
 //	go test ./internal/sim                            # a few seeds, which between them run every fault
 //	go test ./internal/sim -first 100 -seeds 50       # seeds 100 to 149

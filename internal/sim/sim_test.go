@@ -27,15 +27,21 @@ var (
 	logLevel  = flag.Int("level", int(slog.LevelError+1), "the least slog level that the processes print: 0 is info")
 )
 
+// TestSeeds runs each seed twice. With the thresholds that are shipped, so few objects are soon all
+// copied, and owners are seldom asked a question. So in the second run, checks copy no lists.
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		passed := t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			synctest.Test(t, func(t *testing.T) { simulate(t, seed) })
-		})
-		if !passed {
-			t.Errorf("seed %d failed; to run it again: go test ./internal/sim -first %d -seeds 1 -v", seed, seed)
+		run := func(name string, alwaysAsks bool) {
+			passed := t.Run(name, func(t *testing.T) {
+				cryptotest.SetGlobalRandom(t, seed) // This rules out t.Parallel.
+				synctest.Test(t, func(t *testing.T) { simulate(t, seed, alwaysAsks) })
+			})
+			if !passed {
+				t.Errorf("seed %s failed; to run it again: go test ./internal/sim -first %d -seeds 1 -run 'TestSeeds/^%s$' -v", name, seed, name)
+			}
 		}
+		run(fmt.Sprint(seed), false)
+		run(fmt.Sprint(seed, "-asking"), true)
 	}
 }
 
@@ -46,6 +52,8 @@ type world struct {
 	seed   uint64
 	random *rand.Rand
 	began  time.Time
+	// alwaysAsks makes checks copy no lists, some owners trail the log, and one more client check every document.
+	alwaysAsks bool
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
@@ -55,9 +63,9 @@ type world struct {
 	fullDisk atomic.Pointer[string]
 }
 
-func simulate(t *testing.T, seed uint64) {
+func simulate(t *testing.T, seed uint64, alwaysAsks bool) {
 	w := &world{
-		T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now(),
+		T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now(), alwaysAsks: alwaysAsks,
 		log: newLogRecord(t), record: new(clientRecord),
 	}
 	w.startCluster()
@@ -81,7 +89,7 @@ func (w *world) startCluster() {
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
 		c.LogTail = 2 * time.Second
-		c.Thresholds.AlwaysAsk = w.alwaysAsks()
+		c.Thresholds.AlwaysAsk = w.alwaysAsks
 		c.FS = w.fillable(c.FS, c.Self.Name)
 	}
 	w.Cluster = testcluster.Start(w.T, shape)
@@ -91,16 +99,12 @@ func (w *world) startCluster() {
 	}
 	for i, p := range w.Voters {
 		w.log.follow(p)
-		if w.alwaysAsks() && i%2 == 0 {
+		if w.alwaysAsks && i%2 == 0 {
 			// This owner is behind the log but quick to answer its peers, which no fault brings about.
 			w.Network.Delay(p.Name, w.Nodes[i*shape.Nodes].Name, 250*time.Millisecond)
 		}
 	}
 }
-
-// alwaysAsks reports whether the seed is one in which checks copy no lists. In the others, so few objects are
-// soon all copied, and owners are seldom asked a question.
-func (w *world) alwaysAsks() bool { return w.seed%2 == 1 }
 
 func (w *world) fillable(fs vfs.FS, name string) vfs.FS {
 	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
