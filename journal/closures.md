@@ -41,3 +41,9 @@ A closure may now have *open* members, whose lists have yet to come (`0b4f48e`).
 
 The first version was wrong. A completed closure replaced the open one, so a check at a revision between the two fell through to a version that had
 ended. The new property test, in which lists come and go, found it at once.
+
+It was wrong a second time, and the property test did not see that, because it has no conditions. An independent review (model-made) did. An open member
+that another closure had since loaded counted as a way in, even by an edge that had expired, so a revoked group could stay: a wrong allow (`e540a1a`).
+The bug was on main for three minutes.
+
+After the change, no second of a five-minute run had a p99 over 11 ms across all regions. The run before it had 20 to 100 ms in several regions at once.
