@@ -261,3 +261,5 @@ Four bugs were planted, and the old and new tests run against each with their de
 
 **Restored.** Every seed of the simulation runs as at 7ebbc29, and then again with `AlwaysAsk` as the subtest `N-asking`, which doubles the runs.
 With the first bug planted again, seed 1 fails in 9 runs of 9, as it does with 7ebbc29's tests; with b154c73's it fails in none.
+
+An independent, model-made check of a8f9d7a agrees: against 7ebbc29, the plain variant loosens no limit, timing, workload, seed or assertion, and in one default run each, the unchanged code passed, an import that leaves copies in place failed seed 1 (plain only), and copies that miss deletions failed all eight subtests.
