@@ -60,7 +60,8 @@ one that it could drop. Kept lists now have chunks of their own, and copies stay
 - A node spends about 27 µs a check here, with its share of the writes, against 17 on one saturated machine. A fifth is system calls and waking threads.
 - The generator asks about each fresh write about ten times, so its lists are soon copied. That class has the lowest median, and may be kinder than real traffic.
 - **Growing at the peak failed 85,000 checks.** We had slowed copying, in the belief that its bytes were the danger, and the old nodes were indeed untroubled. The
-  failures were at the new ones, which report SERVING at once. Their copies are limited by their own lists, of which they have none, and they start to read their lists into memory
-  only once they own them. The next thing to try is to warm each slot as it is copied, and to report SERVING and take over slots only after that. Two of four nodes also
+  failures were at the new ones, which report SERVING at once. Their copies are limited by their own lists, of which they have none at first, and they were still warming
+  when they took over their slots. The next thing to try is to report SERVING, and take over slots, only once warm. We did not build it: it needs a rule for a region whose
+  nodes are all new. Two of four nodes also
   copied at a third of the others' pace. We did not find out why; the lagging node is among the sources.
 - A lost leader held writes for 5 s here, against about 1 s on one machine, where a kill resets its connections.
