@@ -27,6 +27,6 @@ Probes are left out, since every pair of objects has one.
 
 ## Result
 
-In 5.7 million checks on one node, with writes, 13,721 lists were read from disk, and most of those while it warmed. We had expected
+In 5.7 million checks on one node, with writes, 13,721 lists were read from disk, counting those that peers asked for while it warmed. We had expected
 warming to get faster too, since peers no longer make the disk look for empty groups. It took 46 to 58 s where it had taken 55 to 64, one run each.
 A node whose lists do not all fit gains nothing, and no longer reads empty lists while it warms.
