@@ -29,6 +29,9 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 		to.Checked(tag, Outcome{Err: err})
 		return
 	}
+	if b.engine.tap.listeners.Load() > 0 {
+		b.engine.tap.offer(r)
+	}
 	t.ctx, t.paced, t.receiver, t.tag = b.ctx, b.paced, to, tag
 	if b.tasks = append(b.tasks, t); len(b.tasks) == resident.ScoutBatch {
 		b.Flush()

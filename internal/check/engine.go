@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/check/eval"
 	"quillhouse.example/pemba/internal/check/fetch"
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/resident"
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/replica"
@@ -24,8 +26,10 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// MemoryBytes bounds the lists in memory.
 	MemoryBytes int
-	Logger      *slog.Logger
-	Thresholds  Thresholds
+	// ChecksPerSecond returns the rate at which clients ask.
+	ChecksPerSecond func() float64
+	Logger          *slog.Logger
+	Thresholds      Thresholds
 }
 
 // Thresholds say when a check changes its method. They never change an answer, and tests lower
@@ -38,6 +42,8 @@ type Thresholds struct {
 	QuickSteps int
 	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
 	AlwaysAsk bool
+	// BusyChecksPerSecond is the load on each node above which one that starts waits until it is warm.
+	BusyChecksPerSecond float64
 }
 
 // Engine answers checks on one node.
@@ -49,6 +55,11 @@ type Engine struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
+	// warmed is set once the node has read all its slots, and debuted once it is no longer Starting.
+	warmed, debuted atomic.Bool
+	debuting        sync.WaitGroup
+	tap             tap
+
 	started               time.Time
 	seed                  maphash.Seed
 	lanes                 [lanes]lane
@@ -59,6 +70,7 @@ type Engine struct {
 func New(cfg Config) *Engine {
 	t := &cfg.Thresholds
 	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 512), cmp.Or(t.QuickSteps, 2048)
+	t.BusyChecksPerSecond = cmp.Or(t.BusyChecksPerSecond, 1000)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
@@ -72,12 +84,16 @@ func New(cfg Config) *Engine {
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll, e.decide)
+	e.tap.checks = make(chan Request, sampleChecks)
+	mesh.Handle(cfg.Endpoint, sampleMethod, e.sample)
+	e.debuting.Go(e.debut)
 	return e
 }
 
 // Close stops the engine.
 func (e *Engine) Close() {
 	e.stop()
+	e.debuting.Wait()
 	e.fetcher.Close()
 }
 
@@ -133,8 +149,13 @@ type Stats struct {
 	Warming bool
 }
 
-// Starting reports whether the engine is still reading its lists after a start, and had better be spared.
-func (e *Engine) Starting() bool { return e.fetcher.Starting() }
+// Cold returns the slots that the node has on disk, and has yet to read into memory with the nesting above them.
+func (e *Engine) Cold() ident.SlotSet { return e.Replica.Routes().Served().Minus(e.warmth().Warm) }
+
+func (e *Engine) warmth() resident.Warmth {
+	head := e.cache.View(e.Replica.Head())
+	return head.Warmth()
+}
 
 // Trusts reports whether a peer has lately been neither slow nor down.
 func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(peer) }
@@ -142,5 +163,5 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	view := e.cache.View(e.Replica.Head())
-	return Stats{Usage: view.Usage(), Counts: e.fetcher.Counts(), Warming: e.fetcher.Warming()}
+	return Stats{Usage: view.Usage(), Counts: e.fetcher.Counts(), Warming: !e.Cold().Empty()}
 }

@@ -105,7 +105,8 @@ func (n *Node) assemble(c Config) error {
 	n.own(n.Replica.Close)
 
 	n.Engine = check.New(check.Config{
-		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds, Logger: c.Logger,
+		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds,
+		ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
@@ -118,7 +119,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
-		Warming:   func() bool { return n.Engine.Stats().Warming },
+		Cold:      n.Engine.Cold,
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})

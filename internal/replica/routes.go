@@ -71,6 +71,9 @@ func (r *Routes) Serves(slot ident.Slot) bool { return r.served.Has(slot) }
 // Served returns the slots that are complete on this node's disk.
 func (r *Routes) Served() ident.SlotSet { return r.served }
 
+// Reslotted reports whether any slot has been served or withdrawn since the earlier routes.
+func (r *Routes) Reslotted(earlier *Routes) bool { return r.version != earlier.version }
+
 // Owners returns the slot's owner in this node's cell, then its owners in the region's nearest other cells.
 // It may include Self, even while this node does not serve the slot.
 func (r *Routes) Owners(slot ident.Slot) []*placement.Member {

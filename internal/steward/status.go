@@ -154,7 +154,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 		node := NodeStatus{Member: *m}
 		if r := survey.reports[m.Name]; r != nil {
 			node = NodeStatus{
-				Member: *m, Alive: true, Fresh: r.Fresh, Warming: r.Warming, Head: r.Head, Durable: r.Durable,
+				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
 			}

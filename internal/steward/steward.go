@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/ident"
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/meter"
 	"quillhouse.example/pemba/internal/pause"
@@ -51,8 +52,8 @@ type Config struct {
 	Self placement.Member
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
-	// Warming reports whether it is reading its relationships into memory, for Status.
-	Warming func() bool
+	// Cold returns the slots that it has on disk and has yet to read into memory.
+	Cold func() ident.SlotSet
 	// DeadAfter and LogTail take their defaults when zero.
 	DeadAfter time.Duration
 	LogTail   time.Duration

@@ -37,13 +37,14 @@ type report struct {
 	Name      string
 	Addr      string
 	Fresh     bool
-	Warming   bool
 	Head      tuple.Revision
 	HeadTime  tuple.Time
 	Placement tuple.Revision
 	// Served slots are whole on disk up to Durable, and survive a power cut.
-	Served    ident.SlotSet
-	Durable   tuple.Revision
+	Served  ident.SlotSet
+	Durable tuple.Revision
+	// Cold holds those of them that the node has yet to read into memory.
+	Cold      ident.SlotSet
 	Usage     store.Usage
 	Load      meter.Load
 	Retention replica.Retention
@@ -66,7 +67,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
-		Warming: s.config.Warming(),
+		Cold: s.config.Cold(),
 	}, err
 }
 
@@ -164,6 +165,21 @@ func (s *survey) holds(table *placement.Table) bool {
 	return true
 }
 
+// warm reports whether the table's owners have all of their slots in memory.
+func (s *survey) warm(table *placement.Table) bool {
+	return len(table.Members()) > 0 && !slices.ContainsFunc(table.Members(), func(m *placement.Member) bool {
+		r := s.reports[m.Name]
+		return r == nil || !table.Slots(m).Minus(r.Served.Minus(r.Cold)).Empty()
+	})
+}
+
+// mayTakeOver reports whether a table should become current. Cold owners could not keep up with a heavy load, so
+// they wait until they are warm, unless no cell is: then checks would gain nothing, and imports could delay it for ever.
+func (s *survey) mayTakeOver(table *placement.Table) bool {
+	isWarm := func(c *placement.Cell) bool { return s.warm(c.Current()) }
+	return s.holds(table) && (s.warm(table) || !slices.ContainsFunc(s.region.Cells, isWarm))
+}
+
 // settled returns the cells whose moves are complete. A cell that is leaving whole may go once another is whole.
 func (s *survey) settled() []*placement.Cell {
 	anotherIsWhole := func() bool {
@@ -171,7 +187,7 @@ func (s *survey) settled() []*placement.Cell {
 	}
 	var cells []*placement.Cell
 	for _, cell := range s.region.Cells {
-		if cell.Moving() && (s.holds(cell.Target()) || len(cell.Target().Members()) == 0 && anotherIsWhole()) {
+		if cell.Moving() && (s.mayTakeOver(cell.Target()) || len(cell.Target().Members()) == 0 && anotherIsWhole()) {
 			cells = append(cells, cell)
 		}
 	}

@@ -8,12 +8,11 @@ import (
 
 // note queues the lists of other nodes that some lists lead to.
 func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
-	routes := w.fetcher.replica.Routes()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range readings {
 		for next, id := range readings[i].List.Onward(p) {
-			if !routes.Serves(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
+			if !w.mine.Has(id.Slot()) && !w.seen[id] && len(w.seen) < maxAbove {
 				w.seen[id], w.above = true, append(w.above, list.Name{Type: next.Subject, ID: id})
 			}
 		}

@@ -63,9 +63,10 @@ type Fetcher struct {
 
 	diskJobs chan diskJob
 	active   chan struct{}
-	warming  atomic.Bool
-	started  atomic.Bool
-	usual    usualWait
+	// started is closed by markStarted.
+	started     chan struct{}
+	markStarted func()
+	usual       usualWait
 	// links maps addresses to their *link. Dialing is held to start one, and to stop the fetcher.
 	links     sync.Map
 	dialing   sync.Mutex
@@ -89,7 +90,9 @@ func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache, res
 	f := &Fetcher{
 		replica: r, endpoint: endpoint, cache: cache, resume: resume, decide: decide,
 		diskJobs: make(chan diskJob, diskQueue), active: make(chan struct{}, 1), flights: map[list.Key]*flight{},
+		started: make(chan struct{}),
 	}
+	f.markStarted = sync.OnceFunc(func() { close(f.started) })
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	for range diskReaders {
 		f.tasks.Go(f.readDisk)

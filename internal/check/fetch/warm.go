@@ -38,28 +38,19 @@ const (
 
 var errFull = errors.New("memory is full")
 
-// Warming reports whether the node is still reading its lists into memory.
-func (f *Fetcher) Warming() bool { return f.warming.Load() }
-
-// Starting reports whether the node has yet to read its own lists for the first time. It can answer
-// meanwhile, but at about a tenth of its usual rate.
-func (f *Fetcher) Starting() bool { return !f.started.Load() }
+// Started is closed once the node has read the lists that it started with, or has tried for long enough.
+// It can answer before that, but at about a tenth of its usual rate.
+func (f *Fetcher) Started() <-chan struct{} { return f.started }
 
 // keepWarm reads the node's lists into memory, as far as they fit, whenever the cache starts afresh.
 // Checks do not depend on it: they only find more.
 func (f *Fetcher) keepWarm() {
-	defer time.AfterFunc(maxStart, func() { f.started.Store(true) }).Stop()
+	defer time.AfterFunc(maxStart, f.markStarted).Stop()
 	var quiet <-chan time.Time
-	// warm is the view at which the last attempt that succeeded began, while what it read is still there.
-	var warm resident.View
 	for {
 		select {
 		case <-f.cache.Emptied():
-			f.warming.Store(true)
 			quiet = f.pause()
-			if head := f.cache.View(f.replica.Head()); warm.Snapshot != nil && !continues(&head, &warm) {
-				warm = resident.View{}
-			}
 		case <-quiet:
 			w := &warmer{fetcher: f, first: f.cache.View(f.replica.Head()), seen: map[ident.ID]bool{}}
 			// The cache hears of a head before it is published, and has no nesting for the one before.
@@ -71,19 +62,12 @@ func (f *Fetcher) keepWarm() {
 				continue // The replica has yet to say what it holds, and will reset the cache when it does.
 			}
 			if f.replica.Store().Loading() {
-				f.started.Store(true)
+				f.markStarted()
 				quiet = time.After(quietTime)
 				continue
 			}
-			slots := w.first.Owned().Intersect(f.replica.Routes().Served())
-			if warm.Snapshot != nil && continues(&w.first, &warm) {
-				slots = slots.Minus(warm.Owned())
-			}
-			if err := w.run(slots); err != nil && !errors.Is(err, errFull) {
+			if err := w.run(); err != nil {
 				quiet = f.pause()
-			} else {
-				f.warming.Store(false)
-				warm = w.first
 			}
 		case <-f.ctx.Done():
 			return
@@ -93,16 +77,20 @@ func (f *Fetcher) keepWarm() {
 
 // pause is the wait before an attempt to warm.
 func (f *Fetcher) pause() <-chan time.Time {
-	if f.Starting() {
+	select {
+	case <-f.Started():
+		return time.After(quietTime)
+	default:
 		return time.After(headTime)
 	}
-	return time.After(quietTime)
 }
 
 // warmer is one attempt to fill the cache.
 type warmer struct {
 	fetcher *Fetcher
 	first   resident.View
+	// mine holds the slots that the node has, or is copying.
+	mine ident.SlotSet
 
 	mu sync.Mutex // Guards seen and above.
 	// above holds the lists of other nodes that this node's own lead to.
@@ -110,22 +98,25 @@ type warmer struct {
 	seen  map[ident.ID]bool
 }
 
-// continues reports whether what was read for an earlier view is still in the cache at a later one.
-func continues(later, earlier *resident.View) bool {
-	return later.Follows(earlier) && later.Plan == earlier.Plan
-}
-
 // view returns the cache at the head, unless it has started afresh since the attempt began.
 func (w *warmer) view() (*resident.View, error) {
 	v := w.fetcher.cache.View(w.fetcher.replica.Head())
-	if !continues(&v, &w.first) {
+	if !v.Follows(&w.first) || v.Plan != w.first.Plan {
 		return nil, resident.ErrBehind
 	}
 	return &v, w.fetcher.ctx.Err()
 }
 
 // run reads first the lists that most checks share, in case not all fit.
-func (w *warmer) run(slots ident.SlotSet) error {
+func (w *warmer) run() error {
+	routes, warm := w.fetcher.replica.Routes(), w.first.Warmth().Warm
+	slots := w.first.Owned().Intersect(routes.Served()).Minus(warm)
+	w.mine = routes.Served().Union(routes.Placement.Slots(routes.Self.Name))
+	// Slots that are still another node's can wait, and the checks of those that are this one's cannot.
+	readers := runtime.GOMAXPROCS(0)
+	if routed := routes.Placement.CurrentSlots(routes.Self.Name); !routed.Empty() && routed.Minus(warm).Empty() {
+		readers = 1
+	}
 	var shared, subjects, leaves []list.Name
 	for _, t := range w.first.Plan.Types {
 		if t.Holds {
@@ -140,25 +131,31 @@ func (w *warmer) run(slots ident.SlotSet) error {
 	if err := w.fetcher.replica.AwaitDisk(w.fetcher.ctx, w.first.OwnedSince()); err != nil {
 		return err
 	}
-	if err := w.readAll(slices.Concat(shared, subjects, leaves), slots); err == nil {
+	if err := w.readAll(slices.Concat(shared, subjects, leaves), slots, readers); err == nil {
 		w.first.Complete(slots)
 	} else if !errors.Is(err, errFull) {
 		return err
 	}
-	w.fetcher.started.Store(true)
-	return w.keepAbove()
+	read := warm.Union(slots)
+	w.first.SetWarmth(resident.Warmth{Read: read, Warm: warm})
+	w.fetcher.markStarted()
+	if err := w.keepAbove(); err != nil {
+		return err
+	}
+	w.first.SetWarmth(resident.Warmth{Read: read, Warm: read})
+	return nil
 }
 
-// readAll reads each kind of list in turn, on every processor.
-func (w *warmer) readAll(kinds []list.Name, slots ident.SlotSet) error {
+// readAll reads each kind of list in turn, on n processors.
+func (w *warmer) readAll(kinds []list.Name, slots ident.SlotSet, n int) error {
 	parts := slices.Collect(slices.Chunk(slices.Collect(slots.All()), warmSlots))
 	var taken atomic.Int64
 	readers, failed := errgroup.WithContext(w.fetcher.ctx)
-	for range runtime.GOMAXPROCS(0) {
+	for range n {
 		readers.Go(func() error {
 			var rests rests
-			for n := int(taken.Add(1) - 1); n < len(kinds)*len(parts) && failed.Err() == nil; n = int(taken.Add(1) - 1) {
-				if err := w.read(kinds[n/len(parts)], parts[n%len(parts)], &rests); err != nil {
+			for i := int(taken.Add(1) - 1); i < len(kinds)*len(parts) && failed.Err() == nil; i = int(taken.Add(1) - 1) {
+				if err := w.read(kinds[i/len(parts)], parts[i%len(parts)], &rests); err != nil {
 					return err
 				}
 			}

@@ -74,7 +74,7 @@ func (c *Cache) Admits(key list.Key) bool { return !c.AdmitsNothing && c.wanted.
 // Lacking names lists for want of which a closure could not be derived, under the plan of that time.
 func (c *Cache) Lacking() <-chan list.Name { return c.lacking }
 
-// Emptied signals that the cache has started afresh, or that the node has gained slots.
+// Emptied signals that the cache has started afresh, or that the node's slots have changed.
 func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
 
 // Reset ends the range of every list.
@@ -129,7 +129,8 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 		}
 		s.setOwn(changed.own)
 		c.state.Store(&changed)
-		if changed.own != s.own {
+		// A slot that was copied again is in own already, but has not been read.
+		if routes.Reslotted(s.routes) {
 			pause.Wake(c.emptied)
 		}
 	}

@@ -33,12 +33,16 @@ type generation struct {
 	// It shows without the lock that a list is unchanged, as nearly every fetched one is.
 	edited [1 << 15]atomic.Uint64
 	whole  atomic.Pointer[whole]
+	warmth atomic.Pointer[Warmth]
 
 	// mu guards the rest, and writing to the tables. since <= recent.floor() <= applied.
 	mu       sync.Mutex
 	applied  tuple.Revision
 	own      ident.SlotSet
 	ownSlots int
+	// estimate is of all relationships. It does not fall while gaining, when some of own has not been read.
+	estimate int
+	gaining  bool
 	recent   recent
 	// touched holds the lists that the record being applied edits.
 	touched    []touch
@@ -66,6 +70,7 @@ func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	g := &generation{since: since, maxBytes: maxBytes, applied: since, recent: newRecent(since)}
 	g.owned, g.copies = arena.New(maxBytes-maxBytes/copiesMemoryShare), arena.New(maxBytes)
 	g.whole.Store(new(whole))
+	g.warmth.Store(new(Warmth))
 	g.limitCopies()
 	return g
 }
@@ -80,6 +85,7 @@ func (g *generation) table(own *ident.SlotSet, key list.Key) *arena.Table {
 func (g *generation) setOwn(own ident.SlotSet) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.gaining = g.gaining || own != g.own && !g.whole.Load().slots.Empty()
 	g.own, g.ownSlots = own, own.Len()
 }
 
@@ -156,8 +162,10 @@ func (g *generation) end() {
 // between two records would keep no more nesting than an empty one.
 func (g *generation) limitCopies() {
 	owned := g.owned.Usage()
-	everything := owned.Weight * ident.Slots / max(g.ownSlots, 1)
-	g.copies.LimitWeight(max(everything/relationshipsPerCopy, leastCopies))
+	if everything := owned.Weight * ident.Slots / max(g.ownSlots, 1); everything > g.estimate || !g.gaining {
+		g.estimate = everything
+	}
+	g.copies.LimitWeight(max(g.estimate/relationshipsPerCopy, leastCopies))
 	g.copies.LimitBytes(max(g.maxBytes-owned.Bytes, g.maxBytes/copiesMemoryShare))
 }
 

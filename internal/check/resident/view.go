@@ -114,6 +114,29 @@ func (v *View) Complete(slots ident.SlotSet) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.whole.Store(&whole{slots: g.whole.Load().slots.Union(slots), since: g.applied})
+	g.gaining = g.gaining && v.state.own != g.own
+}
+
+// Warmth is how far the reading of the node's slots into memory has come. Either step may have
+// stopped because memory was full.
+type Warmth struct {
+	// Read holds the slots whose lists have been adopted, and Warm those whose nesting above them has been too.
+	Read, Warm ident.SlotSet
+}
+
+// Warmth returns what was last set for the view's generation.
+func (v *View) Warmth() Warmth {
+	if v.state == nil {
+		return Warmth{}
+	}
+	return *v.state.warmth.Load()
+}
+
+// SetWarmth records it, until the cache starts afresh.
+func (v *View) SetWarmth(w Warmth) {
+	if v.state != nil {
+		v.state.warmth.Store(&w)
+	}
 }
 
 // Follows reports whether lists that were read for the other view can be advanced to this one.
