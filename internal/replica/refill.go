@@ -21,8 +21,10 @@ import (
 const (
 	// lingering is how long a node goes on serving slots that have moved, for nodes that have not yet heard.
 	lingering = 15 * time.Second
-	// fillBatch is the most slots that one transfer carries, and so the most that a failure wastes.
-	fillBatch = 256
+	// A transfer is of no use until it is whole, and a fill is planned again only between transfers. So each
+	// carries as many slots as should take transferTime, judging by the one before.
+	transferTime             = 5 * time.Second
+	firstBatch, largestBatch = 4, 256
 	// maintenancePause is the longest that a node with nothing to do goes without looking again.
 	maintenancePause = 5 * time.Second
 )
@@ -139,11 +141,9 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 }
 
 func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
-	wanted := f.routes.Placement.Slots(f.routes.Self.Name)
-	for batch := range slices.Chunk(slices.Collect(s.slots.All()), fillBatch) {
-		if ctx.Err() != nil || f.Routes().Placement.Slots(f.routes.Self.Name) != wanted {
-			return
-		}
+	slots := slices.Collect(s.slots.All())
+	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
+		batch, started := slots[:min(size, len(slots))], time.Now()
 		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
 		for _, slot := range batch {
 			request.Slots.Add(slot)
@@ -159,6 +159,8 @@ func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
 		if err != nil {
 			return
 		}
+		slots = slots[len(batch):]
+		size = int(min(1+time.Duration(len(batch))*transferTime/(1+time.Since(started)), largestBatch))
 	}
 }
 
@@ -171,29 +173,13 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 		if err := r.disk.startFill(ctx, offered); err != nil {
 			return err
 		}
-		ingest := func(recv receiver) (store.Span, error) {
-			return r.store.Ingest(ctx, offered, r.whileWanted(offered, recv))
-		}
+		ingest := func(recv receiver) (store.Span, error) { return r.store.Ingest(ctx, offered, recv) }
 		if err := start(ingest); err != nil {
 			return errors.Join(err, r.disk.remove(ctx, offered))
 		}
 		return r.disk.finishFill(ctx, offered)
 	})
 	return offered, err
-}
-
-// whileWanted ends a transfer once over a quarter of its slots are no longer meant for this node, as happens to the
-// first node of a new cell when the others join.
-func (r *Replica) whileWanted(slots ident.SlotSet, recv receiver) receiver {
-	var judged *placement.Placement
-	return func() ([]byte, error) {
-		if p := r.Routes().Placement; p != judged {
-			if judged = p; 4*slots.Minus(p.Slots(r.config.Self.Name)).Len() > slots.Len() {
-				return nil, errors.New("the slots are now meant for other nodes")
-			}
-		}
-		return recv()
-	}
 }
 
 // fillTimeline copies the times and schemas of the revisions from before this disk started, if it lacks them.

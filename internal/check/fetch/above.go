@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
@@ -22,6 +24,7 @@ func (w *warmer) note(p *plan.Plan, readings ...resident.Reading) {
 // keepAbove fetches and keeps everything that the node's shared lists lead to, such as the
 // ancestors of its folders. Then it can send a whole chain at once.
 func (w *warmer) keepAbove() error {
+	var rests rests
 	for {
 		view, err := w.view()
 		if err != nil {
@@ -34,6 +37,18 @@ func (w *warmer) keepAbove() error {
 		if len(names) == 0 || !view.Usage().CanKeep {
 			return nil
 		}
+		// Most have come with a list below them, or in an earlier attempt.
+		var held []resident.Reading
+		names = slices.DeleteFunc(names, func(name list.Name) bool {
+			r, ok := view.Get(name.Key())
+			if ok {
+				held = append(held, r)
+			}
+			return ok
+		})
+		view.Adopt(true, held...)
+		w.note(view.Plan, held...)
+		rests.offer()
 		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(names))}
 		for i := range names {
 			w.fetcher.start(&names[i], view, kept, wave)
