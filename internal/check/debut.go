@@ -25,8 +25,8 @@ const (
 	rehearsalClient = "pemba rehearsal"
 )
 
-// Starting reports whether the node had better be spared its share of the clients. It can answer meanwhile.
-func (e *Engine) Starting() bool { return !e.debuted.Load() }
+// Starting reports whether the node had better be spared its share of the clients and of its peers' requests. It can answer meanwhile.
+func (e *Engine) Starting() bool { return !e.fetcher.Debuted() }
 
 // debut decides when the node stops Starting.
 //
@@ -53,7 +53,7 @@ func (e *Engine) debut() {
 		if e.hasReadItsSlots() {
 			e.rehearse(cover)
 			e.warmed.Store(true)
-			e.debuted.Store(true)
+			e.fetcher.Debut()
 			return
 		}
 		if cover != nil && coveredAt.IsZero() {
@@ -62,7 +62,7 @@ func (e *Engine) debut() {
 		if cover != nil {
 			coveredAt = time.Now()
 		} else if time.Since(coveredAt) > coverLasts {
-			e.debuted.Store(true)
+			e.fetcher.Debut()
 		}
 		if !pause.For(e.ctx, coverEvery) {
 			return

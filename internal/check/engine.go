@@ -55,10 +55,10 @@ type Engine struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	// warmed is set once the node has read all its slots, and debuted once it is no longer Starting.
-	warmed, debuted atomic.Bool
-	debuting        sync.WaitGroup
-	tap             tap
+	// warmed is set once the node has read all its slots.
+	warmed   atomic.Bool
+	debuting sync.WaitGroup
+	tap      tap
 
 	started               time.Time
 	seed                  maphash.Seed

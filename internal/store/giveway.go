@@ -26,6 +26,15 @@ func (s *Store) GiveWay(busy bool) {
 	}
 }
 
+// Backlogged reports whether compactions are half way to where they stop giving way.
+func (s *Store) Backlogged() bool {
+	if s.enter() != nil {
+		return false
+	}
+	defer s.gate.leave()
+	return s.db.Metrics().Levels[0].Sublevels >= maxHeldLayers/2
+}
+
 // pacer paces one flush or compaction.
 type pacer struct {
 	givingWay *atomic.Bool

@@ -63,6 +63,7 @@ type Fetcher struct {
 
 	diskJobs chan diskJob
 	active   chan struct{}
+	debuted  atomic.Bool
 	// started is closed by markStarted.
 	started     chan struct{}
 	markStarted func()
@@ -111,6 +112,12 @@ func (f *Fetcher) Close() {
 	f.dialing.Unlock()
 	f.tasks.Wait()
 }
+
+// Debut ends the time in which peers are told to prefer other owners to this node.
+func (f *Fetcher) Debut() { f.debuted.Store(true) }
+
+// Debuted reports whether Debut has been called.
+func (f *Fetcher) Debuted() bool { return f.debuted.Load() }
 
 // Counts returns the totals since the start.
 func (f *Fetcher) Counts() Counts {

@@ -191,8 +191,8 @@ func (l *link) run() error {
 			return err
 		}
 		in, answered := reader{rest: frame}, uint64(0)
-		if in.byte() == acknowledges {
-			l.acknowledged()
+		if kind := in.byte(); kind != follows {
+			l.acknowledged(kind == acknowledgesCold)
 		}
 		for r.number = 0; len(in.rest) > 0; {
 			if in.response(&r); !in.failed {
@@ -239,7 +239,7 @@ func (l *link) write(stream *mesh.Stream) {
 	}
 }
 
-func (l *link) acknowledged() {
+func (l *link) acknowledged(cold bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.unanswered) == 0 {
@@ -250,7 +250,7 @@ func (l *link) acknowledged() {
 	if !l.far {
 		l.fetcher.usual.note(wait)
 	}
-	if wait < l.patience() {
+	if wait < l.patience() && !cold {
 		l.state.Store(int32(good))
 	} else {
 		l.state.Store(int32(slow))

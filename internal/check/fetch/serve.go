@@ -60,7 +60,11 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return
 		}
-		out.frame.begin(acknowledges)
+		if f.debuted.Load() {
+			out.frame.begin(acknowledges)
+		} else {
+			out.frame.begin(acknowledgesCold)
+		}
 		var a asking
 		for in := (reader{rest: frame}); len(in.rest) > 0; {
 			for asked = asked[:0]; len(in.rest) > 0 && len(asked) < resident.ScoutBatch; number++ {

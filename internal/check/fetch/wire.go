@@ -37,6 +37,8 @@ const service = "lists/2"
 const (
 	follows byte = iota
 	acknowledges
+	// acknowledgesCold comes from a node that is starting, which had better not be asked while another can be.
+	acknowledgesCold
 )
 
 // The forms of a request, after those that are a list.Side.
