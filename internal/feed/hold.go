@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// spreadTime covers a record's way from another voter, down the tree, to a node.
-	spreadTime = pushGap + 12*time.Millisecond
+	// spreadTime covers a record's way from another voter, down the tree, to a node, once it is pushed.
+	spreadTime = 12 * time.Millisecond
 	// maxHold keeps one very distant region from slowing every write much.
 	maxHold = 150 * time.Millisecond
 	// followBytesPerSecond is about how fast a busy node takes in a burst of records, such as follows an election.
@@ -26,7 +26,7 @@ func (s *Server) holdAcknowledgement(ctx context.Context, revision tuple.Revisio
 	if err != nil {
 		return
 	}
-	hold := time.Until(b.appliedBy) + min(s.log.Status().HeadStart+spreadTime, maxHold)
+	hold := time.Until(b.appliedBy) + min(s.log.Status().HeadStart+s.gap.get()+spreadTime, maxHold)
 	if deadline, ok := ctx.Deadline(); ok {
 		hold = min(hold, time.Until(deadline)/2)
 	}

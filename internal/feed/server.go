@@ -18,9 +18,6 @@ import (
 )
 
 const (
-	// pushGap is the least time between two batches, because each one wakes every node of the region.
-	// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
-	pushGap = 4 * time.Millisecond
 	// gatherTime is how long standing probes wait for each other at the voter.
 	gatherTime = 50 * time.Millisecond
 	// replyLinger lets the acknowledgements of one batch, whose holds end together, share a frame.
@@ -38,6 +35,7 @@ type Server struct {
 	running  sync.WaitGroup
 
 	window   window
+	gap      pushGap
 	probes   merger
 	audience audience
 }
@@ -101,8 +99,10 @@ func (s *Server) pump() {
 		default:
 			applied = appliedBy(applied, len(records))
 			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
+			s.gap.follow(s.log.Checkpoint())
+			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
 			if len(records) < batchBytes/2 && !s.alone() {
-				pause.For(s.ctx, pushGap)
+				pause.For(s.ctx, s.gap.get())
 			}
 		}
 	}

@@ -9,12 +9,13 @@ import (
 
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/pause"
+	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
 const (
-	// relayGrace is how far a relay may trail the voter.
-	relayGrace = 50 * time.Millisecond
+	// relayGrace is how far a relay may trail the voter, which may not have pushed its newest records yet.
+	relayGrace = 50*time.Millisecond + longestPushGap
 	// settleTime is how long a better upstream must keep up before the spares are dropped.
 	settleTime = 3 * time.Second
 	// maxRedialPause bounds the wait before a lost upstream is tried again.
@@ -57,8 +58,8 @@ func newSubscriptions(c *Client) *subscriptions {
 	return ss
 }
 
-// SetRelays places this node in its region's tree, given the addresses of the region's nodes.
-func (c *Client) SetRelays(self string, region []string) {
+// SetRelays places this node in its region's tree, given the region's nodes.
+func (c *Client) SetRelays(self string, region []*placement.Member) {
 	relays := relaysOf(self, region)
 	c.subscriptions.relays.Store(&relays)
 	offer(c.subscriptions.changed, struct{}{})

@@ -4,25 +4,51 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
+
+	"quillhouse.example/pemba/internal/placement"
 )
 
 const (
-	// fanOut is how many nodes a voter or relay feeds while all is well.
+	// fanOut is how many nodes a voter or relay feeds over the network while all is well, and how many more on its own machine.
 	fanOut = 16
 	// relaysPerNode is how many relays a node tries before it turns to the voter.
 	relaysPerNode = 3
 )
 
-// relaysOf returns the relays that feed a node, best first, or none if the voter does.
+// relaysOf returns the addresses of the relays that feed a node, best first, or none if the voter does.
 //
-// The region's nodes are shuffled, so that the top of the tree is not all one cell or machine, and
-// fill levels of fanOut, fanOut² and so on. A node's relays are in the level above its own, and the
-// children of one relay have different spares, so that they scatter when it fails.
-func relaysOf(self string, region []string) []string {
-	order := slices.Clone(region)
-	slices.SortFunc(order, func(a, b string) int {
-		return cmp.Or(cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b))), cmp.Compare(a, b))
+// In a region that the voter cannot feed alone, the log crosses the network once for each machine. The first node
+// of each has a place in the tree, and feeds the others, whose spares are the relays of that place.
+func relaysOf(self string, region []*placement.Member) []string {
+	if len(region) <= fanOut {
+		return nil
+	}
+	// They are shuffled, so that the top of the tree is not all one cell.
+	shuffled := slices.SortedFunc(slices.Values(region), func(a, b *placement.Member) int {
+		return cmp.Or(cmp.Compare(crc32.ChecksumIEEE([]byte(a.Addr)), crc32.ChecksumIEEE([]byte(b.Addr))), cmp.Compare(a.Addr, b.Addr))
 	})
+	var firsts []string
+	var ownFirst string
+	fedBy := map[string][]string{} // Each machine's latest first, and the nodes that it feeds.
+	for _, m := range shuffled {
+		group := fedBy[m.Machine]
+		if m.Machine == "" || len(group) == 0 || len(group) > fanOut {
+			group, firsts = nil, append(firsts, m.Addr)
+		}
+		if fedBy[m.Machine] = append(group, m.Addr); m.Addr == self {
+			ownFirst = fedBy[m.Machine][0]
+		}
+	}
+	relays := relaysAbove(ownFirst, firsts)
+	if ownFirst == self || ownFirst == "" {
+		return relays
+	}
+	return slices.Insert(relays, 0, ownFirst)
+}
+
+// relaysAbove returns a node's relays in a tree whose nodes fill levels of fanOut, fanOut² and so on. They are in
+// the level above its own, and the children of one relay have different spares, so that they scatter when it fails.
+func relaysAbove(self string, order []string) []string {
 	var above []string
 	place := slices.Index(order, self)
 	for width := fanOut; place >= width; width *= fanOut {

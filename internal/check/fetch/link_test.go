@@ -49,9 +49,9 @@ func TestAFlushThatIsHeldUpHidesNoLinkFromOthers(t *testing.T) {
 		stuck.mu.Lock()
 		heldUp.Go(f.Flush)
 		<-passed.wake
-		l.acknowledged()
+		l.acknowledged(false)
 		written(l)
-		l.acknowledged()
+		l.acknowledged(false)
 
 		sendQuestion(l, 0)
 		f.Flush()
@@ -59,6 +59,23 @@ func TestAFlushThatIsHeldUpHidesNoLinkFromOthers(t *testing.T) {
 		heldUp.Wait()
 		if count := written(l); count != 1 {
 			t.Errorf("%d requests were sent on an idle link, want 1", count)
+		}
+	})
+}
+
+func TestAPeerThatIsStartingCountsAsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := connectedLink(new(Fetcher))
+		for _, c := range []struct {
+			cold bool
+			want health
+		}{{true, slow}, {false, good}} {
+			sendQuestion(l, 0)
+			l.fetcher.Flush()
+			written(l)
+			if l.acknowledged(c.cold); l.health() != c.want {
+				t.Errorf("after an acknowledgement that is cold: %v, the health is %v, want %v", c.cold, l.health(), c.want)
+			}
 		}
 	})
 }
