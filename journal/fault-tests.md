@@ -263,3 +263,29 @@ Four bugs were planted, and the old and new tests run against each with their de
 With the first bug planted again, seed 1 fails in 9 runs of 9, as it does with 7ebbc29's tests; with b154c73's it fails in none.
 
 An independent, model-made check of a8f9d7a agrees: against 7ebbc29, the plain variant loosens no limit, timing, workload, seed or assertion, and in one default run each, the unchanged code passed, an import that leaves copies in place failed seed 1 (plain only), and copies that miss deletions failed all eight subtests.
+
+## 2027-01-05: the check of warm starts and the log's new tree, stopped early
+
+A model-made check, by an author of none of the code, on 1574119. Seeds were fixed beforehand. **No answer was wrong and no write was lost,
+but a start can stall without limit, and three of the simulation's seeds fail.** The check stopped there, and must be repeated after the fixes.
+
+| Found | On 1574119 | On a02c285 |
+|---|---|---|
+| **In a busy region, a node that starts during a run of imports is not SERVING until they end**, though its peers are as cold | 80 s, for 80 imports | 1 s |
+| **Schema writes a second apart hold up a move**: each restarts the new owner's warming, while the other cell stays warm | Copied in 6 s, complete at 63 s | Complete at 7 s |
+| Seeds 91043, 91048 and 91050, `-asking`: a check without a token timed out 0.7 s after the leader was killed. In 91043 its deadline was 200 ms | 4, 1 and 1 of 4 further runs | 4, 1 and 0 of 4 |
+
+The first two are one run each, of a node joining two others at 3,000 checks/s on a million tuples. A simulated restart shows the first too.
+
+| Seed | Run | Faults | Answers verified | Writes |
+|---|---|---|---|---|
+| 9104 | `pemba bench --failover`, 330 s, 16,000 checks/s on 6 to 9 nodes: kills, pauses, empty disks, kills mid-copy, joins, leaves and imports | 48 | 2,800,400 | 75,131 |
+| 9106 | The same, 240 s, 500 writes/s, 48 nodes, with 24 and 20 in two regions at 4 a machine: first nodes killed and paused | 53 | 1,030,092 | 128,088 |
+| 9101 to 9103 | `pemba chaos`, one for each client. Interrupted, so **their records were not judged**. Every fault converged, within 18 s | 41 each | None | None |
+| 91000 to 91062 | The simulation: 125 runs, of which the three above failed | | | |
+
+P1 to P6 held in both `bench` runs: every failure was UNAVAILABLE or a deadline, and the cluster settled within 19 s of each repair. Neither had delays between regions.
+In 9104, 36 failed writes had been trimmed from the log before they could be looked for, which left 141,938 answers undecided, and no write changed the schema's text.
+The push gap in 9106 was only 4.8 ms.
+
+The changes to `follow_test.go` and `link_test.go` follow new signatures and add tests. No assertion, limit or timing was loosened.
