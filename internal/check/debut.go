@@ -75,7 +75,8 @@ func (e *Engine) hasReadItsSlots() bool {
 	return routes.Placement.Slots(routes.Self.Name).Minus(e.warmth().Read).Empty()
 }
 
-// findCover returns some nodes that carry the region's load, or nil if too few do.
+// findCover returns some nodes that carry the region's load, or nil if too few do. Once this node has its slots on
+// disk, one that is reading them again is no better off, and does not count: imports might keep both so for hours.
 func (e *Engine) findCover() []*placement.Member {
 	routes := e.Replica.Routes()
 	peers := slices.DeleteFunc(slices.Clone(routes.Region()), func(m *placement.Member) bool {
@@ -83,11 +84,11 @@ func (e *Engine) findCover() []*placement.Member {
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), coverAsked)]
-	asked := len(peers)
+	asked, copying := len(peers), !routes.Placement.Slots(routes.Self.Name).Minus(routes.Served()).Empty()
 	var asking sync.WaitGroup
 	for i := range peers {
 		asking.Go(func() {
-			if !e.sampleFrom(e.ctx, peers[i], 0).Covers {
+			if s := e.sampleFrom(e.ctx, peers[i], 0); !s.Covers || s.Cold && !copying {
 				peers[i] = nil
 			}
 		})

@@ -1,8 +1,6 @@
 package fetch
 
 import (
-	"slices"
-
 	"quillhouse.example/pemba/internal/check/list"
 	"quillhouse.example/pemba/internal/check/plan"
 	"quillhouse.example/pemba/internal/check/resident"
@@ -39,22 +37,23 @@ func (w *warmer) keepAbove() error {
 		}
 		// Most have come with a list below them, or in an earlier attempt.
 		var held []resident.Reading
-		names = slices.DeleteFunc(names, func(name list.Name) bool {
-			r, ok := view.Get(name.Key())
-			if ok {
+		var lacking []list.Name
+		for _, name := range names {
+			if r, ok := view.Get(name.Key()); ok {
 				held = append(held, r)
+			} else if name, ok := name.Under(view.Plan); ok {
+				lacking = append(lacking, name)
 			}
-			return ok
-		})
+		}
 		view.Adopt(true, held...)
 		w.note(view.Plan, held...)
 		rests.offer()
-		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(names))}
-		for i := range names {
-			w.fetcher.start(&names[i], view, kept, wave)
+		wave := &wave{warmer: w, view: view, arrived: make(chan struct{}, len(lacking))}
+		for i := range lacking {
+			w.fetcher.start(&lacking[i], view, kept, wave)
 		}
 		w.fetcher.Flush()
-		for range names {
+		for range lacking {
 			select {
 			case <-wave.arrived:
 			case <-w.fetcher.ctx.Done():

@@ -50,6 +50,8 @@ type flight struct {
 	open  int
 	err   error
 	done  bool
+	// askedEarlier is set once the list has also been asked for under the schema before.
+	askedEarlier bool
 	// overdue is set once the flight has been to this node's disk, which no link watches.
 	overdue *time.Timer
 }

@@ -275,6 +275,7 @@ func (l *link) deliver(ready []Waiter, r *response, a *Arrival) []Waiter {
 		*a = Arrival{Readings: r.readings, Remote: true}
 	default:
 		l.fetcher.missed(fl, errRefused)
+		l.fetcher.askEarlier(fl)
 		return ready
 	}
 	return l.fetcher.landed(ready, fl, a)

@@ -98,10 +98,10 @@ type warmer struct {
 	seen  map[ident.ID]bool
 }
 
-// view returns the cache at the head, unless it has started afresh since the attempt began.
+// view returns the cache at the head, unless it has started afresh since the attempt began. Its plan may be a later one.
 func (w *warmer) view() (*resident.View, error) {
 	v := w.fetcher.cache.View(w.fetcher.replica.Head())
-	if !v.Follows(&w.first) || v.Plan != w.first.Plan {
+	if !v.Follows(&w.first) {
 		return nil, resident.ErrBehind
 	}
 	return &v, w.fetcher.ctx.Err()
@@ -170,6 +170,10 @@ func (w *warmer) read(name list.Name, slots []ident.Slot, rests *rests) error {
 	view, err := w.view()
 	if err != nil {
 		return err
+	}
+	name, ok := name.Under(view.Plan)
+	if !ok {
+		return nil
 	}
 	d := diskReader{fetcher: w.fetcher}
 	at, err := d.diskRevision(view)

@@ -58,6 +58,17 @@ func (n *Name) Key() Key {
 	}
 }
 
+// Under returns the same list's name under another plan, with no question, unless that plan lacks its type or kind.
+func (n *Name) Under(p *plan.Plan) (Name, bool) {
+	other := *n
+	other.Type, other.Instead = p.Type(n.Type.Name), nil
+	if n.Side == Probe {
+		other.Kind = p.Tagged(n.Kind.Tag)
+		return other, other.Kind != nil && other.Kind.String() == n.Kind.String()
+	}
+	return other, other.Type != nil
+}
+
 // Keys are mixed from IDs, which are secret and uniform, so they collide as rarely as IDs do.
 const spread = 0x9e3779b97f4a7c15
 

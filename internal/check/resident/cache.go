@@ -6,6 +6,7 @@
 package resident
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -47,14 +48,24 @@ type state struct {
 	*generation
 	plan           *plan.Plan
 	schemaRevision tuple.Revision
-	nests          *nest.Graph
-	routes         *replica.Routes
+	// replaced holds the last few plans before this one in the generation, oldest first.
+	replaced []replacedPlan
+	nests    *nest.Graph
+	routes   *replica.Routes
 	// own holds every slot that the node has served during this generation. It only grows, so a
 	// list that stops being maintained among the copies is never looked for there again.
 	own ident.SlotSet
 	// ownSince is the revision at which own last grew.
 	ownSince tuple.Revision
 }
+
+// replacedPlan is a plan, the one that took its place, and the last snapshot before that.
+type replacedPlan struct {
+	plan, by *plan.Plan
+	last     *replica.Snapshot
+}
+
+const replacedKept = 8
 
 // New returns a cache that stays near maxBytes. It must be Reset before use.
 func New(node Node, maxBytes int, limits list.Limits) *Cache {
@@ -122,6 +133,8 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 		changed := *s
 		changed.routes, changed.own = routes, s.own.Union(routes.Served())
 		if next != s.plan {
+			last := &replica.Snapshot{Revision: head.SchemaRevision - 1, Time: head.Time, SchemaRevision: s.schemaRevision}
+			changed.replaced = append(slices.Clone(s.replaced[max(0, len(s.replaced)+1-replacedKept):]), replacedPlan{s.plan, next, last})
 			c.setPlan(&changed, next, head.SchemaRevision)
 		}
 		if changed.own != s.own {

@@ -85,6 +85,20 @@ func (v *View) Reaches(through tuple.Revision) bool {
 	return through >= v.state.recent.floor()
 }
 
+// BeforeSchema returns a view of the last revision under the schema before this view's, if lists read there can be
+// advanced to this one. It is good only for fetching lists.
+func (v *View) BeforeSchema() (View, bool) {
+	if v.state == nil {
+		return View{}, false
+	}
+	for _, old := range v.state.replaced {
+		if old.by == v.Plan && v.Reaches(old.last.Revision) {
+			return View{Snapshot: old.last, Plan: old.plan, state: v.state}, true
+		}
+	}
+	return View{}, false
+}
+
 // Owned returns the slots whose lists the view keeps as the node's own.
 func (v *View) Owned() ident.SlotSet {
 	if v.state == nil {

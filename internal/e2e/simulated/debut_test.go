@@ -110,6 +110,27 @@ func TestANodeStopsHoldingBackWhenTheOthersAreGone(t *testing.T) {
 	})
 }
 
+// Imports leave every node cold, so holding one back would gain nothing.
+func TestANodeThatRestartsDuringImportsServes(t *testing.T) {
+	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		peer, restarted := cluster.Nodes[0], cluster.Nodes[1]
+		defer keepBusy(t, peer)()
+		c := peer.Client()
+		for i := 0; i <= 5 || !restarted.Node.API.Serving(); i++ {
+			if i == 5 {
+				restarted.Crash()
+				restarted.Start()
+			} else if i == 100 {
+				t.Fatal("the node does not serve")
+			}
+			if code := sendImport(t.Context(), t, c, fmt.Sprint("i", i, "x"), largeImport).commit(); code != codes.OK {
+				t.Fatalf("import %d gave %v", i, code)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
+
 // Such a node first holds its slots, as it replays the log, and then finds that it lacks the import's rows.
 func TestANodeWarmsTheSlotsOfAnImportThatItMissed(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package simulated
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,6 +141,26 @@ func TestAnOwnerThatLagsGivesListsInstead(t *testing.T) {
 		banned := f.write(testcluster.Touch(inEachTree("folder:top%d#banned@user:ana", "folder:low%d#viewer@user:bob")...))
 		f.expectAnswers(banned, false)
 		f.expectAnswers(granted, true)
+	})
+}
+
+func TestAnOwnerThatLacksTheNewSchemaGivesListsUnderTheOld(t *testing.T) {
+	inForest(t, func(f *forest) {
+		f.write(testcluster.Touch("group:staff#member@user:ana"))
+		f.settled()
+		for _, p := range f.cluster.Nodes[1:] {
+			f.cluster.Network.Cut(f.cluster.Voters[0].Name, p.Name)
+		}
+		// The first change renumbers the types, and the second adds a way to view.
+		renumbered := strings.Replace(foldersSchema, "definition user {}", "definition agent {}\ndefinition user {}", 1)
+		for _, text := range []string{renumbered, strings.Replace(renumbered, "permission view = (viewer", "relation guest: user\npermission view = (guest + viewer", 1)} {
+			compiled, err := schema.Compile(text)
+			if err != nil {
+				f.Fatal(err)
+			}
+			f.history.SetSchema(testcluster.Revision(f.client.MustWriteSchema(text)), compiled)
+		}
+		f.compare(f.write(testcluster.Touch(inEachTree("folder:top%d#banned@user:ana", "folder:top%d#guest@user:bob")...)))
 	})
 }
 
