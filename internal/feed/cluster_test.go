@@ -105,7 +105,7 @@ func (c *cluster) addVoter(region string, members []voter.Member) {
 		Endpoint: endpoint, Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.must(err)
-	server := Serve(endpoint, v)
+	server := Serve(endpoint, v, countBytes)
 	c.voters[region] = v
 	c.onKill(region, func() {
 		endpoint.Close()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/change"
-	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -72,10 +71,10 @@ func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(c *cluster) {
 				var nodes []*node
-				var members []*placement.Member
+				members := map[string]string{}
 				for i := range 24 {
 					n := c.addNode(fmt.Sprint(region, "-", i+1), region)
-					nodes, members = append(nodes, n), append(members, &placement.Member{Addr: n.name})
+					nodes, members[n.name] = append(nodes, n), ""
 				}
 				for _, n := range nodes {
 					n.SetRelays(n.name, members)
@@ -114,10 +113,10 @@ func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
 func TestNoProcessFeedsMoreThanItsShare(t *testing.T) {
 	for _, size := range []int{1, fanOut, fanOut + 1, 200, 700} {
 		var region []string
-		var members []*placement.Member
+		members := map[string]string{}
 		for i := range size {
 			region = append(region, fmt.Sprintf("10.0.%d.%d:7000", i/4, i%4))
-			members = append(members, &placement.Member{Addr: region[i]})
+			members[region[i]] = ""
 		}
 		parents, children := map[string]string{}, map[string]int{}
 		for _, self := range region {
@@ -141,54 +140,43 @@ func TestNoProcessFeedsMoreThanItsShare(t *testing.T) {
 
 func TestTheLogCrossesTheNetworkOnceForEachMachine(t *testing.T) {
 	for _, c := range []struct{ machines, nodesEach, crossings int }{{5, 4, 5}, {50, 4, 50}, {300, 2, 300}, {2, 2 * fanOut, 4}} {
-		var region []*placement.Member
-		machineAt := map[string]string{}
+		region := map[string]string{}
 		for i := range c.machines * c.nodesEach {
-			m := &placement.Member{Addr: fmt.Sprint("node-", i), Machine: fmt.Sprint("machine-", i/c.nodesEach)}
-			region, machineAt[m.Addr] = append(region, m), m.Machine
+			region[fmt.Sprint("node-", i)] = fmt.Sprint("machine-", i/c.nodesEach)
 		}
 		parents, children, crossings := map[string]string{}, map[string]int{}, 0
-		for _, m := range region {
-			if relays := relaysOf(m.Addr, region); relays != nil {
-				parents[m.Addr] = relays[0]
+		for addr, machine := range region {
+			if relays := relaysOf(addr, region); relays != nil {
+				parents[addr] = relays[0]
 			}
-			if machineAt[parents[m.Addr]] != m.Machine {
+			if region[parents[addr]] != machine {
 				crossings++
 			}
-			if children[parents[m.Addr]]++; children[parents[m.Addr]] > fanOut+min(c.nodesEach-1, fanOut) {
-				t.Fatalf("%+v: %q feeds too many", c, parents[m.Addr])
+			if children[parents[addr]]++; children[parents[addr]] > fanOut+min(c.nodesEach-1, fanOut) {
+				t.Fatalf("%+v: %q feeds too many", c, parents[addr])
 			}
 		}
 		if crossings != c.crossings {
 			t.Errorf("%+v: the log crosses the network %d times", c, crossings)
 		}
-		for _, m := range region {
-			if parents[parents[parents[parents[m.Addr]]]] != theVoter {
-				t.Fatalf("%+v: %s is more than four hops from the voter", c, m.Addr)
+		for addr := range region {
+			if parents[parents[parents[parents[addr]]]] != theVoter {
+				t.Fatalf("%+v: %s is more than four hops from the voter", c, addr)
 			}
 		}
 	}
 }
 
+// countBytes reads a placement that has a byte for each node.
+func countBytes(placement []byte) (int, error) { return len(placement), nil }
+
 func TestThePushGapGrowsWithTheCluster(t *testing.T) {
-	var gap pushGap
+	gap := pushGap{countNodes: countBytes}
 	for i, c := range []struct {
 		nodes int
 		want  time.Duration
 	}{{25, shortestPushGap}, {200, 20 * time.Millisecond}, {1000, longestPushGap}, {40, shortestPushGap}} {
-		var members []placement.Member
-		for n := range c.nodes {
-			members = append(members, placement.Member{Name: fmt.Sprint(n), Region: "east", Cell: n / 20})
-		}
-		p, err := placement.New(members)
-		if err != nil {
-			t.Fatal(err)
-		}
-		encoded, err := p.Encode()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if gap.follow(change.Checkpoint{PlacementRevision: tuple.Revision(i + 1), Placement: encoded}); gap.get() != c.want {
+		if gap.follow(change.Checkpoint{PlacementRevision: tuple.Revision(i + 1), Placement: make([]byte, c.nodes)}); gap.get() != c.want {
 			t.Errorf("with %d nodes the gap is %v, want %v", c.nodes, gap.get(), c.want)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/change"
-	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -18,7 +17,9 @@ const (
 // the cluster, while it delays an acknowledgement by the same in any. All voters derive the same gap, so each knows
 // how long the others may keep a record back.
 type pushGap struct {
-	gap atomic.Int64
+	// countNodes reads a placement.
+	countNodes func(placement []byte) (int, error)
+	gap        atomic.Int64
 	// placed is the revision of the placement that gap is for. Only the pump uses it.
 	placed tuple.Revision
 }
@@ -32,7 +33,7 @@ func (g *pushGap) follow(c change.Checkpoint) {
 	}
 	g.placed = c.PlacementRevision
 	// A placement that only a later version can read leaves the gap as it was.
-	if p, err := placement.Decode(c.Placement); err == nil {
-		g.gap.Store(int64(min(time.Duration(len(p.Members()))*gapPerNode, longestPushGap)))
+	if nodes, err := g.countNodes(c.Placement); err == nil {
+		g.gap.Store(int64(min(time.Duration(nodes)*gapPerNode, longestPushGap)))
 	}
 }

@@ -40,9 +40,9 @@ type Server struct {
 	audience audience
 }
 
-// Serve offers a log on an endpoint until Close.
-func Serve(endpoint *mesh.Endpoint, log *voter.Voter) *Server {
-	s := &Server{endpoint: endpoint, log: log}
+// Serve offers a log on an endpoint until Close. It uses countNodes to learn from a placement how large the cluster is.
+func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement []byte) (int, error)) *Server {
+	s := &Server{endpoint: endpoint, log: log, gap: pushGap{countNodes: countNodes}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.probes.ctx, s.probes.send = s.ctx, log.ReadIndex
 	s.audience.log = log

@@ -9,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/mesh"
 	"quillhouse.example/pemba/internal/pause"
-	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/tuple"
 )
 
@@ -58,8 +57,9 @@ func newSubscriptions(c *Client) *subscriptions {
 	return ss
 }
 
-// SetRelays places this node in its region's tree, given the region's nodes.
-func (c *Client) SetRelays(self string, region []*placement.Member) {
+// SetRelays places this node in its region's tree, given the addresses of the region's nodes, each with the name
+// of its machine if it shares one.
+func (c *Client) SetRelays(self string, region map[string]string) {
 	relays := relaysOf(self, region)
 	c.subscriptions.relays.Store(&relays)
 	offer(c.subscriptions.changed, struct{}{})

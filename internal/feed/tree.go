@@ -3,9 +3,8 @@ package feed
 import (
 	"cmp"
 	"hash/crc32"
+	"maps"
 	"slices"
-
-	"quillhouse.example/pemba/internal/placement"
 )
 
 const (
@@ -19,24 +18,25 @@ const (
 //
 // In a region that the voter cannot feed alone, the log crosses the network once for each machine. The first node
 // of each has a place in the tree, and feeds the others, whose spares are the relays of that place.
-func relaysOf(self string, region []*placement.Member) []string {
+func relaysOf(self string, region map[string]string) []string {
 	if len(region) <= fanOut {
 		return nil
 	}
 	// They are shuffled, so that the top of the tree is not all one cell.
-	shuffled := slices.SortedFunc(slices.Values(region), func(a, b *placement.Member) int {
-		return cmp.Or(cmp.Compare(crc32.ChecksumIEEE([]byte(a.Addr)), crc32.ChecksumIEEE([]byte(b.Addr))), cmp.Compare(a.Addr, b.Addr))
+	shuffled := slices.SortedFunc(maps.Keys(region), func(a, b string) int {
+		return cmp.Or(cmp.Compare(crc32.ChecksumIEEE([]byte(a)), crc32.ChecksumIEEE([]byte(b))), cmp.Compare(a, b))
 	})
 	var firsts []string
 	var ownFirst string
 	fedBy := map[string][]string{} // Each machine's latest first, and the nodes that it feeds.
-	for _, m := range shuffled {
-		group := fedBy[m.Machine]
-		if m.Machine == "" || len(group) == 0 || len(group) > fanOut {
-			group, firsts = nil, append(firsts, m.Addr)
+	for _, addr := range shuffled {
+		machine := region[addr]
+		group := fedBy[machine]
+		if machine == "" || len(group) == 0 || len(group) > fanOut {
+			group, firsts = nil, append(firsts, addr)
 		}
-		if fedBy[m.Machine] = append(group, m.Addr); m.Addr == self {
-			ownFirst = fedBy[m.Machine][0]
+		if fedBy[machine] = append(group, addr); addr == self {
+			ownFirst = fedBy[machine][0]
 		}
 	}
 	relays := relaysAbove(ownFirst, firsts)

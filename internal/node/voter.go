@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/feed"
 	"quillhouse.example/pemba/internal/mesh"
+	"quillhouse.example/pemba/internal/placement"
 	"quillhouse.example/pemba/internal/voter"
 )
 
@@ -77,7 +78,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 		return err
 	}
 	v.closeAtEnd(v.Log.Close)
-	v.closeAtEnd(feed.Serve(endpoint, v.Log).Close)
+	v.closeAtEnd(feed.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region
 	answerAsSeed(endpoint, region, func() []string {

@@ -31,3 +31,12 @@ func Decode(data []byte) (*Placement, error) {
 	}
 	return New(members)
 }
+
+// Count returns how many members an encoded placement has.
+func Count(data []byte) (int, error) {
+	p, err := Decode(data)
+	if err != nil {
+		return 0, err
+	}
+	return len(p.members), nil
+}

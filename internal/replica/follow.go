@@ -209,10 +209,10 @@ func (f *follower) place(revision tuple.Revision, encoded []byte) error {
 	}
 	routes := newRoutes(f.config.Self, p, revision)
 	f.router.place(routes)
-	var relays []*placement.Member
+	relays := map[string]string{}
 	for _, m := range routes.Region() {
 		if m.State != placement.Failed && m.State != placement.Out {
-			relays = append(relays, m)
+			relays[m.Addr] = m.Machine
 		}
 	}
 	f.log.SetRelays(routes.Self.Addr, relays)

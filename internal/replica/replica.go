@@ -38,7 +38,7 @@ type Log interface {
 	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
 	Probe(ctx context.Context) (tuple.Revision, error)
 	Fresh(applied tuple.Revision) bool
-	SetRelays(self string, region []*placement.Member)
+	SetRelays(self string, region map[string]string)
 }
 
 // Config is what a replica is made from.
