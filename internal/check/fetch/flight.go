@@ -16,6 +16,9 @@ const (
 	flightTimeout = 4 * time.Second
 	// Other regions are asked after regionPatience (longer if every peer is slow), or at once if no owner in this one can be reached.
 	regionPatience = 150 * time.Millisecond
+	// Until then, slowness turns a flight only to the first eagerOwners that are up. Where many are slow the region
+	// is overloaded, and requests that scatter over more links share fewer packets.
+	eagerOwners = 2
 	// When every source has refused, they are asked again after a pause that grows with the wait.
 	leastPause = time.Millisecond
 )
@@ -131,15 +134,20 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 		}
 		fl.err = errDiskBusy
 	}
-	try := func(members []*placement.Member, firstBit int, worst health) bool {
+	try := func(members []*placement.Member, firstBit int, worst health, most int) bool {
 		for i, m := range members {
+			if most == 0 {
+				break
+			}
 			bit := uint64(1) << (firstBit + i)
 			if bit == 0 || m.Name == routes.Self.Name {
 				continue
 			}
 			l := f.link(m, routes.Self)
 			h := l.health()
-			reachable = reachable || h != down
+			if h != down {
+				reachable, most = true, most-1
+			}
 			if fl.asked&bit == 0 && h <= worst && l.send(fl, now) {
 				fl.asked |= bit
 				fl.open++
@@ -149,14 +157,14 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 		return false
 	}
 	near := routes.Owners(slot)
-	if try(near, 1, good) || fl.open == 0 && try(near, 1, slow) {
+	if try(near, 1, good, eagerOwners) || fl.open == 0 && try(near, 1, slow, len(near)) {
 		return true
 	}
 	if reachable && now.Sub(fl.started) < max(regionPatience, patienceFactor*f.usual.allowed()) {
 		return false
 	}
 	far := routes.Remote(slot)
-	return try(far, 1+len(near), good) || fl.open == 0 && try(far, 1+len(near), slow)
+	return try(near, 1, good, len(near)) || try(far, 1+len(near), good, len(far)) || fl.open == 0 && try(far, 1+len(near), slow, len(far))
 }
 
 // hedge asks a second source, because an open one is slow. A list that is only wanted for keeping can wait.
