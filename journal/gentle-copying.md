@@ -33,4 +33,4 @@ second with a p99 of 27 ms. In the later one, whose seconds we kept, it came bef
 was as the new cell's copy ended and the next node started, on the same cores.
 
 At first a transfer was given up only when half of its slots had gone to other nodes. The first of two new nodes loses just about half,
-and so spent 14 s on slots that it would drop. The bound is now a quarter.
+and so spent 14 s on slots that it would drop. The bound then became a quarter, and went when [transfers became short](warm-starts.md).

@@ -63,5 +63,5 @@ one that it could drop. Kept lists now have chunks of their own, and copies stay
   failures were at the new ones, which report SERVING at once. Their copies are limited by their own lists, of which they have none at first, and they were still warming
   when they took over their slots. The next thing to try is to report SERVING, and take over slots, only once warm. We did not build it: it needs a rule for a region whose
   nodes are all new. Two of four nodes also
-  copied at a third of the others' pace. We did not find out why; the lagging node is among the sources.
+  copied at a third of the others' pace. We did not find out why; the lagging node is among the sources. [Warm starts](warm-starts.md) took both up afterwards.
 - A lost leader held writes for 5 s here, against about 1 s on one machine, where a kill resets its connections.

@@ -54,6 +54,32 @@ We did not try a budget of hedges, or counting slow links. A count cannot tell a
 - We chose the 100 ms bound after seeing the first runs. The rates double, so capacities are known only within a factor of two.
 - Generators needed up to 17 s to reach 240 nodes through new tunnels, and five runs missed their start time and sent nothing.
 
+## The second attempt: what grows with the cluster
+
+This time the base has the same cells as the large cluster, 20 nodes on five machines, and writes stay at one for 100 checks. The bound of 100 ms was kept from before. The first attempt's figures, at 50ff643 with 20 writes/s and
+`--gather`, were 45,000 checks/s on 40 nodes, 20,000 on 200 and 100,000 on 1,000. The machines' tunnels have become faster since, so the two attempts cannot be compared.
+
+p99 in ms on the same 1,000 nodes, one run of 12 s each:
+
+| Build | 375 checks/s a core | 750 | 1,000 | 1,250 | 1,500 |
+|---|---|---|---|---|---|
+| 4457082 | 32 | 158 | 380, and 0.16% failed | | |
+| 1574119: the log crosses the network once a machine, every 32 ms | 17 | 100 | 155 | 270 | 980, and 0.5% failed |
+| The same, with a peer slow only after 100 ms | 21 | 79 | 123 | | 350, and 0.04% failed |
+| **7a3da82: slowness turns only to the next cell** | 16 | 85 | 128 | 190 | |
+| The same, with 125 writes/s | | | 90 | 125 | |
+
+- **The log's packets.** Every node got a batch each 4 ms, and a relay sent each to 12 children, on a core that it shared with three other nodes. The two changes went in together. A machine sent 20% fewer TCP segments at 375 checks/s.
+  The cost is on writes: their median rose from 340 to 380 ms. Clusters of up to 40 nodes keep the gap of 4 ms.
+- **We nearly dropped that change.** At 200 nodes it showed nothing (95 before and 108 after, at 1,000 checks/s a core), while the 40-node base moved by as much with no cause. Only the large cluster has enough writes.
+- **Hedging again.** Almost no hedging was best under load, and worst at the lightest, and it would give up the 10 ms bypass of a paused node. It was a one-line trial (`nearPatience`), and was not committed.
+  Limiting hedges to one other cell got most of its gain. The cost: if a slot's owners in two neighbouring cells both pause, its checks wait 150 ms for a third.
+- **What is left.** At 750 checks/s a core, a machine sent 16,000 to 17,500 segments a second in the base, and 21,000 in the large cluster at 1574119. That tips it from 60% busy to where the host holds it back for 15% of the time.
+  We did not separate the generators' five connections from the hedges. Applying the log was 14% of a node's processor time at 3,100 writes/s. Sending each node only the writes that it holds or copies would remove that, but copies are exact only because every node sees every change.
+
+Two mistakes of method. Runs 22 s apart once overlapped by a write, so `merge` refused one, and the later ones then showed wrong answers. With the missing writes read through Watch, all of those verified.
+And the log's delay "under load" was timed just before the load began, so docs/thousand-nodes.md has only the idle figure. At 50ff643 and 50,000 checks/s, the first node and the last were 31 to 64 ms apart, against 11 to 17 when idle.
+
 ## Power cuts
 
 These passed at the first attempt, at 734fdc8 ([docs/testing.md](../docs/testing.md#power-cuts-on-real-machines)). The benchmark undoes most of
