@@ -117,10 +117,11 @@ func TestANodeThatRestartsDuringImportsServes(t *testing.T) {
 		defer keepBusy(t, peer)()
 		c := peer.Client()
 		for i := 0; i <= 5 || !restarted.Node.API.Serving(); i++ {
-			if i == 5 {
+			switch i {
+			case 5:
 				restarted.Crash()
 				restarted.Start()
-			} else if i == 100 {
+			case 100:
 				t.Fatal("the node does not serve")
 			}
 			if code := sendImport(t.Context(), t, c, fmt.Sprint("i", i, "x"), largeImport).commit(); code != codes.OK {
