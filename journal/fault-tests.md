@@ -289,3 +289,26 @@ In 9104, 36 failed writes had been trimmed from the log before they could be loo
 The push gap in 9106 was only 4.8 ms.
 
 The changes to `follow_test.go` and `link_test.go` follow new signatures and add tests. No assertion, limit or timing was loosened.
+
+## 2027-01-05: the repeat of that check, stopped early again
+
+A model-made check, by an author of none of the code, on f496600. Seeds were fixed beforehand. **No answer that was judged was wrong, but one silent node
+can hold checks until their deadline while another cell's owner is sound**, which `docs/checks.md` rules out. The check stopped there, and must be repeated after the fix.
+
+| Found, in simulated clusters | On f496600 | With 1574119's `flight.go` |
+|---|---|---|
+| **A check that joins an owner's background fetch is never hedged**, since `hedge` takes its only waiter for the warmer. Two cells, one node silent | 9 of 100 checks timed out at 3 s | The same; it dates from 5ae0277 |
+| The same in four cells, with a slot's nearest two owners silent | 12 and 15 of 100 | None |
+| In that region, checks after both are known to be slow. Each fetch waits 150 ms before it tries a third owner | p50 290 ms, worst 600 ms | No wait |
+
+| Seed | Run | Result |
+|---|---|---|
+| 0 to 47 | Random schema changes and writes, while owners are cut off from the log or restart | 147,432 answers equalled the reference's, 70,632 of them during a cut. 15,688 checks were refused, all during one. A planted failure to advance a list was caught |
+| From 91000 | The simulation | The first 105 runs passed, among them 91043, 91048 and 91050 `-asking` |
+| 9201 to 9203 | `pemba chaos`, one for each client | **Not yet judged.** The first 97 faults converged, within 26 s |
+| 9204 | `pemba bench --failover`: five cells, 13,000 checks/s on 10 nodes, owners paused and killed | **Not yet judged** |
+| 9205 | The same: 12,000 checks/s on 6 to 9 nodes, joins, leaves, restarts and imports | **Not yet judged.** During a run of imports, a restarted node served after 0.4 s and a new one after 8.3 s |
+
+Both `bench` runs had a lagging node, and a valid schema change about once a second. They settled within 20 s of each repair so far. The race detector was not run.
+
+Since a02c285, existing tests only follow new signatures. No assertion, limit or timing was loosened.
