@@ -16,7 +16,7 @@ const (
 	flightTimeout = 4 * time.Second
 	// Other regions are asked after regionPatience (longer if every peer is slow), or at once if no owner in this one can be reached.
 	regionPatience = 150 * time.Millisecond
-	// Until then, slowness turns a flight only to the first eagerOwners that are up. Where many are slow the region
+	// Until then, slowness turns a flight only to the first eagerOwners that are answering. Where many are slow the region
 	// is overloaded, and requests that scatter over more links share fewer packets.
 	eagerOwners = 2
 	// When every source has refused, they are asked again after a pause that grows with the wait.
@@ -53,6 +53,8 @@ type flight struct {
 	open  int
 	err   error
 	done  bool
+	// awaited is set if more than the keeping of a copy depends on the flight.
+	awaited bool
 	// askedEarlier is set once the list has also been asked for under the schema before.
 	askedEarlier bool
 	// overdue is set once the flight has been to this node's disk, which no link watches.
@@ -61,7 +63,7 @@ type flight struct {
 
 // start begins or joins a flight. The waiter may be nil.
 func (f *Fetcher) start(name *list.Name, view *resident.View, use use, w Waiter) {
-	fl := &flight{name: *name, key: name.Key(), view: *view, use: use, started: time.Now()}
+	fl := &flight{name: *name, key: name.Key(), view: *view, use: use, started: time.Now(), awaited: use != kept}
 	if fl.name.Instead = nil; use == once && name.Instead != nil {
 		fl.name.Instead = new(*name.Instead)
 	}
@@ -83,7 +85,7 @@ func (f *Fetcher) join(fl *flight) bool {
 		earlier.mu.Lock()
 		defer earlier.mu.Unlock()
 		if !earlier.done {
-			earlier.waiters = append(earlier.waiters, fl.waiters...)
+			earlier.waiters, earlier.awaited = append(earlier.waiters, fl.waiters...), earlier.awaited || fl.awaited
 			return true
 		}
 	}
@@ -145,8 +147,8 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 			}
 			l := f.link(m, routes.Self)
 			h := l.health()
-			if h != down {
-				reachable, most = true, most-1
+			if reachable = reachable || h != down; h != down && !l.silent.Load() {
+				most--
 			}
 			if fl.asked&bit == 0 && h <= worst && l.send(fl, now) {
 				fl.asked |= bit
@@ -171,7 +173,7 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 func (f *Fetcher) hedge(fl *flight, now time.Time) {
 	fl.mu.Lock()
 	defer fl.mu.Unlock()
-	if awaited := fl.use != kept || len(fl.waiters) > 1; awaited && !fl.done && fl.open > 0 && f.ask(fl, now) {
+	if fl.awaited && !fl.done && fl.open > 0 && f.ask(fl, now) {
 		f.counts.hedged.Add(1)
 		f.Flush()
 	}

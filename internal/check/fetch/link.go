@@ -52,7 +52,9 @@ type link struct {
 	addr    string
 	far     bool
 	state   atomic.Int32
-	wake    chan struct{}
+	// silent is set while a frame has been unanswered for regionPatience.
+	silent atomic.Bool
+	wake   chan struct{}
 
 	mu sync.Mutex // Guards the rest.
 	// connected is set from the start of a dial until the stream has failed.

@@ -13,6 +13,7 @@ func (l *link) watch(now time.Time, pingGap time.Duration) bool {
 	if len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > l.patience() {
 		l.state.CompareAndSwap(int32(good), int32(slow))
 	}
+	l.silent.Store(len(l.unanswered) > 0 && now.Sub(l.unanswered[0]) > regionPatience)
 	isSlow := l.health() == slow
 	if isSlow && len(l.unanswered) == 0 && now.Sub(l.lastDue) > pingGap {
 		l.makeDue(now)

@@ -1,0 +1,71 @@
+package simulated
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/check"
+	"quillhouse.example/pemba/internal/testcluster"
+	"quillhouse.example/pemba/internal/tuple"
+)
+
+// checkNewTrees checks each document within a simulated deadline.
+func checkNewTrees(t *testing.T, p *testcluster.Process, trees int, deadline time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), deadline)
+	defer cancel()
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	for tree := range trees {
+		checks.Go(func() {
+			q := tuple.MustParse(fmt.Sprintf("doc:%d#view@user:ana", tree))
+			got, err := p.Node.Engine.Check(ctx, p.Node.Replica.Head(), check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject})
+			if err != nil || got.Answer != check.Yes {
+				t.Errorf("%s answered %v with %v, %v", p.Name, q, got, err)
+			}
+		})
+	}
+}
+
+// The first asker makes the second fetch the folders above its own, and the second's checks then join those flights.
+func TestSilentOwnersAreBypassed(t *testing.T) {
+	const width, trees = 3, 100
+	for _, cells := range []int{2, 4} {
+		t.Run(fmt.Sprint(cells, " cells"), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				cluster := testcluster.Start(t, testcluster.Options{Nodes: width * cells, Cells: cells})
+				nodes := slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b *testcluster.Process) int {
+					return a.Node.Replica.Routes().Self.Cell - b.Node.Replica.Routes().Self.Cell
+				})
+				client := nodes[0].Client()
+				client.MustWriteSchema(foldersSchema)
+				time.Sleep(time.Second)
+				awaitWarm(cluster)
+				var rows []string
+				for tree := range trees {
+					for _, form := range []string{"doc:%d#parent@folder:low%[1]d", "folder:low%d#parent@folder:top%[1]d", "folder:top%d#viewer@user:ana"} {
+						rows = append(rows, fmt.Sprintf(form, tree))
+					}
+				}
+				client.MustWrite(testcluster.Touch(rows...))
+				time.Sleep(20 * time.Millisecond)
+
+				// The last node of the first cell goes silent, and with four cells all of the next cell too.
+				for _, silent := range nodes[width-1 : width*cells/2] {
+					for _, p := range nodes {
+						cluster.Network.Cut(silent.Name, p.Name)
+					}
+				}
+				checkNewTrees(t, nodes[0], trees, time.Second)
+				for range 5 {
+					checkNewTrees(t, nodes[1], trees, time.Second)
+				}
+			})
+		})
+	}
+}
