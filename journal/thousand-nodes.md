@@ -70,15 +70,18 @@ p99 in ms on the same 1,000 nodes, one run of 12 s each:
 | The same, with 125 writes/s | | | 90 | 125 | |
 
 - **The log's packets.** Every node got a batch each 4 ms, and a relay sent each to 12 children, on a core that it shared with three other nodes. The two changes went in together. A machine sent 20% fewer TCP segments at 375 checks/s.
-  The cost is on writes: their median rose from 340 to 380 ms. Clusters of up to 40 nodes keep the gap of 4 ms.
+  The cost is on writes: their median rose from 340 to 380 ms. Clusters of up to 40 nodes keep the gap of 4 ms. We feared that large batches would hold up checks at 20,000 writes/s, so we forced the gap
+  to 32 ms in three regions of four nodes on one machine, at 200,000 checks/s, three runs each in turn. p99 was 9.1, 7.3 and 4.5 ms with the short gap and 9.4, 6.3 and 6.6 with the long: no difference that this noise can show. Writes' p99 went from 215 to 265 ms.
 - **We nearly dropped that change.** At 200 nodes it showed nothing (95 before and 108 after, at 1,000 checks/s a core), while the 40-node base moved by as much with no cause. Only the large cluster has enough writes.
 - **Hedging again.** Almost no hedging was best under load, and worst at the lightest, and it would give up the 10 ms bypass of a paused node. It was a one-line trial (`nearPatience`), and was not committed.
-  Limiting hedges to one other cell got most of its gain. The cost: if a slot's owners in two neighbouring cells both pause, its checks wait 150 ms for a third.
+  Limiting hedges to one other cell got most of its gain. The cost: if a slot's owners in two neighbouring cells pause at once, the first checks wait 150 ms for a third.
+  As first written, later checks waited too, and the independent check found that, with an older bug: a check that joined a background fetch was never hedged, and waited 4 s for a silent owner. Since 837082f an owner that has been
+  silent for 150 ms is passed over. That commit was not run on 1,000 nodes.
 - **What is left.** At 750 checks/s a core, a machine sent 16,000 to 17,500 segments a second in the base, and 21,000 in the large cluster at 1574119. That tips it from 60% busy to where the host holds it back for 15% of the time.
   We did not separate the generators' five connections from the hedges. Applying the log was 14% of a node's processor time at 3,100 writes/s. Sending each node only the writes that it holds or copies would remove that, but copies are exact only because every node sees every change.
 
 Two mistakes of method. Runs 22 s apart once overlapped by a write, so `merge` refused one, and the later ones then showed wrong answers. With the missing writes read through Watch, all of those verified.
-And the log's delay "under load" was timed just before the load began, so docs/thousand-nodes.md has only the idle figure. At 50ff643 and 50,000 checks/s, the first node and the last were 31 to 64 ms apart, against 11 to 17 when idle.
+And the log's delay "under load" was timed just before the load began, so docs/thousand-nodes.md has only the idle figure; no machines were to be had for a repeat. At 50ff643 and 50,000 checks/s, the first node and the last were 31 to 64 ms apart, against 11 to 17 when idle.
 
 ## Power cuts
 
