@@ -312,3 +312,31 @@ can hold checks until their deadline while another cell's owner is sound**, whic
 Both `bench` runs had a lagging node, and a valid schema change about once a second. They settled within 20 s of each repair so far. The race detector was not run.
 
 Since a02c285, existing tests only follow new signatures. No assertion, limit or timing was loosened.
+
+## 2027-01-05: the check repeated after the hedging fix, run to its end
+
+A model-made check, by an author of none of the code, on 837082f. Seeds were fixed beforehand, and each was run once. **P1 to P6 held, and the last check's stall is gone.
+One silent node can still cause a few refusals while another cell's owner is sound.**
+
+The last check's runs on f496600 ended after its entry, and broke no promise: 9201 to 9203 (183 faults, 988,124 checks), 9204 and 9205 (127 faults, 4,571,397 answers), and 246 runs of the simulation.
+
+| Seed | Run | Faults | Checks judged | Writes |
+|---|---|---|---|---|
+| 9301 to 9303 | `pemba chaos`, 10 minutes for each client, each with all 41 kinds of fault | 194 | 979,274 | 193,405 |
+| 9304 | `pemba bench --failover`, 400 s, as 9204: five cells, owners paused and killed, 309 schema changes | 75 | 2,303,407 | 62,992 |
+| 9305 | The same, as 9205: joins, leaves, restarts, 11 imports, 301 schema changes | 56 | 2,352,465 | 58,442 |
+| 91043, 91048, 91050, 93000 to 93119 | The simulation: 246 runs, all passed | | | |
+
+No answer was undecided, every failure was UNAVAILABLE or a deadline, and each repair converged within 16 s. In `pemba chaos`, spared regions refused none of 587,220 checks,
+a cut-off region was unhealthy within 4.62 s, and a killed leader paused writes for 0.69 s at most. The race detector found nothing in the tests of silent owners.
+
+| Found | Detail |
+|---|---|
+| The last check's cases are fixed | No check fails with one or two silent owners, and none waits once both are known to be slow. With f496600's `flight.go`, those tests and `TestSilentOwnersAreBypassed` fail |
+| **A check that joins a background fetch is hedged only at the link's next sweep** | Simulated, with two cells and one silent node: it waits up to 155 ms, where `docs/checks.md` says 10. If it joins 3.9 to 4.0 s after the fetch began, that sweep ends the fetch, and 6 to 9 of 100 checks are refused. On f496600 checks failed at any time in those 4 s |
+| A run of imports overloads a busy region | In 9305, with every process on eight cores, 38% of checks failed over the 58 s around the imports, and 91% in the worst second. Each import empties the caches. It recovered by itself, and 9205 did the same |
+
+In 9304, 9% of checks failed, nearly all at nodes that were paused, killed or just resumed. By their own counters, nodes that had been serving for 3 s refused 294 of 3.9 million,
+all just after a schema change that emptied the caches.
+
+Since f496600, no test's assertion, limit, timing or seed was loosened.
