@@ -84,7 +84,8 @@ func (f *Fetcher) join(fl *flight) bool {
 	if earlier := f.flights[fl.key]; earlier != nil && fl.view.Follows(&earlier.view) {
 		earlier.mu.Lock()
 		defer earlier.mu.Unlock()
-		if !earlier.done {
+		// One that nobody awaited has not been hedged, so if it is late already a check does better alone.
+		if !earlier.done && (earlier.awaited || !fl.awaited || fl.started.Sub(earlier.started) < nearPatience) {
 			earlier.waiters, earlier.awaited = append(earlier.waiters, fl.waiters...), earlier.awaited || fl.awaited
 			return true
 		}

@@ -34,11 +34,15 @@ func checkNewTrees(t *testing.T, p *testcluster.Process, trees int, deadline tim
 // The first asker makes the second fetch the folders above its own, and the second's checks then join those flights.
 func TestSilentOwnersAreBypassed(t *testing.T) {
 	const width, trees = 3, 100
-	for _, cells := range []int{2, 4} {
-		t.Run(fmt.Sprint(cells, " cells"), func(t *testing.T) {
+	for _, c := range []struct {
+		cells int
+		// later is when the second asker begins. The last is just before those flights are given up.
+		later time.Duration
+	}{{2, 0}, {4, 0}, {2, 3950 * time.Millisecond}} {
+		t.Run(fmt.Sprint(c.cells, " cells after ", c.later), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				cluster := testcluster.Start(t, testcluster.Options{Nodes: width * cells, Cells: cells})
+				cluster := testcluster.Start(t, testcluster.Options{Nodes: width * c.cells, Cells: c.cells})
 				nodes := slices.SortedStableFunc(slices.Values(cluster.Nodes), func(a, b *testcluster.Process) int {
 					return a.Node.Replica.Routes().Self.Cell - b.Node.Replica.Routes().Self.Cell
 				})
@@ -56,12 +60,13 @@ func TestSilentOwnersAreBypassed(t *testing.T) {
 				time.Sleep(20 * time.Millisecond)
 
 				// The last node of the first cell goes silent, and with four cells all of the next cell too.
-				for _, silent := range nodes[width-1 : width*cells/2] {
+				for _, silent := range nodes[width-1 : width*c.cells/2] {
 					for _, p := range nodes {
 						cluster.Network.Cut(silent.Name, p.Name)
 					}
 				}
 				checkNewTrees(t, nodes[0], trees, time.Second)
+				time.Sleep(c.later)
 				for range 5 {
 					checkNewTrees(t, nodes[1], trees, time.Second)
 				}
