@@ -76,7 +76,7 @@ p99 in ms on the same 1,000 nodes, one run of 12 s each:
 - **Hedging again.** Almost no hedging was best under load, and worst at the lightest, and it would give up the 10 ms bypass of a paused node. It was a one-line trial (`nearPatience`), and was not committed.
   Limiting hedges to one other cell got most of its gain. The cost: if a slot's owners in two neighbouring cells pause at once, the first checks wait 150 ms for a third.
   As first written, later checks waited too, and the independent check found that, with an older bug: a check that joined a background fetch was never hedged, and waited 4 s for a silent owner. Since 837082f an owner that has been
-  silent for 150 ms is passed over. That commit was not run on 1,000 nodes.
+  silent for 150 ms is passed over. a8dae87 closed a last gap, for a check that joined just before the fetch was given up. Neither was run on 1,000 nodes, where they may let requests scatter again once whole regions wait 150 ms.
 - **What is left.** At 750 checks/s a core, a machine sent 16,000 to 17,500 segments a second in the base, and 21,000 in the large cluster at 1574119. That tips it from 60% busy to where the host holds it back for 15% of the time.
   We did not separate the generators' five connections from the hedges. Applying the log was 14% of a node's processor time at 3,100 writes/s. Sending each node only the writes that it holds or copies would remove that, but copies are exact only because every node sees every change.
 
