@@ -340,3 +340,28 @@ In 9304, 9% of checks failed, nearly all at nodes that were paused, killed or ju
 all just after a schema change that emptied the caches.
 
 Since f496600, no test's assertion, limit, timing or seed was loosened.
+
+## 2027-01-05: the check repeated after the fix for late background fetches
+
+A model-made check, by an author of none of the code, on a8dae87. Seeds were fixed beforehand, and each was run once. **P1 to P6 held, and the refusals beside a silent node are gone.
+The test case added with the fix passed without it, until 6ecd11a.**
+
+| Seed | Run | Faults | Checks judged | Writes |
+|---|---|---|---|---|
+| 9401 to 9403 | `pemba chaos`, 10 minutes for each client, each with all 41 kinds of fault | 184 | 980,662 | 192,633 |
+| 9404 | `pemba bench --failover`, 400 s, as 9304, with 328 schema changes | 79 | 2,298,011 | 63,027 |
+| 9405 | The same, as 9305, with 13 imports and 310 schema changes | 58 | 2,357,722 | 58,946 |
+| 91043, 91048, 91050, 94000 to 94119 | The simulation: 246 runs, all passed | | | |
+
+No answer was undecided, every failure was UNAVAILABLE or a deadline, and each repair converged within 18 s. In `pemba chaos`, spared regions refused none of 585,969 checks,
+a cut-off region was unhealthy within 4.6 s, and a killed leader paused writes for 0.85 s at most. The race detector was not run.
+
+| Found | Detail |
+|---|---|
+| The last check's case is fixed | Simulated, with two cells and one silent node, at 17 delays from 0 to 5 s, three times each: no check failed or waited. With 837082f's `flight.go`, checks waited up to 155 ms, and 4 to 12 of 100 failed at 3.9 to 4.0 s |
+| **The 3.95 s case of `TestSilentOwnersAreBypassed` did not guard the fix** | It passed 10 runs of 10 with 837082f's `flight.go`: the link to the silent node was still dialling, so it failed after 2 s and freed its flights. 6ecd11a opens the links before the cut, and the case now fails 10 of 10 without the fix and passes 10 of 10 with it |
+| A run of imports still overloads a busy region | In 9405, nodes refused checks for about 40 s, until some 17 s after the last import, and recovered by themselves. Over the whole run 6.6% of checks failed, against 6.7% in 9305 |
+
+In 9404, which pauses and kills the nodes that clients call, 9.2% of checks failed, against 9.0% in 9304.
+
+In both commits, the two earlier cases of `TestSilentOwnersAreBypassed` keep their assertions, limits, timing and workload. No other test changed since 837082f.
