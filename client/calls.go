@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/pause"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // callTimeout bounds one try of a standard call. It is longer than a node waits for the log.

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/checkstream"
-	"quillhouse.example/pemba/internal/fault"
-	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/model/checkstream"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (

@@ -18,9 +18,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/ident"
-	"quillhouse.example/pemba/internal/testcluster"
-	"quillhouse.example/pemba/internal/wire"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 const schema = `

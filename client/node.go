@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/pause"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // A node that is down is tried again after a pause that doubles between these.

@@ -4,8 +4,8 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 
-	"quillhouse.example/pemba/internal/ident"
-	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // rememberedSlots takes 4 MiB, once it has all been used.

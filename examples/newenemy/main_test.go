@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/testcluster"
+	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
 func TestBobDoesNotSeeThePlanEvenThroughALaggingNode(t *testing.T) {

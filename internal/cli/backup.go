@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
-	"quillhouse.example/pemba/internal/archive"
+	"quillhouse.example/pemba/internal/cli/archive"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/bench"
-	"quillhouse.example/pemba/internal/bench/driver"
-	"quillhouse.example/pemba/internal/bench/noop"
-	"quillhouse.example/pemba/internal/bench/report"
-	"quillhouse.example/pemba/internal/bench/workload"
+	"quillhouse.example/pemba/internal/lab/bench"
+	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/noop"
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
 )
 
 func newBenchCommand() *cobra.Command {

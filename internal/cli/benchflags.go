@@ -16,13 +16,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/bench"
-	"quillhouse.example/pemba/internal/bench/driver"
-	"quillhouse.example/pemba/internal/bench/history"
-	"quillhouse.example/pemba/internal/bench/report"
-	"quillhouse.example/pemba/internal/bench/target"
-	"quillhouse.example/pemba/internal/bench/workload"
-	"quillhouse.example/pemba/internal/local"
+	"quillhouse.example/pemba/internal/lab/bench"
+	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/lab/local"
 )
 
 // benchFlags are the flags that the bench commands share.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/bench/workload"
-	"quillhouse.example/pemba/internal/config"
-	"quillhouse.example/pemba/internal/netem"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 // enemyLag is how far one node of each region lags in the new-enemy scenario.

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/chaos"
-	"quillhouse.example/pemba/internal/chaos/nemesis"
-	"quillhouse.example/pemba/internal/local"
+	"quillhouse.example/pemba/internal/lab/chaos"
+	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
+	"quillhouse.example/pemba/internal/lab/local"
 )
 
 func newChaosCommand() *cobra.Command {

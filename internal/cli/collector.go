@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"quillhouse.example/pemba/internal/pause"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const (

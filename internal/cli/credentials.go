@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/credentials"
+	"quillhouse.example/pemba/internal/platform/credentials"
 )
 
 func newCredentialsCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/demo"
-	"quillhouse.example/pemba/internal/local"
+	"quillhouse.example/pemba/internal/lab/demo"
+	"quillhouse.example/pemba/internal/lab/local"
 )
 
 const afterDemo = `

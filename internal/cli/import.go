@@ -14,7 +14,7 @@ import (
 	"golang.org/x/term"
 	"google.golang.org/grpc"
 
-	"quillhouse.example/pemba/internal/archive"
+	"quillhouse.example/pemba/internal/cli/archive"
 )
 
 func newImportCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/node"
-	"quillhouse.example/pemba/internal/voter"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 func newJoinCommand() *cobra.Command {

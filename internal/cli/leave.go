@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/mesh"
-	"quillhouse.example/pemba/internal/pause"
-	"quillhouse.example/pemba/internal/steward"
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // leaveCallTimeout bounds one call to a node, and leavePoll separates those that ask how a departure is going.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"quillhouse.example/pemba/internal/mesh"
-	"quillhouse.example/pemba/internal/steward"
-	"quillhouse.example/pemba/internal/testcluster"
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 func TestLeaveWaitsUntilADeadNodesSlotsAreCopied(t *testing.T) {

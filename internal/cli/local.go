@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/local"
+	"quillhouse.example/pemba/internal/lab/local"
 )
 
 // proxyThreads is enough for the proxy between regions. More would only spin between its messages.

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/config"
-	"quillhouse.example/pemba/internal/credentials"
-	"quillhouse.example/pemba/internal/mesh"
-	"quillhouse.example/pemba/internal/node"
-	"quillhouse.example/pemba/internal/voter"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/credentials"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // memberFlags are the flags that a cluster's nodes and voters share. Each overrides the config file.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/config"
-	"quillhouse.example/pemba/internal/node"
-	"quillhouse.example/pemba/internal/placement"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 type nodeFlags struct {

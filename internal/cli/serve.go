@@ -12,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/auth"
-	"quillhouse.example/pemba/internal/config"
-	"quillhouse.example/pemba/internal/node"
-	"quillhouse.example/pemba/internal/steward"
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // drainTimeout is how long a stopping node lets its calls finish.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/console"
-	"quillhouse.example/pemba/internal/status"
+	"quillhouse.example/pemba/internal/cluster/status"
+	"quillhouse.example/pemba/internal/server/console"
 )
 
 const (

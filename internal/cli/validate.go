@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/scenario"
-	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/lab/scenario"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 func newValidateCommand() *cobra.Command {

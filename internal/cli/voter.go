@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/config"
-	"quillhouse.example/pemba/internal/local"
-	"quillhouse.example/pemba/internal/node"
+	"quillhouse.example/pemba/internal/lab/local"
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 func newVoterCommand() *cobra.Command {

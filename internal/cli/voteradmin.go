@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/voter"
+	"quillhouse.example/pemba/internal/log/voter"
 )
 
 // adminCommand makes a command that operates a running log. It gets the voters that the flags list.

@@ -8,8 +8,8 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/tuple"
-	"quillhouse.example/pemba/internal/wire"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 const smallSchema = `

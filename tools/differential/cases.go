@@ -11,10 +11,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/randomcase"
-	"quillhouse.example/pemba/internal/reference"
-	"quillhouse.example/pemba/internal/tuple"
-	"quillhouse.example/pemba/internal/wire"
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 // runCase writes a random history to both servers and compares reads after each step. Then it tries

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"quillhouse.example/pemba/internal/schema"
+	"quillhouse.example/pemba/internal/model/schema"
 )
 
 // pair is the two servers, and the tally of their differences.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/schema"
+	"quillhouse.example/pemba/internal/model/schema"
 )
 
 var (

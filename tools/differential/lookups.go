@@ -7,7 +7,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
-	"quillhouse.example/pemba/internal/tuple"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 type answer = v1.CheckPermissionResponse_Permissionship

@@ -14,12 +14,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"quillhouse.example/pemba/internal/bench/driver"
-	"quillhouse.example/pemba/internal/bench/history"
-	"quillhouse.example/pemba/internal/bench/target"
-	"quillhouse.example/pemba/internal/bench/workload"
-	"quillhouse.example/pemba/internal/tuple"
-	"quillhouse.example/pemba/internal/wire"
+	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 func main() {

@@ -19,9 +19,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"quillhouse.example/pemba/internal/bench/workload"
-	"quillhouse.example/pemba/internal/tuple"
-	"quillhouse.example/pemba/internal/wire"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 func main() {

@@ -11,7 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	benchreport "quillhouse.example/pemba/internal/bench/report"
+	benchreport "quillhouse.example/pemba/internal/lab/bench/report"
 )
 
 func writeReport(t *testing.T) string {

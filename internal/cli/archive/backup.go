@@ -1,0 +1,187 @@
+package archive
+
+import (
+	"bufio"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+// A backup is a directory of three files. The manifest is written last.
+const (
+	backupFormat      = 1
+	schemaFile        = "schema.zed"
+	relationshipsFile = "relationships.txt.gz"
+	manifestFile      = "backup.json"
+)
+
+// Manifest describes a finished backup.
+type Manifest struct {
+	Format int `json:"format"`
+	// Snapshot is the token of what was backed up. It means nothing to another cluster.
+	Snapshot      string `json:"snapshot"`
+	Relationships int    `json:"relationships"`
+	// SHA256 maps each of the other files to its checksum.
+	SHA256 map[string]string `json:"sha256"`
+}
+
+// Backup writes the schema and relationships of the newest snapshot to a new directory. It calls
+// progress with the number written so far.
+func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, progress func(int)) (_ Manifest, err error) {
+	reply, err := readSchema(ctx, nodes)
+	if err != nil {
+		return Manifest{}, plain(err)
+	}
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700), os.Mkdir(dir, 0o700)); err != nil {
+		return Manifest{}, fmt.Errorf("a backup needs a directory of its own: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(dir))
+		}
+	}()
+	m := Manifest{Format: backupFormat, Snapshot: reply.GetReadAt().GetToken(), SHA256: map[string]string{}}
+	m.SHA256[schemaFile], err = writeFile(dir, schemaFile, func(w io.Writer) error {
+		_, err := io.WriteString(w, reply.GetSchemaText())
+		return err
+	})
+	if err != nil {
+		return m, err
+	}
+	m.SHA256[relationshipsFile], err = writeFile(dir, relationshipsFile, func(w io.Writer) error {
+		zipped, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(export(ctx, nodes, reply.GetReadAt(), func(lines []byte, count int) error {
+			m.Relationships += count
+			progress(m.Relationships)
+			_, err := zipped.Write(lines)
+			return err
+		}), zipped.Close())
+	})
+	if err != nil {
+		return m, plain(err)
+	}
+	_, err = writeFile(dir, manifestFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
+	return m, cmp.Or(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+// export passes on each page of a snapshot as text. It goes on from its cursor if a node fails.
+func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedToken, write func(lines []byte, count int) error) error {
+	request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(at)}
+	var lines []byte
+	return retry(ctx, nodes, 0, func(node v1.PermissionsServiceClient) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := node.ExportBulkRelationships(ctx, request)
+		for err == nil {
+			var page *v1.ExportBulkRelationshipsResponse
+			if page, err = stream.Recv(); err != nil {
+				break
+			}
+			lines = lines[:0]
+			for _, relationship := range page.GetRelationships() {
+				t, err := wire.TupleOf(relationship)
+				if err != nil {
+					return err
+				}
+				lines = append(append(lines, t.String()...), '\n')
+			}
+			request.OptionalCursor, err = page.GetAfterResultCursor(), write(lines, len(page.GetRelationships()))
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+}
+
+// writeFile durably writes a new file, and returns its checksum.
+func writeFile(dir, name string, write func(io.Writer) error) (string, error) {
+	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", err
+	}
+	hash := sha256.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(file, hash), 1<<20)
+	err = cmp.Or(write(buffered), buffered.Flush(), file.Sync(), file.Close())
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(dir.Sync(), dir.Close())
+}
+
+// VerifyBackup returns the manifest of a backup whose files are whole.
+func VerifyBackup(dir string) (m Manifest, _ error) {
+	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestFile)
+	}
+	if err = cmp.Or(err, json.Unmarshal(text, &m)); err != nil {
+		return m, fmt.Errorf("read the backup's %s: %w", manifestFile, err)
+	}
+	if m.Format != backupFormat {
+		return m, fmt.Errorf("the backup has format %d, and this release reads only %d; restore it with a newer one", m.Format, backupFormat)
+	}
+	for _, name := range []string{schemaFile, relationshipsFile} {
+		file, err := os.Open(filepath.Join(dir, name))
+		if err != nil {
+			return m, err
+		}
+		hash := sha256.New()
+		_, err = io.Copy(hash, file)
+		if err = cmp.Or(err, file.Close()); err != nil {
+			return m, err
+		}
+		if hex.EncodeToString(hash.Sum(nil)) != m.SHA256[name] {
+			return m, fmt.Errorf("%s is not as it was backed up: it is damaged, cut short or edited", file.Name())
+		}
+	}
+	return m, nil
+}
+
+// Restore loads a verified backup into a cluster that has no schema yet or, to resume, has the backup's.
+func (im *Importer) Restore(ctx context.Context, dir string) (Totals, error) {
+	text, err := os.ReadFile(filepath.Join(dir, schemaFile))
+	if err != nil {
+		return Totals{}, err
+	}
+	switch current, err := readSchema(ctx, im.Nodes); {
+	case status.Code(err) == codes.NotFound:
+		if _, err := v1.NewSchemaServiceClient(im.Nodes[0]).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: string(text)}); err != nil {
+			return Totals{}, plain(err)
+		}
+	case err != nil:
+		return Totals{}, plain(err)
+	case !im.Resume || current.GetSchemaText() != string(text):
+		return Totals{}, errors.New("the cluster already has a schema; restore into a new cluster, or pass --resume to finish a restore of this backup")
+	}
+	file, err := os.Open(filepath.Join(dir, relationshipsFile))
+	if err != nil {
+		return Totals{}, err
+	}
+	defer file.Close()
+	return im.Import(ctx, File{Name: file.Name(), Reader: file})
+}

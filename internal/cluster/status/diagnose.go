@@ -1,0 +1,164 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quillhouse.example/pemba/internal/model/placement"
+)
+
+const (
+	// worryingLagMillis is above the log's idle tick, by which a healthy node may seem to lag.
+	worryingLagMillis = 1000
+	lowDiskBytes      = 1 << 30
+	// namedNodes bounds how many nodes one sentence lists.
+	namedNodes = 5
+)
+
+// symptom is something that can be wrong with a node, and what it means for the operator.
+type symptom struct {
+	shows   func(Node) bool
+	meaning string
+}
+
+// symptoms lists the worst first. A node is reported under the first that it shows.
+func symptoms() []symptom {
+	return []symptom{
+		{
+			func(n Node) bool { return !n.Reachable && n.State == placement.Out.String() },
+			"No answer, for so long that other nodes took over the slots. Start again, or remove with `pemba leave`",
+		},
+		{
+			func(n Node) bool { return !n.Reachable },
+			"No answer: down, paused or cut off. The region's other cells answer for those slots",
+		},
+		{
+			func(n Node) bool { return !n.Fresh },
+			"Refusing checks, being cut off from the log or more than 5 s behind it. This ends by itself once caught up",
+		},
+		{
+			func(n Node) bool { return n.FreeBytes > 0 && n.FreeBytes < max(lowDiskBytes, n.StoreBytes/10) },
+			"Disk nearly full. A node stops when it cannot write",
+		},
+		{
+			func(n Node) bool { return n.MissingSlots > 0 },
+			"Still copying slots from other nodes. Nothing needs doing",
+		},
+		{
+			func(n Node) bool { return n.LagMillis > worryingLagMillis },
+			"More than a second behind the log. Checks with new tokens are slower there",
+		},
+		{
+			func(n Node) bool { return n.RefusalsPerSecond > 0 },
+			"Refusing some calls. If that lasts, the region needs more nodes",
+		},
+		{
+			func(n Node) bool { return n.Warming },
+			"Still reading relationships into memory, so checks are slower there. Nothing needs doing",
+		},
+	}
+}
+
+// diagnose returns what is wrong, worst first.
+func diagnose(r *Report) []string {
+	problems := diagnoseLog(r)
+	all := symptoms()
+	affected := make([][]string, len(all))
+	for _, region := range r.Regions {
+		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable }) {
+			problems = append(problems, fmt.Sprintf("No node of %s answers %s: the region is down or cut off. "+
+				"Send its clients to another.", region.Name, r.SeenFrom))
+			continue
+		}
+		for _, n := range region.Nodes {
+			if i := slices.IndexFunc(all, func(s symptom) bool { return s.shows(n) }); i >= 0 {
+				affected[i] = append(affected[i], n.Name)
+			}
+		}
+	}
+	for i, names := range affected {
+		if len(names) > 0 {
+			problems = append(problems, fmt.Sprintf("%s: %s.", list(names), all[i].meaning))
+		}
+	}
+	return problems
+}
+
+func diagnoseLog(r *Report) []string {
+	problems := []string{}
+	var reasons []string
+	idle := map[string][]string{} // the voters that give each reason
+	voters, serving := 0, 0
+	for _, region := range r.Regions {
+		v := region.Voter
+		if v == nil {
+			continue
+		}
+		voters++
+		switch {
+		case !v.Reachable:
+			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
+		case !v.Serving:
+			reason := strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1)
+			if idle[reason] = append(idle[reason], v.Name); len(idle[reason]) == 1 {
+				reasons = append(reasons, reason)
+			}
+		default:
+			serving++
+		}
+	}
+	for _, reason := range reasons {
+		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(idle[reason]), reason))
+	}
+	var summary string
+	switch majority := voters/2 + 1; {
+	case serving < majority:
+		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
+			"writes fail and every node refuses checks.", serving, voters, majority, r.SeenFrom)
+	case r.Leader == "":
+		summary = "The log has no leader. Writes wait for the election, which takes a few seconds."
+	case serving == majority && serving < voters:
+		summary = fmt.Sprintf("Only %d voters of %d work: losing one more stops writes and checks.", serving, voters)
+	default:
+		return problems
+	}
+	return slices.Insert(problems, 0, summary)
+}
+
+func list(names []string) string {
+	if len(names) > namedNodes {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:namedNodes], ", "), len(names)-namedNodes)
+	}
+	return strings.Join(names, ", ")
+}
+
+// condition returns a word or two on how the voter is.
+func (v *Voter) condition(leader string) string {
+	switch {
+	case !v.Reachable:
+		return "no answer"
+	case !v.Serving:
+		return "not voting"
+	case v.Name == leader:
+		return "leader"
+	default:
+		return "follower"
+	}
+}
+
+// condition returns a word or two on how the node is.
+func (n Node) condition() string {
+	switch {
+	case !n.Reachable:
+		return "no answer"
+	case !n.Fresh:
+		return "refusing"
+	case n.MissingSlots > 0:
+		return "copying"
+	case n.Warming:
+		return "warming"
+	default:
+		return n.State
+	}
+}

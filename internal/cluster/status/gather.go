@@ -1,0 +1,162 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+const (
+	voterTimeout = 1500 * time.Millisecond
+	// gatherTimeout outlasts a survey of a region whose nodes are silent.
+	gatherTimeout = 10 * time.Second
+)
+
+// Config is what a Gatherer is made from.
+type Config struct {
+	// Name is this node's.
+	Name     string
+	Endpoint *mesh.Endpoint
+	Steward  *steward.Steward
+	// Voters are the first to ask. A voter that has been swapped since is learned from the others.
+	Voters []voter.Member
+}
+
+// Gatherer makes reports on request. Requests at the same time share one.
+type Gatherer struct {
+	config  Config
+	flights singleflight.Group
+
+	mu     sync.Mutex // guards voters
+	voters []voter.Member
+}
+
+// NewGatherer returns a gatherer, which does nothing until it is asked.
+func NewGatherer(config Config) *Gatherer { return &Gatherer{config: config, voters: config.Voters} }
+
+// Report asks every process for its state. What cannot be reached is reported as such, so it does not fail.
+func (g *Gatherer) Report(ctx context.Context) *Report {
+	report, _, _ := g.flights.Do("", func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherTimeout)
+		defer cancel()
+		return g.gather(ctx), nil
+	})
+	return report.(*Report)
+}
+
+func (g *Gatherer) gather(ctx context.Context) *Report {
+	var nodes *steward.Status
+	var nodesErr error
+	var surveying sync.WaitGroup
+	surveying.Go(func() { nodes, nodesErr = g.config.Steward.Status(ctx) })
+	log := g.Log(ctx)
+	surveying.Wait()
+
+	report := &Report{SeenFrom: g.config.Name, Leader: log.Leader}
+	regions := map[string]Region{}
+	for name, v := range log.Voters {
+		regions[name] = Region{Name: name, Voter: v, Nodes: []Node{}}
+		report.Revision = max(report.Revision, v.Revision)
+	}
+	if nodes != nil {
+		for _, r := range nodes.Regions {
+			region := Region{Name: r.Name, Voter: log.Voters[r.Name]}
+			for _, n := range r.Nodes {
+				region.Nodes = append(region.Nodes, nodeOf(n))
+			}
+			regions[r.Name] = region
+		}
+	}
+	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
+	report.Problems = diagnose(report)
+	if nodesErr != nil {
+		report.Problems = append(report.Problems, "The nodes are unknown: "+nodesErr.Error()+".")
+	}
+	return report
+}
+
+func nodeOf(n steward.NodeStatus) Node {
+	node := Node{
+		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
+		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), LagMillis: n.Lag.Milliseconds(),
+		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
+	}
+	node.Condition = node.condition()
+	return node
+}
+
+// Log is the state of the voters.
+type Log struct {
+	Leader string
+	// Voters is keyed by region.
+	Voters map[string]*Voter
+}
+
+// Log asks the voters alone, which is cheap enough for every scrape of every node.
+func (g *Gatherer) Log(ctx context.Context) Log {
+	g.mu.Lock()
+	members := g.voters
+	g.mu.Unlock()
+	log, current := g.askVoters(ctx, members)
+	if current == nil || sameMembers(current, members) {
+		return log
+	}
+	g.mu.Lock()
+	g.voters = current
+	g.mu.Unlock()
+	log, _ = g.askVoters(ctx, current)
+	return log
+}
+
+// askVoters also returns the members that the most advanced voter knows, or nil if none serves.
+func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
+	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+	defer cancel()
+	answers := make([]*voter.Status, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() {
+			if s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr); err == nil {
+				answers[i] = &s
+			}
+		})
+	}
+	asking.Wait()
+
+	log.Voters = map[string]*Voter{}
+	var newest *voter.Status
+	for i, m := range members {
+		v := &Voter{Name: m.Name, Address: m.Addr}
+		log.Voters[m.Region] = v
+		if s := answers[i]; s != nil {
+			v.Reachable, v.Serving, v.Problem = true, s.Serving, s.Problem
+			v.Revision, v.Trimmed = uint64(s.Revision), uint64(s.Trimmed)
+			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
+				newest = s
+			}
+		}
+	}
+	if newest != nil {
+		log.Leader = newest.Leader
+		for _, peer := range newest.Peers {
+			current = append(current, peer.Member)
+		}
+	}
+	for _, v := range log.Voters {
+		v.Condition = v.condition(log.Leader)
+	}
+	return log, current
+}
+
+func sameMembers(a, b []voter.Member) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(m voter.Member) bool { return !slices.Contains(b, m) })
+}

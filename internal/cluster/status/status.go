@@ -1,0 +1,62 @@
+// Package status describes a whole cluster as one of its nodes can see it, and says what is wrong in plain words.
+package status
+
+import "quillhouse.example/pemba/internal/platform/meter"
+
+// Report is the state of a cluster. Its JSON form is what /status.json serves.
+type Report struct {
+	// SeenFrom names the node that gathered the report.
+	SeenFrom string `json:"seen_from"`
+	// Leader is empty if no voter that could be reached leads the log.
+	Leader   string   `json:"leader"`
+	Revision uint64   `json:"revision"`
+	Regions  []Region `json:"regions"`
+	// Problems is empty when all is well. The worst comes first.
+	Problems []string `json:"problems"`
+}
+
+// Region is one region's voter, if it has one, and its nodes.
+type Region struct {
+	Name  string `json:"name"`
+	Voter *Voter `json:"voter"`
+	Nodes []Node `json:"nodes"`
+}
+
+// Voter is one member of the log.
+type Voter struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Condition sums up the rest in a word or two.
+	Condition string `json:"condition"`
+	Reachable bool   `json:"reachable"`
+	Serving   bool   `json:"serving"`
+	// Problem is the voter's own account of why it does not serve.
+	Problem  string `json:"problem,omitempty"`
+	Revision uint64 `json:"revision"`
+	// Trimmed is the revision through which it has dropped the log.
+	Trimmed uint64 `json:"trimmed"`
+}
+
+// Node is one node. Only what the placement knows is set unless it is Reachable.
+type Node struct {
+	Name string `json:"name"`
+	API  string `json:"api"`
+	Cell int    `json:"cell"`
+	// State is its placement.State.
+	State string `json:"state"`
+	// Condition sums up the rest in a word or two.
+	Condition string `json:"condition"`
+	Reachable bool   `json:"reachable"`
+	// Fresh says that it can prove its data recent enough to answer checks.
+	Fresh bool `json:"fresh"`
+	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
+	Warming   bool   `json:"warming"`
+	Revision  uint64 `json:"revision"`
+	LagMillis int64  `json:"lag_ms"`
+	// Slots counts those that it serves, and MissingSlots those that it has yet to copy.
+	Slots        int    `json:"slots"`
+	MissingSlots int    `json:"missing_slots"`
+	StoreBytes   uint64 `json:"store_bytes"`
+	FreeBytes    uint64 `json:"free_bytes"`
+	meter.Load
+}

@@ -1,0 +1,179 @@
+package steward
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	leaveMethod = "steward.leave"
+	// farewell is how long a node that has left goes on answering, for the nodes and clients that still send to it.
+	farewell = 10 * time.Second
+	// maxBackoff bounds the random pause after losing a race to change the placement.
+	maxBackoff = 8 * time.Second
+)
+
+// ErrLeft is the result of Run on a node that has been removed from the cluster.
+var ErrLeft = errors.New("this node has left the cluster; to add it again, empty its data directory first")
+
+// stayEnrolled keeps the placement's entry for this node true: it adds a new node, records new addresses,
+// and brings back a node that was taken for dead.
+func (s *Steward) stayEnrolled(ctx context.Context) error {
+	var routes *replica.Routes
+	for listed := false; ; {
+		var err error
+		if routes, err = s.replica.AwaitRoutes(ctx, routes); err != nil {
+			return err
+		}
+		if s.describes(routes) {
+			// While the node replays the log, the entry may be that of an earlier node of the same name.
+			listed = listed || s.replica.Fresh()
+			continue
+		}
+		err = s.edit(ctx, func(routes *replica.Routes) (*placement.Placement, error) { return s.enrol(ctx, routes, listed) })
+		if errors.Is(err, ErrLeft) && listed {
+			s.logger.Info("this node has left the cluster, and will stop", "in", farewell)
+			pause.For(ctx, farewell)
+		}
+		if err != nil {
+			return err
+		}
+		listed = true
+	}
+}
+
+// describes reports whether the placement has this node as it is.
+func (s *Steward) describes(routes *replica.Routes) bool {
+	if routes.Placement == nil {
+		return false
+	}
+	self, m := s.config.Self, routes.Placement.Member(s.config.Self.Name)
+	return m != nil && m.Region == self.Region && m.Addr == self.Addr && m.API == self.API &&
+		m.State != placement.Failed && m.State != placement.Out
+}
+
+// enrol returns the placement with this node in it, or nil if it is in it already.
+func (s *Steward) enrol(ctx context.Context, routes *replica.Routes, listed bool) (*placement.Placement, error) {
+	self := s.config.Self
+	switch old := routes.Placement.Member(self.Name); {
+	case s.describes(routes):
+		return nil, nil
+	case old == nil:
+		enrolled, err := s.replica.Enrolled(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if enrolled || listed {
+			return nil, ErrLeft
+		}
+	case old.Addr != self.Addr && (listed || s.answersElsewhere(ctx, old)):
+		return nil, fmt.Errorf("another node named %q is running at %s: stop it, or choose another name", self.Name, old.Addr)
+	}
+	s.logger.Info("entering this node in the placement")
+	return routes.Placement.Join(self)
+}
+
+// answersElsewhere reports whether a process other than this one answers as the member.
+func (s *Steward) answersElsewhere(ctx context.Context, m *placement.Member) bool {
+	r := s.ask(ctx, new(*m), nil)
+	return r != nil && r.Addr != s.config.Self.Addr
+}
+
+// edit applies a change to the log's current placement, again if another change comes first, until the context
+// ends or the change refuses. A change that returns no placement has nothing to do.
+func (s *Steward) edit(ctx context.Context, change func(*replica.Routes) (*placement.Placement, error)) error {
+	for backoff := 50 * time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
+		attempt, cancel := context.WithTimeout(ctx, proposalTimeout)
+		_, err := s.replica.Sync(attempt)
+		cancel()
+		if err == nil {
+			routes := s.replica.Routes()
+			next, refusal := change(routes)
+			if next == nil || refusal != nil {
+				return refusal
+			}
+			if err = s.propose(ctx, routes, next); err == nil {
+				return nil
+			}
+		}
+		if !pause.For(ctx, rand.N(backoff)) {
+			return fmt.Errorf("change the placement: %w", errors.Join(err, ctx.Err()))
+		}
+	}
+}
+
+// propose commits a placement in place of that of the routes, and waits until this node has it.
+func (s *Steward) propose(ctx context.Context, routes *replica.Routes, next *placement.Placement) error {
+	// The routes change before the head does, so they are still current at a head that was read before them.
+	readAt := max(s.replica.Head().Revision, routes.Revision)
+	if s.replica.Routes().Revision != routes.Revision {
+		return change.ErrConflict
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	revision, err := s.replica.ProposePlacement(ctx, next, readAt)
+	if err == nil {
+		_, err = s.replica.Await(ctx, revision)
+	}
+	return err
+}
+
+// Departure names the nodes that are to leave: either Nodes, or all of a Region.
+type Departure struct {
+	Nodes  []string
+	Region string
+}
+
+// Leave asks the node at a mesh address to start a departure. Nodes go once their slots have been copied,
+// which FetchStatus shows. A region goes at once, so it may be one that is lost.
+func Leave(ctx context.Context, endpoint *mesh.Endpoint, addr string, d Departure) error {
+	_, err := mesh.Call[Departure, struct{}](ctx, endpoint, addr, leaveMethod, d)
+	return err
+}
+
+func (s *Steward) leave(ctx context.Context, d Departure) (struct{}, error) {
+	proposed := false
+	return struct{}{}, s.edit(ctx, func(routes *replica.Routes) (next *placement.Placement, err error) {
+		// An attempt that seemed to fail may have succeeded.
+		p := routes.Placement
+		if proposed && p.Region(d.Region) == nil && !slices.ContainsFunc(d.Nodes, func(name string) bool { return p.Member(name) != nil }) {
+			return nil, nil
+		}
+		if d.Region == "" {
+			next, err = p.Leave(d.Nodes...)
+		} else if next, err = p.RemoveRegion(d.Region); err == nil {
+			err = s.checkSpare(ctx, d.Region)
+		}
+		if err != nil {
+			return nil, fault.New(codes.FailedPrecondition, "", "%v", err)
+		}
+		proposed = true
+		return next, nil
+	})
+}
+
+// checkSpare refuses to lose a region unless most of the others each hold every slot.
+func (s *Steward) checkSpare(ctx context.Context, region string) error {
+	status, err := s.Status(ctx)
+	if err != nil {
+		return err
+	}
+	status.Regions = slices.DeleteFunc(status.Regions, func(r RegionStatus) bool { return r.Name == region })
+	if len(status.Regions) == 0 || status.durableInMajority() == 0 {
+		return fmt.Errorf("region %q cannot be removed until most of the other regions are reachable and hold every slot", region)
+	}
+	return nil
+}

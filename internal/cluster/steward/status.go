@@ -1,0 +1,180 @@
+package steward
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	regionMethod = "steward.region"
+	statusMethod = "steward.status"
+	// contacts is how many of another region's nodes are tried before it is called unreachable.
+	contacts = 8
+	// headStart is how long the first of them is given alone. It covers a new connection across the world.
+	headStart = 750 * time.Millisecond
+)
+
+// Status is the state of every node, as one node could find it out.
+type Status struct {
+	// Placement is the revision of that node's placement.
+	Placement tuple.Revision
+	Regions   []RegionStatus
+}
+
+// RegionStatus is the state of one region's nodes.
+type RegionStatus struct {
+	Name string
+	// Reachable is false if no node of the region could be asked. Nothing is then known of its nodes.
+	Reachable bool
+	// Placement is the revision of the placement that Durable was judged by.
+	Placement tuple.Revision
+	// Durable is the revision up to which the region has every slot on disk, or zero if it lacks a slot.
+	Durable   tuple.Revision
+	Retention replica.Retention
+	Nodes     []NodeStatus
+}
+
+// NodeStatus is the state of one node. Only Member is set unless it is Alive.
+type NodeStatus struct {
+	Member placement.Member
+	Alive  bool
+	// Fresh says that the node can prove its data recent enough to answer checks.
+	Fresh bool
+	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
+	Warming       bool
+	Head, Durable tuple.Revision
+	// Lag is how far, in the log's time, the node is behind the node that surveyed its region.
+	Lag time.Duration
+	// Slots counts the slots that the node serves, and Missing those that it has yet to copy.
+	Slots, Missing        int
+	StoreBytes, FreeBytes uint64
+	Load                  meter.Load
+}
+
+// FetchStatus returns the Status of the node at a mesh address.
+func FetchStatus(ctx context.Context, endpoint *mesh.Endpoint, addr string) (*Status, error) {
+	return mesh.Call[struct{}, *Status](ctx, endpoint, addr, statusMethod, struct{}{})
+}
+
+// Status surveys every region. It takes a few seconds if nodes are silent.
+func (s *Steward) Status(ctx context.Context) (*Status, error) {
+	routes := s.replica.Routes()
+	if routes.Placement == nil {
+		return nil, fault.Unavailable("node %s has not yet reached the log", routes.Self.Name)
+	}
+	status := &Status{Placement: routes.Revision, Regions: make([]RegionStatus, len(routes.Placement.Regions()))}
+	var asking sync.WaitGroup
+	for i, region := range routes.Placement.Regions() {
+		asking.Go(func() { status.Regions[i] = s.regionStatus(ctx, routes, region) })
+	}
+	asking.Wait()
+	return status, ctx.Err()
+}
+
+func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, region *placement.Region) RegionStatus {
+	if region.Name == routes.Self.Region {
+		return s.describeRegion(ctx, routes)
+	}
+	if contact := s.contact(ctx, region); contact != nil {
+		ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+		defer cancel()
+		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, contact.Addr, regionMethod, struct{}{})
+		if err == nil && status.Name == region.Name {
+			return status
+		}
+	}
+	status := RegionStatus{Name: region.Name}
+	for _, m := range region.Members {
+		status.Nodes = append(status.Nodes, NodeStatus{Member: *m})
+	}
+	return status
+}
+
+// contact returns the first fresh node to answer from among a few of the region's, or else any that answers.
+// It prefers the region's first steward, because any other would have to connect to all its nodes as well.
+func (s *Steward) contact(ctx context.Context, region *placement.Region) (contact *placement.Member) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		member *placement.Member
+		report *report
+	}
+	n := min(contacts, len(region.Members))
+	firstAsked, askOthers := context.WithCancel(ctx)
+	defer askOthers()
+	answers := make(chan answer, n)
+	for i := range n {
+		m := region.Members[i*len(region.Members)/n]
+		asking.Go(func() {
+			if i > 0 {
+				pause.For(firstAsked, headStart)
+			}
+			answers <- answer{m, s.ask(ctx, m, nil)}
+		})
+	}
+	for range n {
+		if a := <-answers; a.report != nil {
+			if contact = a.member; a.report.Fresh {
+				break
+			}
+		}
+		askOthers()
+	}
+	return contact
+}
+
+func (s *Steward) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus, error) {
+	routes := s.replica.Routes()
+	if len(routes.Region()) == 0 {
+		return RegionStatus{}, fault.Unavailable("node %s does not know its region's nodes", routes.Self.Name)
+	}
+	return s.describeRegion(ctx, routes), nil
+}
+
+func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) RegionStatus {
+	now := s.replica.Head().Time
+	survey := s.survey(ctx, routes, nil)
+	status := RegionStatus{
+		Name: survey.region.Name, Reachable: true, Placement: survey.placement,
+		Durable: survey.durable(), Retention: survey.retention(),
+	}
+	for _, m := range survey.region.Members {
+		node := NodeStatus{Member: *m}
+		if r := survey.reports[m.Name]; r != nil {
+			node = NodeStatus{
+				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
+				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
+				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
+			}
+			if r.Head != 0 {
+				node.Lag = time.Duration(max(0, now-r.HeadTime)) * time.Microsecond
+			}
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	return status
+}
+
+// durableInMajority returns the revision up to which most of the regions each hold every slot.
+func (s *Status) durableInMajority() tuple.Revision {
+	durable := make([]tuple.Revision, len(s.Regions))
+	for i, region := range s.Regions {
+		if region.Placement == s.Placement {
+			durable[i] = region.Durable
+		}
+	}
+	slices.Sort(durable)
+	return durable[(len(durable)-1)/2]
+}

@@ -1,0 +1,185 @@
+// Package steward looks after a cluster without an operator: it enrols nodes, completes slot moves,
+// replaces dead nodes' copies and trims the log.
+//
+// Every node runs one, but in each region only one at a time surveys the region's nodes, so the work grows
+// in step with the cluster. Nothing depends on there being exactly one. A steward remembers no reports from
+// one survey to the next, so they cannot outlive a node's disk, and each of its decisions names the placement
+// that it was made for, so the log refuses it if that has changed.
+package steward
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// DefaultDeadAfter is how long a node may be silent before its slots are copied again.
+	DefaultDeadAfter = 5 * time.Minute
+	// DefaultLogTail is how much of the log is kept although it is no longer needed for safety.
+	DefaultLogTail = time.Hour
+
+	surveyInterval = 2 * time.Second
+	// A node starts to survey when no node ahead of it has for patience, plus patienceStep for each of those.
+	patience     = 3 * surveyInterval
+	patienceStep = 250 * time.Millisecond
+	// proposalTimeout bounds one call to the log.
+	proposalTimeout = 10 * time.Second
+)
+
+// Log is the part of feed.Client that a steward needs beside the replica's.
+type Log interface {
+	Trim(ctx context.Context, through, placement tuple.Revision) error
+}
+
+// Config is what a steward is made from.
+type Config struct {
+	Replica  *replica.Replica
+	Endpoint *mesh.Endpoint
+	Log      Log
+	// Self is the node as configured. Its Cell may be placement.AnyCell.
+	Self placement.Member
+	// Load returns how busy the node is, for Status.
+	Load func() meter.Load
+	// Cold returns the slots that it has on disk and has yet to read into memory.
+	Cold func() ident.SlotSet
+	// DeadAfter and LogTail take their defaults when zero.
+	DeadAfter time.Duration
+	LogTail   time.Duration
+	Logger    *slog.Logger
+}
+
+// Steward is one node's part in looking after the cluster.
+type Steward struct {
+	config  Config
+	replica *replica.Replica
+	logger  *slog.Logger
+	tail    tail
+
+	mu sync.Mutex // guards deferredAt and remote
+	// deferredAt is when a steward ahead of this one last surveyed this node.
+	deferredAt time.Time
+	// remote is what reads in other regions need of this one's history.
+	remote replica.Retention
+
+	// The rest belongs to the loop that surveys.
+	surveyedAt  time.Time
+	silentSince map[string]time.Time
+	retention   replica.Retention
+}
+
+// New returns a steward that answers other nodes at once, and acts once it is Run.
+func New(config Config) *Steward {
+	config.DeadAfter, config.LogTail = cmp.Or(config.DeadAfter, DefaultDeadAfter), cmp.Or(config.LogTail, DefaultLogTail)
+	s := &Steward{
+		config: config, replica: config.Replica, deferredAt: time.Now(),
+		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+	}
+	s.replica.Observe(&s.tail)
+	mesh.Handle(config.Endpoint, reportMethod, s.report)
+	mesh.Handle(config.Endpoint, regionMethod, s.surveyForOthers)
+	mesh.Handle(config.Endpoint, statusMethod, func(ctx context.Context, _ struct{}) (*Status, error) { return s.Status(ctx) })
+	mesh.Handle(config.Endpoint, leaveMethod, s.leave)
+	return s
+}
+
+// Run works until the context ends, and then returns nil. Any other result is a reason for the node to
+// stop: ErrLeft, or why it cannot join.
+func (s *Steward) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loops.Go(func() { every(ctx, surveyInterval, s.tendRegion) })
+	loops.Go(func() { every(ctx, min(trimInterval, max(s.config.LogTail, surveyInterval)), s.tendLog) })
+	if err := s.stayEnrolled(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func every(ctx context.Context, interval time.Duration, do func(context.Context)) {
+	for pause.For(ctx, interval) {
+		do(ctx)
+	}
+}
+
+// onDuty returns the routes if this node should survey its region now, and nil otherwise. A node that is
+// cut off from the log never should: it is more likely the one at fault.
+func (s *Steward) onDuty() *replica.Routes {
+	if !s.replica.Fresh() {
+		return nil
+	}
+	routes := s.replica.Routes()
+	rank := rankOf(routes, routes.Self.Name)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if rank == 0 || rank > 0 && time.Since(s.deferredAt) > patience+time.Duration(rank)*patienceStep {
+		return routes
+	}
+	return nil
+}
+
+// rankOf returns a node's place in its region's line of stewards, or -1.
+func rankOf(routes *replica.Routes, name string) int {
+	return slices.IndexFunc(routes.Region(), func(m *placement.Member) bool { return m.Name == name })
+}
+
+// tendRegion surveys the region, and changes the placement if moves are complete or nodes are dead.
+func (s *Steward) tendRegion(ctx context.Context) {
+	routes := s.onDuty()
+	if routes == nil {
+		return
+	}
+	s.mu.Lock()
+	advice := &advice{From: routes.Self.Name, Retention: s.retention.Merge(s.remote)}
+	s.mu.Unlock()
+	survey := s.survey(ctx, routes, advice)
+	s.retention = survey.retention()
+
+	var next *placement.Placement
+	var err error
+	if dead, cells := survey.replaceable(s.longSilent(survey)), survey.settled(); len(cells) > 0 {
+		s.logger.Info("slot moves are complete", "cells", len(cells))
+		next, err = routes.Placement.Settle(cells...)
+	} else if len(dead) > 0 {
+		s.logger.Warn("nodes have stayed silent, so their slots will be copied again", "nodes", dead, "after", s.config.DeadAfter)
+		next, err = routes.Placement.Fail(dead...)
+	} else {
+		return
+	}
+	if err == nil {
+		err = s.propose(ctx, routes, next)
+	}
+	if err != nil {
+		s.logger.Info("the placement was not changed; the next survey will try again", "error", err)
+	}
+}
+
+// longSilent returns the nodes that have missed every one of an unbroken run of surveys for DeadAfter.
+func (s *Steward) longSilent(survey *survey) map[string]bool {
+	previous := s.silentSince
+	if time.Since(s.surveyedAt) > patience {
+		previous = nil
+	}
+	s.surveyedAt, s.silentSince = time.Now(), map[string]time.Time{}
+	dead := map[string]bool{}
+	for _, m := range survey.region.Members {
+		if survey.reports[m.Name] == nil {
+			s.silentSince[m.Name] = cmp.Or(previous[m.Name], s.surveyedAt)
+			dead[m.Name] = time.Since(s.silentSince[m.Name]) >= s.config.DeadAfter
+		}
+	}
+	return dead
+}

@@ -1,0 +1,220 @@
+package steward
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	reportMethod  = "steward.report"
+	reportTimeout = 1500 * time.Millisecond
+	// A survey asks surveyWave nodes at a time, so that it never takes the processor from checks for long.
+	// In a very large region the waves are larger, so that all start within surveySpread.
+	surveyWave   = 8
+	waveGap      = 10 * time.Millisecond
+	surveySpread = 400 * time.Millisecond
+)
+
+// advice is what a region's steward tells each node as it asks for a report.
+type advice struct {
+	From      string
+	Retention replica.Retention
+}
+
+// report is one node's state.
+type report struct {
+	Name      string
+	Addr      string
+	Fresh     bool
+	Head      tuple.Revision
+	HeadTime  tuple.Time
+	Placement tuple.Revision
+	// Served slots are whole on disk up to Durable, and survive a power cut.
+	Served  ident.SlotSet
+	Durable tuple.Revision
+	// Cold holds those of them that the node has yet to read into memory.
+	Cold      ident.SlotSet
+	Usage     store.Usage
+	Load      meter.Load
+	Retention replica.Retention
+}
+
+func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
+	// In this order, because a slot that is served later was not withdrawn before that revision.
+	durable := s.replica.Store().Durable()
+	routes := s.replica.Routes()
+	if advice != nil {
+		s.replica.Retain(advice.Retention)
+		if rank := rankOf(routes, advice.From); rank >= 0 && rank < rankOf(routes, routes.Self.Name) {
+			s.mu.Lock()
+			s.deferredAt = time.Now()
+			s.mu.Unlock()
+		}
+	}
+	usage, err := s.replica.Store().Usage()
+	fresh, head := s.replica.Fresh(), s.replica.Head()
+	return &report{
+		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
+		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
+		Cold: s.config.Cold(),
+	}, err
+}
+
+// ask returns a member's report, or nil if it gives none in time.
+func (s *Steward) ask(ctx context.Context, m *placement.Member, a *advice) *report {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var r *report
+	var err error
+	if m == s.replica.Routes().Self {
+		r, err = s.report(ctx, a)
+	} else {
+		r, err = mesh.Call[*advice, *report](ctx, s.config.Endpoint, m.Addr, reportMethod, a)
+	}
+	if err != nil || r == nil || r.Name != m.Name {
+		return nil
+	}
+	return r
+}
+
+// survey is what the nodes of one region reported at about one moment. Its methods only compute.
+type survey struct {
+	region    *placement.Region
+	placement tuple.Revision
+	reports   map[string]*report
+}
+
+func (s *Steward) survey(ctx context.Context, routes *replica.Routes, a *advice) *survey {
+	result := &survey{region: routes.Placement.Region(routes.Self.Region), placement: routes.Revision, reports: map[string]*report{}}
+	reports := make([]*report, len(result.region.Members))
+	var asking sync.WaitGroup
+	wave := max(surveyWave, 1+len(reports)/int(surveySpread/waveGap))
+	for i, m := range result.region.Members {
+		if i > 0 && i%wave == 0 {
+			pause.For(ctx, waveGap)
+		}
+		asking.Go(func() { reports[i] = s.ask(ctx, m, a) })
+	}
+	asking.Wait()
+	for i, m := range result.region.Members {
+		if reports[i] != nil {
+			result.reports[m.Name] = reports[i]
+		}
+	}
+	return result
+}
+
+func (s *survey) retention() (all replica.Retention) {
+	for _, r := range s.reports {
+		all = all.Merge(r.Retention)
+	}
+	return all
+}
+
+// durableAt returns the revision up to which a member has a slot safely on disk, or zero. A report made under
+// another placement counts for nothing, since the node may be about to drop the slot.
+func (s *survey) durableAt(m *placement.Member, slot ident.Slot) tuple.Revision {
+	if m == nil {
+		return 0
+	}
+	if r := s.reports[m.Name]; r != nil && r.Placement == s.placement && r.Served.Has(slot) {
+		return r.Durable
+	}
+	return 0
+}
+
+// durable returns the revision up to which the region holds every slot, and will whatever moves complete.
+func (s *survey) durable() tuple.Revision {
+	var best [ident.Slots]tuple.Revision
+	for _, cell := range s.region.Cells {
+		current, target := cell.Current(), cell.Target()
+		for slot := range ident.Slot(ident.Slots) {
+			revision := s.durableAt(current.Owner(slot), slot)
+			if heir := target.Owner(slot); heir != current.Owner(slot) {
+				// The heir takes over only once it is durable at the placement's revision.
+				promised := s.placement
+				if heir != nil && s.reports[heir.Name] != nil {
+					promised = max(promised, s.reports[heir.Name].Durable)
+				}
+				revision = min(revision, promised)
+			}
+			best[slot] = max(best[slot], revision)
+		}
+	}
+	return slices.Min(best[:])
+}
+
+// holds reports whether the table's owners have all of their slots on disk.
+func (s *survey) holds(table *placement.Table) bool {
+	for slot := range ident.Slot(ident.Slots) {
+		if s.durableAt(table.Owner(slot), slot) < s.placement {
+			return false
+		}
+	}
+	return true
+}
+
+// warm reports whether the table's owners have all of their slots in memory.
+func (s *survey) warm(table *placement.Table) bool {
+	return len(table.Members()) > 0 && !slices.ContainsFunc(table.Members(), func(m *placement.Member) bool {
+		r := s.reports[m.Name]
+		return r == nil || !table.Slots(m).Minus(r.Served.Minus(r.Cold)).Empty()
+	})
+}
+
+// mayTakeOver reports whether a table should become current. Cold owners could not keep up with a heavy load, so
+// they wait until they are warm, unless no cell is: then checks would gain nothing, and imports could delay it for ever.
+func (s *survey) mayTakeOver(table *placement.Table) bool {
+	isWarm := func(c *placement.Cell) bool { return s.warm(c.Current()) }
+	return s.holds(table) && (s.warm(table) || !slices.ContainsFunc(s.region.Cells, isWarm))
+}
+
+// settled returns the cells whose moves are complete. A cell that is leaving whole may go once another is whole.
+func (s *survey) settled() []*placement.Cell {
+	anotherIsWhole := func() bool {
+		return slices.ContainsFunc(s.region.Cells, func(c *placement.Cell) bool { return !c.Moving() && s.holds(c.Current()) })
+	}
+	var cells []*placement.Cell
+	for _, cell := range s.region.Cells {
+		if cell.Moving() && (s.mayTakeOver(cell.Target()) || len(cell.Target().Members()) == 0 && anotherIsWhole()) {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// replaceable returns those of the dead nodes whose cells can take their slots. A cell that has lost more than
+// half of its nodes, or whose disks are too full, cannot: the load would bring down the rest.
+func (s *survey) replaceable(dead map[string]bool) []string {
+	var names []string
+	for _, cell := range s.region.Cells {
+		var lost []string
+		var survivors []*report
+		for _, m := range cell.Target().Members() {
+			if dead[m.Name] {
+				lost = append(lost, m.Name)
+			} else if r := s.reports[m.Name]; r != nil && r.Fresh {
+				survivors = append(survivors, r)
+			}
+		}
+		cramped := func(r *report) bool {
+			gain := r.Usage.StoreBytes * uint64(len(lost)) / uint64(len(survivors))
+			return r.Usage.TotalBytes != 0 && r.Usage.FreeBytes < 2*gain
+		}
+		if 2*len(survivors) >= len(cell.Members) && !slices.ContainsFunc(survivors, cramped) {
+			names = append(names, lost...)
+		}
+	}
+	return names
+}

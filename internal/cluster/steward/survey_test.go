@@ -1,0 +1,45 @@
+package steward
+
+import (
+	"slices"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/placement"
+)
+
+func TestSlotsMoveToWarmOwners(t *testing.T) {
+	p, err := placement.New([]placement.Member{
+		{Name: "old", Region: "east"},
+		{Name: "new", Region: "east", State: placement.Joining},
+		{Name: "other", Region: "east", Cell: 1},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, c := range map[string]struct {
+		cold, silent []string
+		settles      bool
+	}{
+		"all are warm":                 {settles: true},
+		"the heir is cold":             {cold: []string{"new"}},
+		"only its own cell is warm":    {cold: []string{"new"}, silent: []string{"other"}},
+		"only another cell is warm":    {cold: []string{"new", "old"}},
+		"an import has left all cold":  {cold: []string{"new", "old", "other"}, settles: true},
+		"the only warm cell is silent": {cold: []string{"new", "old"}, silent: []string{"other"}, settles: true},
+		"the heir is silent":           {cold: []string{"old", "other"}, silent: []string{"new"}},
+	} {
+		s := &survey{region: p.Region("east"), placement: 1, reports: map[string]*report{}}
+		for _, m := range p.Members() {
+			r := &report{Placement: 1, Durable: 1, Served: p.Slots(m.Name)}
+			if slices.Contains(c.cold, m.Name) {
+				r.Cold = r.Served
+			}
+			if !slices.Contains(c.silent, m.Name) {
+				s.reports[m.Name] = r
+			}
+		}
+		if settles := len(s.settled()) > 0; settles != c.settles {
+			t.Errorf("%s: the move is complete: %v, want %v", name, settles, c.settles)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package steward
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// trimInterval also paces word of other regions' reads, so it is well below the replica's notice.
+	trimInterval = 20 * time.Second
+	// maxTailChanges shortens the tail under heavy writes. A change takes about 100 bytes of a voter's disk.
+	maxTailChanges = 20_000_000
+)
+
+// tendLog trims the log behind the tail, as far as a majority of regions could do without it.
+func (s *Steward) tendLog(ctx context.Context) {
+	head := s.replica.Head()
+	overflow := s.tail.mark(head.Revision, s.config.LogTail)
+	routes := s.onDuty()
+	if routes == nil {
+		return
+	}
+	status, err := s.Status(ctx)
+	if err != nil {
+		return
+	}
+	var remote replica.Retention
+	for _, region := range status.Regions {
+		if region.Name != routes.Self.Region {
+			remote = remote.Merge(replica.Retention{Pinned: region.Retention.Pinned})
+		}
+	}
+	s.mu.Lock()
+	s.remote = remote
+	s.mu.Unlock()
+
+	aged, err := s.replica.Store().RevisionAt(head.Time - tuple.Time(s.config.LogTail.Microseconds()))
+	through := min(max(aged, overflow), status.durableInMajority())
+	if err != nil || through <= s.tail.trimmed {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	if err := s.config.Log.Trim(ctx, through, status.Placement); err != nil {
+		s.logger.Debug("the log was not trimmed", "error", err)
+		return
+	}
+	s.tail.trimmed = through
+}
+
+// tail measures how much the log has grown. All but changes belongs to the loop that trims.
+type tail struct {
+	changes atomic.Int64
+	marks   []mark
+	trimmed tuple.Revision
+}
+
+type mark struct {
+	at       time.Time
+	revision tuple.Revision
+	changes  int64
+}
+
+// Apply counts each record and each update as one change.
+func (t *tail) Apply(records []change.Record, _ *replica.Snapshot) {
+	n := len(records)
+	for i := range records {
+		n += len(records[i].Updates)
+	}
+	t.changes.Add(int64(n))
+}
+
+// Reset needs to do nothing: what was missed makes the tail longer, until it ages out.
+func (*tail) Reset(*replica.Snapshot) {}
+
+// mark notes the head, and returns the last revision that has since fallen out of the tail by size, if any.
+func (t *tail) mark(head tuple.Revision, keep time.Duration) (overflow tuple.Revision) {
+	now := mark{at: time.Now(), revision: head, changes: t.changes.Load()}
+	for t.marks = append(t.marks, now); ; t.marks = t.marks[1:] {
+		if oldest := t.marks[0]; now.changes-oldest.changes > maxTailChanges {
+			overflow = oldest.revision
+		} else if now.at.Sub(oldest.at) <= keep {
+			return overflow
+		}
+	}
+}

@@ -1,0 +1,188 @@
+// Package bench loads, drives and verifies a workload on any authzed.api.v1 server. It keeps what the
+// server holds in a state directory, so that one load serves any number of verified runs.
+//
+// The packages below it, each of which imports only those before it: workload computes data and
+// traffic; history is the record of a run; verify checks records; report counts latencies; target is the
+// server; lean is a cheap gRPC client; driver sends the traffic.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+
+	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/verify"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+)
+
+// Session is one data set on one target.
+type Session struct {
+	World *workload.World
+	// Target may be nil for Merge.
+	Target *target.Target
+	// Progress gets notes and, if Bars is set, progress bars.
+	Progress io.Writer
+	Bars     bool
+
+	dir   string
+	state *history.State
+}
+
+// Open returns a session with the state kept in dir, or with none if dir is empty.
+func Open(dir string, spec workload.Spec, t *target.Target, progress io.Writer) (*Session, error) {
+	world, err := workload.New(spec)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{World: world, Target: t, Progress: progress, dir: dir, state: &history.State{Spec: spec}}
+	if dir == "" {
+		return s, nil
+	}
+	state, err := history.ReadState(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case state.Spec != spec:
+		return nil, fmt.Errorf("%s is the state of the data set %+v, not %+v; use another state directory", dir, state.Spec, spec)
+	default:
+		s.state = state
+	}
+	return s, nil
+}
+
+func (s *Session) save() error {
+	if s.dir == "" {
+		return nil
+	}
+	return s.state.Save(s.dir)
+}
+
+// Load loads this machine's part of the base data and of the scenarios' data, unless it is loaded already.
+func (s *Session) Load(ctx context.Context, scenarios []string, part target.Part, streams int) error {
+	if err := s.World.CheckScenarios(scenarios); err != nil {
+		return err
+	}
+	if streams < 1 {
+		return errors.New("a load needs at least one stream")
+	}
+	if len(s.state.Loaded) > 0 {
+		if _, err := s.Target.Head(ctx, s.Target.Nodes...); err != nil {
+			return fmt.Errorf("%s says that the data is loaded; remove it if this is a new server: %w", s.dir, err)
+		}
+	} else if err := s.Target.WriteSchema(ctx, s.World); err != nil {
+		return fmt.Errorf("write the schema: %w", err)
+	}
+	for _, scenario := range append([]string{""}, scenarios...) {
+		if slices.Contains(s.state.Loaded, scenario) || s.World.Estimate(scenario) == 0 {
+			continue
+		}
+		if err := s.load(ctx, target.Load{World: s.World, Scenario: scenario, Part: part, Streams: streams, Resume: s.state.Loading}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Session) load(ctx context.Context, l target.Load) error {
+	name := l.Scenario
+	if name == "" {
+		name = s.World.Spec().Workload
+	}
+	s.state.Loading = true
+	if err := s.save(); err != nil {
+		return err
+	}
+	bar := progressbar.NewOptions64(s.World.Estimate(l.Scenario)/int64(l.Part.Of), progressbar.OptionSetWriter(s.Progress),
+		progressbar.OptionSetDescription("loading "+name), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetVisibility(s.Bars))
+	var sent atomic.Int64
+	l.Progress = func(tuples int) {
+		// The size is an estimate, and the bar must not fill before the end. A bar that cannot be drawn stops nothing.
+		_ = bar.Set64(min(sent.Add(int64(tuples)), bar.GetMax64()-1))
+	}
+	began := time.Now()
+	err := s.Target.Import(ctx, l)
+	_ = bar.Finish()
+	if errors.Is(err, target.ErrLoadedBefore) {
+		s.state.Loading = false
+		err = errors.Join(err, s.save())
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", name, err)
+	}
+	took := time.Since(began)
+	fmt.Fprintf(s.Progress, "loaded %s: %d tuples in %s (%.0f a second)\n", name, sent.Load(), took.Round(100*time.Millisecond), float64(sent.Load())/took.Seconds())
+	s.state.Loaded, s.state.Loading = append(s.state.Loaded, l.Scenario), false
+	return s.save()
+}
+
+// Run drives one run from this machine alone, and verifies it unless its sample is zero.
+// A broken promise is in the report, not the error.
+func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report, error) {
+	if err := config.Check(); err != nil {
+		return nil, err
+	}
+	head, err := s.Target.Head(ctx, s.Target.Nodes...)
+	if err != nil {
+		return nil, err
+	}
+	if config.Sample > 0 {
+		if err := s.catchUp(ctx, head); err != nil {
+			return nil, err
+		}
+	}
+	if !s.state.Behind {
+		// Until the run is verified, the state lacks its writes.
+		s.state.At, s.state.Behind = head, true
+	}
+	if err := s.save(); err != nil {
+		return nil, err
+	}
+	result, err := driver.Run(ctx, s.World, s.Target, config)
+	if err != nil {
+		return nil, err
+	}
+	if config.Sample == 0 {
+		return report.New(result.Measurement, nil), nil
+	}
+	return s.verified(result.Measurement, result.Record)
+}
+
+// catchUp reads through Watch any writes that the state lacks.
+func (s *Session) catchUp(ctx context.Context, through history.Snapshot) error {
+	switch {
+	case through.Revision < s.state.At.Revision:
+		return fmt.Errorf("the server is at revision %d, and %s is at %d: it is another server's state, or writes were lost", through.Revision, s.dir, s.state.At.Revision)
+	case !s.state.Behind:
+		return nil
+	case through.Revision == 0:
+		return errors.New("an earlier run was interrupted or not verified, and this server's tokens cannot order its writes; load the data again")
+	}
+	var changes []history.Change
+	err := s.Target.Changes(ctx, s.World, s.state.At, through, func(c history.Change) { changes = append(changes, c) })
+	if err != nil {
+		return fmt.Errorf("read the writes that earlier runs left unverified: %w", err)
+	}
+	verify.Adopt(s.World, s.state, changes, through)
+	return nil
+}
+
+func (s *Session) verified(m *report.Measurement, records ...*history.Record) (*report.Report, error) {
+	verification, err := verify.Run(s.World, s.state, records...)
+	if err != nil {
+		return nil, err
+	}
+	return report.New(m, verification), s.save()
+}

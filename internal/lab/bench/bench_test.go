@@ -1,0 +1,276 @@
+package bench_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/bench"
+	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/verify"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+// fixture is a loaded node, reached through a client that may be made to lie.
+type fixture struct {
+	*bench.Session
+	t   *testing.T
+	dir string
+	// lie, if set, stands between the generator and the node.
+	lie  atomic.Pointer[func(request, reply any, call func() error) error]
+	runs uint64
+}
+
+func start(t *testing.T, name string, scenarios ...string) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, dir: t.TempDir()}
+	cluster := testcluster.Start(t, testcluster.Options{Loopback: true})
+	intercept := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		call := func() error { return invoke(ctx, method, request, reply, conn, options...) }
+		if lie := f.lie.Load(); lie != nil {
+			return (*lie)(request, reply, call)
+		}
+		return call()
+	}
+	server, err := target.Open([]*target.Node{{Name: "node", Region: "here", Addr: cluster.Nodes[0].API, Options: []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(testcluster.Key)), grpc.WithUnaryInterceptor(intercept),
+	}}}, testcluster.Key)
+	f.must(err)
+	t.Cleanup(server.Close)
+	f.Session, err = bench.Open(f.dir, workload.Spec{Workload: name, Seed: 3, Tuples: 10_000}, server, io.Discard)
+	f.must(err)
+	f.must(f.Load(t.Context(), scenarios, target.Part{Of: 1}, 2))
+	return f
+}
+
+func (f *fixture) must(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) config(client string) driver.Config {
+	f.runs++
+	return driver.Config{
+		Settings: report.Settings{Client: client, Connections: 2, Rate: 80, WriteRate: 40, Seconds: 1, Generators: 1},
+		Timeout:  time.Minute, Sample: 10_000, TrafficSeed: f.runs,
+	}
+}
+
+// clean makes a run that must answer and verify everything.
+func (f *fixture) clean(config driver.Config) *report.Report {
+	f.t.Helper()
+	r, err := f.Run(f.t.Context(), config)
+	f.must(err)
+	f.must(r.Verification.Err())
+	answered := int(r.Checks.Answered + r.FullyConsistent.Answered)
+	if answered == 0 || r.Checks.Failed > 0 || r.Verification.Compared() != answered || r.Verification.Reads == 0 {
+		f.t.Fatalf("%d checks were answered, and the verification is %+v; failures: %v", answered, r.Verification, r.Failures)
+	}
+	return r
+}
+
+func TestEveryWorkloadIsVerifiedThroughEveryClient(t *testing.T) {
+	for _, name := range workload.Names() {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, name)
+			for _, client := range driver.Clients() {
+				config := f.config(client)
+				config.Consistent = 0.1
+				f.clean(config)
+			}
+		})
+	}
+}
+
+func TestScenariosAndBulkCallsAreVerified(t *testing.T) {
+	scenarios := []string{workload.HugeGroup, workload.HotFolder, workload.Deep, workload.NewEnemy}
+	f := start(t, "quillhouse", scenarios...)
+	for _, client := range []string{driver.Lean, driver.Standard} {
+		config := f.config(client)
+		config.Scenarios, config.Bulk, config.Rate = scenarios, 10, 150
+		f.clean(config)
+	}
+}
+
+func TestPlantedFaultsFailTheVerifier(t *testing.T) {
+	type lie = func(request, reply any, call func() error) error
+	// once applies a lie to the first call that it fits.
+	once := func(fits func(request any) bool, l lie) lie {
+		var told atomic.Bool
+		return func(request, reply any, call func() error) error {
+			if fits(request) && !told.Swap(true) {
+				return l(request, reply, call)
+			}
+			return call()
+		}
+	}
+	hasToken := func(request any) bool {
+		check, ok := request.(*v1.CheckPermissionRequest)
+		return ok && check.GetConsistency().GetAtLeastAsFresh() != nil
+	}
+	updates := func(request any) []*v1.RelationshipUpdate {
+		write, _ := request.(*v1.WriteRelationshipsRequest)
+		return write.GetUpdates()
+	}
+	severalUpdates := func(request any) bool { return len(updates(request)) > 1 }
+	for want, plant := range map[verify.Violation]func(before *v1.ZedToken) lie{
+		verify.WrongAnswer: func(*v1.ZedToken) lie {
+			return once(hasToken, func(_, reply any, call func() error) error {
+				err := call()
+				reply.(*v1.CheckPermissionResponse).Permissionship ^= 3 // Swaps allowed and denied.
+				return err
+			})
+		},
+		verify.StaleSnapshot: func(before *v1.ZedToken) lie {
+			return once(hasToken, func(request, _ any, call func() error) error {
+				request.(*v1.CheckPermissionRequest).Consistency = wire.Exactly(before)
+				return call()
+			})
+		},
+		verify.LostWrite: func(*v1.ZedToken) lie {
+			return once(severalUpdates, func(request, _ any, call func() error) error {
+				for _, u := range updates(request) {
+					u.Relationship.Resource.ObjectId += "-elsewhere"
+				}
+				return call()
+			})
+		},
+		verify.BadWrite: func(*v1.ZedToken) lie {
+			return once(severalUpdates, func(request, _ any, call func() error) error {
+				request.(*v1.WriteRelationshipsRequest).Updates = updates(request)[1:]
+				return cmp.Or(call(), status.Error(codes.Unavailable, "half was applied"))
+			})
+		},
+	} {
+		t.Run(string(want), func(t *testing.T) {
+			f := start(t, "quillhouse")
+			before, err := f.Target.Head(t.Context(), f.Target.Nodes...)
+			f.must(err)
+			f.clean(f.config(driver.Standard))
+			f.lie.Store(new(plant(&v1.ZedToken{Token: before.Token})))
+			r, err := f.Run(t.Context(), f.config(driver.Standard))
+			f.must(err)
+			if r.Verification.Err() == nil || r.Verification.Violations[want] == 0 {
+				t.Fatalf("the verification is %+v", r.Verification)
+			}
+		})
+	}
+}
+
+func TestWritesOfUnknownOutcomeArePlaced(t *testing.T) {
+	f := start(t, "quillhouse")
+	var writes, applied atomic.Int64
+	f.lie.Store(new(func(request, _ any, call func() error) error {
+		if _, write := request.(*v1.WriteRelationshipsRequest); !write {
+			return call()
+		}
+		switch writes.Add(1) % 3 {
+		case 0:
+			return call()
+		case 1:
+			if call() == nil {
+				applied.Add(1)
+			}
+		}
+		return status.Error(codes.Unavailable, "the outcome is unknown")
+	}))
+	if v := f.clean(f.config(driver.Lean)).Verification; v.Placed == 0 || v.Placed != int(applied.Load()) || v.Unacknowledged <= v.Placed {
+		t.Fatalf("%d unacknowledged writes were applied, and the verification is %+v", applied.Load(), v)
+	}
+}
+
+func TestARunAfterAnUnverifiedOneCatchesUp(t *testing.T) {
+	f := start(t, "quillhouse")
+	unverified := f.config(driver.Lean)
+	unverified.Sample, unverified.WriteRate = 0, 150
+	_, err := f.Run(t.Context(), unverified)
+	f.must(err)
+	f.Session, err = bench.Open(f.dir, f.World.Spec(), f.Target, io.Discard)
+	f.must(err)
+	f.must(f.Load(t.Context(), []string{workload.HugeGroup}, target.Part{Of: 1}, 2))
+	f.clean(f.config(driver.Lean))
+}
+
+// runParts runs two generators at once, and returns their records.
+func (f *fixture) runParts(t *testing.T, verified bool) (paths []string) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for part := range 2 {
+		config, path := f.config(driver.Lean), filepath.Join(f.dir, fmt.Sprint(part))
+		if config.Generators, config.Part, paths = 2, part, append(paths, path); !verified {
+			config.Sample = 0
+		}
+		running.Go(func() {
+			result, err := driver.Run(t.Context(), f.World, f.Target, config)
+			if err == nil {
+				err = result.Save(path)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return paths
+}
+
+func TestMergeCatchesUpWithAnUnverifiedFirstRun(t *testing.T) {
+	f, state := start(t, "quillhouse"), t.TempDir()
+	_, err := bench.Merge(t.Context(), state, nil, f.runParts(t, false))
+	f.must(err)
+	r, err := bench.Merge(t.Context(), state, f.Target, f.runParts(t, true))
+	f.must(err)
+	f.must(r.Verification.Err())
+	if r.Verification.Compared() == 0 {
+		t.Fatalf("nothing was compared: %+v", r.Verification)
+	}
+}
+
+func TestSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
+	f := start(t, "quillhouse")
+	paths := f.runParts(t, true)
+	if _, err := bench.Merge(t.Context(), f.dir, nil, paths[:1]); err == nil || !strings.Contains(err.Error(), "2 generators") {
+		t.Fatalf("merging one part of two: %v", err)
+	}
+	r, err := bench.Merge(t.Context(), f.dir, nil, paths)
+	f.must(err)
+	f.must(r.Verification.Err())
+	if r.Checks.Answered == 0 || r.Verification.Compared() != int(r.Checks.Answered) {
+		t.Fatalf("%d checks were answered, and the verification is %+v", r.Checks.Answered, r.Verification)
+	}
+	f.Session, err = bench.Open(f.dir, f.World.Spec(), f.Target, io.Discard)
+	f.must(err)
+	f.clean(f.config(driver.Lean))
+}
+
+func TestLoadingRefusesAServerThatIsInUse(t *testing.T) {
+	f := start(t, "quillhouse")
+	for want, spec := range map[string]workload.Spec{
+		"already has this data set": f.World.Spec(),
+		"already has a schema":      {Workload: "roles", Tuples: 10_000},
+	} {
+		other, err := bench.Open(t.TempDir(), spec, f.Target, io.Discard)
+		f.must(err)
+		if err := other.Load(t.Context(), nil, target.Part{Of: 1}, 1); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package driver
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	freshFor = time.Second
+	// An old token is one of the oldTokens newest that are past history.MaxStaleness.
+	oldTokens = 1 << 16
+	keptAcks  = 1 << 19
+)
+
+// ack is an acknowledged write. It is immutable.
+type ack struct {
+	history.Snapshot
+	at    time.Duration
+	probe workload.Query
+	// newest is the highest revision acknowledged so far.
+	newest tuple.Revision
+}
+
+// acks holds the latest acknowledgements in order, for senders to read without a lock.
+// Number zero is the snapshot that the run started from, which has no probe.
+type acks struct {
+	ring [keptAcks]atomic.Pointer[ack]
+	last atomic.Uint64
+}
+
+func newAcks(start history.Snapshot) *acks {
+	a := &acks{}
+	a.ring[0].Store(&ack{Snapshot: start, newest: start.Revision})
+	return a
+}
+
+func (a *acks) get(n uint64) *ack { return a.ring[n%keptAcks].Load() }
+
+// add must not be called concurrently.
+func (a *acks) add(next *ack) {
+	last := a.last.Load()
+	next.newest = max(next.Revision, a.get(last).newest)
+	a.ring[(last+1)%keptAcks].Store(next)
+	a.last.Store(last + 1)
+}
+
+// window is one sender's place in the acks: up to old they are old, and after stale they are fresh.
+type window struct {
+	*acks
+	old, stale, end uint64
+}
+
+func (w *window) advance(now time.Duration) {
+	w.end = w.last.Load()
+	for w.stale < w.end && w.get(w.stale+1).at < now-freshFor {
+		w.stale++
+	}
+	for w.old < w.stale && w.get(w.old+1).at < now-history.MaxStaleness {
+		w.old++
+	}
+}
+
+// fresh returns a write acknowledged in the last second, or else the latest. It is nil before the first.
+func (w *window) fresh(random *rand.Rand) *ack {
+	if w.end == 0 {
+		return nil
+	}
+	return w.get(w.end - random.Uint64N(max(1, w.end-w.stale)))
+}
+
+func (w *window) oldToken(random *rand.Rand) *ack {
+	return w.get(w.old - random.Uint64N(min(oldTokens, w.old+1)))
+}

@@ -1,0 +1,87 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// readsPerSample is the number of written tuples read back for each answer in the sample.
+	readsPerSample = 0.1
+	// settleFor lets writes that were given up on commit, if they are going to.
+	settleFor = 3 * time.Second
+)
+
+// audit completes the record: it finds which failed writes were applied, and reads written tuples back.
+func (r *run) audit(ctx context.Context) (err error) {
+	record := r.record
+	if err := ctx.Err(); err != nil || r.Sample == 0 {
+		return err
+	}
+	slices.SortFunc(record.Writes, func(a, b history.Write) int { return cmp.Compare(a.Sent, b.Sent) })
+	doubtful, acknowledged := map[workload.Tuple]bool{}, map[tuple.Revision]bool{}
+	for _, w := range record.Writes {
+		if acknowledged[w.Revision] = true; w.Revision == 0 {
+			for _, u := range r.traffic.Write(w.Edit).Updates {
+				doubtful[u.Tuple] = true
+			}
+		}
+	}
+	if len(doubtful) > 0 {
+		r.sleepUntil(ctx, r.now()+settleFor)
+	}
+	if record.End, err = r.target.Head(ctx, r.askable(r.target.Nodes)...); err != nil {
+		return fmt.Errorf("read the final snapshot: %w", err)
+	}
+	if len(doubtful) > 0 && !record.Opaque {
+		err := r.Changes(ctx, r.traffic.World, *r.doubtAfter, record.End, func(c history.Change) {
+			if !acknowledged[c.Revision] && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
+				record.Seen = append(record.Seen, c)
+			}
+		})
+		if record.Watched = err == nil; err != nil {
+			record.Seen = nil
+			slog.Warn("failed writes cannot be placed, so answers that depend on them stay undecided", "error", err)
+		}
+	}
+	return r.readBack(ctx)
+}
+
+func (r *run) readBack(ctx context.Context) error {
+	record, chosen := r.record, map[workload.Tuple]bool{}
+	for _, i := range r.random(auditStream).Perm(len(record.Writes)) {
+		if float64(len(chosen)*r.Generators) >= readsPerSample*float64(r.Sample) {
+			break
+		}
+		for _, u := range r.traffic.Write(record.Writes[i].Edit).Updates {
+			if !chosen[u.Tuple] {
+				chosen[u.Tuple] = true
+				record.Reads = append(record.Reads, history.Read{Tuple: u.Tuple})
+			}
+		}
+	}
+	nodes := r.askable(r.checked)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for i := range record.Reads {
+		group.Go(func() (err error) {
+			read := &record.Reads[i]
+			read.Present, err = r.target.Exists(ctx, nodes, r.traffic.Spell(read.Tuple).Key, record.End)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("read written tuples back: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	// checksPerSender is the rate that one sender has time for, with room to spare.
+	checksPerSender  = 150_000
+	maxStreamClients = 16
+	redialPause      = 200 * time.Millisecond
+	dialTimeout      = 10 * time.Second
+)
+
+// line is a place for one connection to one node.
+type line struct {
+	endpoint
+	// channel is nil while the node is down. If dialing is set, the next one will arrive on dialed.
+	channel channel
+	dialing bool
+	dialed  chan channel
+	// unsent and blocked say whether the line is in its sender's lists, and started holds the calls since its last flush.
+	unsent, blocked bool
+	started         []report.Call
+}
+
+func (l *line) usable() bool { return l.channel != nil && l.channel.Usable() }
+
+// unblock sends what it can, and reports whether that was all.
+func (l *line) unblock() bool {
+	l.blocked = l.channel != nil && l.channel.Flush()
+	return !l.blocked
+}
+
+// open reports whether the line should get its share of calls.
+func (l *line) open(now time.Duration) bool { return l.usable() && l.health.admits(now) }
+
+// senders returns how many goroutines the generator's rate calls for.
+func (c *Config) senders() int { return 1 + int(c.Rate/float64(c.Generators)/checksPerSender) }
+
+// UsualConnections returns four, as the benchmark's rules ask, or for Stream one for each sender: an
+// application shares one such client, and each further one makes all batches smaller.
+func (c *Config) UsualConnections() int {
+	if c.Client == Stream {
+		return min(c.senders(), maxStreamClients)
+	}
+	return 4
+}
+
+// connect opens every connection, and deals them out to senders. With Failover, the checked nodes' lines
+// are followed by lines to the spare nodes, and a node that is down is dialed once it serves.
+func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, error) {
+	dialed := r.checked
+	if r.Client == Stream {
+		dialed = slices.CompactFunc(slices.Clone(dialed), func(a, b *target.Node) bool { return a.Region == b.Region })
+	}
+	home, checks := len(dialed)*r.Connections, r.Rate/float64(r.Generators)
+	count := min(home, r.senders(), max(1, runtime.GOMAXPROCS(0)/2))
+	if r.Failover && r.Client != Stream {
+		count = min(count, r.Connections) // Each sender has a line to each node.
+		dialed = slices.Concat(dialed, slices.DeleteFunc(slices.Clone(spares), func(n *target.Node) bool { return slices.Contains(r.checked, n) }))
+	}
+	senders := make([]*sender, count)
+	for i := range senders {
+		senders[i] = newSender(r, i, checks/float64(r.items*count))
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for i := range len(dialed) * r.Connections {
+		s, l := senders[i%count], &line{endpoint: r.endpoint(dialed[i/r.Connections]), dialed: make(chan channel, 1)}
+		if l.sender = s; r.Client == Stream {
+			l.health = nil // It has its own failover.
+		}
+		s.lines, s.byRegion[l.region] = append(s.lines, l), append(s.byRegion[l.region], l)
+		if i < home {
+			s.home, s.perSecond = s.lines, s.perSecond+checks/float64(r.items*home)
+		}
+		if r.Client != Stream && r.Bulk == 0 {
+			r.senderTo[l.node] = s
+		}
+		if !l.health.serves() {
+			continue
+		}
+		group.Go(func() (err error) {
+			if l.channel, err = s.dial(groupCtx, l); r.Failover {
+				return nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		for _, s := range senders {
+			s.close()
+		}
+		return nil, fmt.Errorf("connect: %w", err)
+	}
+	return senders, nil
+}
+
+func (s *sender) dial(ctx context.Context, l *line) (channel, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return clients()[s.Client](ctx, l.endpoint, s.capacity)
+}
+
+// tend ends overdue calls and replaces broken channels. It reports whether every call has ended.
+func (s *sender) tend(ctx context.Context) (idle bool) {
+	idle = true
+	for _, l := range s.lines {
+		switch {
+		case len(l.dialed) > 0:
+			l.channel, l.dialing = <-l.dialed, false
+		case l.channel == nil:
+			if !l.dialing && l.health.serves() {
+				l.dialing = true
+				s.dialing.Go(func() { s.redial(ctx, l) })
+			}
+		case l.channel.Usable():
+			l.channel.Flush()
+			idle = idle && l.channel.Idle()
+		default:
+			s.retired, l.channel = append(s.retired, l.channel), nil
+		}
+	}
+	s.retired = slices.DeleteFunc(s.retired, func(c channel) bool {
+		c.Flush()
+		finished := c.Idle()
+		if finished {
+			c.Close()
+		}
+		return finished
+	})
+	return idle && len(s.retired) == 0
+}
+
+func (s *sender) redial(ctx context.Context, l *line) {
+	for ctx.Err() == nil {
+		if c, err := s.dial(ctx, l); err == nil {
+			l.dialed <- c
+			return
+		}
+		pause.For(ctx, redialPause)
+	}
+}
+
+func (s *sender) close() {
+	s.dialing.Wait()
+	for _, l := range s.lines {
+		if len(l.dialed) > 0 {
+			l.channel = <-l.dialed
+		}
+		if l.channel != nil {
+			l.channel.Close()
+		}
+	}
+	for _, c := range s.retired {
+		c.Close()
+	}
+}

@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/bench/cpu"
+	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// awaitWarm waits, up to a bound, while any node that gets checks is still reading its data into memory.
+func (r *run) awaitWarm(ctx context.Context) {
+	const patience, pollEvery = 5 * time.Minute, 250 * time.Millisecond
+	began := time.Now()
+	for _, n := range r.checked {
+		for r.target.Metrics(ctx, n)["pemba_warming"] > 0 {
+			if time.Since(began) > patience {
+				slog.Warn("measuring although a node is still warming", "node", n.Name)
+				return
+			}
+			pause.For(ctx, pollEvery)
+		}
+	}
+}
+
+// observation is the state of the servers at one moment.
+type observation struct {
+	// times has the generator's CPU time after the servers'.
+	times   []time.Duration
+	metrics []target.Metrics
+}
+
+func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
+	var pids []int
+	for _, p := range r.Servers {
+		pids = append(pids, p.PID)
+	}
+	r.sleepUntil(ctx, at)
+	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(r.checked))}
+	var reading sync.WaitGroup
+	for i, n := range r.checked {
+		reading.Go(func() { o.metrics[i] = r.target.Metrics(ctx, n) })
+	}
+	reading.Wait()
+	return o
+}
+
+// observe returns what the servers did in the measured seconds, at their end.
+func (r *run) observe(ctx context.Context) (usage []report.Usage, nodes map[string]report.Node) {
+	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second), r.observeAt(ctx, r.length)
+	host, _ := os.Hostname() // A generator's name is only a label.
+	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
+		usage = append(usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: max(0, after.times[i]-before.times[i]).Seconds()})
+	}
+	nodes = map[string]report.Node{}
+	for i, m := range after.metrics {
+		if len(m) == 0 || len(before.metrics[i]) == 0 {
+			continue
+		}
+		node := report.Node{
+			Rounds:     map[string]float64{},
+			Owned:      m[`pemba_resident_relationships{kind="owned"}`],
+			OwnedBytes: m[`pemba_resident_bytes{kind="owned"}`],
+			Copies:     m[`pemba_resident_relationships{kind="copies"}`],
+		}
+		for name, n := range m {
+			if label, ok := strings.CutPrefix(name, `pemba_checks_total{rounds="`); ok {
+				node.Rounds[strings.TrimSuffix(label, `"}`)] = max(0, n-before.metrics[i][name])
+			}
+		}
+		nodes[r.checked[i].Name] = node
+	}
+	return usage, nodes
+}

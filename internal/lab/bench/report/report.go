@@ -1,0 +1,204 @@
+// Package report counts a run's latencies by second, region and class, adds up the counts of several
+// machines, and summarizes them as a table or as JSON. A call that failed is slower than any that did not.
+package report
+
+import (
+	"maps"
+	"slices"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/verify"
+)
+
+// Report summarizes a run.
+type Report struct {
+	Settings Settings `json:"settings"`
+	// Held says whether p99 met the Target overall and in every class, region, and class of a region.
+	Held bool `json:"held"`
+	// Checks covers every class but the fully consistent, which crosses regions.
+	Checks          Row     `json:"checks"`
+	Classes         []Row   `json:"classes"`
+	Regions         []Row   `json:"regions"`
+	RegionClasses   []Row   `json:"region_classes"`
+	FullyConsistent Row     `json:"fully_consistent"`
+	Writes          Row     `json:"writes"`
+	RegionWrites    []Row   `json:"region_writes"`
+	AllowedShare    float64 `json:"allowed_share"`
+	// Moved repeats, for each region, those of its checks that went to another.
+	Moved []Row `json:"moved"`
+	// Retried holds, for each region, the second tries of its failed checks, timed from when the first was due.
+	Retried []Row `json:"retried"`
+	// Lateness is the part of the latency that is the generator's own.
+	Lateness Row `json:"generator_lateness"`
+	CPU      CPU `json:"cpu"`
+	// Rounds is the share of checks that took each number of network rounds, if the nodes said.
+	Rounds       map[string]float64 `json:"share_by_rounds"`
+	Nodes        map[string]Node    `json:"nodes"`
+	Failures     map[string]uint64  `json:"failures"`
+	Verification *verify.Result     `json:"verification"`
+}
+
+// Latency summarizes some calls.
+type Latency struct {
+	Answered uint64 `json:"answered"`
+	Failed   uint64 `json:"failed"`
+	P50      Millis `json:"p50_ms"`
+	P99      Millis `json:"p99_ms"`
+	P999     Millis `json:"p999_ms"`
+}
+
+// Row summarizes the measured seconds of some calls.
+type Row struct {
+	Name string `json:"name"`
+	// Region is set if the calls are all one region's.
+	Region    string  `json:"region,omitempty"`
+	PerSecond float64 `json:"per_second"`
+	Latency
+	// WorstSecond is the highest p99 of any one second.
+	WorstSecond Millis `json:"worst_second_p99_ms"`
+	// SlowSeconds counts the seconds whose p99 missed the Target.
+	SlowSeconds int `json:"slow_seconds"`
+	// Series holds each second, the warm-up's first.
+	Series []Latency `json:"series,omitempty"`
+}
+
+// CPU summarizes the CPU time taken.
+type CPU struct {
+	ServerCores float64 `json:"server_cores"`
+	// NodeCores is the part of ServerCores that the nodes which got checks took.
+	NodeCores       float64 `json:"node_cores"`
+	GeneratorCores  float64 `json:"generator_cores"`
+	ChecksPerSecond float64 `json:"checks_per_server_cpu_second"`
+	// Busiest is the busiest node's CPU time over the median node's.
+	Busiest float64 `json:"busiest_node_over_median"`
+	Usage   []Usage `json:"usage"`
+}
+
+// New summarizes a measurement. The verification may be nil.
+func New(m *Measurement, verification *verify.Result) *Report {
+	r := &Report{Settings: m.Settings, Failures: m.Failures, Verification: verification}
+	regions := map[string]bool{}
+	var allowed uint64
+	for _, c := range m.Cells {
+		regions[c.Region] = true
+		if c.Second >= 0 && local(c.Series) {
+			allowed += c.Allowed
+		}
+	}
+	is := func(want Series) func(Series) bool { return func(s Series) bool { return s == want } }
+	add := func(rows *[]Row, row Row) {
+		if row.Answered+row.Failed > 0 {
+			*rows = append(*rows, row)
+		}
+	}
+	r.Checks = m.row("all checks", "", local)
+	r.FullyConsistent = m.row(history.FullyConsistent.String(), "", is(Series(history.FullyConsistent)))
+	r.Writes = m.row("writes", "", is(Writes))
+	r.Lateness = m.row("generator lateness", "", is(Lateness))
+	for class := range history.FullyConsistent {
+		add(&r.Classes, m.row(class.String(), "", is(Series(class))))
+	}
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		add(&r.Regions, m.row(region, region, local))
+		add(&r.Moved, m.row("moved from "+region, region, is(Moved)))
+		add(&r.Retried, m.row("retried in "+region, region, is(Retried)))
+		add(&r.RegionWrites, m.row("writes to "+region, region, is(Writes)))
+		for class := range history.FullyConsistent {
+			add(&r.RegionClasses, m.row(region+", "+class.String(), region, is(Series(class))))
+		}
+	}
+	r.Nodes, r.Rounds = m.Nodes, m.rounds()
+	r.AllowedShare = float64(allowed) / float64(max(1, r.Checks.Answered))
+	r.Held = r.Checks.Answered > 0 && r.Worst().P99 <= targetMillis
+	r.CPU = m.cpu(r.Checks.PerSecond + r.FullyConsistent.PerSecond)
+	return r
+}
+
+// Worst returns the row, of those that must meet the Target, with the highest p99.
+func (r *Report) Worst() Row {
+	worst := r.Checks
+	for _, row := range slices.Concat(r.Classes, r.Regions, r.RegionClasses) {
+		if row.P99 > worst.P99 {
+			worst = row
+		}
+	}
+	return worst
+}
+
+// FailedAfterRetry returns how many checks got no answer from either try.
+func (r *Report) FailedAfterRetry() uint64 {
+	failed := r.Checks.Failed
+	for _, row := range r.Retried {
+		failed -= row.Answered
+	}
+	return failed
+}
+
+// local reports whether the series is of checks that stay in their region.
+func local(s Series) bool { return s < Series(history.FullyConsistent) }
+
+// row summarizes the chosen series in one region, or in all if region is empty.
+func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
+	s := m.Settings
+	var all histogram
+	seconds := make([]histogram, s.Warmup+s.Seconds)
+	for _, c := range m.Cells {
+		if !chosen(c.Series) || (region != "" && c.Region != region) || c.Second < -s.Warmup || c.Second >= s.Seconds {
+			continue
+		}
+		if c.addTo(&seconds[c.Second+s.Warmup]); c.Second >= 0 {
+			c.addTo(&all)
+		}
+	}
+	row := Row{Name: name, Region: region, Latency: all.summary()}
+	row.PerSecond = float64(row.Answered) / float64(s.Seconds)
+	for i := range seconds {
+		if row.Series = append(row.Series, seconds[i].summary()); i >= s.Warmup {
+			row.WorstSecond = max(row.WorstSecond, row.Series[i].P99)
+			if row.Series[i].P99 > targetMillis {
+				row.SlowSeconds++
+			}
+		}
+	}
+	return row
+}
+
+func (h *histogram) summary() Latency {
+	return Latency{h.count() - h[failedBucket], h[failedBucket], h.quantile(0.5), h.quantile(0.99), h.quantile(0.999)}
+}
+
+func (m *Measurement) rounds() map[string]float64 {
+	shares, total := map[string]float64{}, 0.0
+	for _, node := range m.Nodes {
+		for rounds, n := range node.Rounds {
+			shares[rounds] += n
+			total += n
+		}
+	}
+	for rounds := range shares {
+		shares[rounds] /= max(1, total)
+	}
+	return shares
+}
+
+func (m *Measurement) cpu(checksPerSecond float64) CPU {
+	cpu := CPU{Usage: m.Usage}
+	var nodes []float64
+	for _, u := range m.Usage {
+		cores := u.Seconds / float64(m.Settings.Seconds)
+		if u.Role == RoleGenerator {
+			cpu.GeneratorCores += cores
+			continue
+		}
+		if cpu.ServerCores += cores; u.Role == RoleNode && cores > 0 {
+			nodes, cpu.NodeCores = append(nodes, cores), cpu.NodeCores+cores
+		}
+	}
+	if cpu.ServerCores > 0 {
+		cpu.ChecksPerSecond = checksPerSecond / cpu.ServerCores
+	}
+	if slices.Sort(nodes); len(nodes) > 1 {
+		cpu.Busiest = nodes[len(nodes)-1] / nodes[len(nodes)/2]
+	}
+	return cpu
+}

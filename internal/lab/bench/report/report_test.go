@@ -1,0 +1,53 @@
+package report
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+)
+
+func TestABucketsEdgeIsJustAboveItsLatencies(t *testing.T) {
+	for latency := time.Microsecond; latency < 30*time.Second; latency += latency/50 + 1 {
+		ms := Millis(latency) / Millis(time.Millisecond)
+		if edge := upperEdge(bucketOf(latency)); edge <= ms || edge > ms*1.032+0.01 || (edge <= targetMillis) != (latency < Target) {
+			t.Fatalf("%v is counted as below %v ms", latency, edge)
+		}
+	}
+}
+
+func TestOneSlowClassInOneRegionMissesTheTarget(t *testing.T) {
+	settings := Settings{Warmup: 1, Seconds: 2, Generators: 2}
+	total := &Measurement{}
+	for part, failures := range []int{0, 3} {
+		m := NewMeter(settings, []string{"east", "west"})
+		m.Answered(Call{}, time.Minute, 1_000_000, 0) // The warm-up does not count.
+		for region := range 2 {
+			m.Answered(Call{Due: time.Second, Region: region}, time.Second+time.Millisecond, 10_000, 7_000)
+		}
+		fresh := Call{Due: 2 * time.Second, Region: 1, Series: Series(history.FreshToken)}
+		m.Answered(fresh, fresh.Due+time.Millisecond, 100, 70)
+		m.Failed(fresh, "west-1", codes.Unavailable, failures)
+		if err := total.Add(m.Measurement(part)); err != nil {
+			t.Fatal(err)
+		}
+		if r := New(total, nil); r.Held != (failures == 0) {
+			t.Fatalf("with %d failures, held is %t", failures, r.Held)
+		}
+	}
+	r := New(total, nil)
+	if r.Checks.PerSecond != 20_100 || r.Checks.P99 > 1.1 || !math.IsInf(float64(r.Checks.WorstSecond), 1) || r.AllowedShare != 0.7 {
+		t.Errorf("got %+v, with %v allowed", r.Checks, r.AllowedShare)
+	}
+	if text, err := json.Marshal(r); err != nil || !strings.Contains(string(text), `"p99_ms":null`) {
+		t.Errorf("got %s, %v", text, err)
+	}
+	if err := total.Add(NewMeter(settings, nil).Measurement(1)); err == nil {
+		t.Error("one generator was counted twice")
+	}
+}

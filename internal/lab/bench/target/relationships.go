@@ -1,0 +1,114 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+// Write sends one write to the node, once.
+func (n *Node) Write(ctx context.Context, w *workload.World, updates []workload.Update) (history.Snapshot, error) {
+	spelled := make([]tuple.Update, len(updates))
+	for i, u := range updates {
+		spelled[i] = tuple.Update{Tuple: w.Spell(u.Tuple), Delete: u.Delete}
+	}
+	converted, err := wire.Updates(spelled)
+	if err != nil {
+		return history.Snapshot{}, err
+	}
+	reply, err := v1.NewPermissionsServiceClient(n.conn).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: converted})
+	return SnapshotOf(reply.GetWrittenAt()), err
+}
+
+// Exists asks any of the nodes whether a tuple is in a snapshot.
+func (t *Target) Exists(ctx context.Context, nodes []*Node, k tuple.Key, at history.Snapshot) (present bool, err error) {
+	request := &v1.ReadRelationshipsRequest{
+		Consistency: wire.Exactly(&v1.ZedToken{Token: at.Token}),
+		RelationshipFilter: &v1.RelationshipFilter{
+			ResourceType: k.Resource.Type, OptionalResourceId: k.Resource.ID, OptionalRelation: k.Relation,
+			OptionalSubjectFilter: &v1.SubjectFilter{
+				SubjectType: k.Subject.Type, OptionalSubjectId: k.Subject.ID,
+				OptionalRelation: &v1.SubjectFilter_RelationFilter{Relation: k.Subject.Relation},
+			},
+		},
+	}
+	err = t.retry(ctx, nodes, callTimeout, func(ctx context.Context, conn *grpc.ClientConn) error {
+		stream, err := v1.NewPermissionsServiceClient(conn).ReadRelationships(ctx, request)
+		for present = false; err == nil; present = present || err == nil {
+			_, err = stream.Recv()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	return present, err
+}
+
+// Changes passes on every change to the world's tuples after one snapshot and up to another.
+func (t *Target) Changes(ctx context.Context, w *workload.World, after, through history.Snapshot, visit func(history.Change)) error {
+	const timeout = 10 * time.Minute
+	for after.Revision < through.Revision {
+		err := t.retry(ctx, t.Nodes, timeout, func(ctx context.Context, conn *grpc.ClientConn) error {
+			stream, err := v1.NewWatchServiceClient(conn).Watch(ctx, &v1.WatchRequest{
+				OptionalStartCursor: &v1.ZedToken{Token: after.Token},
+				OptionalUpdateKinds: []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_RELATIONSHIP_UPDATES, v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS},
+			})
+			for err == nil && after.Revision < through.Revision {
+				var reply *v1.WatchResponse
+				if reply, err = stream.Recv(); err != nil {
+					break
+				}
+				after = SnapshotOf(reply.GetChangesThrough())
+				if change := ChangeOf(w, after.Revision, reply.GetUpdates()); len(change.Updates) > 0 && change.Revision <= through.Revision {
+					visit(change)
+				}
+			}
+			// An import ends a watch, and can only have added data that the world computes.
+			if imported := ImportedAt(err); imported.Revision > after.Revision {
+				after = imported
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("watch: %w", err)
+		}
+	}
+	return nil
+}
+
+// ChangeOf returns the part of a Watch message that concerns the world's tuples.
+func ChangeOf(w *workload.World, revision tuple.Revision, updates []*v1.RelationshipUpdate) history.Change {
+	change := history.Change{Revision: revision}
+	for _, u := range updates {
+		r := u.GetRelationship()
+		key := tuple.Key{Resource: wire.ObjectOf(r.GetResource()), Relation: r.GetRelation(), Subject: wire.SubjectOf(r.GetSubject())}
+		if t, ours := w.ParseKey(key); ours {
+			change.Updates = append(change.Updates, workload.Update{Tuple: t, Delete: u.GetOperation() == v1.RelationshipUpdate_OPERATION_DELETE})
+		}
+	}
+	return change
+}
+
+// ImportedAt returns the snapshot of the import that ended a Watch, or zero if none did.
+func ImportedAt(err error) history.Snapshot {
+	for _, detail := range status.Convert(err).Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok {
+			return SnapshotOf(&v1.ZedToken{Token: info.GetMetadata()["imported_at"]})
+		}
+	}
+	return history.Snapshot{}
+}

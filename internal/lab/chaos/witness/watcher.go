@@ -1,0 +1,118 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	retryPause = 50 * time.Millisecond
+	// A watcher moves to another node after a silence, so that the log is not trimmed past it, and after a
+	// stint, so that resuming is tested.
+	silence, stint = 2 * time.Second, 5 * time.Second
+)
+
+// entry is one write in the log. A bulk import has no updates.
+type entry struct {
+	revision tuple.Revision
+	updates  []*v1.RelationshipUpdate
+}
+
+// watcher follows the log through one node after another.
+type watcher struct {
+	mu      sync.Mutex // guards everything below
+	at      history.Snapshot
+	entries []entry
+	// err is why it cannot go on.
+	err error
+}
+
+func (w *watcher) follow(ctx context.Context, nodes []*target.Node, turn int) {
+	// Nodes are listed by region, and a whole region may be silent.
+	stride := 1 + len(nodes)/4
+	for i := 0; pause.For(ctx, retryPause); i++ {
+		node := nodes[(turn+i*stride+i/len(nodes))%len(nodes)]
+		err := w.watch(ctx, node)
+		w.mu.Lock()
+		if imported := target.ImportedAt(err); imported.Revision > w.at.Revision {
+			w.at, w.entries = imported, append(w.entries, entry{revision: imported.Revision})
+		} else if code := status.Code(err); code != codes.Canceled && !Excusable(code) {
+			w.err = fmt.Errorf("watch on %s after revision %d: %w", node.Name, w.at.Revision, err)
+		}
+		failed := w.err != nil
+		w.mu.Unlock()
+		if failed {
+			return
+		}
+	}
+}
+
+func (w *watcher) watch(ctx context.Context, node *target.Node) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, timer := time.Now(), time.AfterFunc(silence, cancel)
+	defer timer.Stop()
+	stream, err := v1.NewWatchServiceClient(node.Conn()).Watch(ctx, &v1.WatchRequest{
+		OptionalStartCursor: tokenOf(w.at), // Only this goroutine changes it.
+		OptionalUpdateKinds: []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_RELATIONSHIP_UPDATES, v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS},
+	})
+	return each(stream, err, func(reply *v1.WatchResponse) {
+		if time.Since(began) < stint {
+			timer.Reset(silence)
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		through := target.SnapshotOf(reply.GetChangesThrough())
+		if through.Revision < w.at.Revision || len(reply.GetUpdates()) > 0 && through.Revision == w.at.Revision {
+			w.err = fmt.Errorf("%s sent revision %d after %d", node.Name, through.Revision, w.at.Revision)
+		}
+		if w.at = through; len(reply.GetUpdates()) > 0 {
+			w.entries = append(w.entries, entry{through.Revision, reply.GetUpdates()})
+		}
+	})
+}
+
+// through waits until the watcher has passed a revision, and returns the log up to it. With an error, it
+// returns what there is.
+func (w *watcher) through(ctx context.Context, revision tuple.Revision) ([]entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
+	defer cancel()
+	for {
+		w.mu.Lock()
+		at, entries, err := w.at.Revision, w.entries, w.err
+		w.mu.Unlock()
+		if err == nil && at < revision {
+			if pause.For(ctx, retryPause) {
+				continue
+			}
+			err = fmt.Errorf("a watch did not get from revision %d to %d: %w", at, revision, ctx.Err())
+		}
+		for len(entries) > 0 && entries[len(entries)-1].revision > revision {
+			entries = entries[:len(entries)-1]
+		}
+		return entries, err
+	}
+}
+
+// Changes is target.Target's Changes, from what has been watched, since the log's own start is trimmed.
+func (w *Witness) Changes(ctx context.Context, world *workload.World, after, through history.Snapshot, visit func(history.Change)) error {
+	entries, err := w.watchers[0].through(ctx, through.Revision)
+	for _, e := range entries {
+		if change := target.ChangeOf(world, e.revision, e.updates); e.revision > after.Revision && len(change.Updates) > 0 {
+			visit(change)
+		}
+	}
+	return err
+}

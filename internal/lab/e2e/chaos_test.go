@@ -1,0 +1,30 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/chaos"
+)
+
+// TestChaos asserts only safety and convergence, which hold however slow the machine is.
+func TestChaos(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "report.json")
+	output, code := start(t, "chaos", "--seed", "1", "--for", "20s", "--fault", "empty-leader,rollback-node,cut-region-leader",
+		"--regions", "3", "--nodes", "2", "--cells", "1", "--tuples", "10000", "--rate", "50", "--write-rate", "10",
+		"--dir", filepath.Join(dir, "cluster"), "--base-port", strconv.Itoa(freePorts(t)), "--json", path).wait()
+	if code != 0 {
+		t.Fatalf("pemba chaos ended with %d:\n%s", code, output)
+	}
+	text, err := os.ReadFile(path)
+	must(t, err)
+	var r chaos.Report
+	must(t, json.Unmarshal(text, &r))
+	if len(r.Episodes) == 0 || r.Bench.Compared() == 0 || r.Witness.Logged == 0 || r.Witness.Linearized == 0 {
+		t.Errorf("the run tested nothing:\n%s", output)
+	}
+}

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/authzed/authzed-go/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+func TestOfficialClientsCrossRegions(t *testing.T) {
+	t.Parallel()
+	base := strconv.Itoa(freePorts(t))
+	running, manifest := startLocal(t, t.TempDir(), "--regions", "3", "--base-port", base)
+	here, there := manifest.APIs("us-east")[0], manifest.APIs("eu-west")[1]
+
+	t.Run("authzed-go", func(t *testing.T) {
+		dial := func(address string) *authzed.Client {
+			client, err := authzed.NewClient(address,
+				grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(testcluster.Key)))
+			must(t, err)
+			t.Cleanup(func() { client.Close() })
+			return client
+		}
+		writer, reader := dial(here), dial(there)
+		_, err := writer.WriteSchema(t.Context(), &v1.WriteSchemaRequest{Schema: smallSchema})
+		must(t, err)
+		updates, err := wire.Updates(testcluster.Touch(viewer(1, 1)))
+		must(t, err)
+		written, err := writer.WriteRelationships(t.Context(), &v1.WriteRelationshipsRequest{Updates: updates})
+		must(t, err)
+		r := updates[0].Relationship
+		reply, err := reader.CheckPermission(t.Context(), &v1.CheckPermissionRequest{
+			Consistency: wire.AtLeast(written.WrittenAt), Resource: r.Resource, Permission: r.Relation, Subject: r.Subject,
+		})
+		if reply.GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+			t.Errorf("the check gave %v, %v", reply, err)
+		}
+	})
+
+	t.Run("zed", func(t *testing.T) {
+		if _, err := exec.LookPath("zed"); err != nil {
+			t.Skip("zed is not installed")
+		}
+		home := t.TempDir()
+		zed := func(address string, args ...string) string {
+			cmd := exec.Command("zed", append(args, "--endpoint", address, "--token", testcluster.Key, "--insecure", "--skip-version-check")...)
+			cmd.Env = append(os.Environ(), "HOME="+home, "XDG_CONFIG_HOME="+home)
+			output, err := cmd.CombinedOutput()
+			if err != nil {
+				t.Fatalf("zed %v: %v\n%s", args, err, output)
+			}
+			return strings.TrimSpace(string(output))
+		}
+		file := filepath.Join(home, "schema.zed")
+		must(t, os.WriteFile(file, []byte(smallSchema+"\ndefinition folder { relation owner: user }"), 0o600))
+		zed(here, "schema", "write", file)
+		token := zed(here, "relationship", "create", "folder:f", "owner", "user:ana")
+		for user, want := range map[string]string{"user:ana": "true", "user:bob": "false"} {
+			if got := zed(there, "permission", "check", "folder:f", "owner", user, "--consistency-at-least", token); got != want {
+				t.Errorf("for %s zed printed %q, want %q", user, got, want)
+			}
+		}
+	})
+
+	t.Run("a killed node restarts from its command", func(t *testing.T) {
+		victim := manifest.Nodes[len(manifest.Nodes)-1]
+		client := testcluster.Connect(t, victim.API, testcluster.Key)
+		must(t, syscall.Kill(victim.PID, syscall.SIGKILL))
+		running.await("the node was gone", func() bool { return syscall.Kill(victim.PID, 0) != nil })
+		token := testcluster.Connect(t, here, testcluster.Key).MustWrite(testcluster.Touch(viewer(2, 2)))
+		startCommand(t, victim.Command).awaitServing(client)
+		if !client.MustAllow(wire.AtLeast(token), viewer(2, 2)) {
+			t.Error("the node missed a write made while it was down")
+		}
+	})
+}
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	output, code := start(t, "demo", "--base-port", strconv.Itoa(freePorts(t))).wait()
+	if code != 0 || strings.Count(output, "allowed") != 1 || strings.Count(output, "denied") != 3 || !strings.Contains(output, "pemba local") {
+		t.Errorf("exit code %d", code)
+	}
+}

@@ -1,0 +1,149 @@
+// Package scenario reads and runs the YAML files that pair a schema with sample relationships and
+// the answers expected of them. The format is that of `zed validate`.
+package scenario
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Scenario is one file.
+type Scenario struct {
+	// Name is the file's name without its folder and extension.
+	Name       string
+	Schema     string
+	Tuples     []tuple.Tuple
+	Assertions []Assertion
+	Expected   []Expectation
+}
+
+// Assertion is a check and its expected answer.
+type Assertion struct {
+	reference.Query
+	Want reference.Answer
+	Line int
+}
+
+type document struct {
+	Schema        string                 `yaml:"schema"`
+	SchemaFile    string                 `yaml:"schemaFile"`
+	Relationships string                 `yaml:"relationships"`
+	Assertions    assertions             `yaml:"assertions"`
+	Validation    map[string][]yaml.Node `yaml:"validation"`
+}
+
+type assertions struct {
+	True     []yaml.Node `yaml:"assertTrue"`
+	False    []yaml.Node `yaml:"assertFalse"`
+	Caveated []yaml.Node `yaml:"assertCaveated"`
+}
+
+// Load reads a scenario, or a bare schema from a .zed file. A misspelt key is an error, since its
+// assertions would otherwise pass unrun.
+func Load(path string) (*Scenario, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	if strings.EqualFold(filepath.Ext(path), ".zed") {
+		s.Schema = string(data)
+		return s, nil
+	}
+	var doc document
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&doc); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	var extra any
+	if err := decoder.Decode(&extra); extra != nil || err != nil && !errors.Is(err, io.EOF) {
+		return nil, errors.New("there is a second YAML document after `---`; put each scenario in its own file")
+	}
+	if s.Schema, err = doc.schema(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	if s.Tuples, err = parseTuples(doc.Relationships); err != nil {
+		return nil, err
+	}
+	if s.Assertions, err = doc.Assertions.parse(); err != nil {
+		return nil, err
+	}
+	s.Expected, err = parseExpectations(doc.Validation)
+	return s, err
+}
+
+func (d *document) schema(dir string) (string, error) {
+	if (d.Schema == "") == (d.SchemaFile == "") {
+		return "", errors.New("give either `schema` or `schemaFile`")
+	}
+	if d.SchemaFile == "" {
+		return d.Schema, nil
+	}
+	text, err := os.ReadFile(filepath.Join(dir, d.SchemaFile))
+	return string(text), err
+}
+
+func parseTuples(text string) ([]tuple.Tuple, error) {
+	var tuples []tuple.Tuple
+	for line := range strings.Lines(text) {
+		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "//") {
+			continue
+		}
+		t, err := tuple.Parse(line)
+		if err != nil {
+			return nil, fmt.Errorf("relationship %q: %w", line, err)
+		}
+		tuples = append(tuples, t)
+	}
+	return tuples, nil
+}
+
+func (a assertions) parse() ([]Assertion, error) {
+	var parsed []Assertion
+	for want, nodes := range [][]yaml.Node{reference.No: a.False, reference.Yes: a.True, reference.Conditional: a.Caveated} {
+		for _, node := range nodes {
+			if node.Kind != yaml.ScalarNode {
+				return nil, fmt.Errorf("line %d: an assertion must be a string; put it in single quotes", node.Line)
+			}
+			query, err := ParseQuery(node.Value)
+			if err != nil {
+				return nil, fmt.Errorf("line %d: %w", node.Line, err)
+			}
+			parsed = append(parsed, Assertion{query, reference.Answer(want), node.Line})
+		}
+	}
+	return parsed, nil
+}
+
+// ParseQuery reads a check written as `doc:plan#view@user:ana`, perhaps followed by `with {JSON}`.
+func ParseQuery(text string) (reference.Query, error) {
+	text, context, hasContext := strings.Cut(text, " with ")
+	t, err := tuple.Parse(strings.TrimSpace(text))
+	query := reference.Query{Resource: t.Resource, Permission: t.Relation, Subject: t.Subject}
+	switch {
+	case err != nil:
+		return query, err
+	case t.Payload != tuple.Payload{}:
+		return query, errors.New("a check has no caveat or expiry of its own; give context as `with {...}`")
+	case t.Subject.ID == tuple.Wildcard:
+		return query, errors.New("the subject of a check cannot be a wildcard")
+	case !hasContext:
+		return query, nil
+	}
+	if err := json.Unmarshal([]byte(context), &query.Context); err != nil {
+		return query, fmt.Errorf("the context after `with` is not a JSON object: %w", err)
+	}
+	return query, nil
+}

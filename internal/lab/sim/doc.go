@@ -1,0 +1,15 @@
+// Package sim tests the promises of the whole service under faults, in one process.
+//
+// Each seed runs five regions of real voters and nodes under testing/synctest, so time is fake, on a network
+// in memory and on disks that drop unsynced writes. Clients write and check through gRPC while a seeded
+// schedule of faults runs. Afterwards all that they sent and got is checked against the log and the reference
+// evaluator, and the cluster must converge. Then the seed runs again, as the subtest "117-asking" for
+// seed 117, with checks that copy no lists and so ask their owners.
+//
+//	go test ./internal/lab/sim                            # a few seeds, which between them run every fault
+//	go test ./internal/lab/sim -first 100 -seeds 50       # seeds 100 to 149
+//	go test ./internal/lab/sim -first 117 -seeds 1 -v     # one seed, with its faults as they happen
+//
+// A seed fixes the cluster's shape, the faults, and each client's choices. It does not fix the order in which
+// Go runs goroutines that are ready at one instant, so a failure that depends on that may need -count to recur.
+package sim

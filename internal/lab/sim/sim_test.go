@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 0, "the first seed to simulate")
+	seedCount = flag.Uint64("seeds", 4, "how many seeds to simulate")
+	logLevel  = flag.Int("level", int(slog.LevelError+1), "the least slog level that the processes print: 0 is info")
+)
+
+// TestSeeds runs each seed twice. With the thresholds that are shipped, so few objects are soon all
+// copied, and owners are seldom asked a question. So in the second run, checks copy no lists.
+func TestSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		run := func(name string, alwaysAsks bool) {
+			passed := t.Run(name, func(t *testing.T) {
+				cryptotest.SetGlobalRandom(t, seed) // This rules out t.Parallel.
+				synctest.Test(t, func(t *testing.T) { simulate(t, seed, alwaysAsks) })
+			})
+			if !passed {
+				t.Errorf("seed %s failed; to run it again: go test ./internal/lab/sim -first %d -seeds 1 -run 'TestSeeds/^%s$' -v", name, seed, name)
+			}
+		}
+		run(fmt.Sprint(seed), false)
+		run(fmt.Sprint(seed, "-asking"), true)
+	}
+}
+
+// world is one simulation. Only the goroutine that runs the faults touches the cluster's processes.
+type world struct {
+	*testing.T
+	*testcluster.Cluster
+	seed   uint64
+	random *rand.Rand
+	began  time.Time
+	// alwaysAsks makes checks copy no lists, some owners trail the log, and one more client check every document.
+	alwaysAsks bool
+
+	// clients has one for each of the first nodes.
+	clients []*testcluster.Client
+	log     *logRecord
+	record  *clientRecord
+	// fullDisk names the node whose disk refuses writes.
+	fullDisk atomic.Pointer[string]
+}
+
+func simulate(t *testing.T, seed uint64, alwaysAsks bool) {
+	w := &world{
+		T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now(), alwaysAsks: alwaysAsks,
+		log: newLogRecord(t), record: new(clientRecord),
+	}
+	w.startCluster()
+	w.Await("the first schema", func() bool { return w.writeSchema(w.clients[0], -3*len(w.record.writes)) == nil })
+
+	ctx, stopClients := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stopClients()
+	w.startClients(ctx, &clients)
+	w.runFaults()
+	stopClients()
+	clients.Wait()
+
+	w.verify()
+}
+
+func (w *world) startCluster() {
+	// Cells of two nodes make subproblems cross the network, and a second cell gives them somewhere to turn.
+	shape := pick(w.random, testcluster.Options{Nodes: 2, Cells: 1}, testcluster.Options{Nodes: 2, Cells: 2}, testcluster.Options{Nodes: 3, Cells: 1}, testcluster.Options{Nodes: 4, Cells: 2})
+	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
+	shape.Configure = func(c *node.Config) {
+		c.LogTail = 2 * time.Second
+		c.Thresholds.AlwaysAsk = w.alwaysAsks
+		c.FS = w.fillable(c.FS, c.Self.Name)
+	}
+	w.Cluster = testcluster.Start(w.T, shape)
+	w.note("%d nodes a region, in %d cells", shape.Nodes, shape.Cells)
+	for _, p := range w.Nodes {
+		w.clients = append(w.clients, p.Client())
+	}
+	for i, p := range w.Voters {
+		w.log.follow(p)
+		if w.alwaysAsks && i%2 == 0 {
+			// This owner is behind the log but quick to answer its peers, which no fault brings about.
+			w.Network.Delay(p.Name, w.Nodes[i*shape.Nodes].Name, 250*time.Millisecond)
+		}
+	}
+}
+
+func (w *world) fillable(fs vfs.FS, name string) vfs.FS {
+	injector := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full := w.fullDisk.Load(); full != nil && *full == name && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return failingFS{errorfs.Wrap(fs, &injector), &injector} // Pebble compares files, so it must be comparable.
+}
+
+// failingFS makes recycled journal files fail too, which errorfs leaves alone.
+type failingFS struct {
+	vfs.FS
+	injector errorfs.Injector
+}
+
+func (fs failingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(from, to, category)
+	if err != nil {
+		return nil, err
+	}
+	return errorfs.WrapFile(file, fs.injector), nil
+}
+
+// note adds a line to the story that is printed if the seed fails.
+func (w *world) note(format string, args ...any) {
+	w.Helper()
+	w.Logf("%s %s", w.clock(time.Now()), fmt.Sprintf(format, args...))
+}
+
+func (w *world) clock(t time.Time) string { return fmt.Sprintf("%.3fs", t.Sub(w.began).Seconds()) }
+
+func pick[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)))
+}

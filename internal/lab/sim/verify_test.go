@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+const maxStaleness = 5 * time.Second
+
+// truth is the history that the log's records make, in the reference evaluator.
+type truth struct {
+	*world
+	records []change.Record
+	history *reference.History
+}
+
+// verify checks the clients' record against each promise, once the cluster has recovered from its faults.
+func (w *world) verify() {
+	last := w.converge()
+	t := &truth{world: w, records: w.log.through(w.log.last()), history: reference.New()}
+	for _, r := range t.records {
+		switch r.Kind {
+		case change.Write:
+			t.history.Apply(r.Revision, r.Updates)
+		case change.Import:
+			t.history.Apply(r.Revision, importedUpdates())
+		case change.Schema:
+			s, err := schema.Compile(r.Text)
+			if err != nil {
+				w.Fatal(err)
+			}
+			t.history.SetSchema(r.Revision, s)
+		}
+	}
+	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
+	for _, op := range w.record.listings {
+		if !refusal(op.err) {
+			t.verifyListing(op)
+		}
+	}
+	for _, p := range w.Nodes {
+		t.verifyContent(p, last)
+	}
+	w.note("%d revisions; %d of %d writes acknowledged; of %d checks, %d allowed and %d denied",
+		len(t.records)-1, acknowledged, len(w.record.writes), len(w.record.checks), answers[reference.Yes], answers[reference.No])
+	if acknowledged == 0 || answers[reference.Yes] == 0 || answers[reference.No] == 0 {
+		w.Error("the workload showed nothing")
+	}
+}
+
+// converge requires every node to take a write and answer a check again, and returns the last token.
+func (w *world) converge() (last *v1.ZedToken) {
+	w.settle()
+	for _, p := range w.Nodes {
+		client := p.Client()
+		w.Await(p.Name+" to take a write and answer a check", func() bool {
+			op := &check{query: randomQuery(w.random), consistency: wire.Latest()}
+			if w.check(op, client, callTimeout); op.err != nil {
+				return false
+			}
+			last = op.token
+			return p != w.Nodes[0] || w.writeSchema(client, 1<<30+len(w.record.writes)) == nil
+		})
+	}
+	return last
+}
+
+// refusal reports whether an error is one that the service may give at any time, which says nothing.
+func refusal(err error) bool {
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
+}
+
+func (t *truth) matches(f *tuple.Filter, at tuple.Revision) bool {
+	evaluator := t.history.At(at, t.records[at].Time)
+	for found := range evaluator.Source.Subjects(tuple.Object{Type: f.ResourceType, ID: f.ResourceID}, f.Relation, tuple.Subject{}) {
+		if f.Matches(found.Key) && !found.ExpiredAt(evaluator.Now) {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *truth) conditionHolds(op *write, at tuple.Revision) bool {
+	return (op.absent == nil || !t.matches(op.absent, at)) && (op.present == nil || t.matches(op.present, at))
+}
+
+// acknowledgedBefore returns the highest revision that a client had been given for a write before an instant.
+func (t *truth) acknowledgedBefore(instant time.Time) (revision tuple.Revision) {
+	for _, op := range t.record.writes {
+		if op.err == nil && op.done.Before(instant) {
+			revision = max(revision, op.revision())
+		}
+	}
+	return revision
+}
+
+// made reports whether a record is that of a write, whole.
+func (op *write) made(r change.Record) bool {
+	switch {
+	case op.imported:
+		return r.Kind == change.Import
+	case op.schema != "":
+		return r.Text == op.schema
+	default:
+		return len(op.updates) > 0 && slices.Equal(r.Updates, op.updates)
+	}
+}
+
+func (t *truth) verifyWrites() (acknowledged int) {
+	explained := map[tuple.Revision]bool{}
+	for _, op := range t.record.writes {
+		var at []tuple.Revision
+		for _, r := range t.records {
+			if op.made(r) {
+				at, explained[r.Revision] = append(at, r.Revision), true
+			}
+		}
+		if op.err == nil {
+			acknowledged++
+		}
+		if broken := t.judgeWrite(op, at); broken != "" {
+			t.Fatalf("%s: the write through %s from %s to %s, at revisions %v, of %v unless %+v, if %+v, deleting %+v, gave %v",
+				broken, op.node, t.clock(op.sent), t.clock(op.done), at, op.updates, op.absent, op.present, op.deletes, op.err)
+		}
+	}
+	for _, r := range t.records {
+		byFilter := !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete })
+		if !explained[r.Revision] && (r.Kind == change.Write && !byFilter || r.Kind == change.Schema || r.Kind == change.Import) {
+			t.Fatalf("P1: no client sent %+v", r)
+		}
+	}
+	return acknowledged
+}
+
+// judgeWrite says which promise a write breaks, given the revisions at which the log has it.
+func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
+	floor := t.acknowledgedBefore(op.sent)
+	switch code := status.Code(op.err); {
+	case len(at) > 1:
+		return "P1: applied twice"
+	case len(at) == 1 && (at[0] <= floor || !t.conditionHolds(op, at[0]-1)):
+		return "applied out of order, or although its condition did not hold"
+	case refusal(op.err):
+		return ""
+	case code == codes.OK && op.deletes != nil:
+		if revision := op.revision(); revision < floor || int(revision) >= len(t.records) || t.matches(op.deletes, revision) {
+			return "a delete by filter left something behind"
+		}
+	case code == codes.OK:
+		if len(at) == 0 || at[0] != op.revision() {
+			return "P1: acknowledged, but not in the log at its token"
+		}
+	case len(at) > 0:
+		return "P1: refused, but applied"
+	case code == codes.AlreadyExists || code == codes.FailedPrecondition:
+		for revision := floor; revision <= op.logAtDone; revision++ {
+			if !t.conditionHolds(op, revision) {
+				return ""
+			}
+		}
+		return "refused for a condition that held all the while"
+	default:
+		return "an unexpected error"
+	}
+	return ""
+}
+
+func (t *truth) verifyChecks() map[reference.Answer]int {
+	answers := map[reference.Answer]int{}
+	for _, op := range t.record.checks {
+		if refusal(op.err) {
+			continue
+		}
+		if broken := t.judgeCheck(op); broken != "" {
+			t.Fatalf("%s: %v at %s from %s to %s with {%v} gave %v (%v)", broken, op.query, op.node, t.clock(op.sent), t.clock(op.done), op.consistency, op.result.Answer, op.err)
+		}
+		answers[op.result.Answer]++
+	}
+	return answers
+}
+
+func (t *truth) judgeCheck(op *check) string {
+	if op.err != nil {
+		return "P5: an error that is not a refusal"
+	}
+	at, exact, least := op.revision(), op.consistency.GetAtExactSnapshot(), op.consistency.GetAtLeastAsFresh()
+	switch {
+	case int(at) >= len(t.records):
+		return "P3: a snapshot that the log does not have"
+	case exact != nil && at != testcluster.Revision(exact), least != nil && at < testcluster.Revision(least):
+		return "P2: the token was not honoured"
+	case op.consistency.GetFullyConsistent() && at < t.acknowledgedBefore(op.sent):
+		return "P2: a fully consistent check missed a write"
+	case exact == nil && at < t.acknowledgedBefore(op.sent.Add(-maxStaleness)):
+		return "P4: more than 5 s stale"
+	}
+	if want, err := t.history.At(at, t.records[at].Time).Check(op.query); err != nil || want.Answer != op.result.Answer {
+		return fmt.Sprintf("P3, P5: the reference answers %v (%v) at revision %d", want.Answer, err, at)
+	}
+	return ""
+}

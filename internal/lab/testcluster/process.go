@@ -1,0 +1,137 @@
+package testcluster
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+// Process is a voter or a node, across its restarts. Its methods are for one goroutine at a time.
+type Process struct {
+	placement.Member
+	// Node or Voter is set while the process runs.
+	Node  *node.Node
+	Voter *node.Voter
+	// Disk may be replaced while the process is stopped, by an empty one or an old copy.
+	Disk *vfs.MemFS
+	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
+	Skew atomic.Int64
+
+	cluster *Cluster
+	isVoter bool
+	plug    *plug
+}
+
+func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
+	if c.options.Delays {
+		for _, other := range c.Processes() {
+			delay := netem.RoundTrip(m.Region, other.Region) / 2
+			c.Network.Delay(m.Name, other.Name, delay)
+			c.Network.Delay(other.Name, m.Name, delay)
+		}
+	}
+	return &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
+}
+
+// Running reports whether the process has been started, and not stopped or crashed since.
+func (p *Process) Running() bool { return p.Node != nil || p.Voter != nil }
+
+// Start starts a process that is not running. It does not wait for it to serve.
+func (p *Process) Start() {
+	c := p.cluster
+	c.t.Helper()
+	if p.Running() {
+		return
+	}
+	p.plug = &plug{Network: c.Network.Host(p.Name)}
+	host := node.Host{FS: p.Disk, Dir: "data", Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name)}
+	var err error
+	if p.isVoter {
+		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock})
+	} else {
+		p.Node, err = p.startNode(host)
+	}
+	if err != nil {
+		c.t.Fatalf("start %s: %v", p.Name, err)
+	}
+}
+
+func (p *Process) clock() time.Time { return time.Now().Add(time.Duration(p.Skew.Load())) }
+
+// isSimulated reports whether the caller is under testing/synctest, whose clock has no monotonic reading.
+func isSimulated() bool {
+	now := time.Now()
+	return now == now.Round(0) //nolint:staticcheck // Equal would ignore the very difference that is sought.
+}
+
+func (p *Process) startNode(host node.Host) (*node.Node, error) {
+	c := p.cluster
+	keys, err := auth.NewKeyring(Key, "")
+	if err != nil {
+		return nil, err
+	}
+	listener, err := p.listenForClients()
+	if err != nil {
+		return nil, err
+	}
+	config := node.Config{
+		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
+		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: "0.0.0-test",
+		ColumnBlocks: isSimulated(),
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(&config)
+	}
+	return node.Start(config)
+}
+
+func (p *Process) listenForClients() (net.Listener, error) {
+	if !p.cluster.options.Loopback {
+		return p.plug.Listen(p.API)
+	}
+	if _, _, err := net.SplitHostPort(p.API); err != nil {
+		p.API = "127.0.0.1:0"
+	}
+	listener, err := mesh.TCP{}.Listen(p.API)
+	if err != nil {
+		return nil, err
+	}
+	p.API = listener.Addr().String()
+	return pluggedListener{listener, p.plug}, nil
+}
+
+// Stop closes the process cleanly, if it is running.
+func (p *Process) Stop() {
+	var err error
+	switch {
+	case p.Node != nil:
+		err = p.Node.Close()
+	case p.Voter != nil:
+		err = p.Voter.Close()
+	}
+	p.Node, p.Voter = nil, nil
+	if err != nil {
+		p.cluster.t.Errorf("close %s: %v", p.Name, err)
+	}
+}
+
+// Crash cuts the process's power: it says nothing more, and its disk loses what was not synced.
+func (p *Process) Crash() {
+	p.unplug()
+	survives := p.CopyDisk()
+	p.Stop()
+	p.Disk = survives
+}
+
+// CopyDisk returns what would be on the process's disk after a crash now.
+func (p *Process) CopyDisk() *vfs.MemFS { return p.Disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (p *Process) unplug() { p.plug.pulled.Store(true) }

@@ -1,0 +1,91 @@
+// Package feed joins nodes to the log. A Server runs beside each voter, and a Client in each node.
+//
+// Records are pushed: a voter encodes each batch once, and it flows down a tree of nodes in the
+// region (see subscriptions). Everything else is a call straight to a voter: proposals, catching up
+// from afar, and the probes that prove a node fresh (see proofs).
+//
+// Invariant: a follower sees the committed records in order, with no gap and no repeat, whichever
+// voters and relays they came through. Every choice of upstream is therefore only about speed.
+package feed
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// The names under which the feed appears in the mesh.
+const (
+	recordsService   = "feed.records"
+	pingMethod       = "feed.ping"
+	probeMethod      = "feed.probe"
+	proposeMethod    = "feed.propose"
+	readMethod       = "feed.read"
+	checkpointMethod = "feed.checkpoint"
+	trimMethod       = "feed.trim"
+)
+
+// batchBytes is about the most that is read from the log, sent or delivered at once.
+const batchBytes = 1 << 20
+
+// clusterName is the voters' Lineage, or zero while it is unknown.
+type clusterName = [8]byte
+
+// request is what every call to a voter carries. Each method uses the fields that it needs.
+type request struct {
+	_       struct{} `cbor:",toarray"`
+	Cluster clusterName
+	// Revision is where to read after, or what to trim through.
+	Revision tuple.Revision
+	// Placement is the revision of the placement under which a trim was decided.
+	Placement tuple.Revision
+	// Patient lets a probe wait for others to share its trip to a quorum.
+	Patient bool
+	// Proposal is encoded.
+	Proposal []byte
+
+	linger time.Duration
+}
+
+// Linger implements mesh.Lingerer.
+func (r request) Linger() time.Duration { return r.linger }
+
+// reply is what every call to a voter returns. Each method uses the fields that it needs.
+type reply struct {
+	_       struct{} `cbor:",toarray"`
+	Cluster clusterName
+	// Revision is a commit index, or a proposal's place in the log.
+	Revision tuple.Revision
+	// Records are encoded.
+	Records []byte
+	// Voters lists the answering voter, and then the others, nearest first.
+	Voters     []address
+	Checkpoint *change.Checkpoint
+
+	linger time.Duration
+}
+
+// Linger implements mesh.Lingerer.
+func (r reply) Linger() time.Duration { return r.linger }
+
+// address says where a voter is.
+type address struct {
+	_      struct{} `cbor:",toarray"`
+	Region string
+	Addr   string
+}
+
+// definite reports whether a call failed in a way that trying again, or elsewhere, would not change.
+func definite(err error) bool {
+	if restored := change.Restore(err); errors.Is(restored, change.ErrConflict) ||
+		errors.Is(restored, change.ErrTooOld) || errors.Is(restored, change.ErrTrimmed) {
+		return true
+	}
+	code := fault.From(err).Code
+	return code != codes.Unavailable && code != codes.DeadlineExceeded && code != codes.Canceled
+}

@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// probeGap is the least time between two merged probes.
+	probeGap = 2 * time.Millisecond
+	// probeTimeout is how long a probe is worth waiting for: after it, the proof would have lapsed.
+	probeTimeout = lease
+)
+
+// merger lets many askers share one probe for the commit index.
+//
+// An asker joins only a probe that has not been sent. One in flight may have been answered already,
+// before a write that was acknowledged before the asker came. Probes overlap instead, so that no
+// asker waits for an earlier one to return.
+type merger struct {
+	ctx  context.Context
+	send func(context.Context) (tuple.Revision, error)
+
+	mu     sync.Mutex // guards unsent, its due time, and sentAt
+	unsent *sharedProbe
+	sentAt time.Time
+}
+
+type sharedProbe struct {
+	due      time.Time
+	timer    *time.Timer
+	answered chan struct{} // closed once revision and err are set
+	revision tuple.Revision
+	err      error
+}
+
+// ask returns a commit index that was read after ask was called. The probe may be put off by patience.
+func (m *merger) ask(ctx context.Context, patience time.Duration) (tuple.Revision, error) {
+	p := m.join(patience)
+	select {
+	case <-p.answered:
+		return p.revision, p.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+func (m *merger) join(patience time.Duration) *sharedProbe {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	wait := max(patience, probeGap-now.Sub(m.sentAt))
+	switch due := now.Add(wait); {
+	case m.unsent == nil:
+		m.unsent = &sharedProbe{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}
+	case due.Before(m.unsent.due) && m.unsent.timer.Stop():
+		m.unsent.due = due
+		m.unsent.timer.Reset(wait)
+	}
+	return m.unsent
+}
+
+func (m *merger) fire() {
+	m.mu.Lock()
+	p := m.unsent
+	m.unsent, m.sentAt = nil, time.Now()
+	m.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
+	defer cancel()
+	p.revision, p.err = m.send(ctx)
+	close(p.answered)
+}

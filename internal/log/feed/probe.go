@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// probeInterval leaves about 4 s of every lease for an election.
+const probeInterval = 250 * time.Millisecond
+
+// Probe returns a revision that covers every write acknowledged before the call. It costs a trip to a quorum.
+func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.ask(ctx, 0) }
+
+func (c *Client) probeNow(ctx context.Context) (tuple.Revision, error) {
+	r, _, err := c.insist(ctx, probeMethod, request{})
+	if err != nil {
+		return 0, fault.Unavailable("a majority of regions did not confirm the newest revision: %v", err)
+	}
+	return r.Revision, nil
+}
+
+// keepProving sends the standing probes, which also tell which voters are worth using.
+// It never waits for one, so a probe that is lost or stuck delays nothing.
+func (c *Client) keepProving() {
+	for {
+		addrs, searching := c.voters.toProbe()
+		for _, addr := range addrs {
+			c.running.Go(func() { c.prove(addr) })
+			if searching {
+				c.running.Go(func() { c.ping(addr) })
+			}
+		}
+		interval := probeInterval
+		if c.proofs.live.Load() == nil && len(addrs) == 1 {
+			interval = retryPause // The only voter may be starting in this very process.
+		}
+		if !pause.For(c.ctx, interval) {
+			return
+		}
+	}
+}
+
+func (c *Client) prove(addr string) {
+	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	defer cancel()
+	asked := time.Now()
+	r, err := c.call(ctx, addr, probeMethod, request{Patient: true})
+	if err == nil {
+		c.proofs.add(proof{asked, r.Revision})
+		c.subscriptions.expect(r.Revision)
+		c.voters.learn(addr, r.Voters)
+	}
+	if time.Since(asked) <= patience { // A later answer does not say how the voter is now.
+		c.voters.note(addr, healthy, err == nil)
+	}
+}
+
+// ping finds a voter to be subscribed to already when an election ends.
+func (c *Client) ping(addr string) {
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	_, err := c.call(ctx, addr, pingMethod, request{})
+	c.voters.note(addr, reachable, err == nil)
+}

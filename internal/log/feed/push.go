@@ -1,0 +1,78 @@
+package feed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// A frame on a records stream is the sender's cluster, a batch's two revisions, and its records.
+// The subscriber sends one empty batch, at its own head, and then the name of its region; the rest flow the other way.
+const frameHeaderBytes = 24
+
+func appendFrame(frame []byte, cluster clusterName, b batch) []byte {
+	frame = append(frame, cluster[:]...)
+	frame = binary.BigEndian.AppendUint64(frame, uint64(b.after))
+	frame = binary.BigEndian.AppendUint64(frame, uint64(b.last))
+	return append(frame, b.records...)
+}
+
+func parseFrame(frame []byte) (clusterName, batch, error) {
+	if len(frame) >= frameHeaderBytes {
+		b := batch{
+			after:   tuple.Revision(binary.BigEndian.Uint64(frame[8:])),
+			last:    tuple.Revision(binary.BigEndian.Uint64(frame[16:])),
+			records: frame[frameHeaderBytes:],
+		}
+		if b.after <= b.last && (b.after == b.last) == (len(b.records) == 0) {
+			return clusterName(frame), b, nil
+		}
+	}
+	return clusterName{}, batch{}, errors.New("a malformed frame of log records")
+}
+
+func receiveFrame(s *mesh.Stream) (clusterName, batch, error) {
+	frame, err := s.Recv()
+	if err != nil {
+		return clusterName{}, batch{}, err
+	}
+	return parseFrame(frame)
+}
+
+// push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
+// It passes the subscriber's region to admit, but does not wait for it, since the first release sends none.
+func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clusterName, admit func(context.Context, string)) {
+	_, has, err := receiveFrame(s)
+	if err != nil {
+		return
+	}
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	defer s.Close()
+	listening.Go(func() {
+		if region, err := s.Recv(); err == nil {
+			admit(ctx, string(region))
+		}
+	})
+	// The first frame says where the stream starts. A subscriber with nothing starts from now.
+	start := from.head()
+	if has.last != 0 {
+		start = min(start, has.last)
+	}
+	var frame []byte
+	var packed mesh.Packed
+	for b := (batch{after: start, last: start}); err == nil; b, err = from.next(ctx, b.last) {
+		frame = appendFrame(frame[:0], cluster(), b)
+		packed.Set(frame)
+		if _, err := s.SendPacked(&packed); err != nil {
+			return
+		}
+		if len(frame) > batchBytes {
+			frame, packed = nil, mesh.Packed{}
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	// gatherTime is how long standing probes wait for each other at the voter.
+	gatherTime = 50 * time.Millisecond
+	// replyLinger lets the acknowledgements of one batch, whose holds end together, share a frame.
+	replyLinger = time.Millisecond
+	// catchUpBytes is larger than a batch, because each read may cost a trip between regions.
+	catchUpBytes = 4 * batchBytes
+)
+
+// Server offers one voter's log to nodes.
+type Server struct {
+	endpoint *mesh.Endpoint
+	log      *voter.Voter
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+
+	window   window
+	gap      pushGap
+	probes   merger
+	audience audience
+}
+
+// Serve offers a log on an endpoint until Close. It uses countNodes to learn from a placement how large the cluster is.
+func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement []byte) (int, error)) *Server {
+	s := &Server{endpoint: endpoint, log: log, gap: pushGap{countNodes: countNodes}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.probes.ctx, s.probes.send = s.ctx, log.ReadIndex
+	s.audience.log = log
+	s.handle(pingMethod, s.ping)
+	s.handle(probeMethod, s.probe)
+	s.handle(proposeMethod, s.propose)
+	s.handle(readMethod, s.read)
+	s.handle(checkpointMethod, s.checkpoint)
+	s.handle(trimMethod, s.trim)
+	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {
+		defer context.AfterFunc(s.ctx, stream.Close)()
+		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
+	})
+	s.running.Go(s.pump)
+	return s
+}
+
+// Close ends the pushing of records, and refuses further calls.
+func (s *Server) Close() {
+	s.cancel()
+	s.running.Wait()
+}
+
+func (s *Server) handle(method string, answer func(context.Context, request) (reply, error)) {
+	mesh.Handle(s.endpoint, method, func(ctx context.Context, req request) (reply, error) {
+		name := s.log.Lineage()
+		switch {
+		case s.ctx.Err() != nil || name == clusterName{}:
+			return reply{}, fault.Unavailable("the log voter at %s is starting or stopping", s.endpoint.Addr())
+		case req.Cluster != name && req.Cluster != clusterName{}:
+			return reply{}, errForeign(s.endpoint.Addr())
+		}
+		r, err := answer(ctx, req)
+		r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
+		return r, err
+	})
+}
+
+// pump moves committed records into the window: at once when the log is idle, and in batches when it is busy.
+func (s *Server) pump() {
+	var applied time.Time
+	for s.ctx.Err() == nil {
+		after := s.window.head()
+		if after == 0 {
+			after = s.skipToHead()
+		}
+		records, last, err := s.log.Read(s.ctx, after, batchBytes)
+		switch {
+		case errors.Is(err, change.ErrTrimmed):
+			s.skipToHead()
+			pause.For(s.ctx, retryPause)
+		case err != nil:
+			pause.For(s.ctx, retryPause)
+		default:
+			applied = appliedBy(applied, len(records))
+			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
+			s.gap.follow(s.log.Checkpoint())
+			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
+			if len(records) < batchBytes/2 && !s.alone() {
+				pause.For(s.ctx, s.gap.get())
+			}
+		}
+	}
+}
+
+func (s *Server) alone() bool { return len(s.log.Status().Peers) <= 1 }
+
+func (s *Server) skipToHead() tuple.Revision {
+	head := s.log.Checkpoint().Revision
+	s.window.add(batch{after: head, last: head})
+	return head
+}
+
+func (s *Server) ping(context.Context, request) (reply, error) {
+	if status := s.log.Status(); status.Recovering {
+		return reply{}, fault.Unavailable("%s", status.Problem)
+	}
+	return reply{}, nil
+}
+
+func (s *Server) probe(ctx context.Context, req request) (reply, error) {
+	if !req.Patient {
+		revision, err := s.probes.ask(ctx, 0)
+		return reply{Revision: revision}, err
+	}
+	revision, err := s.probes.ask(ctx, gatherTime)
+	return reply{Revision: revision, Voters: nearestFirst(s.log.Status())}, err
+}
+
+// nearestFirst lists the voter itself and then the others, or nothing if it is no longer a member.
+func nearestFirst(status voter.Status) []address {
+	distance := func(p voter.Peer) time.Duration {
+		switch {
+		case p.Name == status.Name:
+			return -1
+		case !p.Healthy:
+			return math.MaxInt64
+		default:
+			return p.RoundTrip.Round(20 * time.Millisecond) // So that noise does not reorder them.
+		}
+	}
+	peers := slices.SortedFunc(slices.Values(status.Peers), func(a, b voter.Peer) int {
+		return cmp.Or(cmp.Compare(distance(a), distance(b)), cmp.Compare(a.Name, b.Name))
+	})
+	if len(peers) == 0 || peers[0].Name != status.Name {
+		return nil
+	}
+	addresses := make([]address, len(peers))
+	for i, p := range peers {
+		addresses[i] = address{Region: p.Region, Addr: p.Addr}
+	}
+	return addresses
+}
+
+func (s *Server) propose(ctx context.Context, req request) (reply, error) {
+	proposal, err := change.DecodeProposal(req.Proposal)
+	if err != nil {
+		return reply{}, err
+	}
+	revision, err := s.log.Propose(ctx, proposal)
+	if err != nil || s.alone() {
+		return reply{Revision: revision}, err
+	}
+	s.holdAcknowledgement(ctx, revision)
+	return reply{Revision: revision, linger: replyLinger}, nil
+}
+
+func (s *Server) read(ctx context.Context, req request) (reply, error) {
+	records, last, err := s.log.Read(ctx, req.Revision, catchUpBytes)
+	return reply{Revision: last, Records: records}, err
+}
+
+// checkpoint first catches up, so that a voter that was cut off cannot start a node in the distant past.
+func (s *Server) checkpoint(ctx context.Context, _ request) (reply, error) {
+	if _, err := s.probes.ask(ctx, 0); err != nil {
+		return reply{}, err
+	}
+	checkpoint := s.log.Checkpoint()
+	return reply{Checkpoint: &checkpoint}, nil
+}
+
+func (s *Server) trim(ctx context.Context, req request) (reply, error) {
+	return reply{}, s.log.Trim(ctx, req.Revision, req.Placement)
+}

@@ -1,0 +1,160 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// The calls that an operator's commands make on a voter.
+const (
+	statusMethod   = "voter.status"
+	reseatMethod   = "voter.reseat"
+	overrideMethod = "voter.override"
+)
+
+const (
+	adminTimeout = 2 * time.Second
+	adminPause   = 250 * time.Millisecond
+)
+
+// FetchStatus returns the Status of the voter at a mesh address.
+func FetchStatus(ctx context.Context, e *mesh.Endpoint, addr string) (Status, error) {
+	return mesh.Call[struct{}, Status](ctx, e, addr, statusMethod, struct{}{})
+}
+
+func (v *Voter) handleAdmin(e *mesh.Endpoint) {
+	run := func(ctx context.Context, step func(*core) error) (struct{}, error) {
+		_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, step(c)) })
+		return struct{}{}, err
+	}
+	mesh.Handle(e, statusMethod, func(context.Context, struct{}) (Status, error) { return v.Status(), nil })
+	mesh.Handle(e, reseatMethod, func(ctx context.Context, r Reseat) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.reseat(r) })
+	})
+	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.override(acceptLoss) })
+	})
+}
+
+// Admin operates a log from another process.
+type Admin struct {
+	Endpoint *mesh.Endpoint
+	// Addrs are voters to start from. The rest are learned from any that answers.
+	Addrs []string
+}
+
+// Survey returns the status of each voter that answers within a few seconds.
+func (a Admin) Survey(ctx context.Context) (found []Status) {
+	asked := map[string]bool{}
+	for next := a.Addrs; len(next) > 0; {
+		answers := make([]Status, len(next))
+		var calls sync.WaitGroup
+		for i, addr := range next {
+			if !asked[addr] {
+				calls.Go(func() { answers[i], _ = adminCall[Status](ctx, a, addr, statusMethod, struct{}{}) })
+			}
+			asked[addr] = true
+		}
+		calls.Wait()
+		next = nil
+		for _, s := range answers {
+			if s.Name != "" && !slices.ContainsFunc(found, func(known Status) bool { return known.Name == s.Name }) {
+				found = append(found, s)
+				for _, p := range s.Peers {
+					next = append(next, p.Addr)
+				}
+			}
+		}
+	}
+	return found
+}
+
+// Reseat changes the members, and waits until that is complete. The log carries on with a change that it has
+// begun even if this call ends.
+func (a Admin) Reseat(ctx context.Context, r Reseat) error {
+	if r.Add != nil {
+		if s, err := adminCall[Status](ctx, a, r.Add.Addr, statusMethod, struct{}{}); err != nil {
+			return fmt.Errorf("start voter %s first: %w", r.Add.Name, err)
+		} else if s.Name != r.Add.Name {
+			return fmt.Errorf("the voter at %s is %s, not %s", r.Add.Addr, s.Name, r.Add.Name)
+		}
+	}
+	for first := true; ; first = false {
+		leader, err := a.awaitLeader(ctx)
+		if err != nil {
+			return err
+		}
+		leaving := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Remove })
+		if first && !leaving && r.Add == nil {
+			return fmt.Errorf("there is no voter named %s", r.Remove)
+		}
+		if !leaving && (r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })) {
+			return nil
+		}
+		if _, err := adminCall[struct{}](ctx, a, leader.Addr, reseatMethod, r); refused(err) {
+			return err
+		}
+		time.Sleep(adminPause)
+	}
+}
+
+// Override lets the voters that answer start without those that do not, and waits until they have a leader.
+func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, err error) {
+	voters := a.Survey(ctx)
+	if len(voters) == 0 {
+		return leader, a.errNoVoter()
+	}
+	rank := func(s Status) int {
+		if s.Recovering {
+			return 1
+		}
+		return 0
+	}
+	// Those that vote already hear first, so that whichever comes to lead knows of a loss.
+	slices.SortStableFunc(voters, func(a, b Status) int { return cmp.Compare(rank(a), rank(b)) })
+	for _, s := range voters {
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
+			return leader, err
+		}
+	}
+	return a.awaitLeader(ctx)
+}
+
+func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
+	const patience = 15 * time.Second
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(adminPause) {
+		voters := a.Survey(ctx)
+		if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader == s.Name }); i >= 0 {
+			return voters[i], nil
+		}
+		if len(voters) == 0 && ctx.Err() == nil {
+			return Status{}, a.errNoVoter()
+		}
+		if len(voters) > 0 && time.Since(began) > patience {
+			return Status{}, fmt.Errorf("the log has no leader that answers: %s", voters[0].Problem)
+		}
+	}
+	return Status{}, ctx.Err()
+}
+
+func (a Admin) errNoVoter() error {
+	return fmt.Errorf("no voter answers at %s; check the addresses and the credentials", strings.Join(a.Addrs, ", "))
+}
+
+func refused(err error) bool { return err != nil && fault.From(err).Code == codes.FailedPrecondition }
+
+func adminCall[Reply, Request any](ctx context.Context, a Admin, addr, method string, request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	defer cancel()
+	return mesh.Call[Request, Reply](ctx, a.Endpoint, addr, method, request)
+}

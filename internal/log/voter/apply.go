@@ -1,0 +1,131 @@
+package voter
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// applied is what the committed entries add up to.
+type applied struct {
+	machine *sequence.Machine
+	// members is the group as of appliedIndex, which is what Raft goes by.
+	members                   roster
+	appliedIndex, appliedTerm uint64
+	// batchTerm is the term of the last batch. A leader's first batch brings the log's time up to date.
+	batchTerm uint64
+	// markedIndex is the last entry for which a mark has been written.
+	markedIndex uint64
+}
+
+const snapshotVersion = 1
+
+// snapshot is the state in a mark.
+type snapshot struct {
+	Version int
+	State   sequence.State
+	Members roster
+}
+
+func decodeSnapshot(data []byte) (*snapshot, error) {
+	s := new(snapshot)
+	if err := decode(data, s); err != nil {
+		return nil, fmt.Errorf("read a snapshot of the log: %w", err)
+	}
+	if s.Version != snapshotVersion {
+		return nil, fmt.Errorf("the log's snapshot is of version %d, but this program reads only version %d: upgrade it", s.Version, snapshotVersion)
+	}
+	return s, nil
+}
+
+func (c *core) mark() *raftlog.Mark {
+	c.markedIndex = c.appliedIndex
+	return &raftlog.Mark{
+		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
+		State: encode(snapshot{Version: snapshotVersion, State: c.machine.State, Members: c.members}),
+	}
+}
+
+// restore replaces the state with that of a mark.
+func (c *core) restore(m raftlog.Mark, s *snapshot) {
+	c.machine, c.members = sequence.NewMachine(s.State), s.Members
+	c.appliedIndex, c.appliedTerm = m.Index, m.Term
+	c.tail.reset(c.machine.State, m.Index)
+}
+
+func (c *core) apply(entries []*raftpb.Entry) error {
+	for _, e := range entries {
+		c.appliedIndex, c.appliedTerm = e.GetIndex(), e.GetTerm()
+		var err error
+		if e.GetType() == raftpb.EntryConfChange {
+			err = c.applyMembers(e)
+		} else if isBatch(e) {
+			err = c.applyBatch(e)
+		}
+		if err != nil {
+			return fmt.Errorf("apply entry %d of the log: %w", e.GetIndex(), err)
+		}
+	}
+	if c.raft != nil {
+		c.answerReads()
+		c.takeOffice()
+	}
+	return nil
+}
+
+// isBatch tells a batch from a change of members and from the empty entry with which Raft opens a term.
+func isBatch(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 }
+
+func (c *core) applyBatch(e *raftpb.Entry) error {
+	batch, err := sequence.DecodeBatch(e.GetData())
+	if err != nil {
+		return err
+	}
+	turned, err := c.machine.Apply(batch)
+	if err != nil {
+		return err
+	}
+	c.batchTerm = e.GetTerm()
+	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
+	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
+	c.tail.append(batch, c.machine.State, c.appliedIndex)
+	if len(c.pending) > 0 {
+		for i, id := range batch.IDs {
+			c.settle(id, batch.After+1+tuple.Revision(i), nil)
+		}
+		for _, verdict := range batch.Verdicts {
+			c.settle(verdict.ID, verdict.Revision, verdict.Outcome.Err())
+		}
+	}
+	if turned && c.appliedIndex > c.markedIndex {
+		c.write(raftlog.Write{Mark: c.mark()})
+		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.Horizon)))); ok {
+			c.write(cut)
+		}
+	}
+	return nil
+}
+
+// applyMembers applies a change of members. Its entry holds the whole new list.
+func (c *core) applyMembers(e *raftpb.Entry) error {
+	var confChange raftpb.ConfChange
+	if err := proto.Unmarshal(e.GetData(), &confChange); err != nil {
+		return err
+	}
+	next := roster{Index: e.GetIndex()}
+	if err := decode(confChange.GetContext(), &next.Seats); err != nil {
+		return err
+	}
+	previous := c.members
+	c.members = next
+	if c.raft != nil {
+		c.reconfigure(previous, next)
+		c.adoptRoster(next)
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+package voter
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/change"
+)
+
+const (
+	// tickInterval is the grain of the core's timeouts.
+	tickInterval = 50 * time.Millisecond
+	// maxStepsPerRound bounds how many inbox steps share one round of disk writes and messages.
+	maxStepsPerRound = 1024
+	// maxMessageBytes is how much is batched into one entry or frame, unless a single item is larger.
+	maxMessageBytes = 1 << 20
+)
+
+// core is the state that the voter's one loop owns.
+type core struct {
+	*Voter
+	self Member
+	id   uint64
+	// incarnation tells this run of the voter from every other. It is random, since a disk cannot be trusted to count.
+	incarnation uint64
+	started     time.Time
+	ticks       int
+
+	// raft is nil until the others have vouched for this voter.
+	raft *raft.RawNode
+	// term and leader are as of the last round.
+	term, leader uint64
+	// silentTicks counts the ticks since there was reason to believe in a leader.
+	silentTicks int
+	resigned    bool
+
+	applied
+	peering
+	recovering
+	proposing
+	leading
+	reading
+	writing
+}
+
+func newCore(v *Voter, self Member) *core {
+	var random [8]byte
+	rand.Read(random[:])
+	return &core{
+		Voter: v, self: self, id: self.id(), incarnation: binary.BigEndian.Uint64(random[:]), started: time.Now(),
+		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
+		peering:   peering{peers: map[uint64]*peer{}},
+		proposing: proposing{pending: map[change.RequestID]*pending{}},
+		writing:   writing{toDisk: make(chan []diskWrite, 1)},
+	}
+}
+
+// start does what need not wait for the loop, so that a lone voter is ready when Open returns.
+func (c *core) start() {
+	c.suspect()
+	c.adoptRoster(rosterOf(c.config.Members))
+	c.survey()
+	c.publishStatus()
+}
+
+// run is the loop. It returns the reason why the voter stopped.
+func (c *core) run() (err error) {
+	defer func() {
+		// Raft panics when its storage returns an error.
+		if c.log.Err() != nil {
+			_ = recover()
+			err = c.log.Err()
+		}
+	}()
+	ticker, batchTimer := time.NewTicker(tickInterval), time.NewTimer(time.Hour)
+	defer ticker.Stop()
+	defer batchTimer.Stop()
+	for c.running.Err() == nil {
+		if wait := c.round(); wait > 0 {
+			batchTimer.Reset(wait)
+		}
+		select {
+		case step := <-c.inbox:
+			step(c)
+			for range min(len(c.inbox), maxStepsPerRound) {
+				(<-c.inbox)(c)
+			}
+		case <-ticker.C:
+			c.tick()
+		case <-batchTimer.C:
+		case <-c.log.Failed():
+			return c.log.Err()
+		case <-c.running.Done():
+		}
+	}
+	return errStopped
+}
+
+func (c *core) tick() {
+	c.ticks++
+	c.tickPeers()
+	c.survey()
+	if c.raft != nil {
+		c.tickElection()
+		c.tickRequests()
+		c.tickReads()
+		c.tickLeader()
+	}
+	c.publishStatus()
+}
+
+// round acts on all that the last steps left to do. It returns how soon a batch that is being held back is due.
+func (c *core) round() (wait time.Duration) {
+	for c.raft != nil && c.running.Err() == nil {
+		wait = c.sendRequests()
+		if c.sequencer != nil {
+			wait = c.appendRequests()
+		}
+		c.sendReads()
+		if !c.raft.HasReady() {
+			break
+		}
+		c.handle(c.raft.Ready())
+	}
+	c.flushDisk()
+	c.flushPeers(c.sequencer != nil && wait > 0)
+	return wait
+}
+
+func (c *core) handle(ready raft.Ready) {
+	if status := c.raft.BasicStatus(); status.GetTerm() != c.term || status.Lead != c.leader {
+		c.changeLeader(status.GetTerm(), status.Lead)
+	}
+	for _, m := range ready.Messages {
+		c.route(m)
+	}
+	c.confirmReads(ready.ReadStates)
+}
+
+// route hands a message from Raft to the disk, the state machine, a peer, or back to Raft.
+func (c *core) route(m *raftpb.Message) {
+	switch m.GetTo() {
+	case raft.LocalAppendThread:
+		c.store(m)
+	case raft.LocalApplyThread:
+		if err := c.apply(m.GetEntries()); err != nil {
+			c.stop(err)
+			return
+		}
+		for _, response := range m.GetResponses() {
+			c.route(response)
+		}
+	case c.id:
+		c.step(m)
+	default:
+		c.sendRaft(m)
+	}
+}
+
+// step gives Raft a message. It refuses only those from voters that it does not know, which is no fault here.
+func (c *core) step(m *raftpb.Message) {
+	if err := c.raft.Step(m); err != nil {
+		c.config.Logger.Debug("dropped a Raft message", "type", m.GetType(), "cause", err)
+	}
+}
+
+func (c *core) changeLeader(term, leader uint64) {
+	if term != c.term && leader == raft.None {
+		c.silentTicks = -electionTicks
+	}
+	if leader != raft.None {
+		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
+	}
+	c.term, c.leader, c.leading = term, leader, leading{}
+	c.resendRequests()
+	c.resendReads()
+	c.publishStatus()
+}
+
+// leads reports whether this voter is the leader now, which a step since the last round may have changed.
+func (c *core) leads() bool {
+	if c.leader != c.id {
+		return false
+	}
+	status := c.raft.BasicStatus()
+	return status.RaftState == raft.StateLeader && status.GetTerm() == c.term
+}
+
+// uptime is the voter's monotonic clock.
+func (c *core) uptime() time.Duration { return time.Since(c.started) }

@@ -1,0 +1,90 @@
+package voter
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
+)
+
+// writing gathers disk writes while the previous group is being synced. Raft's flow control bounds them.
+type writing struct {
+	toDisk    chan []diskWrite
+	unwritten []diskWrite
+	diskBusy  bool
+}
+
+// diskWrite is a write and what must wait for it.
+type diskWrite struct {
+	raftlog.Write
+	// responses are the acknowledgements and votes that promise this write, or one before it.
+	responses []*raftpb.Message
+	// snapshot is the state in Mark, if the write replaces the log.
+	snapshot *snapshot
+}
+
+func (c *core) write(w raftlog.Write) { c.unwritten = append(c.unwritten, diskWrite{Write: w}) }
+
+// store queues what Raft asks to have written.
+func (c *core) store(m *raftpb.Message) {
+	w := diskWrite{Write: raftlog.Write{Entries: m.GetEntries()}, responses: m.GetResponses()}
+	if m.Term != nil {
+		w.HardState = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
+		w.Sync = raft.MustSync(w.HardState, c.log.HardState(), 0)
+	}
+	if s := m.GetSnapshot(); !raft.IsEmptySnap(s) {
+		var err error
+		if w.snapshot, err = decodeSnapshot(s.GetData()); err != nil {
+			c.stop(err)
+			return
+		}
+		w.Replace, w.Mark = true, &raftlog.Mark{
+			Index: s.GetMetadata().GetIndex(), Term: s.GetMetadata().GetTerm(), Revision: uint64(w.snapshot.State.Revision), State: s.GetData(),
+		}
+	}
+	w.Sync = w.Sync || w.Replace || len(w.Entries) > 0
+	c.unwritten = append(c.unwritten, w)
+}
+
+func (c *core) flushDisk() {
+	if !c.diskBusy && len(c.unwritten) > 0 {
+		c.toDisk <- c.unwritten
+		c.unwritten, c.diskBusy = nil, true
+	}
+}
+
+// writeDisk commits groups of writes, away from the core, so that a slow sync delays no heartbeat.
+func (v *Voter) writeDisk(groups <-chan []diskWrite) {
+	for {
+		select {
+		case group := <-groups:
+			writes := make([]raftlog.Write, len(group))
+			for i := range group {
+				writes[i] = group[i].Write
+			}
+			if err := v.log.Commit(writes...); err != nil {
+				v.stop(err)
+				return
+			}
+			v.post(v.running, func(c *core) { c.written(group) })
+		case <-v.running.Done():
+			return
+		}
+	}
+}
+
+func (c *core) written(group []diskWrite) {
+	c.diskBusy = false
+	for _, w := range group {
+		c.log.Committed(w.Write)
+		if w.snapshot != nil {
+			c.restore(*w.Mark, w.snapshot)
+			c.markedIndex = w.Mark.Index
+			c.adoptRoster(c.members)
+		}
+		for _, response := range w.responses {
+			c.route(response)
+		}
+	}
+	c.checkCaughtUp()
+}

@@ -1,0 +1,156 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// Only a leader ticks Raft. Followers time their own campaigns, best-connected first, because Raft's random
+// timeouts would pick any region, split votes across long links, and let a suspect stand.
+const (
+	heartbeatTicks = 2
+	// quorumTicks is how long a leader goes on without hearing from a majority.
+	quorumTicks = 30
+	// forgetTicks of silence make a follower willing to vote, and campaignTicks make the first in line stand.
+	forgetTicks   = 16
+	campaignTicks = 20
+	// staggerTicks separates the voters in line. It is longer than a round trip between regions.
+	staggerTicks = 6
+	// electionTicks is the extra time that an election under way is given.
+	electionTicks = 10
+
+	// A leader yields to a voter whose cost has been lower by yieldMargin for yieldTicks.
+	yieldMargin = 20 * time.Millisecond
+	yieldTicks  = 60
+	// unreachableCost is added to a voter's cost for each other voter that it cannot reach.
+	unreachableCost = time.Second
+)
+
+func (c *core) tickElection() {
+	if c.leader == c.id {
+		c.silentTicks = 0
+		c.raft.Tick()
+		return
+	}
+	c.silentTicks++
+	if c.silentTicks >= forgetTicks && c.leader != raft.None {
+		_ = c.raft.ForgetLeader() // It cannot fail.
+	}
+	if overdue := c.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= c.placeInLine() {
+		c.campaign()
+	}
+}
+
+// doubt shortens the wait for a leader whose stream has ended, as it does at once when its process is killed.
+// If the leader lives, the next heartbeat undoes this, and one doubter cannot unseat it.
+func (c *core) doubt(p *peer) {
+	if p.doubted = true; p.id == c.leader {
+		c.silentTicks = max(c.silentTicks, campaignTicks-2*heartbeatTicks)
+	}
+}
+
+func (c *core) campaign() {
+	if c.standing == recovery.Sound && c.roster.votes(c.id) {
+		_ = c.raft.Campaign() // It cannot fail.
+	}
+}
+
+// Resign prepares a stop that costs no election: this voter hands over if it leads, and is not chosen again.
+// It waits until another voter leads, for a second at most.
+func (v *Voter) Resign(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var successor atomic.Pointer[peer]
+	_, err := v.await(ctx, func(c *core, w waiter) {
+		c.resigned = true
+		if best := c.successor(); best != nil {
+			successor.Store(best)
+			c.heir = best.id
+		}
+		w.answer(0, nil)
+	})
+	for waiting := err == nil && successor.Load() != nil; waiting && pause.For(ctx, tickInterval); {
+		leader := v.Status().Leader
+		waiting = leader == "" || leader == v.config.Name
+	}
+}
+
+// placeInLine counts the live voters that would make a better leader.
+func (c *core) placeInLine() (place int) {
+	own := c.cost()
+	for _, p := range c.healthyVoters() {
+		better := p.report.Cost < own || p.report.Cost == own && p.id < c.id
+		if better && p.report.Standing == recovery.Sound && !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval {
+			place++
+		}
+	}
+	return place
+}
+
+// cost is what a write from the farthest region would take if this voter led: the trip to it, and its trip
+// to a majority. It is rounded so that noise does not reorder voters.
+func (c *core) cost() time.Duration {
+	trips := []time.Duration{0}
+	for _, p := range c.healthyVoters() {
+		trips = append(trips, p.roundTrip())
+	}
+	slices.Sort(trips)
+	missing := max(c.roster.voters()-len(trips), 0)
+	if c.resigned {
+		missing = c.roster.voters()
+	}
+	cost := trips[len(trips)-1] + trips[min(c.roster.quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
+	return cost.Round(yieldMargin / 2)
+}
+
+// successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
+func (c *core) successor() (best *peer) {
+	if !c.leads() {
+		return nil
+	}
+	for _, p := range c.healthyVoters() {
+		if p.report.Standing == recovery.Sound && c.keepsUp(p.id) && !c.members.replacing(p.id) && (best == nil || p.report.Cost < best.report.Cost) {
+			best = p
+		}
+	}
+	return best
+}
+
+// yieldLeadership hands over to a clearly better voter, or to any if this one is about to be replaced.
+func (c *core) yieldLeadership() {
+	best := c.successor()
+	leaving := c.members.replacing(c.id)
+	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
+		c.outshoneTicks = 0
+	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
+		c.outshoneTicks, c.heir = 0, best.id
+	}
+}
+
+// handOver passes the lead to the heir once every batch is committed and the followers have been told. News
+// of a commit that reached them in the next term would be ignored, and its tokens unusable until the election ended.
+func (c *core) handOver() {
+	if c.heir != raft.None && c.inFlightBytes == 0 {
+		c.raft.TransferLeader(c.heir)
+		c.heir = raft.None
+	}
+}
+
+// keepsUp reports whether a follower has all but the entries of the last moment.
+func (c *core) keepsUp(id uint64) (ok bool) {
+	const slackEntries = uint64(time.Second / 2 / batchInterval)
+	c.raft.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if follower == id {
+			ok = progress.State == tracker.StateReplicate && progress.Match+slackEntries >= c.appliedIndex
+		}
+	})
+	return ok
+}

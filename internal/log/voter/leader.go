@@ -1,0 +1,140 @@
+package voter
+
+import (
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// batchInterval is the least time between two entries in a group of voters. Each entry costs a sync on every
+	// voter and a frame to every node, so under load this buys much for the 4 ms that a write waits on average.
+	batchInterval = 8 * time.Millisecond
+	// idleInterval is how long the log's time may stand still.
+	idleInterval = 500 * time.Millisecond
+	// maxInFlightBytes bounds the entries that are appended but not yet applied.
+	maxInFlightBytes = 64 << 20
+)
+
+// leading is the state of one term as leader.
+type leading struct {
+	// sequencer is nil until the leader has applied all that earlier terms left it.
+	sequencer     *sequence.Sequencer
+	queue         []request
+	queueBytes    int
+	inFlightBytes int
+	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
+	batchedAt, recordedAt time.Time
+	// outshoneTicks counts the ticks for which another voter would have made a better leader.
+	outshoneTicks int
+	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
+	heir uint64
+}
+
+// takeOffice starts resolving requests, once the entry that opened this voter's term is applied.
+func (c *core) takeOffice() {
+	if c.sequencer == nil && c.appliedTerm == c.term && c.leads() {
+		c.sequencer = sequence.NewSequencer(c.machine)
+	}
+}
+
+// enqueue takes a request for the next batch. One that is dropped will be sent again.
+func (c *core) enqueue(r request) {
+	if c.leader == c.id && c.queueBytes+r.footprint() <= maxPendingBytes {
+		c.queue = append(c.queue, r)
+		c.queueBytes += r.footprint()
+	}
+}
+
+// appendRequests appends a batch if one is needed, or returns how soon it will.
+func (c *core) appendRequests() time.Duration {
+	idle := time.Since(c.recordedAt) >= idleInterval
+	if len(c.queue) == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None {
+		return 0
+	}
+	if len(c.members.Seats) == 1 {
+		if c.diskBusy {
+			return 0
+		}
+	} else if wait := batchInterval - time.Since(c.batchedAt); wait > 0 && c.queueBytes < maxMessageBytes {
+		return wait
+	}
+	now, known := c.logTime()
+	if !c.leads() || c.raft.BasicStatus().LeadTransferee != raft.None || !known && c.sequencer.Revision() == 0 {
+		return 0
+	}
+	batch := c.fillBatch(now, idle)
+	if err := c.raft.Propose(batch); err != nil {
+		c.stop(err) // The sequencer is now ahead of the log. The checks above leave Raft no reason to refuse.
+	}
+	c.inFlightBytes += len(batch)
+	c.batchedAt = time.Now()
+	return 0
+}
+
+func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
+	s := c.sequencer
+	before := s.Revision()
+	s.Begin(now)
+	if before == 0 {
+		s.Genesis(newCluster())
+	}
+	if c.lossAccepted && c.recordedAt.IsZero() {
+		s.Break()
+	}
+	for size := 0; len(c.queue) > 0 && size < maxMessageBytes; {
+		r := c.queue[0]
+		c.queue[0], c.queue = request{}, c.queue[1:]
+		c.queueBytes -= r.footprint()
+		size += r.footprint()
+		if r.Trim != nil {
+			s.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
+		} else if err := r.prepare(); err == nil {
+			s.Propose(r.prepared)
+		} else {
+			c.config.Logger.Error("dropped a proposal", "cause", err)
+		}
+	}
+	if needsRecord && s.Revision() == before {
+		s.Tick()
+	}
+	if s.Revision() > before {
+		c.recordedAt = time.Now()
+	}
+	return s.Finish()
+}
+
+func newCluster() (cluster ident.Cluster) {
+	for _, field := range [][]byte{cluster.Name[:], cluster.HashKey[:], cluster.TokenKey[:]} {
+		rand.Read(field)
+	}
+	return cluster
+}
+
+// logTime returns the lower median of the voters' clocks, which one wrong clock among three or more cannot move.
+// Without a majority of clocks it returns zero and false, and the log's time stands still.
+func (c *core) logTime() (tuple.Time, bool) {
+	clocks := []tuple.Time{tuple.Time(c.config.Clock().UnixMicro())}
+	for _, p := range c.healthyVoters() {
+		clocks = append(clocks, p.report.Clock+tuple.Time((c.uptime()-p.heardAt+p.roundTrip()/2).Microseconds()))
+	}
+	if len(clocks) < c.roster.quorum() {
+		return 0, false
+	}
+	slices.Sort(clocks)
+	return clocks[(len(clocks)-1)/2], true
+}
+
+func (c *core) tickLeader() {
+	if c.sequencer != nil && c.leads() {
+		c.yieldLeadership()
+		c.handOver()
+		c.completeSwap()
+	}
+}

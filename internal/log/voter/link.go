@@ -1,0 +1,131 @@
+package voter
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	redialInterval = 100 * time.Millisecond
+	dialTimeout    = 4 * time.Second
+	// maxQueuedEnvelopes and maxQueuedBytes bound what waits for one link. More is dropped, to be sent again.
+	maxQueuedEnvelopes = 2048
+	maxQueuedBytes     = 128 << 20
+)
+
+// link carries envelopes to one peer, in order, on a stream that it keeps open. It drops them while it has none.
+type link struct {
+	queue       chan *envelope
+	queuedBytes atomic.Int64
+	up          atomic.Bool
+	// filling is the envelope of the current round. Only the core uses it.
+	filling *envelope
+}
+
+// send queues an envelope, and reports whether it could.
+func (l *link) send(e *envelope) bool {
+	if !l.up.Load() || l.queuedBytes.Load() > maxQueuedBytes || len(l.queue) == cap(l.queue) {
+		return false
+	}
+	l.queuedBytes.Add(int64(e.bytes))
+	l.queue <- e
+	return true
+}
+
+// keepOpen carries the link's envelopes until the context ends. Each new stream is announced to the core.
+func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hello, opened func(*core)) {
+	for ok := true; ok; ok = pause.For(ctx, redialInterval) {
+		greeting.Cluster = v.Checkpoint().Cluster.Name
+		stream, err := v.dial(ctx, addr, greeting)
+		if err == nil {
+			l.up.Store(true)
+			v.post(ctx, opened)
+			err = l.carry(ctx, stream)
+			l.up.Store(false)
+		}
+		v.config.Logger.Debug("no link to a voter", "voter", greeting.To, "cause", err)
+	}
+}
+
+func (v *Voter) dial(ctx context.Context, addr string, greeting hello) (*mesh.Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, err := v.config.Endpoint.OpenStream(ctx, addr, raftService)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, stream.Close)()
+	if err := stream.Send(encode(greeting)); err != nil {
+		return nil, err
+	}
+	if _, err := stream.Recv(); err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	var packed mesh.Packed
+	for {
+		select {
+		case e := <-l.queue:
+			l.queuedBytes.Add(-int64(e.bytes))
+			frame, err := encodeEnvelope(e)
+			if err != nil {
+				return err
+			}
+			packed.Set(frame)
+			if _, err := stream.SendPacked(&packed); err != nil {
+				return err
+			}
+			if len(frame) > maxMessageBytes {
+				packed = mesh.Packed{}
+			}
+		case <-stream.Context().Done():
+			return context.Cause(stream.Context())
+		}
+	}
+}
+
+// inbound is a stream from a peer. The core ignores it, and closes it, once the peer's epoch has moved on.
+type inbound struct {
+	stream      *mesh.Stream
+	peer        *peer
+	incarnation uint64
+	epoch       int
+}
+
+// receive hands the envelopes of one stream to the core.
+func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
+	defer stream.Close()
+	defer context.AfterFunc(v.running, stream.Close)()
+	var greeting hello
+	if frame, err := stream.Recv(); err != nil || decode(frame, &greeting) != nil {
+		return
+	}
+	in := &inbound{stream: stream, incarnation: greeting.Incarnation}
+	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
+	if err != nil || stream.Send([]byte{}) != nil {
+		return
+	}
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			v.post(v.running, func(c *core) { c.doubt(in.peer) })
+			return
+		}
+		e, err := decodeEnvelope(frame)
+		if err != nil {
+			v.config.Logger.Error("a voter sent a frame that cannot be read", "voter", greeting.From.Name, "cause", err)
+			return
+		}
+		v.post(ctx, func(c *core) { c.open(in, e) })
+	}
+}

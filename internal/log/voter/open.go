@@ -1,0 +1,114 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// complete fills in the defaults, and finds the voter among the members.
+func (c Config) complete() (Config, Member, error) {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	if len(c.Members) == 0 {
+		c.Members = []Member{{Name: c.Name}}
+	}
+	for i, m := range c.Members {
+		if slices.ContainsFunc(c.Members[:i], func(other Member) bool { return other.id() == m.id() }) {
+			return c, m, fmt.Errorf("two voters are named %q", m.Name)
+		}
+	}
+	i := slices.IndexFunc(c.Members, func(m Member) bool { return m.Name == c.Name })
+	if i < 0 {
+		return c, Member{}, fmt.Errorf("voter %q is not in the list of voters", c.Name)
+	}
+	if len(c.Members) > 1 && c.Endpoint == nil {
+		return c, Member{}, errors.New("a voter with peers needs a network endpoint")
+	}
+	return c, c.Members[i], nil
+}
+
+// openCore loads the disk. A voter with peers sets a corrupt log aside, and starts empty to be refilled.
+func (v *Voter) openCore(self Member) (*core, error) {
+	c, err := v.load(self)
+	if !v.refillable(err) {
+		return c, err
+	}
+	if err := v.setAside(err); err != nil {
+		return nil, err
+	}
+	return v.load(self)
+}
+
+func (v *Voter) refillable(err error) bool {
+	return disk.IsCorrupt(err) && len(v.config.Members) > 1
+}
+
+func (v *Voter) setAside(cause error) error {
+	v.config.Logger.Error("setting the log aside, to refill it from the other voters", "cause", cause)
+	return raftlog.SetAside(v.config.FS, v.config.Dir)
+}
+
+func (v *Voter) load(self Member) (c *core, err error) {
+	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.Logger); err != nil {
+		return nil, err
+	}
+	c = newCore(v, self)
+	if err := c.replay(); err != nil {
+		v.log.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// replay rebuilds the state, and the window behind it, from the committed entries on disk.
+func (c *core) replay() error {
+	newest := c.log.MarkAtMost(math.MaxUint64)
+	if c.markedIndex = newest.Index; newest.Index == 0 {
+		c.restore(newest, &snapshot{})
+		return nil
+	}
+	s, err := c.snapshotAt(newest)
+	if err != nil {
+		return err
+	}
+	from := c.log.MarkAtMost(uint64(s.State.Horizon))
+	if s, err = c.snapshotAt(from); err != nil {
+		return err
+	}
+	c.restore(from, s)
+	for commit := c.log.HardState().GetCommit(); c.appliedIndex < commit; {
+		var entries []*raftpb.Entry
+		if entries, err = c.log.Entries(c.appliedIndex+1, commit+1, maxMessageBytes); err != nil {
+			return err
+		}
+		if err := c.apply(entries); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *core) snapshotAt(m raftlog.Mark) (*snapshot, error) {
+	state, err := c.log.State(m)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSnapshot(state)
+}

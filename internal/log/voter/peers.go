@@ -1,0 +1,169 @@
+package voter
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	pingTicks = 5
+	// healthyTime is how long a report stays good.
+	healthyTime = 2 * time.Second
+	// strangerTime is how long a voter outside the roster is remembered after it falls silent.
+	strangerTime = 10 * time.Second
+	// tripSamples is how many round trips a peer's is the least of.
+	tripSamples = 8
+)
+
+// peering is what a voter knows of the others.
+type peering struct {
+	// roster is the newest that anyone has told of. It may be ahead of the entries applied here.
+	roster roster
+	peers  map[uint64]*peer
+	// runs holds the current incarnation of each peer. It is replaced, never changed, since envelopes share it.
+	runs []incarnation
+	// quietUntil is the tick before which no further refused voter is logged.
+	quietUntil int
+}
+
+type peer struct {
+	Member
+	id uint64
+	// Entries travel on a link of their own, so that a large one delays no heartbeat.
+	control, bulk *link
+	disconnect    context.CancelFunc
+
+	// epoch counts the peer's restarts that this voter has heard of, and pastRuns holds the last few incarnations.
+	epoch    int
+	pastRuns []uint64
+	// activeAt is when the peer last sent anything, and heardAt when it sent report, which may be nil.
+	activeAt, heardAt time.Duration
+	report            *report
+	trips             []time.Duration
+	// doubted is set if a stream from the peer has ended since that report.
+	doubted bool
+	// soundAt is the end of the peer's log when it last reported itself sound.
+	soundAt recovery.Position
+}
+
+func (p *peer) roundTrip() time.Duration {
+	if len(p.trips) == 0 {
+		return 0
+	}
+	return slices.Min(p.trips)
+}
+
+func (c *core) healthy(p *peer) bool { return p.report != nil && c.uptime()-p.heardAt < healthyTime }
+
+// healthyVoters returns the other voters that have reported lately.
+func (c *core) healthyVoters() (voters []*peer) {
+	for _, s := range c.roster.Seats {
+		if p := c.peers[s.id()]; p != nil && !s.Learner && c.healthy(p) {
+			voters = append(voters, p)
+		}
+	}
+	return voters
+}
+
+func (c *core) nameOf(id uint64) string {
+	if p := c.peers[id]; p != nil {
+		return p.Name
+	}
+	if id == c.id {
+		return c.self.Name
+	}
+	return ""
+}
+
+// adoptRoster takes a roster if it is newer, and connects to its members. An address in the configuration
+// is preferred to the roster's, and the one that a voter gives itself to both.
+func (c *core) adoptRoster(r roster) {
+	if r.Index <= c.roster.Index && len(c.roster.Seats) > 0 {
+		return
+	}
+	c.roster = r
+	for _, s := range r.Seats {
+		if i := slices.IndexFunc(c.config.Members, func(m Member) bool { return m.Name == s.Name }); i >= 0 {
+			s.Member = c.config.Members[i]
+		}
+		if s.id() != c.id && c.peers[s.id()] == nil {
+			c.connect(s.Member)
+		}
+	}
+}
+
+// connect makes links to a voter, in place of any to another address.
+func (c *core) connect(m Member) *peer {
+	p := c.peers[m.id()]
+	if p == nil {
+		p = &peer{id: m.id(), activeAt: c.uptime()}
+		c.peers[p.id] = p
+	} else if p.Addr == m.Addr {
+		return p
+	} else {
+		p.disconnect()
+	}
+	ctx, cancel := context.WithCancel(c.running)
+	p.Member, p.disconnect = m, cancel
+	p.control = c.openLink(ctx, m, func(c *core) { c.ping(p) })
+	p.bulk = c.openLink(ctx, m, func(c *core) { c.lostMessages(p) })
+	return p
+}
+
+func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
+	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
+	if greeting := (hello{From: c.self, To: to.Name, Incarnation: c.incarnation}); c.config.Endpoint != nil {
+		c.workers.Go(func() { c.keepOpen(ctx, l, to.Addr, greeting, opened) })
+	}
+	return l
+}
+
+func (c *core) tickPeers() {
+	if c.ticks%pingTicks != 0 && c.standing == recovery.Sound && c.leader != raft.None {
+		return
+	}
+	for id, p := range c.peers {
+		if _, seated := c.roster.seat(id); !seated && c.uptime()-p.activeAt > strangerTime {
+			p.disconnect()
+			p.epoch++
+			delete(c.peers, id)
+			c.runs = slices.DeleteFunc(slices.Clone(c.runs), func(i incarnation) bool { return i.Voter == id })
+		} else {
+			c.ping(p)
+		}
+	}
+}
+
+func (c *core) ping(p *peer) {
+	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.incarnation, Uptime: c.uptime()}
+}
+
+func (c *core) answerPing(p *peer, asked ping) {
+	c.envelopeFor(p, p.control, 0).Report = &report{
+		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
+		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
+		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(),
+	}
+}
+
+func (c *core) hearReport(p *peer, r *report) {
+	if r.Ping.Incarnation != c.incarnation {
+		return
+	}
+	p.report, p.heardAt, p.doubted = r, c.uptime(), false
+	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], p.heardAt-r.Ping.Uptime)
+	if r.Standing == recovery.Sound {
+		p.soundAt = r.Last
+	}
+	if c.standing == recovery.Suspect && c.lastPosition().Before(r.Saw) {
+		c.standing = recovery.Lossy
+		c.config.Logger.Warn("this voter's disk is older than another voter last saw it", "witness", p.Name)
+	}
+	c.adoptRoster(r.Roster)
+}

@@ -1,0 +1,123 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+const formatVersion = 1
+
+// A key is one of these bytes and then an index.
+const (
+	entryKey     = 'e' // term, type, data
+	hardStateKey = 'h' // term, vote, commit
+	markKey      = 'm' // term, revision, state
+	versionKey   = 'v' // formatVersion
+)
+
+func key(kind byte, index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{kind}, index) }
+
+var errClosed = errors.New("the log is closed")
+
+// rows is the Pebble database, and the first error that it met.
+type rows struct {
+	*disk.Guard
+	dir string
+	// writtenIndex is the last entry given to Commit.
+	writtenIndex uint64
+
+	// open guards db against Close, for readers on other goroutines.
+	open sync.RWMutex
+	db   *pebble.DB
+}
+
+func openRows(fs vfs.FS, dir string, logger *slog.Logger) (*rows, error) {
+	d := &rows{Guard: disk.NewGuard(), dir: dir}
+	options := &pebble.Options{
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		MemTableSize:       32 << 20,
+		// The log is written in order and cut from its start, so it must never wait for a compaction.
+		L0StopWritesThreshold: 1000,
+	}
+	fs, err := disk.Seal(fs, dir, fs.PathJoin(dir, "seal"))
+	if err != nil {
+		return nil, d.Check(err)
+	}
+	d.Watch(options, fs, logger)
+	if d.db, err = disk.Open(dir, options); err != nil {
+		return nil, d.Check(err)
+	}
+	if err := d.checkVersion(); err != nil {
+		d.Close()
+		return nil, err
+	}
+	return d, nil
+}
+
+func (d *rows) checkVersion() error {
+	var found uint64
+	err := d.each(versionKey, 0, 1, func(_ uint64, value []byte) bool {
+		found = field(value, 0)
+		return true
+	})
+	switch {
+	case err != nil || found == formatVersion:
+		return err
+	case found == 0:
+		return d.db.Set(key(versionKey, 0), binary.BigEndian.AppendUint64(nil, formatVersion), pebble.NoSync)
+	default:
+		return fmt.Errorf("the log in %s is of version %d, but this program reads only version %d: upgrade it", d.dir, found, formatVersion)
+	}
+}
+
+// each visits the rows of one kind from one index up to another.
+func (d *rows) each(kind byte, from, to uint64, visit func(index uint64, value []byte) bool) error {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.db == nil {
+		return errClosed
+	}
+	it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: key(kind, from), UpperBound: key(kind, to)})
+	if err != nil {
+		return d.Check(err)
+	}
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil || !visit(field(it.Key()[1:], 0), value) {
+			break
+		}
+	}
+	return d.Check(it.Close())
+}
+
+// Close releases the log. Nothing that was synced depends on it.
+func (d *rows) Close() {
+	d.open.Lock()
+	db := d.db
+	d.db = nil
+	d.open.Unlock()
+	_ = d.Check(db.Close())
+}
+
+// SetAside moves a closed log's files into a folder inside dir, in place of any set aside before,
+// and leaves an empty log. It does not rename dir, which may be a mount point.
+func SetAside(fs vfs.FS, dir string) error {
+	const folder = "corrupt"
+	aside := fs.PathJoin(dir, folder)
+	names, err := fs.List(dir)
+	err = errors.Join(err, fs.RemoveAll(aside), fs.MkdirAll(aside, 0o700))
+	for _, name := range names {
+		if name != folder {
+			err = errors.Join(err, fs.Rename(fs.PathJoin(dir, name), fs.PathJoin(aside, name)))
+		}
+	}
+	return err
+}

@@ -1,0 +1,248 @@
+package voter
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+const (
+	// lingerTime is how long a cold start waits for the last voters, whose disks may be the only current ones.
+	lingerTime = 2 * time.Second
+	// complainTicks is how often a voter that cannot recover says so.
+	complainTicks = 100
+)
+
+// recovering is this voter's progress through package recovery.
+type recovering struct {
+	standing recovery.Standing
+	// floor is the position below which a log may lack something that this voter acknowledged and forgot.
+	floor       recovery.Position
+	lingerTicks int
+	// overridden is set once the operator has accepted the word of any majority.
+	overridden bool
+	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
+	lossAccepted   bool
+	acceptedInTerm uint64
+}
+
+func (c *core) suspect() {
+	if c.standing = recovery.Suspect; c.lastPosition().Index == 0 {
+		c.standing = recovery.Lossy
+	}
+	c.adoptRoster(c.members)
+}
+
+// lastPosition covers every entry that this run has acknowledged.
+func (c *core) lastPosition() recovery.Position {
+	term, index := c.log.Last()
+	return recovery.Position{Term: term, Index: index}
+}
+
+func (c *core) ownReport() recovery.Report {
+	return recovery.Report{Term: max(c.term, c.log.HardState().GetTerm()), Last: c.lastPosition(), Standing: c.standing}
+}
+
+func (c *core) gather() recovery.Survey {
+	s := recovery.Survey{Self: c.ownReport(), Voters: c.roster.voters(), IsVoter: c.roster.votes(c.id)}
+	for _, p := range c.healthyVoters() {
+		// Voters that were configured with different lists must not found a group between them.
+		if p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster) {
+			s.Others = append(s.Others, p.report.Report)
+		}
+	}
+	return s
+}
+
+// survey acts on the others' reports. It goes on after Raft has started, because the entry at the floor may
+// never have been committed, and may be gone with its only holder: then a later survey gives a lower one.
+func (c *core) survey() {
+	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy {
+		return
+	}
+	s := c.gather()
+	verdict := s.Verdict()
+	if verdict != recovery.Linger {
+		c.lingerTicks = 0
+	} else if c.lingerTicks == 0 {
+		c.lingerTicks = c.ticks + int(lingerTime/tickInterval)
+	}
+	term, floor := s.Floor()
+	switch lingered := verdict == recovery.Linger && c.ticks >= c.lingerTicks; {
+	case verdict < recovery.Rejoin && !lingered && (!c.overridden || s.Present() < s.Quorum()):
+		if c.ticks%complainTicks == complainTicks-1 {
+			c.config.Logger.Warn(c.problem())
+		}
+	case c.raft == nil:
+		c.rejoin(term, floor, s.IsVoter && !recovery.Founding.Before(floor))
+	case floor.Before(c.floor):
+		c.floor = floor
+	}
+	c.checkCaughtUp()
+}
+
+// rejoin starts Raft, in a term in which this voter will not vote, since it may have done so already.
+func (c *core) rejoin(term uint64, floor recovery.Position, founding bool) {
+	hard := c.log.HardState()
+	w := raftlog.Write{Sync: true, HardState: &raftpb.HardState{Term: new(max(term, recovery.Founding.Term)), Vote: new(c.id), Commit: new(hard.GetCommit())}}
+	if hard.GetTerm() == term && hard.GetVote() != raft.None {
+		w.HardState.Vote = hard.Vote
+	}
+	if founding && c.appliedIndex == 0 {
+		first := raftlog.Mark{Index: recovery.Founding.Index, Term: recovery.Founding.Term}
+		c.restore(first, &snapshot{Members: roster{Index: first.Index, Seats: c.roster.Seats}})
+		c.adoptRoster(c.members)
+		w.Replace, w.Mark, w.HardState.Commit = true, c.mark(), &first.Index
+	}
+	err := c.log.Commit(w)
+	if err == nil {
+		c.log.Committed(w)
+		c.raft, err = raft.NewRawNode(c.raftConfig())
+	}
+	if err != nil {
+		c.stop(err)
+		return
+	}
+	// The first campaign waits a moment, for the voters to agree on their order.
+	c.floor, c.term, c.silentTicks = floor, w.HardState.GetTerm(), campaignTicks-staggerTicks
+}
+
+func (c *core) raftConfig() *raft.Config {
+	return &raft.Config{
+		ID: c.id, Storage: storage{c.log, c.members.confState(c.id)}, Applied: c.appliedIndex, Logger: raftLogger(c.config.Logger),
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 4 * maxMessageBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 16 << 20,
+	}
+}
+
+// storage is the log with the membership that Raft starts from.
+type storage struct {
+	*raftlog.Log
+	members *raftpb.ConfState
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.HardState(), s.members, nil
+}
+
+func (c *core) checkCaughtUp() {
+	if c.standing == recovery.Sound || c.raft == nil || c.lastPosition().Before(c.floor) {
+		return
+	}
+	c.standing = recovery.Sound
+	c.config.Logger.Info("the voter has recovered", "term", c.term, "revision", c.machine.Revision)
+	if c.roster.voters() == 1 {
+		c.campaign()
+	}
+	c.publishStatus()
+}
+
+// override has a suspect take the word of whichever majority is present. If too few of them have their data
+// for that to be safe, even supposing that no disk is old, the operator must have accepted the loss.
+func (c *core) override(acceptLoss bool) error {
+	if c.leader != raft.None {
+		return nil
+	}
+	s := c.gather()
+	if s.Present() < s.Quorum() {
+		return fault.New(codes.FailedPrecondition, "", "voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
+			"under the names of lost ones, and run this again", c.self.Name, s.Present(), s.Voters, s.Quorum())
+	}
+	if term, last := s.Floor(); s.Intact() < s.Quorum() && recovery.Founding.Before(last) {
+		if !acceptLoss {
+			return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
+				"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
+		}
+		c.lossAccepted, c.acceptedInTerm = true, term
+	}
+	c.overridden = true
+	return nil
+}
+
+// refuse turns a caller away while this voter cannot serve, so that it tries another.
+func (c *core) refuse(w waiter) bool {
+	if _, seated := c.roster.seat(c.id); seated && c.standing == recovery.Sound {
+		return false
+	}
+	w.answer(0, fault.Unavailable("%s", c.problem()))
+	return true
+}
+
+// admit gives Raft a peer's message, unless this voter's past, which it may have forgotten, forbids that.
+func (c *core) admit(m *raftpb.Message) error {
+	if c.raft == nil {
+		return nil
+	}
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if c.standing != recovery.Sound && (recovery.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}).Before(c.floor) {
+			return nil
+		}
+	case raftpb.MsgTimeoutNow:
+		if c.standing != recovery.Sound {
+			return nil
+		}
+	case raftpb.MsgHeartbeat:
+		// This commit index rests on what the leader believes that we hold. Appends carry one that is checked.
+		m.Commit = nil
+	case raftpb.MsgSnap:
+		s, err := decodeSnapshot(m.GetSnapshot().GetData())
+		if err != nil {
+			return err
+		}
+		m.Snapshot.Metadata.ConfState = s.Members.confState(c.id)
+	}
+	if (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) && m.GetTerm() >= c.term {
+		c.silentTicks = 0
+	}
+	c.step(m)
+	return nil
+}
+
+// discount withdraws whatever a voter promised before it restarted, as far as no quorum has rested on it yet.
+func (c *core) discount(id uint64) {
+	s, seated := c.members.seat(id)
+	if c.raft == nil || !seated {
+		return
+	}
+	switch status := c.raft.BasicStatus(); status.RaftState {
+	case raft.StateCandidate:
+		// Raft cannot drop one vote, but a message from a later term ends the candidacy.
+		c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(c.id), Term: new(status.GetTerm() + 1)})
+	case raft.StateLeader:
+		// Raft never lowers what it believes a follower holds, so the follower is unseated and seated again, on this
+		// voter only. A phantom that acknowledges nothing keeps the quorum from shrinking in between.
+		c.changeRaft(raftpb.ConfChangeAddNode, phantomID)
+		c.changeRaft(raftpb.ConfChangeRemoveNode, id)
+		c.seatInRaft(s)
+		c.changeRaft(raftpb.ConfChangeRemoveNode, phantomID)
+	}
+}
+
+// problem says in plain words why the voter does not serve, or returns "".
+func (c *core) problem() string {
+	_, seated := c.roster.seat(c.id)
+	switch s := c.gather(); {
+	case !seated:
+		return fmt.Sprintf("voter %s is not a member of the log; `pemba voter add` makes it one", c.self.Name)
+	case c.raft == nil && c.appliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
+		return fmt.Sprintf("voter %s has no data, and a first start needs all %d voters, with the same list of voters, but %d answer; "+
+			"if the others never held data, `pemba voter override` starts without them", c.self.Name, s.Voters, s.Present())
+	case c.raft == nil:
+		return fmt.Sprintf("voter %s has restarted and needs %d other voters with their data to vouch for it, but %d do; "+
+			"start the others or, if they are lost for good, run `pemba voter override`", c.self.Name, s.Needed(), s.Witnesses(recovery.Suspect))
+	case c.standing != recovery.Sound:
+		return fmt.Sprintf("voter %s has restarted and is catching up: it has entry %d of %d", c.self.Name, c.lastPosition().Index, c.floor.Index)
+	case c.leader == raft.None:
+		return fmt.Sprintf("voter %s knows of no leader: it reaches %d of %d voters, and an election needs %d", c.self.Name, s.Present(), s.Voters, s.Quorum())
+	}
+	return ""
+}

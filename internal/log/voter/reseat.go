@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+// Reseat is a change of members. With both fields set it is a swap: Remove leaves only once Add has caught up and votes.
+type Reseat struct {
+	Add    *Member
+	Remove string
+}
+
+// reseat proposes the first step of a change of members, unless it has been made. Raft drops the proposal if
+// another is under way, so the caller repeats the call until it sees the change.
+func (c *core) reseat(r Reseat) error {
+	if c.sequencer == nil || !c.leads() {
+		return fault.Unavailable("voter %s is not the leader", c.self.Name)
+	}
+	leaver, leaving := c.members.seat(Member{Name: r.Remove}.id())
+	switch {
+	case r.Add != nil:
+		return c.seatLearner(*r.Add, r.Remove, leaving)
+	case !leaving:
+		return nil
+	}
+	left := len(c.healthyVoters()) + 1
+	if p := c.peers[leaver.id()]; p == nil || c.healthy(p) {
+		left--
+	}
+	if !leaver.Learner && left <= (c.members.voters()-1)/2 {
+		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.voters()-1)
+	}
+	c.unseat(r.Remove)
+	return nil
+}
+
+func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error {
+	refuse := func(format string, args ...any) error {
+		return fault.New(codes.FailedPrecondition, "", format, args...)
+	}
+	if s, seated := c.members.seat(m.id()); seated {
+		if replacesMember && s.Replaces != replaces {
+			return refuse("voter %s is a member already; a voter that keeps its name only needs to be started, even with an empty disk", m.Name)
+		}
+		return nil
+	}
+	if replaces != "" && !replacesMember {
+		return refuse("there is no voter named %s to replace", replaces)
+	}
+	for _, s := range c.members.Seats {
+		if s.Region == m.Region && s.Name != replaces {
+			return refuse("region %s has voter %s already, and a majority of voters must be a majority of regions; replace it instead", m.Region, s.Name)
+		}
+	}
+	c.proposeSeats(append(slices.Clone(c.members.Seats), seat{Member: m, Learner: true, Replaces: replaces}))
+	return nil
+}
+
+// completeSwap takes the next step of a change of members: a learner that has caught up votes, and then the
+// member that it replaces leaves. Each step changes one seat, so that any two quorums overlap.
+func (c *core) completeSwap() {
+	if c.ticks%pingTicks != 0 {
+		return
+	}
+	for i, s := range c.members.Seats {
+		p := c.peers[s.id()]
+		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && c.keepsUp(p.id) {
+			seats := slices.Clone(c.members.Seats)
+			seats[i].Learner = false
+			c.proposeSeats(seats)
+			return
+		}
+		if p != nil && c.members.replacing(p.id) {
+			c.unseat(s.Name)
+			return
+		}
+	}
+}
+
+func (c *core) unseat(name string) {
+	seats := slices.DeleteFunc(slices.Clone(c.members.Seats), func(s seat) bool { return s.Name == name })
+	for i := range seats {
+		if seats[i].Replaces == name {
+			seats[i].Replaces = ""
+		}
+	}
+	c.proposeSeats(seats)
+}
+
+func (c *core) proposeSeats(seats []seat) {
+	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(seats)}); err != nil {
+		c.config.Logger.Debug("a change of members must wait", "cause", err)
+	}
+}

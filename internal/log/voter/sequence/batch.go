@@ -1,0 +1,153 @@
+// Package sequence turns proposals into numbered records, and keeps the state that those records add up to.
+//
+// The leader resolves proposals before it appends them, so a Raft entry holds finished records and the
+// verdicts on the proposals that produced none. A verdict counts only once its entry is committed, and no
+// later leader accepts another copy of a proposal that was rejected.
+// The package uses no disk, clock or network.
+package sequence
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const batchVersion = 2
+
+// The bits of the byte after the version.
+const (
+	plainFlag = 1 << iota
+	breakFlag
+)
+
+// Batch is the content of one Raft entry.
+type Batch struct {
+	// After is the revision before the batch's first record.
+	After tuple.Revision
+	// Time is that of the batch's last record, or of the one before it. Plain is set if no record changes any more of the State.
+	Time  tuple.Time
+	Plain bool
+	// Break is set on the first batch after an operator has accepted that committed records may be lost.
+	Break bool
+	// Horizon is the oldest ReadAt that the log accepts from here on. It never decreases.
+	Horizon tuple.Revision
+	// Trimmed is the revision through which the log may be cut. It never decreases.
+	Trimmed tuple.Revision
+	// IDs holds the id of each record's proposal, or zero if the leader made the record itself.
+	IDs      []change.RequestID
+	Verdicts []Verdict
+	// Records is a run of encoded records.
+	Records []byte
+}
+
+// Verdict answers a request that added no record.
+type Verdict struct {
+	ID      change.RequestID
+	Outcome Outcome
+	// Revision is where an earlier copy of the request was committed.
+	Revision tuple.Revision
+}
+
+// Outcome is how a request ended. Its values are stored.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Done Outcome = iota
+	Conflict
+	TooOld
+)
+
+// Err returns the outcome as a caller sees it.
+func (o Outcome) Err() error {
+	switch o {
+	case Done:
+		return nil
+	case Conflict:
+		return change.ErrConflict
+	default:
+		return change.ErrTooOld
+	}
+}
+
+// Last returns the revision of the batch's last record, or After if it has none.
+func (b *Batch) Last() tuple.Revision { return b.After + tuple.Revision(len(b.IDs)) }
+
+// Encode returns the batch as a Raft entry holds it.
+func (b *Batch) Encode() []byte {
+	data := make([]byte, 0, 64+16*len(b.IDs)+len(b.Records))
+	data = append(data, batchVersion, 0)
+	if b.Plain {
+		data[1] |= plainFlag
+	}
+	if b.Break {
+		data[1] |= breakFlag
+	}
+	for _, n := range []uint64{uint64(b.After), uint64(b.Time), uint64(b.Horizon), uint64(b.Trimmed), uint64(len(b.IDs)), uint64(len(b.Verdicts))} {
+		data = binary.BigEndian.AppendUint64(data, n)
+	}
+	for _, id := range b.IDs {
+		data = append(data, id[:]...)
+	}
+	for _, v := range b.Verdicts {
+		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Outcome)), uint64(v.Revision))
+	}
+	return append(data, b.Records...)
+}
+
+// DecodeBatch reads what Encode wrote. The batch's Records are part of data.
+func DecodeBatch(data []byte) (*Batch, error) {
+	r := reader{rest: data}
+	if v := r.take(1)[0]; v != batchVersion && !r.short {
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only version %d", v, batchVersion)
+	}
+	flags := r.take(1)[0]
+	b := &Batch{
+		Plain: flags&plainFlag != 0, Break: flags&breakFlag != 0, After: tuple.Revision(r.number()), Time: tuple.Time(r.number()),
+		Horizon: tuple.Revision(r.number()), Trimmed: tuple.Revision(r.number()),
+	}
+	b.IDs, b.Verdicts = make([]change.RequestID, r.count()), make([]Verdict, r.count())
+	for i := range b.IDs {
+		b.IDs[i] = r.id()
+	}
+	for i := range b.Verdicts {
+		b.Verdicts[i] = Verdict{ID: r.id(), Outcome: Outcome(r.take(1)[0]), Revision: tuple.Revision(r.number())}
+	}
+	if r.short {
+		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)
+	}
+	b.Records = r.rest
+	return b, nil
+}
+
+// reader reads fixed-size fields without copying its input, and zeros once the input has run short.
+type reader struct {
+	rest  []byte
+	short bool
+}
+
+func (r *reader) take(n int) []byte {
+	if n > len(r.rest) {
+		r.rest, r.short = nil, true
+		return make([]byte, n)
+	}
+	field := r.rest[:n]
+	r.rest = r.rest[n:]
+	return field
+}
+
+func (r *reader) number() uint64 { return binary.BigEndian.Uint64(r.take(8)) }
+
+func (r *reader) id() change.RequestID { return change.RequestID(r.take(len(change.RequestID{}))) }
+
+// count reads the length of a list whose items take at least eight bytes each.
+func (r *reader) count() uint64 {
+	n := r.number()
+	if n > uint64(len(r.rest)/8) {
+		r.rest, r.short = nil, true
+		return 0
+	}
+	return n
+}

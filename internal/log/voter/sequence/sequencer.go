@@ -1,0 +1,112 @@
+package sequence
+
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Sequencer fills batches for one term's leader. It runs ahead of the machine by the batches in flight,
+// and is thrown away with them when the term ends. Every batch that it returns must be appended, in order.
+type Sequencer struct {
+	machine  *Machine
+	state    State
+	resolver resolver
+	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
+	unapplied map[change.RequestID]tuple.Revision
+	order     []change.RequestID
+	batch     Batch
+	// now is the time of the batch's records.
+	now tuple.Time
+}
+
+// NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
+func NewSequencer(m *Machine) *Sequencer {
+	return &Sequencer{machine: m, state: m.State, resolver: resolver{floor: m.Revision}, unapplied: map[change.RequestID]tuple.Revision{}}
+}
+
+// Revision returns the last revision given out.
+func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
+
+// Begin starts a batch whose records bear the given time, unless the log's time is already later.
+func (s *Sequencer) Begin(now tuple.Time) {
+	s.now = max(s.state.Time, now)
+	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
+	s.resolver.forget(s.state.Horizon)
+	for ; len(s.order) > int(s.state.Revision-s.machine.Revision); s.order = s.order[1:] {
+		delete(s.unapplied, s.order[0])
+	}
+	s.batch = Batch{After: s.state.Revision, Plain: true, Records: s.batch.Records[:0]}
+}
+
+// Finish returns the batch, encoded.
+func (s *Sequencer) Finish() []byte {
+	s.batch.Time, s.batch.Horizon, s.batch.Trimmed = s.state.Time, s.state.Horizon, s.state.Trimmed
+	return s.batch.Encode()
+}
+
+// Genesis adds the first record.
+func (s *Sequencer) Genesis(cluster ident.Cluster) {
+	s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Genesis, Cluster: &cluster}}))
+}
+
+// Break marks the batch as the first after a possible loss of committed records.
+func (s *Sequencer) Break() { s.batch.Break = true }
+
+// Tick adds a record that only carries the time.
+func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
+
+// Propose adds a proposal's record, or a verdict on it.
+func (s *Sequencer) Propose(p *Prepared) {
+	verdict := Verdict{ID: p.ID}
+	switch revision, repeated := s.committedAt(p.Proposal); {
+	case repeated:
+		verdict.Revision = revision
+	case p.ReadAt < s.state.Horizon:
+		verdict.Outcome = TooOld
+	case s.conflicts(p):
+		verdict.Outcome = Conflict
+	default:
+		s.add(p)
+		return
+	}
+	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
+}
+
+// Trim lets the log be cut through a revision, unless the placement that made this safe has been replaced.
+func (s *Sequencer) Trim(id change.RequestID, through, placement tuple.Revision) {
+	verdict := Verdict{ID: id, Outcome: Conflict}
+	if placement == s.state.PlacementRevision && through <= s.machine.Revision {
+		s.state.Trimmed, verdict.Outcome = max(s.state.Trimmed, through), Done
+	}
+	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
+}
+
+func (s *Sequencer) committedAt(p *change.Proposal) (tuple.Revision, bool) {
+	if revision, ok := s.unapplied[p.ID]; ok {
+		return revision, true
+	}
+	return s.machine.window.committedAt(p)
+}
+
+func (s *Sequencer) conflicts(p *Prepared) bool {
+	if p.Kind != change.Placement && s.state.SchemaRevision > p.ReadAt {
+		return true
+	}
+	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {
+		return true
+	}
+	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
+}
+
+func (s *Sequencer) add(p *Prepared) {
+	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
+	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
+	s.resolver.add(r.Revision, p)
+	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
+	s.batch.Records = slices.Grow(s.batch.Records, p.SizeBytes)
+	s.batch.IDs = append(s.batch.IDs, p.ID)
+	s.batch.Records = change.AppendRecord(s.batch.Records, &r)
+}

@@ -1,0 +1,63 @@
+package voter
+
+import (
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Status is a voter's view of the log, a few tens of milliseconds old at most.
+type Status struct {
+	// Member is the voter itself.
+	Member
+	// Leader is the leader's name, or empty if there is none.
+	Leader string
+	// Serving is set if proposals and reads can succeed here. Otherwise Problem says why not.
+	Serving bool
+	Problem string
+	// Recovering is set from a start until the voter holds all that it may have acknowledged before.
+	Recovering bool
+	// Revision is the last one committed, and Trimmed the last that can no longer be read.
+	Revision, Trimmed tuple.Revision
+	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
+	HeadStart time.Duration
+	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
+	Peers []Peer
+}
+
+// Peer is one member as a voter sees it.
+type Peer struct {
+	Member
+	// Learner is set while a new member catches up, before it votes.
+	Learner bool
+	// Healthy is set if the member answers and has recovered.
+	Healthy   bool
+	RoundTrip time.Duration
+}
+
+// Status returns the voter's view of the log. It is cheap.
+func (v *Voter) Status() Status {
+	s := *v.status.Load()
+	if v.running.Err() != nil {
+		s.Serving, s.Leader, s.Problem = false, "", errStopped.Message
+	}
+	return s
+}
+
+func (c *core) publishStatus() {
+	s := &Status{
+		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
+		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, HeadStart: c.headStart(),
+	}
+	s.Serving = s.Problem == ""
+	for _, seat := range c.roster.Seats {
+		peer := Peer{Member: c.self, Learner: seat.Learner, Healthy: !s.Recovering}
+		if p := c.peers[seat.id()]; p != nil {
+			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
+			peer.Healthy = c.healthy(p) && p.report.Standing == recovery.Sound
+		}
+		s.Peers = append(s.Peers, peer)
+	}
+	c.status.Store(s)
+}

@@ -1,0 +1,194 @@
+// Package voter runs one member of the Raft group that orders every change.
+//
+// A voter holds no graph. It takes proposals, has the leader resolve them into numbered records (package
+// sequence), keeps those on disk (package raftlog) and hands them to readers once a majority has them.
+// After every start it is a suspect, until the others have vouched for it (package recovery).
+//
+// One goroutine, the core, owns all of the state and does no waiting: other goroutines write the disk and
+// carry messages, and everything reaches the core through its inbox.
+package voter
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// Config describes a voter.
+type Config struct {
+	// Name is this voter's name in Members.
+	Name string
+	// Members founds the group on a first start. Later it only says where to find voters. Empty means this voter alone.
+	Members []Member
+	FS      vfs.FS
+	Dir     string
+	// Endpoint reaches the other voters. A lone voter needs none.
+	Endpoint *mesh.Endpoint
+	// Clock is the wall clock. The default is time.Now.
+	Clock  func() time.Time
+	Logger *slog.Logger
+}
+
+// Voter is one running member of the log. Its methods may be called concurrently.
+type Voter struct {
+	config Config
+	log    *raftlog.Log
+	tail   tail
+	status atomic.Pointer[Status]
+	inbox  chan func(*core)
+	// onwardTrip is a time.Duration. See SetOnwardTrip.
+	onwardTrip atomic.Int64
+
+	// running ends when the voter is closed or has failed.
+	running context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+	closed  sync.Once
+}
+
+var errStopped = fault.Unavailable("the log voter has stopped")
+
+// Open starts a voter on the data in config.Dir, which it creates if need be.
+func Open(config Config) (*Voter, error) {
+	config, self, err := config.complete()
+	if err != nil {
+		return nil, err
+	}
+	v := &Voter{config: config, inbox: make(chan func(*core), 4096)}
+	v.running, v.stop = context.WithCancelCause(context.Background())
+	c, err := v.openCore(self)
+	if err != nil {
+		return nil, err
+	}
+	c.start()
+	v.workers.Go(func() { v.stop(c.run()) })
+	v.workers.Go(func() { v.writeDisk(c.toDisk) })
+	if config.Endpoint != nil {
+		config.Endpoint.HandleStream(raftService, v.receive)
+		v.handleAdmin(config.Endpoint)
+	}
+	return v, nil
+}
+
+// Close stops the voter and releases its disk.
+func (v *Voter) Close() {
+	v.closed.Do(func() {
+		v.stop(errStopped)
+		v.workers.Wait()
+		v.log.Close()
+		// Damage that was met while running might not be met by the next start, until it stopped the voter again.
+		if cause := v.log.Err(); v.refillable(cause) {
+			if err := v.setAside(cause); err != nil {
+				v.config.Logger.Error("the damaged log could not be set aside; empty its folder", "cause", err)
+			}
+		}
+	})
+}
+
+// Done is closed once the voter has failed or been closed.
+func (v *Voter) Done() <-chan struct{} { return v.running.Done() }
+
+// Err returns the failure that stopped the voter, such as a full disk, or nil.
+func (v *Voter) Err() error {
+	if err := context.Cause(v.running); !errors.Is(err, errStopped) {
+		return err
+	}
+	return nil
+}
+
+// Propose commits a proposal and returns its revision, which for an id that is already committed is the
+// first one. It waits through elections. change.ErrConflict and change.ErrTooOld are rejections; after any
+// other error the proposal may or may not be committed.
+func (v *Voter) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+	if p.Kind <= change.Genesis || p.Kind > change.Import {
+		return 0, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d", p.Kind)
+	}
+	if p.ID == (change.RequestID{}) {
+		rand.Read(p.ID[:])
+	}
+	encoded := change.AppendProposal(nil, &p)
+	if len(encoded) > change.MaxProposalBytes {
+		return 0, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
+			change.MaxProposalBytes>>20, len(encoded)>>20)
+	}
+	r := request{Proposal: encoded}
+	if v.status.Load().Leader == v.config.Name {
+		if err := r.prepare(); err != nil {
+			return 0, err
+		}
+	}
+	return v.await(ctx, func(c *core, w waiter) { c.submit(p.ID, r, w) })
+}
+
+// Trim discards the records through a revision, on every voter. It returns change.ErrConflict if the
+// placement is no longer the one committed at placementRevision.
+func (v *Voter) Trim(ctx context.Context, through, placementRevision tuple.Revision) error {
+	t := &trim{Through: through, Placement: placementRevision}
+	rand.Read(t.ID[:])
+	_, err := v.await(ctx, func(c *core, w waiter) { c.submit(t.ID, request{Trim: t}, w) })
+	return err
+}
+
+// ReadIndex returns a committed revision that is at least that of every write acknowledged before the call.
+// A majority confirms it, and this voter can serve it. It waits through elections.
+func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
+	return v.await(ctx, (*core).read)
+}
+
+// waiter is a caller that the core answers at most once.
+type waiter struct {
+	gone    <-chan struct{}
+	results chan result
+}
+
+type result struct {
+	revision tuple.Revision
+	err      error
+}
+
+func (w waiter) answer(revision tuple.Revision, err error) { w.results <- result{revision, err} }
+
+func (w waiter) abandoned() bool {
+	select {
+	case <-w.gone:
+		return true
+	default:
+		return false
+	}
+}
+
+// await has the core run start, and waits for it to answer the waiter.
+func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (tuple.Revision, error) {
+	w := waiter{gone: ctx.Done(), results: make(chan result, 1)}
+	v.post(ctx, func(c *core) { start(c, w) })
+	select {
+	case r := <-w.results:
+		return r.revision, r.err
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-v.running.Done():
+		return 0, errStopped
+	}
+}
+
+// post has the core run a step, unless the context or the voter ends first.
+func (v *Voter) post(ctx context.Context, step func(*core)) {
+	select {
+	case v.inbox <- step:
+	case <-ctx.Done():
+	case <-v.running.Done():
+	}
+}

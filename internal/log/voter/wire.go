@@ -1,0 +1,107 @@
+package voter
+
+import (
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// raftService names the streams between voters. Its version is that of everything in this file.
+const raftService = "raft/1"
+
+// hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
+// them were sent after the receiver heard the hello.
+type hello struct {
+	From        Member
+	To          string
+	Incarnation uint64
+	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
+	Cluster [8]byte
+}
+
+// envelope is one frame from a voter to another.
+type envelope struct {
+	// Runs holds the incarnation of each voter that the sender knew of when it released these messages.
+	Runs     []incarnation `cbor:"1,keyasint,omitempty"`
+	Raft     [][]byte      `cbor:"2,keyasint,omitempty"`
+	Requests []request     `cbor:"3,keyasint,omitempty"`
+	Ping     *ping         `cbor:"4,keyasint,omitempty"`
+	Report   *report       `cbor:"5,keyasint,omitempty"`
+
+	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
+	messages []*raftpb.Message
+	bytes    int
+	// urgent is set if it holds more than appends with no entries, which only bring news of commits.
+	urgent bool
+}
+
+// incarnation is one run of a voter.
+type incarnation struct {
+	_          struct{} `cbor:",toarray"`
+	Voter, Run uint64
+}
+
+// ping asks for a report.
+type ping struct {
+	Incarnation uint64
+	Uptime      time.Duration
+}
+
+// report answers a ping.
+type report struct {
+	Ping ping
+	recovery.Report
+	// Saw is how far the asker's log reached when it was last seen to be sound.
+	Saw    recovery.Position
+	Roster roster
+	Clock  tuple.Time
+	Cost   time.Duration
+	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
+	OnwardTrip, Reach time.Duration
+}
+
+func encodeEnvelope(e *envelope) ([]byte, error) {
+	for _, m := range e.messages {
+		data, err := proto.Marshal(m)
+		if err != nil {
+			return nil, err
+		}
+		e.Raft = append(e.Raft, data)
+	}
+	return encode(e), nil
+}
+
+func decodeEnvelope(frame []byte) (*envelope, error) {
+	e := new(envelope)
+	if err := decode(frame, e); err != nil {
+		return nil, err
+	}
+	for _, data := range e.Raft {
+		m := new(raftpb.Message)
+		if err := proto.Unmarshal(data, m); err != nil {
+			return nil, err
+		}
+		e.messages = append(e.messages, m)
+	}
+	for i := range e.Requests {
+		if err := e.Requests[i].prepare(); err != nil {
+			return nil, err
+		}
+	}
+	return e, nil
+}
+
+func encode(value any) []byte {
+	data, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // Every type in this package can be encoded.
+	}
+	return data
+}
+
+func decode(data []byte, into any) error { return cbor.Unmarshal(data, into) }

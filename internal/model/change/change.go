@@ -1,0 +1,101 @@
+// Package change defines what the log orders: the proposals that nodes send and the records that it commits.
+package change
+
+import (
+	"github.com/dchest/siphash"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Kind says which fields of a Body are set.
+type Kind uint8
+
+// The kinds of record. Their values are stored.
+const (
+	// Genesis is revision 1. It sets Cluster.
+	Genesis Kind = iota + 1
+	// Tick only advances the log's time.
+	Tick
+	// Write sets Updates, and perhaps Metadata.
+	Write
+	// Schema sets Text, the whole new schema.
+	Schema
+	// Placement sets Data, the whole new placement, which the log does not interpret.
+	Placement
+	// Import sets Data, the description of a staged bulk import that this record commits.
+	Import
+)
+
+// Body is the effect of one record.
+type Body struct {
+	Kind     Kind
+	Cluster  *ident.Cluster
+	Updates  []tuple.Update
+	Metadata []byte
+	Text     string
+	Data     []byte
+}
+
+// Record is a committed change. Revisions are dense, and Time never decreases.
+type Record struct {
+	Revision tuple.Revision
+	Time     tuple.Time
+	Body
+}
+
+// RequestID makes a proposal safe to send again: the log commits each id at most once.
+type RequestID [16]byte
+
+// Proposal asks the log to commit a body unless something that it read has changed.
+type Proposal struct {
+	ID RequestID
+	// ReadAt is the snapshot that the proposal was prepared at. The log rejects it if a later record
+	// changed the schema or one of the things below, or if ReadAt is older than the window over which
+	// the log remembers ids. A Placement body depends on the placement instead of the schema, and an
+	// Import body on both. A change of leader since ReadAt counts as a change to all the things below.
+	ReadAt tuple.Revision
+	// Reads conflict with any update that they match.
+	Reads []tuple.Filter
+	// Absent conflict only with updates that set a relationship that they match.
+	Absent []Absent
+	// Present conflict only with updates that delete them or make them expire.
+	Present []tuple.Key
+	// Until, if set, is the earliest expiry among Present. No record marks an expiry, so the proposal
+	// conflicts with any record of that time or later.
+	Until tuple.Time
+	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
+	// and once committed they count as updates themselves. Only the leader sees them.
+	Creates []uint64
+	Body
+}
+
+// Absent claims that no relationship matches a filter.
+type Absent struct {
+	tuple.Filter
+	// Variant, if set, narrows the claim to relationships with this kind of payload.
+	Variant *Variant
+}
+
+// Variant is the part of a payload that a schema constrains.
+type Variant struct {
+	Caveat   string
+	Expiring bool
+}
+
+// Fingerprint returns a hash of a key that is the same in every process. A collision costs only a retry.
+func Fingerprint(k tuple.Key) uint64 {
+	var stack [256]byte
+	return siphash.Hash(0, 0, tuple.AppendKey(stack[:0], k))
+}
+
+// Checkpoint is the log's state at one revision, from which a node with no history can start to follow.
+type Checkpoint struct {
+	Revision          tuple.Revision
+	Time              tuple.Time
+	Cluster           ident.Cluster
+	SchemaRevision    tuple.Revision
+	SchemaText        string
+	PlacementRevision tuple.Revision
+	Placement         []byte
+}

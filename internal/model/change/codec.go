@@ -1,0 +1,214 @@
+package change
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// version is the first byte of every encoded record and proposal.
+const version = 1
+
+// MaxProposalBytes is the size of the largest encoded proposal that the log takes.
+const MaxProposalBytes = 48 << 20
+
+// lengthBytes is the size of the length that precedes each record, so that a run can be cut without decoding it.
+const lengthBytes = 4
+
+// AppendRecord appends a record. Encoded records may be concatenated.
+func AppendRecord(b []byte, r *Record) []byte {
+	start := len(b)
+	b = append(b, 0, 0, 0, 0, version)
+	b = binary.AppendUvarint(b, uint64(r.Revision))
+	b = binary.BigEndian.AppendUint64(b, uint64(r.Time))
+	b = appendBody(b, &r.Body)
+	binary.BigEndian.PutUint32(b[start:], uint32(len(b)-start-lengthBytes))
+	return b
+}
+
+// SkipRecords returns what follows the first n records of b, which must have come from AppendRecord.
+func SkipRecords(b []byte, n int) []byte {
+	for range n {
+		b = b[lengthBytes+binary.BigEndian.Uint32(b):]
+	}
+	return b
+}
+
+// DecodeRecords reads a run of records. Their strings share one copy of b, so whoever keeps one for long
+// should clone it.
+func DecodeRecords(b []byte) ([]Record, error) {
+	count := 0
+	for rest := b; len(rest) > 0; rest = SkipRecords(rest, 1) {
+		if len(rest) <= lengthBytes || uint64(binary.BigEndian.Uint32(rest)) > uint64(len(rest)-lengthBytes) {
+			return nil, fmt.Errorf("decode a record: %w", tuple.ErrCorrupt)
+		}
+		count++
+	}
+	d := decoder{Decoder: tuple.NewDecoder(string(b))}
+	records := make([]Record, count)
+	for i := range records {
+		d.Fixed(lengthBytes)
+		if err := d.version(); err != nil {
+			return nil, err
+		}
+		r := &records[i]
+		r.Revision, r.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uint64())
+		if err := d.body(&r.Body); err != nil {
+			return nil, fmt.Errorf("decode revision %d: %w", r.Revision, err)
+		}
+	}
+	return records, d.Finish()
+}
+
+// AppendProposal appends a proposal.
+func AppendProposal(b []byte, p *Proposal) []byte {
+	b = append(append(b, version), p.ID[:]...)
+	b = binary.AppendUvarint(b, uint64(p.ReadAt))
+	b = appendList(b, p.Reads, tuple.AppendFilter)
+	b = appendList(b, p.Absent, appendAbsent)
+	b = appendList(b, p.Present, tuple.AppendKey)
+	b = binary.AppendUvarint(b, uint64(p.Until))
+	b = appendList(b, p.Creates, binary.BigEndian.AppendUint64)
+	return appendBody(b, &p.Body)
+}
+
+// DecodeProposal reads a proposal that fills b.
+func DecodeProposal(b []byte) (Proposal, error) {
+	var p Proposal
+	d := decoder{Decoder: tuple.NewDecoder(string(b))}
+	if err := d.version(); err != nil {
+		return p, err
+	}
+	copy(p.ID[:], d.Fixed(uint64(len(p.ID))))
+	p.ReadAt = tuple.Revision(d.Uvarint())
+	p.Reads = readList(d.Count(), d.Filter)
+	p.Absent = readList(d.Count(), d.absent)
+	p.Present = readList(d.Count(), d.Key)
+	p.Until = tuple.Time(d.Uvarint())
+	p.Creates = readList(d.Count(), d.Uint64)
+	if err := d.body(&p.Body); err != nil {
+		return p, fmt.Errorf("decode a proposal: %w", err)
+	}
+	return p, d.Finish()
+}
+
+func appendList[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(items)))
+	for _, item := range items {
+		b = appendItem(b, item)
+	}
+	return b
+}
+
+func readList[T any](count int, read func() T) []T {
+	if count == 0 {
+		return nil
+	}
+	items := make([]T, count)
+	for i := range items {
+		items[i] = read()
+	}
+	return items
+}
+
+// The byte that follows the filter of an Absent.
+const (
+	anyVariant byte = iota
+	lastingVariant
+	expiringVariant
+)
+
+func appendAbsent(b []byte, a Absent) []byte {
+	b = tuple.AppendFilter(b, a.Filter)
+	switch {
+	case a.Variant == nil:
+		return append(b, anyVariant)
+	case a.Variant.Expiring:
+		b = append(b, expiringVariant)
+	default:
+		b = append(b, lastingVariant)
+	}
+	return tuple.AppendString(b, a.Variant.Caveat)
+}
+
+func appendBody(b []byte, body *Body) []byte {
+	b = append(b, byte(body.Kind))
+	switch body.Kind {
+	case Genesis:
+		b = append(append(append(b, body.Cluster.Name[:]...), body.Cluster.HashKey[:]...), body.Cluster.TokenKey[:]...)
+	case Write:
+		b = tuple.AppendString(appendList(b, body.Updates, tuple.AppendUpdate), body.Metadata)
+	case Schema:
+		b = tuple.AppendString(b, body.Text)
+	case Placement, Import:
+		b = tuple.AppendString(b, body.Data)
+	}
+	return b
+}
+
+type decoder struct {
+	tuple.Decoder
+	// spare is room for updates, shared so that small records do not allocate one by one.
+	spare []tuple.Update
+}
+
+func (d *decoder) version() error {
+	if v := d.Byte(); v != version && d.Err() == nil {
+		return fmt.Errorf("the log's format is version %d, but this program reads only version %d: upgrade it", v, version)
+	}
+	return d.Err()
+}
+
+func (d *decoder) absent() Absent {
+	a := Absent{Filter: d.Filter()}
+	if variant := d.Byte(); variant != anyVariant {
+		a.Variant = &Variant{Caveat: d.Text(), Expiring: variant == expiringVariant}
+	}
+	return a
+}
+
+func (d *decoder) body(body *Body) error {
+	switch body.Kind = Kind(d.Byte()); body.Kind {
+	case Genesis:
+		body.Cluster = new(ident.Cluster)
+		for _, field := range [][]byte{body.Cluster.Name[:], body.Cluster.HashKey[:], body.Cluster.TokenKey[:]} {
+			copy(field, d.Fixed(uint64(len(field))))
+		}
+	case Tick:
+	case Write:
+		body.Updates, body.Metadata = d.updates(), d.bytes()
+	case Schema:
+		body.Text = d.Text()
+	case Placement, Import:
+		body.Data = d.bytes()
+	default:
+		return fmt.Errorf("%w: unknown kind %d", tuple.ErrCorrupt, body.Kind)
+	}
+	return d.Err()
+}
+
+func (d *decoder) updates() []tuple.Update {
+	const typicalUpdateBytes, maxSpare = 64, 1024
+	count := d.Count()
+	if count == 0 {
+		return nil
+	}
+	if count > len(d.spare) {
+		d.spare = make([]tuple.Update, max(count, min(d.Len()/typicalUpdateBytes, maxSpare)))
+	}
+	updates := d.spare[:count:count]
+	d.spare = d.spare[count:]
+	for i := range updates {
+		updates[i] = d.Update()
+	}
+	return updates
+}
+
+func (d *decoder) bytes() []byte {
+	if s := d.Text(); s != "" {
+		return []byte(s)
+	}
+	return nil
+}

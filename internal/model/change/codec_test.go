@@ -1,0 +1,121 @@
+package change
+
+import (
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func bodies() []Body {
+	updates := []tuple.Update{
+		{Tuple: tuple.MustParse("doc:plan#viewer@group:eng#member"), Delete: true},
+		{Tuple: tuple.MustParse(`doc:plan#viewer@user:ana[office:{"floor":3}][expiration:2030-01-01T00:00:00Z]`)},
+	}
+	return []Body{
+		{Kind: Genesis, Cluster: &ident.Cluster{Name: [8]byte{1}, HashKey: [16]byte{2}, TokenKey: [16]byte{15: 3}}},
+		{Kind: Tick},
+		{Kind: Write, Updates: updates, Metadata: []byte("why")},
+		{Kind: Write, Updates: updates[:1]},
+		{Kind: Schema, Text: "definition user {}"},
+		{Kind: Placement, Data: []byte{1}},
+		{Kind: Import, Data: []byte{2}},
+	}
+}
+
+func run() (records []Record, encoded []byte) {
+	for i, body := range bodies() {
+		records = append(records, Record{Revision: tuple.Revision(i + 300), Time: 1 << 50, Body: body})
+		encoded = AppendRecord(encoded, &records[i])
+	}
+	return records, encoded
+}
+
+func proposal(body Body) *Proposal {
+	key := tuple.MustParse("doc:plan#viewer@user:ana").Key
+	return &Proposal{
+		ID: RequestID{7}, ReadAt: 9, Until: 11, Reads: []tuple.Filter{{ResourceIDPrefix: "p"}}, Present: []tuple.Key{key}, Creates: []uint64{1, 1 << 63},
+		Absent: []Absent{{Filter: key.Filter()}, {Variant: &Variant{}}, {Variant: &Variant{Caveat: "office", Expiring: true}}}, Body: body,
+	}
+}
+
+func TestRoundTrips(t *testing.T) {
+	records, encoded := run()
+	for skip := range records {
+		if got, err := DecodeRecords(SkipRecords(encoded, skip)); err != nil || !reflect.DeepEqual(got, records[skip:]) {
+			t.Fatalf("after skipping %d: %+v, %v", skip, got, err)
+		}
+	}
+	for _, body := range bodies() {
+		want := proposal(body)
+		if got, err := DecodeProposal(AppendProposal(nil, want)); err != nil || !reflect.DeepEqual(&got, want) {
+			t.Fatalf("got %+v (%v), want %+v", got, err, want)
+		}
+	}
+}
+
+func TestNewerVersionIsRefused(t *testing.T) {
+	_, encoded := run()
+	encoded[lengthBytes]++
+	if _, err := DecodeRecords(encoded); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestRestore(t *testing.T) {
+	for _, refusal := range []error{ErrConflict, ErrTooOld, ErrTrimmed} {
+		if copied := *fault.From(refusal); !errors.Is(Restore(&copied), refusal) {
+			t.Errorf("%v was not restored", refusal)
+		}
+	}
+}
+
+func FuzzDecodeRecords(f *testing.F) {
+	_, encoded := run()
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		records, err := DecodeRecords(data)
+		if err != nil {
+			return
+		}
+		for _, r := range records {
+			if again, err := DecodeRecords(AppendRecord(nil, &r)); err != nil || again[0].Revision != r.Revision || len(again[0].Updates) != len(r.Updates) {
+				t.Fatalf("%+v came back as %+v, %v", r, again, err)
+			}
+		}
+	})
+}
+
+func FuzzDecodeProposal(f *testing.F) {
+	for _, body := range bodies() {
+		f.Add(AppendProposal(nil, proposal(body)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, err := DecodeProposal(data)
+		if err != nil {
+			return
+		}
+		if again, err := DecodeProposal(AppendProposal(nil, &p)); err != nil || !reflect.DeepEqual(again.Absent, p.Absent) || again.ID != p.ID {
+			t.Fatalf("%+v came back as %+v, %v", p, again, err)
+		}
+	})
+}
+
+// BenchmarkDecodeRecords decodes 80 writes of three tuples, which is 4 ms of the log at 20,000 writes a second.
+func BenchmarkDecodeRecords(b *testing.B) {
+	u := tuple.Update{Tuple: tuple.MustParse("document:0b1e7c1e-5a53-4d0e-9f0c-2f6f3a1d9b77#viewer@user:u1234567")}
+	var encoded []byte
+	for i := range 80 {
+		encoded = AppendRecord(encoded, &Record{Revision: tuple.Revision(i), Body: Body{Kind: Write, Updates: []tuple.Update{u, u, u}}})
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		if _, err := DecodeRecords(encoded); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

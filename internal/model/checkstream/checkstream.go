@@ -1,0 +1,187 @@
+// Package checkstream is the wire form of Pemba's own streaming RPC, which carries checks in batches.
+//
+// Both ways, each message is a google.protobuf.BytesValue. The client's hold any number of queries, and
+// one with none asks for a sign of life. The node's hold either a Directory, as the first one does, or any
+// number of replies, in any order. A later version of this form will be another service.
+package checkstream
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// The RPC's names.
+const (
+	Service = "pemba.v1.CheckService"
+	Stream  = "Check"
+	Method  = "/" + Service + "/" + Stream
+)
+
+// BatchBytes is where either end cuts a message.
+const BatchBytes = 32 << 10
+
+// The first byte of a node's message.
+const (
+	RepliesFollow byte = iota + 1
+	DirectoryFollows
+)
+
+// ErrMalformed reports a message that does not parse.
+var ErrMalformed = errors.New("a malformed message on the check stream")
+
+// Query is one check.
+type Query struct {
+	// ID is the client's own, and comes back in the reply.
+	ID uint64
+	// Key holds the resource, the permission in place of a relation, and the subject.
+	tuple.Key
+	// Token, if set, names the oldest snapshot that may answer.
+	Token           string
+	FullyConsistent bool
+	// Context is a marshalled google.protobuf.Struct, or empty.
+	Context string
+	// WantsSlot asks where the resource is kept, so that its later checks can go straight to its owner.
+	WantsSlot bool
+}
+
+// The flags of a query, and the one that a reply may add to its outcome.
+const (
+	fullyConsistent = 1 << iota
+	wantsSlot
+	hasSlot = 0x80
+)
+
+func flag(set bool, value byte) byte {
+	if set {
+		return value
+	}
+	return 0
+}
+
+// AppendQuery appends a query to a client's message.
+func AppendQuery(b []byte, q *Query) []byte {
+	flags := flag(q.FullyConsistent, fullyConsistent) | flag(q.WantsSlot, wantsSlot)
+	b = tuple.AppendKey(append(binary.AppendUvarint(b, q.ID), flags), q.Key)
+	return tuple.AppendString(tuple.AppendString(b, q.Token), q.Context)
+}
+
+// ReadQueries visits the queries of a client's message, as far as it parses. They are valid during the visit.
+func ReadQueries(message []byte, visit func(*Query)) error {
+	var q Query
+	for d := tuple.NewDecoder(string(message)); d.Len() > 0; visit(&q) {
+		q.ID = d.Uvarint()
+		flags := d.Byte()
+		q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
+		q.Key, q.Token, q.Context = d.Key(), d.Text(), d.Text()
+		if d.Err() != nil || flags&^(fullyConsistent|wantsSlot) != 0 {
+			return ErrMalformed
+		}
+	}
+	return nil
+}
+
+// Outcome says which fields of a Reply are set.
+type Outcome uint8
+
+// The outcomes of a query.
+const (
+	// Failed sets Code, Reason and Message.
+	Failed Outcome = iota
+	// Denied and Allowed set Token.
+	Denied
+	Allowed
+	// Conditional sets Token and Missing.
+	Conditional
+)
+
+// Reply answers one query.
+type Reply struct {
+	ID      uint64
+	Outcome Outcome
+	// Slot is the resource's, if HasSlot.
+	Slot    ident.Slot
+	HasSlot bool
+	// Token names the snapshot that answered. A node may leave it empty to repeat the message's last one.
+	Token   string
+	Missing []string
+
+	Code            codes.Code
+	Reason, Message string
+}
+
+// AppendReply appends a reply to a node's message, which begins with RepliesFollow.
+func AppendReply(b []byte, r *Reply) []byte {
+	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot))
+	if r.HasSlot {
+		b = binary.AppendUvarint(b, uint64(r.Slot))
+	}
+	if r.Outcome == Failed {
+		return tuple.AppendString(tuple.AppendString(append(b, byte(r.Code)), r.Reason), r.Message)
+	}
+	b = tuple.AppendString(b, r.Token)
+	if r.Outcome == Conditional {
+		b = binary.AppendUvarint(b, uint64(len(r.Missing)))
+		for _, name := range r.Missing {
+			b = tuple.AppendString(b, name)
+		}
+	}
+	return b
+}
+
+// ReadReplies visits the replies after a message's first byte, as far as they parse. They are valid during the visit.
+func ReadReplies(body []byte, visit func(*Reply)) error {
+	var r Reply
+	var token string
+	for d := tuple.NewDecoder(string(body)); d.Len() > 0; visit(&r) {
+		id, outcome := d.Uvarint(), d.Byte()
+		if r = (Reply{ID: id, Outcome: Outcome(outcome &^ hasSlot), HasSlot: outcome&hasSlot != 0}); r.HasSlot {
+			r.Slot = ident.Slot(d.Uvarint() % ident.Slots)
+		}
+		if r.Outcome == Failed {
+			r.Code, r.Reason, r.Message = codes.Code(d.Byte()), d.Text(), d.Text()
+		} else if r.Token = d.Text(); r.Token == "" {
+			r.Token = token
+		} else {
+			token = r.Token
+		}
+		if r.Outcome == Conditional {
+			for range d.Count() {
+				r.Missing = append(r.Missing, d.Text())
+			}
+		}
+		if d.Err() != nil || r.Outcome > Conditional || (r.Outcome == Failed) == (r.Code == codes.OK) {
+			return ErrMalformed
+		}
+	}
+	return nil
+}
+
+// Directory tells a client where else to send checks. A node sends it again when the placement changes.
+type Directory struct {
+	// Cluster is ident.Cluster.Name.
+	Cluster string
+	// Node is the sender's name.
+	Node string
+	// Placement is encoded.
+	Placement []byte
+}
+
+// Message returns the whole message that carries the directory.
+func (dir *Directory) Message() []byte {
+	return append(tuple.AppendString(tuple.AppendString([]byte{DirectoryFollows}, dir.Cluster), dir.Node), dir.Placement...)
+}
+
+// ReadDirectory parses what follows a message's first byte.
+func ReadDirectory(body []byte) (Directory, error) {
+	d := tuple.NewDecoder(string(body))
+	cluster, node := d.Text(), d.Text()
+	if d.Err() != nil {
+		return Directory{}, ErrMalformed
+	}
+	return Directory{Cluster: cluster, Node: node, Placement: body[len(body)-d.Len():]}, nil
+}

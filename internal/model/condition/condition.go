@@ -1,0 +1,205 @@
+// Package condition compiles and evaluates caveats, which are expressions in CEL.
+//
+// A parameter that has no value is handed to CEL as an unknown. CEL then decides the expression if
+// it can (false && unknown is false) and otherwise reports the unknowns that it could not do without.
+package condition
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/google/cel-go/cel"
+	"github.com/google/cel-go/checker"
+	"github.com/google/cel-go/common/types"
+	"github.com/google/cel-go/common/types/ref"
+	fast "github.com/planetscale/vtprotobuf/types/known/structpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+const (
+	// CostLimit bounds one evaluation, in CEL's units of roughly one operation.
+	CostLimit = 100_000
+	// maxValueSize is more than the elements of any one value, since the API bounds contexts in bytes.
+	maxValueSize = 32 << 10
+)
+
+// Parameter is one named input of a condition.
+type Parameter struct {
+	Name string
+	Type Type
+}
+
+// Outcome is the value of a condition: unknown if Missing is not empty, and otherwise Holds.
+type Outcome struct {
+	Holds bool
+	// Missing names, in sorted order, the parameters that the value depends on and that were not given.
+	Missing []string
+}
+
+// Compiled is a condition that is ready to be evaluated from any goroutine.
+type Compiled struct {
+	name       string
+	parameters []Parameter
+	unknowns   []ref.Val // what stands for each parameter when it is missing
+	unused     []string
+	expression string
+	program    cel.Program
+}
+
+// SyntaxError is a mistake in an expression, at a line and column counted from 1.
+type SyntaxError struct {
+	Line, Column int
+	Message      string
+}
+
+func (e *SyntaxError) Error() string { return e.Message }
+
+// Compile checks a boolean expression over the parameters.
+func Compile(name string, parameters []Parameter, expression string) (*Compiled, error) {
+	c := &Compiled{name: name, parameters: parameters}
+	options := library()
+	for i, p := range parameters {
+		options = append(options, cel.Variable(p.Name, p.Type.declared()))
+		c.unknowns = append(c.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(p.Name)))
+	}
+	env, err := cel.NewEnv(options...)
+	if err != nil {
+		return nil, err
+	}
+	ast, issues := env.Compile(expression)
+	if issues.Err() != nil {
+		first := issues.Errors()[0]
+		return nil, &SyntaxError{max(first.Location.Line(), 1), max(first.Location.Column()+1, 1), first.Message}
+	}
+	if !ast.OutputType().IsExactType(cel.BoolType) {
+		return nil, fmt.Errorf("the expression must be true or false, but its type is %s", ast.OutputType())
+	}
+	if c.expression, err = cel.AstToString(ast); err != nil {
+		return nil, err
+	}
+	used := map[string]bool{}
+	for _, reference := range ast.NativeRep().ReferenceMap() {
+		used[reference.Name] = true
+	}
+	for _, p := range parameters {
+		if !used[p.Name] {
+			c.unused = append(c.unused, p.Name)
+		}
+	}
+	// Metering costs more than most expressions do, so it is left out where no input can reach the limit.
+	var metering []cel.ProgramOption
+	if cost, err := env.EstimateCost(ast, largestInputs{}); err != nil || cost.Max > CostLimit {
+		metering = append(metering, cel.CostLimit(CostLimit))
+	}
+	c.program, err = env.Program(ast, metering...)
+	return c, err
+}
+
+// String returns the expression in a standard layout, without comments.
+func (c *Compiled) String() string { return c.expression }
+
+// Unused returns the parameters that the expression never mentions.
+func (c *Compiled) Unused() []string { return c.unused }
+
+// Eval evaluates the condition on a relationship's stored context, in the form of tuple.Payload,
+// and a request's, in the form of decoded JSON. Where both give a parameter, the stored value wins.
+func (c *Compiled) Eval(stored string, request map[string]any) (Outcome, error) {
+	fields, err := decode(stored)
+	if err != nil {
+		return Outcome{}, err
+	}
+	args := &arguments{parameters: c.parameters, values: slices.Clone(c.unknowns)}
+	for i, p := range c.parameters {
+		value, given := request[p.Name]
+		if field, ok := fields[p.Name]; ok {
+			value, given = field.AsInterface(), true
+		}
+		if !given {
+			continue
+		}
+		if args.values[i], err = p.Type.convert(value); err != nil {
+			return Outcome{}, c.parameterError(p, err)
+		}
+	}
+	value, _, err := c.program.Eval(args)
+	switch value := value.(type) {
+	case types.Bool:
+		return Outcome{Holds: bool(value)}, nil
+	case *types.Unknown:
+		var missing []string
+		for _, id := range value.IDs() {
+			missing = append(missing, c.parameters[id].Name)
+		}
+		slices.Sort(missing)
+		return Outcome{Missing: missing}, nil
+	}
+	return Outcome{}, fault.New(codes.InvalidArgument, "CAVEAT_EVALUATION_ERROR",
+		"caveat `%s` could not be evaluated: %v", c.name, err).With("caveat_name", c.name)
+}
+
+// CheckStored reports why the context may not be stored with a relationship.
+func (c *Compiled) CheckStored(stored string) error {
+	fields, err := decode(stored)
+	if err != nil {
+		return err
+	}
+	for name, field := range fields {
+		i := slices.IndexFunc(c.parameters, func(p Parameter) bool { return p.Name == name })
+		if i < 0 {
+			return c.parameterError(Parameter{Name: name}, errors.New("the caveat has no such parameter"))
+		}
+		if _, err := c.parameters[i].Type.convert(field.AsInterface()); err != nil {
+			return c.parameterError(c.parameters[i], err)
+		}
+	}
+	return nil
+}
+
+func (c *Compiled) parameterError(p Parameter, cause error) error {
+	return fault.New(codes.InvalidArgument, "CAVEAT_PARAMETER_TYPE_ERROR",
+		"parameter `%s` of caveat `%s`: %v", p.Name, c.name, cause).
+		With("caveat_name", c.name).With("parameter_name", p.Name).With("expected_type", p.Type.String())
+}
+
+func decode(stored string) (map[string]*structpb.Value, error) {
+	if stored == "" {
+		return nil, nil
+	}
+	var context structpb.Struct
+	if err := (*fast.Struct)(&context).UnmarshalVT([]byte(stored)); err != nil {
+		return nil, fmt.Errorf("decode a stored caveat context: %w", err)
+	}
+	return context.Fields, nil
+}
+
+// arguments is a cel.Activation that costs no map.
+type arguments struct {
+	parameters []Parameter
+	values     []ref.Val
+}
+
+func (a *arguments) ResolveName(name string) (any, bool) {
+	for i := range a.parameters {
+		if a.parameters[i].Name == name {
+			return a.values[i], true
+		}
+	}
+	return nil, false
+}
+
+func (a *arguments) Parent() cel.Activation { return nil }
+
+// largestInputs is a checker.CostEstimator that assumes the worst of every value.
+type largestInputs struct{}
+
+func (largestInputs) EstimateSize(checker.AstNode) *checker.SizeEstimate {
+	return &checker.SizeEstimate{Max: maxValueSize}
+}
+
+func (largestInputs) EstimateCallCost(string, string, *checker.AstNode, []checker.AstNode) *checker.CallEstimate {
+	return nil
+}

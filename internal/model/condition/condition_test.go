@@ -1,0 +1,108 @@
+package condition_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func compile(t testing.TB, parameters, expression string) *condition.Compiled {
+	t.Helper()
+	s, err := schema.Compile(fmt.Sprintf("caveat test(%s) { %s }", parameters, expression))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s.Caveats[0].Compiled
+}
+
+func contexts(t testing.TB, storedJSON, requestJSON string) (stored string, request map[string]any) {
+	t.Helper()
+	var fields structpb.Struct
+	if err := fields.UnmarshalJSON([]byte(storedJSON)); err != nil {
+		t.Fatal(err)
+	}
+	stored, err := tuple.EncodeContext(&fields)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := json.Unmarshal([]byte(requestJSON), &request); err != nil {
+		t.Fatal(err)
+	}
+	return stored, request
+}
+
+func TestEval(t *testing.T) {
+	const badType, failed = "CAVEAT_PARAMETER_TYPE_ERROR", "CAVEAT_EVALUATION_ERROR"
+	for _, c := range []struct{ parameters, expression, stored, request, want string }{
+		{"v any", "v.a[0] == 1", `{}`, `{"v": {"a": [1]}}`, "true"},
+		{"v any", "v == null", `{}`, `{"v": null}`, "true"},
+		{"v bool", "!v", `{}`, `{"v": true}`, "false"},
+		{"v bytes", "v == b'hi'", `{}`, `{"v": "aGk="}`, "true"},
+		{"v double", "v > 1.25", `{}`, `{"v": "1.5"}`, "true"},
+		{"v duration", "v > duration('1h')", `{}`, `{"v": "61m"}`, "true"},
+		{"v int", "v == 9223372036854775807", `{}`, `{"v": "9223372036854775807"}`, "true"},
+		{"v uint", "v == 18446744073709551615u && v > 5", `{}`, `{"v": "18446744073709551615"}`, "true"},
+		{"v string", "v.matches('^a+$')", `{}`, `{"v": "aa"}`, "true"},
+		{"v timestamp", "v.getHours() == 1", `{}`, `{"v": "2030-01-01T03:00:00+02:00"}`, "true"},
+		{"v ipaddress", "v.in_cidr('10.0.0.0/8')", `{}`, `{"v": "::ffff:10.1.2.3"}`, "true"},
+		{"v list<ipaddress>, w ipaddress", "w in v", `{"v": ["::1"]}`, `{"w": "0::1"}`, "true"},
+		{"v map<any>, w map<any>", "v.isSubtreeOf(w)", `{"v": {"a": {"b": [1]}}}`, `{"w": {"a": {"b": [1], "c": 2}}}`, "true"},
+		{"v map<int>, w map<int>", "v.isSubtreeOf(w)", `{"v": {"a": 1}}`, `{"w": {"a": 2}}`, "false"},
+
+		{"v int", "v == 1", `{"v": 1}`, `{"v": "ignored", "other": 2}`, "true"},
+		{"b int, a int", "b == 1 && a == 1", `{}`, `{}`, "missing [a b]"},
+		{"a int, b int", "a == 1 && b == 1", `{}`, `{"b": 2}`, "false"},
+		{"a int, b int", "a == 1 || b == 1", `{"a": 2}`, `{}`, "missing [b]"},
+		{"a bool, b int, c int", "(a ? b : c) == 1", `{}`, `{"a": true}`, "missing [b]"},
+		{"v map<int>", "has(v.a)", `{}`, `{}`, "missing [v]"},
+		{"v map<int>", "!('a' in v)", `{}`, `{}`, "missing [v]"},
+		{"v map<int>", "v.?a.orValue(1) == 1", `{}`, `{}`, "missing [v]"},
+		{"v map<int>, k string", "v[k] == 1", `{"v": {"a": 1}}`, `{}`, "missing [k]"},
+		{"v map<int>, k string", "v[?k].orValue(1) == 1", `{"v": {"a": 1}}`, `{}`, "missing [k]"},
+		{"v list<int>, n int", "v.exists(x, x == n)", `{"v": [1]}`, `{}`, "missing [n]"},
+		{"v list<int>", "v.all(x, x > 0)", `{}`, `{}`, "missing [v]"},
+		{"n int", "!(1 in [n])", `{}`, `{}`, "missing [n]"},
+		{"n int", "{'a': n}.a != 1", `{}`, `{}`, "missing [n]"},
+		{"v ipaddress", "!v.in_cidr('::/0')", `{}`, `{}`, "missing [v]"},
+
+		{"v int", "v == 1", `{}`, `{"v": 1.5}`, badType},
+		{"v int", "v == 1", `{}`, `{"v": "1.5"}`, badType},
+		{"v int", "v == 1", `{}`, `{"v": 1e19}`, badType},
+		{"v uint", "v == 1", `{}`, `{"v": "-1"}`, badType},
+		{"v string", "v == ''", `{}`, `{"v": null}`, badType},
+		{"v list<timestamp>", "size(v) == 1", `{}`, `{"v": ["today"]}`, badType},
+		{"v int", "1 / v == 1", `{}`, `{"v": 0}`, failed},
+		{"v ipaddress", "v.in_cidr('nowhere')", `{}`, `{"v": "::1"}`, failed},
+		{"v any", "v.in_cidr('::/0')", `{}`, `{"v": "::1"}`, failed},
+		{"v list<int>", "v.all(a, v.all(b, v.all(c, v.all(d, a+b+c+d > 0))))", `{}`, `{"v": [1` + strings.Repeat(",1", 500) + `]}`, failed},
+	} {
+		outcome, err := compile(t, c.parameters, c.expression).Eval(contexts(t, c.stored, c.request))
+		got := fmt.Sprint(outcome.Holds)
+		if err != nil {
+			got = fault.From(err).Reason
+		} else if len(outcome.Missing) > 0 {
+			got = fmt.Sprint("missing ", outcome.Missing)
+		}
+		if got != c.want {
+			t.Errorf("(%s) %s on %s and %.50s gave %s (%v); want %s", c.parameters, c.expression, c.stored, c.request, got, err, c.want)
+		}
+	}
+}
+
+func BenchmarkEval(b *testing.B) {
+	compiled := compile(b, "ip ipaddress, network string", "ip.in_cidr(network)")
+	stored, request := contexts(b, `{"network": "10.0.0.0/8"}`, `{"ip": "10.1.2.3"}`)
+	for b.Loop() {
+		if outcome, err := compiled.Eval(stored, request); err != nil || !outcome.Holds {
+			b.Fatal(outcome, err)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// CheckQuery reports a name in a check or lookup that the schema lacks. subjectRelation may be empty.
+func (s *Schema) CheckQuery(resourceType, permission, subjectType, subjectRelation string) error {
+	if err := s.CheckName(resourceType, permission); err != nil {
+		return err
+	}
+	return s.CheckName(subjectType, subjectRelation)
+}
+
+// CheckFilter reports a name in the filter that the schema lacks.
+func (s *Schema) CheckFilter(f tuple.Filter) error {
+	if f.ResourceType != "" {
+		if err := s.CheckName(f.ResourceType, f.Relation); err != nil {
+			return err
+		}
+	}
+	if f.SubjectType == "" {
+		return nil
+	}
+	return s.CheckName(f.SubjectType, f.SubjectRelation)
+}
+
+// CheckName reports that the schema lacks the type or, unless it is empty, the type's relation or permission.
+func (s *Schema) CheckName(typeName, relation string) error {
+	d := s.Definition(typeName)
+	switch {
+	case d == nil:
+		return fault.New(codes.FailedPrecondition, "UNKNOWN_DEFINITION", "object definition `%s` not found", abbreviate(typeName)).
+			With("definition_name", abbreviate(typeName))
+	case relation != "" && d.Relation(relation) == nil:
+		return fault.New(codes.FailedPrecondition, "UNKNOWN_RELATION_OR_PERMISSION",
+			"relation/permission `%s` not found under definition `%s`", abbreviate(relation), typeName).
+			With("definition_name", typeName).With("relation_or_permission_name", abbreviate(relation))
+	}
+	return nil
+}
+
+// CheckUpdate reports why the schema does not admit the update. A deletion may leave out the caveat and expiry.
+func (s *Schema) CheckUpdate(u tuple.Update) error {
+	if err := s.CheckQuery(u.Resource.Type, u.Relation, u.Subject.Type, u.Subject.Relation); err != nil {
+		return err
+	}
+	r, form := s.Member(Member{u.Resource.Type, u.Relation}), formOf(u.Tuple)
+	if r.Expr != nil {
+		return fault.New(codes.InvalidArgument, "CANNOT_UPDATE_PERMISSION",
+			"`%s#%s` is a permission, and only relations can be written", u.Resource.Type, u.Relation).
+			With("definition_name", u.Resource.Type).With("permission_name", u.Relation)
+	}
+	admits := func(a Allowed) bool {
+		if u.Delete && u.Caveat == "" {
+			a.Caveat, a.Expiration = "", form.Expiration
+		}
+		return a == form
+	}
+	if !slices.ContainsFunc(r.Allowed, admits) {
+		return fault.New(codes.InvalidArgument, "INVALID_SUBJECT_TYPE",
+			"subjects of type `%s` are not allowed on relation `%s#%s`, which takes %.500s", form, u.Resource.Type, u.Relation, r.forms()).
+			With("definition_name", u.Resource.Type).With("relation_name", u.Relation).With("subject_type", form.String())
+	}
+	if u.Caveat == "" {
+		return nil
+	}
+	return s.Caveat(u.Caveat).Compiled.CheckStored(u.Context)
+}
+
+func formOf(t tuple.Tuple) Allowed {
+	return Allowed{
+		Type: t.Subject.Type, Relation: t.Subject.Relation, Wildcard: t.Subject.ID == tuple.Wildcard,
+		Caveat: t.Caveat, Expiration: t.Expires != 0,
+	}
+}
+
+func (r *Relation) forms() string {
+	forms := make([]string, len(r.Allowed))
+	for i, a := range r.Allowed {
+		forms[i] = a.String()
+	}
+	return "`" + strings.Join(forms, " | ") + "`"
+}

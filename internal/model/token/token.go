@@ -1,0 +1,146 @@
+// Package token turns revisions and read positions into the opaque strings that clients hand back.
+//
+// Both kinds are unpadded base64url of:
+//
+//	format (1 byte) | revision (8, big-endian) | cluster name (8) | body | SipHash of all that (8)
+//
+// A token has no body. The name tells another cluster's token from a forged one, and the MAC keeps a
+// client from making a node wait for a revision that was never written.
+package token
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/dchest/siphash"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	tokenFormat  = 0x01
+	cursorFormat = 0x81
+
+	nameAt      = 9
+	headerBytes = 17
+	macBytes    = 8
+	tokenBytes  = headerBytes + macBytes
+	tokenChars  = (tokenBytes*8 + 5) / 6
+
+	// maxForeignChars is the column width that SpiceDB tells its users to keep tokens in.
+	maxForeignChars = 1024
+)
+
+// encoding is strict so that every changed character changes the bytes.
+var encoding = base64.RawURLEncoding.Strict()
+
+// ErrSpiceDB reports a token that SpiceDB issued. It names no snapshot here.
+var ErrSpiceDB error = fault.New(codes.InvalidArgument, "",
+	"invalid token: SpiceDB issued it, so it names no snapshot of this cluster; use it with at_least_as_fresh, or get a new token")
+
+var (
+	errGarbled = errors.New("it is garbled or cut short; pass it on exactly as it was received")
+	errForged  = errors.New("its signature is wrong, so it was altered or forged")
+)
+
+// Encode returns the token of a revision.
+func Encode(c *ident.Cluster, rev tuple.Revision) string {
+	var text [tokenChars]byte
+	return string(Append(text[:0], c, rev))
+}
+
+// Append appends the token of a revision to dst.
+func Append(dst []byte, c *ident.Cluster, rev tuple.Revision) []byte {
+	var raw [tokenBytes]byte
+	return encoding.AppendEncode(dst, sign(c, appendHeader(raw[:0], tokenFormat, c, rev)))
+}
+
+// Issuer returns the name of the cluster that a token claims to come from, for tools that lack its keys.
+func Issuer(text string) ([]byte, error) {
+	raw, err := encoding.DecodeString(text)
+	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
+		return nil, errors.New("the server's tokens are not Pemba's")
+	}
+	return raw[nameAt:headerBytes], nil
+}
+
+// Decode returns the revision of one of this cluster's tokens. It allocates only on failure.
+func Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
+	text = strings.TrimSpace(text)
+	cause := errGarbled
+	if len(text) == tokenChars {
+		var chars [tokenChars]byte
+		var raw [tokenBytes]byte
+		copy(chars[:], text)
+		if n, err := encoding.Decode(raw[:], chars[:]); err == nil {
+			var rev tuple.Revision
+			if rev, _, cause = verify(c, tokenFormat, raw[:n]); cause == nil {
+				return rev, nil
+			}
+		}
+	}
+	if isSpiceDB(text) {
+		return 0, ErrSpiceDB
+	}
+	return 0, fault.New(codes.InvalidArgument, "", "invalid token: %v", cause)
+}
+
+func appendHeader(b []byte, format byte, c *ident.Cluster, rev tuple.Revision) []byte {
+	return append(binary.BigEndian.AppendUint64(append(b, format), uint64(rev)), c.Name[:]...)
+}
+
+func mac(c *ident.Cluster, b []byte) uint64 {
+	return siphash.Hash(binary.LittleEndian.Uint64(c.TokenKey[:8]), binary.LittleEndian.Uint64(c.TokenKey[8:]), b)
+}
+
+func sign(c *ident.Cluster, b []byte) []byte { return binary.BigEndian.AppendUint64(b, mac(c, b)) }
+
+// verify returns the revision and body of a signed value, or the cause for refusing it.
+func verify(c *ident.Cluster, format byte, raw []byte) (tuple.Revision, []byte, error) {
+	if len(raw) < tokenBytes {
+		return 0, nil, errGarbled
+	}
+	signed := raw[:len(raw)-macBytes]
+	switch name := signed[nameAt:headerBytes]; {
+	case signed[0] != format:
+		return 0, nil, fmt.Errorf("its format (%d) is unknown, so it is garbled or from a newer version of Pemba", signed[0])
+	case !bytes.Equal(name, c.Name[:]):
+		return 0, nil, fmt.Errorf("another cluster (%x) issued it; this is cluster %x", [8]byte(name), c.Name)
+	case mac(c, signed) != binary.BigEndian.Uint64(raw[len(signed):]):
+		return 0, nil, errForged
+	}
+	return tuple.Revision(binary.BigEndian.Uint64(signed[1:])), signed[headerBytes:], nil
+}
+
+// isSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message. After an optional version
+// number comes field 2 (the old form) or 3, which is itself a message whose field 1 is the revision.
+func isSpiceDB(text string) bool {
+	if len(text) > maxForeignChars {
+		return false
+	}
+	raw, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return false
+	}
+	if field, kind, n := protowire.ConsumeField(raw); field == 1 && kind == protowire.VarintType {
+		raw = raw[n:]
+	}
+	field, kind, n := protowire.ConsumeTag(raw)
+	if n < 0 || kind != protowire.BytesType || (field != 2 && field != 3) {
+		return false
+	}
+	inner, size := protowire.ConsumeBytes(raw[n:])
+	if n+size != len(raw) {
+		return false
+	}
+	field, _, n = protowire.ConsumeField(inner)
+	return n > 0 && field == 1
+}

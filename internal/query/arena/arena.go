@@ -1,0 +1,271 @@
+// Package arena is a bounded table of versioned byte strings that readers use without locks and
+// that the collector need not scan.
+//
+// Values are appended to chunks and never changed, so a reader may keep one for as long as it
+// likes. The oldest chunk is reclaimed first: its current values are moved to the newest, or
+// evicted if the table is full and nobody has read them since they were last moved. Kept values
+// have chunks of their own, so that evicting others need not move them.
+package arena
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// A record is: key 16 | from u64 | older position 40 bits, weight 23, kept 1 | length u32 | value.
+// A position is a chunk's number and an offset in units of four bytes. Zero is none.
+const (
+	headerBytes   = 36
+	alignBytes    = 4
+	offsetBits    = 21
+	positionBits  = 40
+	maxChunkBytes = alignBytes << offsetBits
+	chunkNumbers  = 1 << (positionBits - offsetBits)
+	positionMask  = 1<<positionBits - 1
+	maxWeight     = 1<<23 - 1
+	keptFlag      = 1 << 63
+)
+
+const chunksPerQueue = 16
+
+var le = binary.LittleEndian
+
+// Version is one value of a key. It holds from revision From until the next version's.
+type Version struct {
+	From  tuple.Revision
+	Value []byte
+	// Weight is the value's share of the table's weight limit.
+	Weight int
+	// Kept values are evicted last.
+	Kept bool
+}
+
+type chunk struct {
+	number uint32
+	bytes  []byte
+	// filled is set once nothing more will be written.
+	filled atomic.Bool
+	// Only the writer reads these. Records before sifted have been moved or evicted.
+	used, sifted int
+}
+
+type record []byte
+
+func (r record) key() ident.ID        { return ident.ID{Hi: le.Uint64(r), Lo: le.Uint64(r[8:])} }
+func (r record) from() tuple.Revision { return tuple.Revision(le.Uint64(r[16:])) }
+func (r record) older() uint64        { return le.Uint64(r[24:]) & positionMask }
+func (r record) value() []byte        { return r[headerBytes:][:le.Uint32(r[32:])] }
+
+func (r record) version() Version {
+	word := le.Uint64(r[24:])
+	return Version{From: r.from(), Value: r.value(), Weight: int(word >> positionBits & maxWeight), Kept: word&keptFlag != 0}
+}
+
+func recordBytes(value []byte) int {
+	return (headerBytes + len(value) + alignBytes - 1) &^ (alignBytes - 1)
+}
+
+// Table maps keys, which must be uniform hashes, to versions. Get and Newest may be called at any
+// time; the other methods by one goroutine at a time.
+type Table struct {
+	shards [shardCount]shard
+	ring   []atomic.Pointer[chunk]
+	// lossy is set before the first eviction.
+	lossy atomic.Bool
+	// Readers' fields end here, and the padding keeps the writer's out of their cache line.
+	_ [cacheLineBytes]byte
+
+	maxBytes, maxWeight int
+	// stride is how much is written between calls of tidy, and how much it sifts at a time.
+	stride, written int
+	// ordinary has the even chunk numbers, and kept the odd ones.
+	ordinary, kept queue
+	usage          Usage
+	pages          pages
+}
+
+// queue is a sequence of chunks.
+type queue struct {
+	oldest, newest uint32 // Chunk numbers, modulo chunkNumbers.
+	// bytes counts its chunks, and liveBytes the current versions in them.
+	bytes, liveBytes int
+}
+
+// Usage is what a table holds.
+type Usage struct {
+	// Bytes counts chunks and index.
+	Bytes              int
+	Weight, KeptWeight int
+}
+
+// New returns a table that stays near maxBytes, and has no limit on weight.
+func New(maxBytes int) *Table {
+	t := &Table{maxBytes: maxBytes, maxWeight: int(^uint(0) >> 1), ordinary: queue{oldest: 2}, kept: queue{oldest: 3, newest: 1}}
+	t.stride = min(max(maxBytes/64, 512), 64<<10)
+	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(4*maxBytes/maxChunkBytes+1024)))
+	t.addChunk(&t.ordinary, 0)
+	t.addChunk(&t.kept, 0)
+	return t
+}
+
+// Usage returns what the table holds.
+func (t *Table) Usage() Usage { return t.usage }
+
+// LimitBytes sets the size that the table stays near. It must not be more than New was given.
+func (t *Table) LimitBytes(limit int) { t.maxBytes = limit }
+
+// LimitWeight sets the weight above which values are evicted.
+func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
+
+// Full reports whether more values would soon push others out.
+func (t *Table) Full() bool { return t.usage.Bytes > t.maxBytes/10*9 }
+
+// CanKeep reports whether there is room for more Kept values, which may take three quarters of the table.
+func (t *Table) CanKeep() bool {
+	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
+}
+
+// bytesPerWeight is a generous guess, which makes the limit on bytes a limit on Kept values too.
+const bytesPerWeight = 64
+
+// Presence is what a table knows of a key.
+type Presence uint8
+
+const (
+	// Missing says nothing: the version may have been evicted, or be on the move.
+	Missing Presence = iota
+	// Found comes with a version.
+	Found
+	// NeverPut means that the table was given no version of the key, and no Mark.
+	NeverPut
+)
+
+// unknown is the From of a mark, which no revision reaches.
+const unknown = ^tuple.Revision(0)
+
+// Get returns the key's version at the given revision, and notes the use.
+func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, Presence) {
+	cell, word, r := t.find(key)
+	if r == nil {
+		return nil, 0, t.absence(word)
+	}
+	if word&usedFlag == 0 {
+		cell.CompareAndSwap(word, word|usedFlag)
+	}
+	for r.from() > at {
+		if r, _ = t.record(r.older()); r == nil {
+			return nil, 0, Missing
+		}
+	}
+	return r.value(), r.from(), Found
+}
+
+// Newest returns the key's current version.
+func (t *Table) Newest(key ident.ID) (Version, Presence) {
+	switch _, word, r := t.find(key); {
+	case r == nil:
+		return Version{}, t.absence(word)
+	case r.from() == unknown:
+		return Version{}, Missing
+	default:
+		return r.version(), Found
+	}
+}
+
+// absence judges a search that has found no record. An eviction that disturbed it set lossy first.
+func (t *Table) absence(moved uint64) Presence {
+	if moved != 0 || t.lossy.Load() {
+		return Missing
+	}
+	return NeverPut
+}
+
+// Mark notes that a key which was NeverPut has a value, without saying which. It is then Missing.
+func (t *Table) Mark(key ident.ID) { t.Put(key, Version{From: unknown}) }
+
+// Put copies in a version that directly follows the key's current one, if it has one.
+func (t *Table) Put(key ident.ID, v Version) {
+	v.Weight = min(v.Weight, maxWeight)
+	if cell, word, r := t.find(key); r != nil {
+		t.count(r.version(), -1)
+		cell.Store(cellOf(key, v, t.write(key, v, word&positionMask)) | word&usedFlag)
+	} else {
+		t.insert(key, cellOf(key, v, t.write(key, v, 0)))
+	}
+	t.count(v, 1)
+	if t.written += recordBytes(v.Value); t.written >= t.stride {
+		t.tidy()
+	}
+}
+
+func (t *Table) queueOf(v Version) *queue {
+	if v.Kept {
+		return &t.kept
+	}
+	return &t.ordinary
+}
+
+func (t *Table) count(v Version, sign int) {
+	t.queueOf(v).liveBytes += sign * recordBytes(v.Value)
+	t.usage.Weight += sign * v.Weight
+	if v.Kept {
+		t.usage.KeptWeight += sign * v.Weight
+	}
+}
+
+func (t *Table) place(number uint32) *atomic.Pointer[chunk] {
+	return &t.ring[int(number)&(len(t.ring)-1)]
+}
+
+// record returns the record at a position and the rest of its chunk, or nil if that is gone.
+func (t *Table) record(position uint64) (record, *chunk) {
+	number := uint32(position >> offsetBits)
+	c := t.place(number).Load()
+	if position == 0 || c == nil || c.number != number {
+		return nil, nil
+	}
+	return c.bytes[position%(1<<offsetBits)*alignBytes:], c
+}
+
+// following returns the number of a queue's next chunk. Zero is skipped, so that no position is zero.
+func following(number uint32) uint32 { return cmp.Or((number+2)%chunkNumbers, 2) }
+
+// addChunk makes chunks grow with the table, so that there are few enough to stay in the processor's cache.
+func (t *Table) addChunk(q *queue, atLeastBytes int) *chunk {
+	q.newest = following(q.newest)
+	c := &chunk{number: q.newest, bytes: t.pages.take(max(atLeastBytes, t.stride, min(q.bytes/chunksPerQueue, maxChunkBytes)))}
+	t.place(c.number).Store(c)
+	t.usage.Bytes, q.bytes = t.usage.Bytes+len(c.bytes), q.bytes+len(c.bytes)
+	return c
+}
+
+func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
+	size, q := recordBytes(v.Value), t.queueOf(v)
+	c := t.place(q.newest).Load()
+	if c.used+size > len(c.bytes) || c.used >= maxChunkBytes {
+		c.filled.Store(true)
+		c = t.addChunk(q, size)
+	}
+	word := older | uint64(v.Weight)<<positionBits
+	if v.Kept {
+		word |= keptFlag
+	}
+	b := c.bytes[c.used:c.used]
+	for _, field := range [...]uint64{key.Hi, key.Lo, uint64(v.From), word} {
+		b = le.AppendUint64(b, field)
+	}
+	copy(c.bytes[c.used+headerBytes:], v.Value)
+	le.PutUint32(c.bytes[c.used+len(b):], uint32(len(v.Value)))
+	position = c.position(c.used)
+	c.used += size
+	return position
+}
+
+func (c *chunk) position(offset int) uint64 {
+	return uint64(c.number)<<offsetBits | uint64(offset/alignBytes)
+}

@@ -1,0 +1,71 @@
+package bulk
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// stepPatience is how long one step may stall before a node that passes nothing on is given up.
+const stepPatience = 45 * time.Second
+
+// order tells its first target to stage a share, and to pass the other targets theirs.
+//
+// The targets are listed group by group, and a group is normally a cell. The first target deals to its own
+// group, which takes one copy of the rows, and gives half of the other groups to each of two relays. So no
+// node sends more than three copies, however many cells there are.
+type order struct {
+	ID      store.ImportID
+	Expires tuple.Time
+	Targets []target
+}
+
+type target struct {
+	Name, Addr string
+	Slots      ident.SlotSet
+	Group      int
+}
+
+// groups returns the targets, split wherever their group changes.
+func (o order) groups() (groups [][]target) {
+	start := 0
+	for i := 1; i <= len(o.Targets); i++ {
+		if i == len(o.Targets) || o.Targets[i].Group != o.Targets[start].Group {
+			groups, start = append(groups, o.Targets[start:i]), i
+		}
+	}
+	return groups
+}
+
+// onward returns the orders that the first target passes on.
+func (o order) onward() (orders []order) {
+	groups := o.groups()
+	half := 1 + len(groups)/2
+	parts := [][]target{slices.Concat(groups[1:half]...), slices.Concat(groups[half:]...)}
+	for _, targets := range slices.AppendSeq(parts, slices.Chunk(groups[0][1:], 1)) {
+		if len(targets) > 0 {
+			orders = append(orders, order{ID: o.ID, Expires: o.Expires, Targets: targets})
+		}
+	}
+	return orders
+}
+
+// patience is how long one step may stall at the first target. It is longer for each level of relays, so
+// that one stuck disk is given up by the nearest, and costs no other node its share.
+func (o order) patience() time.Duration {
+	if len(o.Targets) == 1 {
+		return stepPatience
+	}
+	return time.Duration(1+bits.Len(uint(len(o.groups())))) * stepPatience
+}
+
+func (o order) slots() (all ident.SlotSet) {
+	for _, t := range o.Targets {
+		all = all.Union(t.Slots)
+	}
+	return all
+}

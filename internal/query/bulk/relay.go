@@ -1,0 +1,140 @@
+package bulk
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// A stage stream carries an order, then the store's frames of rows. The reply is a receipt.
+const stageService = "bulk.stage"
+
+// receipt maps each target that has durably staged its share to the slots that it serves.
+type receipt map[string]ident.SlotSet
+
+func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
+	if err := im.relay(ctx, stream); err != nil && ctx.Err() == nil {
+		im.Logger.Warn("import: could not stage a share", "error", err)
+	}
+}
+
+func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
+	var o order
+	if err := stream.RecvValue(&o); err != nil || len(o.Targets) == 0 {
+		return err
+	}
+	self := o.Targets[0]
+	out := openFanOut(ctx, im.Endpoint, o.onward())
+	defer out.close()
+	err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, func() ([]byte, error) {
+		frame, err := stream.Recv()
+		if err != nil || len(out.branches) == 0 {
+			return frame, err
+		}
+		if err := out.send(frame); err != nil {
+			return nil, err
+		}
+		return out.index.Select(frame[:0], &self.Slots), nil
+	})
+	if err != nil {
+		return err
+	}
+	staged := receipt{self.Name: im.Replica.Routes().Served()}
+	for _, b := range out.finish() {
+		if b.err != nil {
+			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,
+				"nodes_behind_it", len(b.order.Targets)-1, "error", b.err)
+		}
+		maps.Copy(staged, b.receipt)
+	}
+	return stream.SendValue(staged)
+}
+
+// fanOut sends one series of frames to several nodes, each cut to the slots of its order. A branch that
+// fails is left behind.
+type fanOut struct {
+	branches []*branch
+	// index is that of the last frame.
+	index    store.SlotRuns
+	selected []byte
+	packed   mesh.Packed
+}
+
+type branch struct {
+	order    order
+	slots    ident.SlotSet
+	patience time.Duration
+	stream   *mesh.Stream
+	// release ends the watch that closes the stream when the import is cancelled.
+	release func() bool
+	receipt receipt
+	err     error
+}
+
+func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order) *fanOut {
+	f := &fanOut{}
+	for _, o := range orders {
+		f.branches = append(f.branches, &branch{order: o, slots: o.slots(), patience: o.patience()})
+	}
+	f.each(func(b *branch) {
+		if b.stream, b.err = endpoint.OpenStream(ctx, b.order.Targets[0].Addr, stageService); b.err == nil {
+			b.release = context.AfterFunc(ctx, b.stream.Close)
+			b.step(func() error { return b.stream.SendValue(b.order) })
+		}
+	})
+	return f
+}
+
+func (f *fanOut) each(do func(*branch)) {
+	var running sync.WaitGroup
+	for _, b := range f.branches {
+		running.Go(func() { do(b) })
+	}
+	running.Wait()
+}
+
+// send fails only for a malformed frame.
+func (f *fanOut) send(frame []byte) (err error) {
+	if f.index, err = store.IndexFrame(frame); err != nil {
+		return err
+	}
+	var packedFor ident.SlotSet // Relays all take every slot, so one packing serves them.
+	for _, b := range f.branches {
+		b.step(func() error {
+			if b.slots != packedFor {
+				f.selected, packedFor = f.index.Select(f.selected[:0], &b.slots), b.slots
+				f.packed.Set(f.selected)
+			}
+			_, err := b.stream.SendPacked(&f.packed)
+			return err
+		})
+	}
+	return nil
+}
+
+// finish waits until each branch has its receipt or its error.
+func (f *fanOut) finish() []*branch {
+	f.each(func(b *branch) { b.step(func() error { return b.stream.RecvValue(&b.receipt) }) })
+	return f.branches
+}
+
+func (f *fanOut) close() {
+	for _, b := range f.branches {
+		if b.stream != nil {
+			b.release()
+			b.stream.Close()
+		}
+	}
+}
+
+func (b *branch) step(do func() error) {
+	if b.err == nil {
+		defer time.AfterFunc(b.patience, b.stream.Close).Stop()
+		b.err = do()
+	}
+}

@@ -1,0 +1,191 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	// A staging may be proposed at snapshots up to stagingLife after it began, in log time. Nodes keep it
+	// for stagingGrace more, which is far longer than the log accepts a proposal after its snapshot.
+	stagingLife  = 20 * time.Minute
+	stagingGrace = 10 * time.Minute
+
+	// A node that misses its share must refill all its slots, so each gets a second chance. The third
+	// round is for those whose relay failed.
+	stageRounds   = 3
+	chancesToFail = 2
+)
+
+// staging is one dealing of an import's rows to the nodes of one placement.
+type staging struct {
+	id       store.ImportID
+	routes   *replica.Routes
+	deadline tuple.Time
+	// holders maps each node that has staged its share to the slots of it that the node serves.
+	holders map[string]ident.SlotSet
+	// dealt is set once every slot is staged in a majority of regions.
+	dealt bool
+}
+
+func newStaging(routes *replica.Routes, head *replica.Snapshot) *staging {
+	s := &staging{routes: routes, deadline: head.Time + tuple.Time(stagingLife.Microseconds()), holders: map[string]ident.SlotSet{}}
+	_, _ = cryptorand.Read(s.id[:]) // It never fails.
+	return s
+}
+
+func (s *staging) isUsable(routes *replica.Routes, snap *replica.Snapshot) bool {
+	return s != nil && s.routes.Revision == routes.Revision && snap.Time <= s.deadline
+}
+
+// stage sends their shares to the nodes that lack them, and fails unless the import is then durable.
+func (tx *transaction) stage(ctx context.Context) error {
+	s := tx.staging
+	if s.dealt {
+		return nil
+	}
+	failures := map[string]int{}
+	for round := range stageRounds {
+		relays := s.chooseRelays(failures, round == stageRounds-1)
+		if len(relays) == 0 {
+			break
+		}
+		if err := tx.deal(ctx, relays, failures); err != nil {
+			var repeat *store.RepeatError
+			if errors.As(err, &repeat) {
+				return write.AlreadyExists(repeat.Key)
+			}
+			return err
+		}
+	}
+	if err := s.checkDurable(); err != nil {
+		clear(s.holders) // They may serve more by the next attempt.
+		return againError{err}
+	}
+	s.dealt = true
+	return nil
+}
+
+// chooseRelays returns an order for each region that has nodes left to reach.
+//
+// A region's first dealing goes down a tree of cells, where a relay that fails takes others with it. So those
+// left over are dealt to directly, by a node that has just shown that it works, and so is everyone in the
+// last round. That node stages its share again, which changes nothing.
+func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []order) {
+	for _, region := range s.routes.Placement.Regions() {
+		var left, proven []*placement.Member
+		for _, m := range s.byTrust(region, failures) {
+			if _, staged := s.holders[m.Name]; staged && failures[m.Name] == 0 {
+				proven = append(proven, m)
+			} else if !staged && failures[m.Name] < chancesToFail && m.State != placement.Failed {
+				left = append(left, m)
+			}
+		}
+		targets := s.targets(left, len(proven) == 0 && !last)
+		if len(targets) > 0 {
+			targets = append(s.targets(proven[:min(1, len(proven))], false), targets...)
+			orders = append(orders, order{ID: s.id, Expires: s.deadline + tuple.Time(stagingGrace.Microseconds()), Targets: targets})
+		}
+	}
+	return orders
+}
+
+// targets returns those of the members that keep any slots.
+func (s *staging) targets(members []*placement.Member, grouped bool) (targets []target) {
+	for _, m := range members {
+		t := target{Name: m.Name, Addr: m.Addr, Slots: s.routes.Placement.Slots(m.Name)}
+		if grouped {
+			t.Group = m.Cell
+		}
+		if !t.Slots.Empty() {
+			targets = append(targets, t)
+		}
+	}
+	return targets
+}
+
+// byTrust returns a region's members cell by cell. Cells and members that have failed come last, and the rest
+// in random order, so that the work of relaying falls on different nodes each time.
+func (s *staging) byTrust(region *placement.Region, failures map[string]int) []*placement.Member {
+	rank := func(m *placement.Member) int {
+		if m.Name == s.routes.Self.Name && len(region.Cells) == 1 {
+			return -1 // To deal one copy costs this node no more than to send it.
+		}
+		return failures[m.Name]
+	}
+	cellRank := func(members []*placement.Member) (sum int) {
+		for _, m := range members {
+			sum += rank(m)
+		}
+		return sum
+	}
+	var cells [][]*placement.Member
+	for _, cell := range region.Cells {
+		cells = append(cells, shuffledBy(cell.Members, rank))
+	}
+	return slices.Concat(shuffledBy(cells, cellRank)...)
+}
+
+// shuffledBy returns the items by rising rank, and otherwise in random order.
+func shuffledBy[T any](items []T, rank func(T) int) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	slices.SortStableFunc(items, func(a, b T) int { return cmp.Compare(rank(a), rank(b)) })
+	return items
+}
+
+// deal makes one pass over the spool, and notes who has staged their share and who has failed to.
+func (tx *transaction) deal(ctx context.Context, orders []order, failures map[string]int) error {
+	out := openFanOut(ctx, tx.Endpoint, orders)
+	defer out.close()
+	if err := tx.spool.Send(ctx, out.send); err != nil {
+		return err
+	}
+	for _, b := range out.finish() {
+		if b.err != nil {
+			tx.Logger.Warn("import: a relay failed", "node", b.order.Targets[0].Name, "error", b.err)
+			failures[b.order.Targets[0].Name]++
+			continue
+		}
+		for _, t := range b.order.Targets {
+			if served, staged := b.receipt[t.Name]; staged {
+				tx.staging.holders[t.Name] = served.Intersect(t.Slots)
+			} else {
+				failures[t.Name]++
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// checkDurable fails unless every slot is staged, on a node that serves it, in a majority of regions.
+func (s *staging) checkDurable() error {
+	regions := s.routes.Placement.Regions()
+	var copies [ident.Slots]int
+	for _, region := range regions {
+		var staged ident.SlotSet
+		for _, m := range region.Members {
+			staged = staged.Union(s.holders[m.Name])
+		}
+		for slot := range staged.All() {
+			copies[slot]++
+		}
+	}
+	if fewest := slices.Min(copies[:]); 2*fewest <= len(regions) {
+		return fmt.Errorf("some relationships could be stored in only %d of the %d regions, and a majority is needed", fewest, len(regions))
+	}
+	return nil
+}

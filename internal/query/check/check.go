@@ -1,0 +1,74 @@
+// Package check answers "may this subject do this to this object?" at one snapshot.
+//
+// A check is evaluated where it arrives, over lists that name no user's question and no snapshot,
+// so all checks share them. The packages below this one, in the order of their imports:
+//
+//	plan      the schema, compiled
+//	list      the form of a list
+//	arena     the table that holds lists
+//	nest      closures of large hierarchies of groups
+//	resident  lists in memory, kept exact by the log
+//	fetch     lists from disk and from other nodes
+//	eval      one pass over the lists at hand
+//
+// This package alternates passes with rounds of fetching until there is an answer.
+package check
+
+import "quillhouse.example/pemba/internal/model/tuple"
+
+// Request is one check. The caller has validated its syntax.
+type Request struct {
+	Resource   tuple.Object
+	Permission string
+	Subject    tuple.Subject
+	// Context holds the request's arguments for conditions.
+	Context map[string]any
+	// Client names who asks, so that one client's flood or costly checks leave room for others.
+	Client string
+	// Trace asks for Result.Trace.
+	Trace bool
+}
+
+// Answer is the outcome of a check.
+type Answer uint8
+
+// The outcomes of a check.
+const (
+	No Answer = iota
+	Yes
+	// Conditional means that the answer depends on context that the request left out.
+	Conditional
+)
+
+// Result is an answer and how it was reached.
+type Result struct {
+	Answer Answer
+	// Missing names, in order, the context that a Conditional answer needs.
+	Missing []string
+	// Rounds counts the network round trips that the check made one after another.
+	Rounds int
+	Trace  *Step
+}
+
+// Step says whether the subject has one relation or permission on one object, and why.
+type Step struct {
+	Resource     tuple.Object
+	Relation     string
+	IsPermission bool
+	Answer       Answer
+	// Repeat marks a step whose parts are shown where it first occurs.
+	Repeat bool
+	Parts  []*Step
+}
+
+// Outcome is a result, or why there is none.
+type Outcome struct {
+	Result
+	Err error
+}
+
+// Receiver is told of checks that were started.
+type Receiver interface {
+	// Checked is called once for each Batch.Start, perhaps before it returns. It must not block.
+	Checked(tag int, o Outcome)
+}

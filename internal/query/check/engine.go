@@ -1,0 +1,167 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Config names the parts of a node that the engine uses.
+type Config struct {
+	Replica  *replica.Replica
+	Endpoint *mesh.Endpoint
+	// MemoryBytes bounds the lists in memory.
+	MemoryBytes int
+	// ChecksPerSecond returns the rate at which clients ask.
+	ChecksPerSecond func() float64
+	Logger          *slog.Logger
+	Thresholds      Thresholds
+}
+
+// Thresholds say when a check changes its method. They never change an answer, and tests lower
+// them to take every path on small graphs. A zero field has its default.
+type Thresholds struct {
+	Limits list.Limits
+	// NestSteps is the length past which a walk through groups earns them a closure.
+	NestSteps int
+	// QuickSteps is the length past which a pass leaves the caller's goroutine, and queues.
+	QuickSteps int
+	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
+	AlwaysAsk bool
+	// BusyChecksPerSecond is the load on each node above which one that starts waits until it is warm.
+	BusyChecksPerSecond float64
+}
+
+// Engine answers checks on one node.
+type Engine struct {
+	Config
+	cache   *resident.Cache
+	fetcher *fetch.Fetcher
+
+	ctx  context.Context
+	stop context.CancelFunc
+
+	// warmed is set once the node has read all its slots.
+	warmed   atomic.Bool
+	debuting sync.WaitGroup
+	tap      tap
+
+	started               time.Time
+	seed                  maphash.Seed
+	lanes                 [lanes]lane
+	tasks, passes, scouts sync.Pool
+}
+
+// New starts an engine, and has it observe the replica.
+func New(cfg Config) *Engine {
+	t := &cfg.Thresholds
+	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 512), cmp.Or(t.QuickSteps, 2048)
+	t.BusyChecksPerSecond = cmp.Or(t.BusyChecksPerSecond, 1000)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
+	e.ctx, e.stop = context.WithCancel(context.Background())
+	for i := range e.lanes {
+		e.lanes[i].long = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+	}
+	e.tasks.New = func() any { return &task{engine: e} }
+	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
+	e.scouts.New = func() any { return new(resident.Scout) }
+	e.cache.AdmitsNothing = t.AlwaysAsk
+	e.cache.Reset(cfg.Replica.Head())
+	cfg.Replica.Observe(e.cache)
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll, e.decide)
+	e.tap.checks = make(chan Request, sampleChecks)
+	mesh.Handle(cfg.Endpoint, sampleMethod, e.sample)
+	e.debuting.Go(e.debut)
+	return e
+}
+
+// Close stops the engine.
+func (e *Engine) Close() {
+	e.stop()
+	e.debuting.Wait()
+	e.fetcher.Close()
+}
+
+// Check answers one check.
+func (e *Engine) Check(ctx context.Context, snapshot *replica.Snapshot, r Request) (Result, error) {
+	outcomes, err := e.CheckAll(ctx, snapshot, []Request{r})
+	if err != nil {
+		return Result{}, err
+	}
+	return outcomes[0].Result, outcomes[0].Err
+}
+
+// checkWindow is how many checks of one CheckAll are under way at once.
+const checkWindow = 128
+
+// CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
+func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
+	all := &gathering{outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	batch := Batch{engine: e, ctx: ctx, paced: true}
+	for started, ended := 0, 0; ended < len(requests); ended++ {
+		if started-ended <= checkWindow/2 {
+			for ; started < len(requests) && started-ended < checkWindow; started++ {
+				batch.Start(snapshot, &requests[started], all, started)
+			}
+			batch.Flush()
+		}
+		select {
+		case <-all.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-e.ctx.Done():
+			return nil, errStopping()
+		}
+	}
+	return all.outcomes, nil
+}
+
+type gathering struct {
+	outcomes []Outcome
+	done     chan struct{}
+}
+
+func (g *gathering) Checked(tag int, o Outcome) {
+	g.outcomes[tag] = o
+	g.done <- struct{}{}
+}
+
+// Stats describes an engine's memory and traffic.
+type Stats struct {
+	resident.Usage
+	fetch.Counts
+	// Warming is set while the node is reading its lists into memory.
+	Warming bool
+}
+
+// Cold returns the slots that the node has on disk, and has yet to read into memory with the nesting above them.
+func (e *Engine) Cold() ident.SlotSet { return e.Replica.Routes().Served().Minus(e.warmth().Warm) }
+
+func (e *Engine) warmth() resident.Warmth {
+	head := e.cache.View(e.Replica.Head())
+	return head.Warmth()
+}
+
+// Trusts reports whether a peer has lately been neither slow nor down.
+func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(peer) }
+
+// Stats returns the engine's present state.
+func (e *Engine) Stats() Stats {
+	view := e.cache.View(e.Replica.Head())
+	return Stats{Usage: view.Usage(), Counts: e.fetcher.Counts(), Warming: !e.Cold().Empty()}
+}

@@ -1,0 +1,56 @@
+package check
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+const (
+	// Clients are hashed to lanes, each with its own bounds.
+	lanes = 64
+	// maxWaiting bounds a lane's checks that wait for lists or for a long pass. The bound falls to
+	// crowd while none of them has ended within patience: a longer queue would only be slower.
+	maxWaiting = 1 << 14
+	crowd      = 1 << 10
+	patience   = 100 * time.Millisecond
+)
+
+// lane counts one client's checks that could not be answered at once.
+type lane struct {
+	waiting atomic.Int32
+	// prompt is when one of them last ended within patience, by the engine's clock.
+	prompt atomic.Int64
+	// long has room for the long passes that may run at once.
+	long chan struct{}
+}
+
+func (e *Engine) laneOf(client string) *lane { return &e.lanes[maphash.String(e.seed, client)%lanes] }
+
+func (e *Engine) clock() time.Duration { return time.Since(e.started) }
+
+// Crowded reports whether so many of a client's checks are waiting that Start may refuse more.
+// CheckAll paces itself, and is refused only at the outer bound.
+func (e *Engine) Crowded(client string) bool { return e.laneOf(client).waiting.Load() > crowd/2 }
+
+// enter counts a check in, and reports whether it must be refused. It must leave in either case.
+func (l *lane) enter(now time.Duration, paced bool) error {
+	waiting := l.waiting.Add(1)
+	if waiting <= crowd/2 && now-time.Duration(l.prompt.Load()) > patience/2 {
+		l.prompt.Store(int64(now)) // A burst on an idle lane gets its chance.
+	}
+	if waiting > maxWaiting || waiting > crowd && !paced && now-time.Duration(l.prompt.Load()) > patience {
+		return errOverloaded
+	}
+	return nil
+}
+
+var errOverloaded error = fault.Unavailable("this node is overloaded: too many checks from this client are waiting; try another")
+
+func (l *lane) leave(entered, now time.Duration, answered bool) {
+	if l.waiting.Add(-1) > crowd/2 && answered && now-entered < patience {
+		l.prompt.Store(int64(now))
+	}
+}

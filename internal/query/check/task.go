@@ -1,0 +1,232 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// MaxSteps bounds the sets and relationships that one check may visit.
+	MaxSteps = 4_000_000
+	// maxWants bounds the lists that one round fetches.
+	maxWants = 1 << 13
+	maxTime  = 30 * time.Second
+)
+
+// task is one check. It has no goroutine: whichever one brings its last missing list runs the next pass.
+type task struct {
+	engine *Engine
+	job
+	fetched eval.Fetched
+
+	// mu guards fetched and the rest while a round is under way.
+	mu       sync.Mutex
+	awaited  int
+	remote   bool
+	roundErr error
+}
+
+// job is the part of a task that is new for each check.
+type job struct {
+	ctx      context.Context
+	request  Request
+	query    eval.Query
+	view     resident.View
+	receiver Receiver
+	tag      int
+	rounds   int
+	// lane and since are set once the check has had to wait.
+	lane  *lane
+	since time.Duration
+	paced bool
+	// guest is set for a peer's question, which ends at once or not at all.
+	guest bool
+}
+
+func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
+
+func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) {
+	view := e.cache.View(snapshot)
+	permission, subjectType := view.Plan.Type(r.Resource.Type).Relation(r.Permission), view.Plan.Type(r.Subject.Type)
+	if permission == nil || subjectType == nil || r.Subject.Relation != "" && subjectType.Relation(r.Subject.Relation) == nil {
+		return nil, snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)
+	}
+	cluster := e.Replica.Cluster()
+	t := e.tasks.Get().(*task)
+	t.job = job{request: *r, view: view, query: eval.Query{
+		Resource: cluster.Of(r.Resource), Permission: permission,
+		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
+		SubjectRelation: subjectType.Relation(r.Subject.Relation),
+		Context:         r.Context, Trace: r.Trace,
+	}}
+	return t, nil
+}
+
+// glance makes a shallow pass, and reports whether that ended the check or started a round. If not,
+// it tells the scout where the check goes next.
+func (t *task) glance(scout *resident.Scout) bool {
+	return t.roundErr == nil && !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Shallow: true}, scout)
+}
+
+// run makes a quick pass, and hands the check on to a long one if that is not enough.
+func (t *task) run() {
+	if t.roundErr != nil {
+		t.finish(Outcome{Err: t.roundErr})
+		return
+	}
+	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps}, nil) {
+		return
+	}
+	if err := t.mayWait(); err != nil {
+		t.finish(Outcome{Err: err})
+		return
+	}
+	go func() {
+		long := t.lane.long
+		select {
+		case long <- struct{}{}:
+			defer func() { <-long }()
+			defer t.engine.fetcher.Flush()
+			t.pass(eval.Effort{Steps: MaxSteps}, nil)
+		case <-t.ctx.Done():
+			t.finish(Outcome{Err: t.ctx.Err()})
+		case <-time.After(maxTime + t.since - t.engine.clock()):
+			t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
+		}
+	}()
+}
+
+// pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
+func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
+	p := t.engine.passes.Get().(*eval.Pass)
+	out := t.evaluate(p, effort)
+	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
+	switch {
+	case effort.Steps < MaxSteps && (tooLong || out.Visits != nil || out.Unread != nil):
+		for _, key := range out.Unread {
+			scout.Walk(key)
+		}
+		t.engine.passes.Put(p)
+		return false
+	case tooLong:
+		out.Err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
+			"the answer depends on more than %d sets and relationships", MaxSteps)
+	case len(out.Wants) > 0:
+		if out.Err = t.mayWait(); out.Err == nil {
+			t.fetch(p, out)
+			return true
+		}
+	}
+	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err}
+	if out.Visits != nil {
+		outcome.Trace, outcome.Err = t.explain(&out)
+	}
+	t.engine.passes.Put(p)
+	t.finish(outcome)
+	return true
+}
+
+// evaluate turns a panic into an error, because a client would otherwise retry the check on each
+// node until it had stopped them all.
+func (t *task) evaluate(p *eval.Pass, effort eval.Effort) (out eval.Outcome) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
+			*p = eval.Pass{NestSteps: p.NestSteps}
+			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
+		}
+	}()
+	return p.Run(&t.query, &t.view, &t.fetched, effort)
+}
+
+func answerOf(v eval.Verdict) Answer {
+	return [...]Answer{eval.No: No, eval.Yes: Yes, eval.Open: Conditional}[v]
+}
+
+// mayWait admits the check to its client's lane, or reports why it cannot go on.
+func (t *task) mayWait() error {
+	if t.guest {
+		return errGuest
+	}
+	if t.lane == nil {
+		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
+		return t.lane.enter(t.since, t.paced)
+	}
+	switch {
+	case t.engine.ctx.Err() != nil:
+		return errStopping()
+	case t.engine.clock()-t.since > maxTime:
+		return fault.Unavailable("the check did not end within %v", maxTime)
+	}
+	return t.ctx.Err()
+}
+
+// fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
+func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
+	wants := out.Wants[:min(len(out.Wants), maxWants)]
+	t.awaited, t.remote = len(wants)+1, false
+	for i := range wants {
+		t.engine.fetcher.Fetch(&wants[i], t)
+	}
+	t.engine.passes.Put(p)
+	t.mu.Lock()
+	if t.countDown() {
+		t.run()
+	}
+}
+
+func (t *task) View() *resident.View { return &t.view }
+
+func (t *task) Arrived(a *fetch.Arrival) bool {
+	t.mu.Lock()
+	if t.remote = t.remote || a.Remote; a.Err != nil {
+		t.roundErr = a.Err
+	}
+	if a.Answered != nil {
+		t.fetched.Answer(a.Of, a.Answered, a.Holds)
+	}
+	for i := range a.Readings {
+		// A list that came too late to be brought up to date is simply wanted again.
+		if r, err := t.view.Advance(a.Readings[i]); err == nil {
+			t.fetched.Add(r.Key, r.List)
+		}
+	}
+	return t.countDown()
+}
+
+// countDown releases t.mu, and reports whether the round is over.
+func (t *task) countDown() bool {
+	defer t.mu.Unlock()
+	if t.awaited--; t.awaited == 0 && t.remote {
+		t.rounds++
+	}
+	return t.awaited == 0
+}
+
+func (t *task) finish(o Outcome) {
+	if o.Err != nil {
+		o.Result = Result{}
+	}
+	if t.lane != nil {
+		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
+	}
+	if t.lane != nil || t.guest {
+		t.fetched.Clear()
+		t.roundErr = nil
+	}
+	receiver, tag := t.receiver, t.tag
+	t.view, t.receiver = resident.View{}, nil // A pooled task must not keep a generation of the cache alive.
+	t.engine.tasks.Put(t)
+	receiver.Checked(tag, o)
+}

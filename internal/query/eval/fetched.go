@@ -1,0 +1,115 @@
+package eval
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/query/resident"
+)
+
+// Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
+// check makes progress even if the cache keeps nothing. The zero value is empty.
+type Fetched struct {
+	entries []fetchedEntry
+	// bytes is the block that lists are being copied to.
+	bytes []byte
+	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
+	cells []int32
+	// answers holds what owners have said in place of sending their lists.
+	answers []answer
+}
+
+type answer struct {
+	id       ident.ID
+	relation *plan.Relation
+	value    value
+}
+
+type fetchedEntry struct {
+	key  list.Key
+	list list.List
+}
+
+const (
+	fetchedCells = 16
+	blockBytes   = 1 << 10
+	keptBytes    = 16 << 10
+)
+
+func (f *Fetched) cell(key list.Key) *int32 {
+	for i := key.Lo; ; i++ {
+		if c := &f.cells[i&uint64(len(f.cells)-1)]; *c == 0 || f.entries[*c-1].key == key {
+			return c
+		}
+	}
+}
+
+// Add copies in a list as it is at the check's revision.
+func (f *Fetched) Add(key list.Key, l list.List) {
+	if 2*len(f.entries) >= len(f.cells) {
+		f.cells = append(f.cells[:0], make([]int32, max(4*len(f.cells), fetchedCells))...)
+		for i, e := range f.entries {
+			*f.cell(e.key) = int32(i + 1)
+		}
+	}
+	if c := f.cell(key); *c == 0 {
+		if len(l) > cap(f.bytes)-len(f.bytes) {
+			f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), keptBytes)))
+		}
+		f.bytes = append(f.bytes, l...)
+		f.entries = append(f.entries, fetchedEntry{key, f.bytes[len(f.bytes)-len(l):]})
+		*c = int32(len(f.entries))
+	}
+}
+
+// Answer notes whether the subject is in a relation of an object, at the check's revision.
+func (f *Fetched) Answer(id ident.ID, r *plan.Relation, holds bool) {
+	a := answer{id, r, no}
+	if holds {
+		a.value = yes
+	}
+	f.answers = append(f.answers, a)
+}
+
+func (f *Fetched) answer(id ident.ID, r *plan.Relation) (value, bool) {
+	for _, a := range f.answers {
+		if a.id == id && a.relation == r {
+			return a.value, true
+		}
+	}
+	return no, false
+}
+
+// Announce tells a scout what the next pass will read, unless most of that has been fetched.
+func (f *Fetched) Announce(scout *resident.Scout, q *Query, p *plan.Plan) {
+	if len(f.entries) > 2 || len(f.answers) > 0 {
+		return
+	}
+	subject := list.SubjectKey(q.Subject)
+	if _, ok := f.get(subject); !ok {
+		scout.Read(subject)
+	}
+	if l, ok := f.get(q.Resource); ok {
+		scout.WalkFrom(l, p, false)
+	} else {
+		scout.Walk(q.Resource)
+	}
+}
+
+// Clear forgets every list.
+func (f *Fetched) Clear() {
+	clear(f.entries)
+	f.entries, f.cells, f.bytes, f.answers = f.entries[:0], f.cells[:0], f.bytes[:0], f.answers[:0]
+	if cap(f.bytes) > keptBytes || cap(f.entries) > 1024 {
+		*f = Fetched{}
+	}
+}
+
+func (f *Fetched) get(key list.Key) (list.List, bool) {
+	if len(f.entries) > 0 {
+		if c := *f.cell(key); c != 0 {
+			return f.entries[c-1].list, true
+		}
+	}
+	return nil, false
+}

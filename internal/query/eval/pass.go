@@ -1,0 +1,211 @@
+// Package eval evaluates a check over the lists that are at hand. It never waits.
+//
+// What a pass cannot decide (a list that is not in memory, a condition that lacks context, a cycle)
+// becomes a gate of a small circuit, so it can never be mistaken for "no". Most passes make no gate.
+// If the answer is open for want of lists, the pass names them all, and the caller fetches them in
+// one round and runs another pass.
+package eval
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/query/resident"
+)
+
+// MaxDepth is the longest chain of relationships that a check follows.
+const MaxDepth = 5000
+
+// maxNesting bounds the stack. A visit below it is postponed until the stack has unwound, which
+// also keeps a walk from wandering through a large cyclic graph until it seems too deep.
+const maxNesting = 256
+
+type postponed struct {
+	visit int32
+	depth int
+}
+
+// ErrTooLong reports a pass that needed more steps than it was allowed.
+var ErrTooLong = errors.New("the pass ran out of steps")
+
+// Query is a check, with its names resolved.
+type Query struct {
+	Resource   ident.ID
+	Permission *plan.Relation
+
+	Subject     ident.ID
+	SubjectType *plan.Type
+	// SubjectRelation is nil for a plain subject.
+	SubjectRelation *plan.Relation
+	SubjectName     string
+
+	Context map[string]any
+	// Blind leaves every condition undecided, for a verdict that must hold whatever the context.
+	Blind bool
+	// Trace asks for every step to be kept in Outcome.Visits.
+	Trace bool
+}
+
+// Verdict is what is known of whether the subject is in a set.
+type Verdict uint8
+
+// The verdicts.
+const (
+	No Verdict = iota
+	Yes
+	Open
+)
+
+// Outcome is the result of a pass. Its slices are valid until the next.
+type Outcome struct {
+	Verdict Verdict
+	// An Open verdict has one of these causes, which are given in order of precedence.
+	// Unread holds groups that a shallow pass left out.
+	Unread []list.Key
+	Wants  []list.Name
+	Err    error
+	// Missing names the context that conditions lacked.
+	Missing []string
+	// Cycle indexes the Visits that depend on their own negation.
+	Cycle []int32
+
+	// Visits is set if the query asked for a trace, or there is a Cycle. The first is the query's own.
+	Visits []Visit
+}
+
+// Visit is the evaluation of one relation of one object.
+type Visit struct {
+	ID       ident.ID
+	Relation *plan.Relation
+	// Parent indexes the visit that led here, which comes earlier.
+	Parent int32
+	// Verdict is set in a trace. Repeat marks a visit whose parts are shown under an earlier one.
+	Verdict Verdict
+	Repeat  bool
+
+	value value
+	busy  bool
+}
+
+// Pass holds the working memory of evaluation. It is reused, by one goroutine at a time.
+type Pass struct {
+	// NestSteps is the length past which a walk through flat sets is handed to the graph of nests.
+	NestSteps int
+
+	query   *Query
+	view    *resident.View
+	fetched *Fetched
+
+	circuit
+	memo  memo
+	wants []list.Name
+	held  lazyList
+	// questions holds what the wants point at.
+	questions []list.Question
+
+	postponed []postponed
+	flat      flatWalk
+
+	current         int32 // The visit in progress.
+	steps, maxSteps int
+	depth, nesting  int
+}
+
+// Effort bounds a pass.
+type Effort struct {
+	// Steps are each about one list or relationship.
+	Steps int
+	// Shallow keeps the pass from reading the lists of groups, which are most of what a check can
+	// read. Most checks that succeed are decided by the subject's own sets, without them.
+	Shallow bool
+}
+
+// Run evaluates the query.
+func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effort) Outcome {
+	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, effort.Steps
+	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]
+	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
+	p.wants, p.questions, p.postponed = p.wants[:0], p.questions[:0], p.postponed[:0]
+	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
+	p.reset()
+	p.memo.reset()
+
+	root := p.relation(&object{id: q.Resource}, q.Permission)
+	for i := 0; i < len(p.postponed) && (root > yes || q.Trace) && !p.exhausted(); i++ {
+		next := p.postponed[i]
+		p.depth = next.depth
+		p.visit(&object{id: p.memo.visits[next.visit].ID}, next.visit)
+	}
+	switch {
+	case p.exhausted():
+		return Outcome{Verdict: Open, Err: ErrTooLong}
+	case root <= yes && !q.Trace:
+		return Outcome{Verdict: Verdict(root)}
+	case len(p.flat.unread) > 0:
+		return Outcome{Verdict: Open, Unread: p.flat.unread}
+	case len(p.wants) > 0 && (root > yes || q.Trace):
+		return p.wanting()
+	}
+	return p.settle(root)
+}
+
+func (p *Pass) exhausted() bool { return p.steps > p.maxSteps }
+
+// wanting also asks for the subject's list if it may be needed, which saves a round later.
+func (p *Pass) wanting() Outcome {
+	if p.query.SubjectType.Holds && p.query.SubjectRelation == nil {
+		p.subjectList()
+	}
+	return Outcome{Verdict: Open, Wants: p.wants}
+}
+
+func (p *Pass) settle(root value) Outcome {
+	verdicts, ok := p.solve(p.maxSteps)
+	if !ok {
+		return Outcome{Verdict: Open, Err: ErrTooLong}
+	}
+	out := Outcome{Verdict: verdicts[root]}
+	if p.query.Trace {
+		out.Visits = p.memo.visits
+		for i := range out.Visits {
+			out.Visits[i].Verdict = verdicts[out.Visits[i].value]
+		}
+	}
+	if out.Verdict != Open {
+		return out
+	}
+	open := p.openBelow(root, verdicts)
+	for _, d := range p.doubts {
+		if open[d.gate] && d.err != nil {
+			return Outcome{Verdict: Open, Err: d.err}
+		}
+		if open[d.gate] {
+			out.Missing = append(out.Missing, d.missing...)
+		}
+	}
+	slices.Sort(out.Missing)
+	if out.Missing = slices.Compact(out.Missing); len(out.Missing) == 0 {
+		out.Visits = p.memo.visits
+		onCycle := p.negativeCycle(root, verdicts)
+		for i, v := range out.Visits {
+			if onCycle[v.value] && !v.Repeat {
+				out.Cycle = append(out.Cycle, int32(i))
+			}
+		}
+	}
+	return out
+}
+
+// TooDeep returns the error of a check that passes MaxDepth.
+func TooDeep() error {
+	return fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
+		"the answer depends on a chain of more than %d relationships; flatten the hierarchy", MaxDepth).
+		With("maximum_depth_allowed", fmt.Sprint(MaxDepth))
+}

@@ -1,0 +1,321 @@
+package eval
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/query/plan"
+)
+
+// conditionSteps is what evaluating one condition counts for.
+const conditionSteps = 16
+
+// lazyList is a list that is looked up when it is first needed.
+type lazyList struct {
+	list          list.List
+	looked, found bool
+}
+
+// object is an object under evaluation. Its relations share one lookup of its list.
+type object struct {
+	id ident.ID
+	lazyList
+	// tags has a bit for each run in the list, since most that are sought are absent.
+	tags uint64
+}
+
+func (p *Pass) lookUp(key list.Key) lazyList {
+	if l, ok := p.fetched.get(key); ok {
+		return lazyList{list: l, looked: true, found: true}
+	}
+	r, ok := p.view.Get(key)
+	return lazyList{list: r.List, looked: true, found: ok}
+}
+
+// resourceRun returns the object's relationships of one kind, or false if its list is wanted.
+func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
+	if !o.looked {
+		if o.lazyList = p.lookUp(o.id); !o.found {
+			p.wants = append(p.wants, list.Name{Side: list.Resource, Type: kind.Relation.Type, ID: o.id})
+		}
+		for rest := o.list; len(rest) > 0; {
+			var run list.Run
+			run, rest = rest.Next()
+			o.tags |= 1 << (run.Tag() % 64)
+		}
+	}
+	if o.tags&(1<<(kind.Tag%64)) == 0 {
+		return nil, o.found
+	}
+	return o.list.Find(kind.Tag), true
+}
+
+func (p *Pass) subjectList() (list.List, bool) {
+	if !p.held.looked {
+		if p.held = p.lookUp(list.SubjectKey(p.query.Subject)); !p.held.found {
+			p.wants = append(p.wants, list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject})
+		}
+	}
+	return p.held.list, p.held.found
+}
+
+// relation evaluates whether the subject is in one relation or permission of an object.
+func (p *Pass) relation(o *object, r *plan.Relation) value {
+	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.flat.usable {
+		return no // The object has no such relationships.
+	}
+	// Neither of these can lead back here, so they need not be remembered.
+	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) && !p.query.Trace {
+		return p.direct(o, r)
+	}
+	if r.Nests && p.flat.usable && !p.exhausted() {
+		v := p.direct(o, r)
+		if v == yes {
+			return yes
+		}
+		if below, ok := p.below(o, r); ok {
+			return p.or(v, below)
+		}
+	}
+	if p.steps++; p.exhausted() {
+		return wanted
+	}
+	if p.depth > MaxDepth {
+		return p.doubt(nil, TooDeep())
+	}
+	index, first := p.memo.enter(o.id, r, p.current)
+	switch {
+	case !first:
+		return p.revisit(index)
+	case p.nesting >= maxNesting:
+		p.postponed = append(p.postponed, postponed{visit: index, depth: p.depth})
+		return p.revisit(index)
+	}
+	return p.visit(o, index)
+}
+
+func (p *Pass) visit(o *object, index int32) value {
+	r, parent := p.memo.visits[index].Relation, p.current
+	p.current = index
+	p.nesting++
+	var v value
+	switch {
+	case p.isSubject(o, r):
+		v = yes
+	case r.Expr != nil:
+		v = p.expression(o, r.Expr)
+	default:
+		if v = p.direct(o, r); v != yes {
+			v = p.or(v, p.usersets(o, r))
+		}
+	}
+	p.nesting--
+	p.current = parent
+	visit := &p.memo.visits[index]
+	if visit.value != no {
+		p.closeLoop(visit.value, v)
+	}
+	visit.value, visit.busy = v, false
+	return v
+}
+
+// isSubject reports whether the subject is this very userset, which is a member of itself.
+func (p *Pass) isSubject(o *object, r *plan.Relation) bool {
+	return r == p.query.SubjectRelation && o.id == p.query.Subject
+}
+
+// revisit returns the value of an earlier visit. One that has not ended, because it lies on a
+// cycle or was postponed, is stood in for by a gate that gets its input when it does.
+func (p *Pass) revisit(index int32) value {
+	visit := &p.memo.visits[index]
+	if visit.busy && visit.value == no {
+		visit.value = p.openLoop()
+	}
+	v := visit.value
+	if p.query.Trace {
+		p.memo.visits = append(p.memo.visits, Visit{ID: visit.ID, Relation: visit.Relation, Parent: p.current, Repeat: true, value: v})
+	}
+	return v
+}
+
+func (p *Pass) expression(o *object, e *plan.Expr) value {
+	switch e.Op {
+	case schema.OpRef:
+		return p.relation(o, e.Ref)
+	case schema.OpUnion:
+		v := no
+		for i := 0; i < len(e.Args) && v != yes; i++ {
+			v = p.or(v, p.expression(o, e.Args[i]))
+		}
+		return v
+	case schema.OpIntersect:
+		v := yes
+		for i := 0; i < len(e.Args) && v != no; i++ {
+			v = p.and(v, p.expression(o, e.Args[i]))
+		}
+		return v
+	case schema.OpExclude:
+		if v := p.expression(o, e.Args[0]); v != no {
+			return p.and(v, p.not(p.expression(o, e.Args[1])))
+		}
+	case schema.OpArrow:
+		v := no
+		for i := 0; i < len(e.Steps) && v != yes; i++ {
+			v = p.or(v, p.any(o, e.Steps[i].Kind, e.Steps[i].Target))
+		}
+		return v
+	case schema.OpArrowAll:
+		return p.all(o, e.Steps)
+	case schema.OpSelf:
+		if p.query.SubjectRelation == nil && o.id == p.query.Subject {
+			return yes
+		}
+	case schema.OpNil:
+	}
+	return no
+}
+
+// any evaluates whether target holds on some subject of the object's relationships of one kind.
+func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
+	run, ok := p.resourceRun(o, kind)
+	if !ok {
+		return wanted
+	}
+	v := no
+	for i := 0; i < run.Len() && v != yes && !p.exhausted(); i++ {
+		v = p.or(v, p.follow(run, i, target))
+	}
+	return v
+}
+
+// all evaluates whether an arrow has subjects, and its target holds on each.
+func (p *Pass) all(o *object, steps []plan.Step) value {
+	v, some := yes, false
+	for _, step := range steps {
+		run, ok := p.resourceRun(o, step.Kind)
+		if !ok {
+			return wanted
+		}
+		for i := 0; i < run.Len() && v != no && !p.exhausted(); i++ {
+			if !run.Payload(i).ExpiredAt(p.view.Time) {
+				v, some = p.and(v, p.follow(run, i, step.Target)), true
+			}
+		}
+	}
+	if !some {
+		return no
+	}
+	return v
+}
+
+// follow evaluates target on the subject of one relationship. A type that lacks it has a nil target.
+func (p *Pass) follow(run list.Run, i int, target *plan.Relation) value {
+	p.steps++
+	if target == nil {
+		return no
+	}
+	guard := p.guard(run, i)
+	if guard == no {
+		return no
+	}
+	o, wants := object{id: run.ID(i)}, len(p.wants)
+	v, answered := p.fetched.answer(o.id, target)
+	if !answered {
+		p.depth++
+		v = p.relation(&o, target)
+		p.depth--
+	}
+	if o.looked && !o.found && len(p.wants) == wants+1 {
+		p.askInstead(o.id, target)
+	}
+	return p.and(guard, v)
+}
+
+// guard evaluates whether a relationship is in force.
+func (p *Pass) guard(run list.Run, i int) value {
+	if !run.HasPayloads() {
+		return yes
+	}
+	payload := run.Payload(i)
+	switch {
+	case payload.ExpiredAt(p.view.Time):
+		return no
+	case payload.Caveat == "":
+		return yes
+	case p.query.Blind:
+		return p.doubt(nil, errBlind)
+	}
+	p.steps += conditionSteps
+	outcome, err := p.view.Schema.Caveat(payload.Caveat).Compiled.Eval(payload.Context, p.query.Context)
+	switch {
+	case err != nil || len(outcome.Missing) > 0:
+		return p.doubt(outcome.Missing, err)
+	case outcome.Holds:
+		return yes
+	}
+	return no
+}
+
+// direct evaluates whether a relationship names the subject itself, or its type's wildcard.
+func (p *Pass) direct(o *object, r *plan.Relation) value {
+	v := no
+	for _, kind := range r.Direct {
+		if kind.Subject == p.query.SubjectType && p.query.SubjectRelation == nil && v != yes {
+			v = p.or(v, p.names(o, kind))
+		}
+	}
+	return v
+}
+
+func (p *Pass) names(o *object, kind *plan.Kind) value {
+	var run list.Run
+	var ok bool
+	sought := p.query.Subject
+	if kind.Listed() {
+		run, ok = p.resourceRun(o, kind)
+	} else {
+		var held list.List
+		held, ok = p.subjectList()
+		run, sought = held.Find(kind.Tag), o.id
+	}
+	if run.Overflowed() {
+		run, ok = p.probe(o, kind)
+		sought = p.query.Subject
+	}
+	switch {
+	case !ok:
+		return wanted
+	case len(run) == 0:
+		return no
+	case kind.Wildcard:
+		return p.guard(run, 0)
+	}
+	if i, found := run.Search(sought); found {
+		return p.guard(run, i)
+	}
+	return no
+}
+
+func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
+	name := list.Name{
+		Side: list.Probe, Type: kind.Relation.Type, ID: o.id,
+		Kind: kind, SubjectID: p.query.Subject, SubjectName: p.query.SubjectName,
+	}
+	if l, ok := p.fetched.get(name.Key()); ok {
+		return l.Find(kind.Tag), true
+	}
+	r, ok := p.view.Find(&name)
+	if !ok {
+		p.wants = append(p.wants, name)
+	}
+	return r.List.Find(kind.Tag), ok
+}
+
+// usersets evaluates whether the subject is in a userset that the relation names.
+func (p *Pass) usersets(o *object, r *plan.Relation) value {
+	v := no
+	for i := 0; i < len(r.Usersets) && v != yes; i++ {
+		v = p.or(v, p.any(o, r.Usersets[i], r.Usersets[i].Userset))
+	}
+	return v
+}

@@ -1,0 +1,101 @@
+package list
+
+import (
+	"math"
+	"math/bits"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/plan"
+)
+
+// Side says what a list is about.
+type Side uint8
+
+const (
+	// Resource lists hold an object's Listed relationships: its parents, its groups and its own few users.
+	Resource Side = iota
+	// Subject lists hold the Held relationships of a subject: the sets that it is directly in.
+	Subject
+	// Probe lists hold one relationship, or none. They stand in for runs that overflowed.
+	Probe
+)
+
+// Name says which list is meant, with all that is needed to read it from disk.
+type Name struct {
+	Side Side
+	// Type and ID are those of the object that the list belongs to. For a probe that is the resource.
+	Type *plan.Type
+	ID   ident.ID
+	// Kind, SubjectID and SubjectName are set for a probe.
+	Kind        *plan.Kind
+	SubjectID   ident.ID
+	SubjectName string
+	// Instead, if set, is a question about the resource whose answer would do as well as its list.
+	Instead *Question
+}
+
+// Question asks whether a subject is in one relation of a resource. The resource's owner has
+// everything above it at hand, so it needs only the subject's list.
+type Question struct {
+	Relation    *plan.Relation
+	SubjectType *plan.Type
+	Subject     ident.ID
+	Held        List
+}
+
+// Key identifies a list. It lies in the slot of the object that the list belongs to.
+type Key = ident.ID
+
+// Key returns the list's key.
+func (n *Name) Key() Key {
+	switch n.Side {
+	case Subject:
+		return SubjectKey(n.ID)
+	case Probe:
+		return ProbeKey(n.ID, n.Kind, n.SubjectID)
+	default:
+		return n.ID
+	}
+}
+
+// Under returns the same list's name under another plan, with no question, unless that plan lacks its type or kind.
+func (n *Name) Under(p *plan.Plan) (Name, bool) {
+	other := *n
+	other.Type, other.Instead = p.Type(n.Type.Name), nil
+	if n.Side == Probe {
+		other.Kind = p.Tagged(n.Kind.Tag)
+		return other, other.Kind != nil && other.Kind.String() == n.Kind.String()
+	}
+	return other, other.Type != nil
+}
+
+// Keys are mixed from IDs, which are secret and uniform, so they collide as rarely as IDs do.
+const spread = 0x9e3779b97f4a7c15
+
+// SubjectKey returns the key of a subject's list. That of a resource's list is the resource's ID.
+func SubjectKey(subject ident.ID) Key { return Key{Hi: subject.Hi, Lo: subject.Lo ^ spread} }
+
+// ProbeKey returns the key of the probe for one relationship.
+func ProbeKey(resource ident.ID, kind *plan.Kind, subject ident.ID) Key {
+	return Key{
+		Hi: resource.Hi ^ subject.Hi/ident.Slots,
+		Lo: resource.Lo ^ bits.RotateLeft64(subject.Lo, 17) ^ uint64(kind.Tag)*spread,
+	}
+}
+
+// Limits bound the runs that a check only searches, so that no list is costly to ship or edit.
+type Limits struct{ Resource, Subject int }
+
+// DefaultLimits keep such a run within 64 KiB for a resource and 256 KiB for a subject.
+var DefaultLimits = Limits{Resource: 4096, Subject: 16384}
+
+// Of returns the length past which a run of that kind overflows in a list of that side.
+func (l Limits) Of(side Side, kind *plan.Kind) int {
+	switch {
+	case side == Subject:
+		return l.Subject
+	case side == Resource && !kind.Walked:
+		return l.Resource
+	}
+	return math.MaxInt
+}

@@ -1,0 +1,86 @@
+// Package lookup lists the resources that a subject may use, the subjects that may use a resource,
+// and the tree behind a permission, each at one snapshot.
+//
+// A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
+// of the answer. A candidate found by way of unions and unconditional relationships alone is in the
+// answer; any other is put to the check engine. So lookups agree with checks by construction, on
+// cycles, exclusions and conditions alike.
+package lookup
+
+import (
+	"context"
+	"runtime"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Graph reads relationships. A filter that fixes all but the id at one end must yield them in order
+// of that id. *replica.Replica implements it.
+type Graph interface {
+	Scan(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error)
+	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
+	// Holds reports whether a scan needs no other node.
+	Holds(tuple.Filter) bool
+}
+
+// Checker answers checks. *check.Engine implements it.
+type Checker interface {
+	CheckAll(context.Context, *replica.Snapshot, []check.Request) ([]check.Outcome, error)
+}
+
+// Pace runs one page of a long read's work when it is that read's turn.
+type Pace func(ctx context.Context, work func() error) error
+
+// Engine answers lookups. It is safe for concurrent use, and runs nothing between calls.
+type Engine struct {
+	graph   Graph
+	checker Checker
+	pace    Pace
+	// brief bounds how many lookups in their free pages read this node's disk at once.
+	brief  chan struct{}
+	sizes  sizes
+	memory memory
+}
+
+// sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
+// so changing one changes positionVersion.
+type sizes struct {
+	firstRows int // in the first read of an object or a list
+	laterRows int // in each later read of a list
+	distinct  int // ids remembered in order to drop duplicates
+	chunk     int // reads or checks in flight
+	// memoryBytes bounds what all lookups together hold.
+	memoryBytes int
+}
+
+// New returns an engine.
+func New(graph Graph, checker Checker, pace Pace) *Engine {
+	return &Engine{
+		graph: graph, checker: checker, pace: pace, brief: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
+	}
+}
+
+// Found is one id in the answer of a lookup.
+type Found struct {
+	ID string
+	// Result is Yes or Conditional.
+	check.Result
+	// Excluded lists the exceptions to a wildcard: Yes for an id that surely lacks the permission,
+	// Conditional for one that may.
+	Excluded []Found
+	// Position resumes the lookup after this id, on any node. It is valid until the next id is emitted.
+	Position []byte
+}
+
+// Page selects a part of an answer.
+type Page struct {
+	// After is a Position from an earlier call with the same query and snapshot, or empty.
+	After string
+	// Limit is the most ids wanted, not counting a wildcard, or zero for all.
+	Limit int
+}
+
+func (p Page) full(emitted int) bool { return p.Limit > 0 && emitted == p.Limit }

@@ -1,0 +1,128 @@
+package lookup
+
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// plan is the schema turned around: for each member that covers the goal, what being in it leads to.
+type plan struct {
+	schema *schema.Schema
+	goal   schema.Member
+	// implies holds the permissions of the same object that name a member.
+	implies map[schema.Member][]rule
+	// probes holds the relationships to look for, from an object whose member the subject is in.
+	// Under a member without a name are those from the object as a plain subject.
+	probes map[schema.Member][]rule
+	// wildcards holds the relationships to look for from a type's wildcard.
+	wildcards map[string][]rule
+	closures  map[schema.Member][]rule
+}
+
+// rule leads to a member, by way of the relationships that match filter if it is a probe.
+type rule struct {
+	filter tuple.Filter
+	leads  string
+	role   role
+}
+
+func newPlan(s *schema.Schema, goal schema.Member) *plan {
+	p := &plan{
+		schema: s, goal: goal, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
+		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{},
+	}
+	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
+	for i := 0; i < len(members); i++ {
+		for _, input := range p.add(members[i]) {
+			if input.Name != "" && !seen[input] {
+				seen[input] = true
+				members = append(members, input)
+			}
+		}
+	}
+	return p
+}
+
+// add records the rules that lead to m, and returns the members that they start from.
+func (p *plan) add(m schema.Member) (inputs []schema.Member) {
+	record := func(rules map[schema.Member][]rule, from schema.Member, r rule) {
+		rules[from] = appendNew(rules[from], r)
+		inputs = append(inputs, from)
+	}
+	relation := p.schema.Member(m)
+	for _, a := range relation.Allowed {
+		r := rule{leads: m.Name, role: wholeAnswer, filter: tuple.Filter{
+			ResourceType: m.Type, Relation: m.Name, SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
+		}}
+		if a.Wildcard {
+			p.wildcards[a.Type] = appendNew(p.wildcards[a.Type], r)
+		} else {
+			record(p.probes, schema.Member{Type: a.Type, Name: a.Relation}, r)
+		}
+	}
+	if relation.Expr == nil {
+		return inputs
+	}
+	narrowest := func(e *schema.Expr) int {
+		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !p.public(m.Type, arg) }))
+	}
+	operands(relation.Expr, wholeAnswer, narrowest, func(e *schema.Expr, r role) {
+		switch {
+		case r&covering == 0:
+		case e.Op == schema.OpRef || e.Op == schema.OpSelf:
+			record(p.implies, schema.Member{Type: m.Type, Name: e.Name}, rule{leads: m.Name, role: r})
+		default:
+			for _, target := range p.schema.Targets(m.Type, e) {
+				filter := tuple.Filter{ResourceType: m.Type, Relation: e.Name, SubjectType: target.Type}
+				record(p.probes, target, rule{filter, m.Name, r})
+			}
+		}
+	})
+	return inputs
+}
+
+// appendNew drops the repeats that forms differing only in caveat or expiry would give.
+func appendNew(rules []rule, r rule) []rule {
+	if slices.Contains(rules[max(0, len(rules)-8):], r) {
+		return rules
+	}
+	return append(rules, r)
+}
+
+// public reports whether an expression names a relation that allows a wildcard, and so probably
+// holds for far more resources than the rest of an intersection does.
+func (p *plan) public(typeName string, e *schema.Expr) (found bool) {
+	e.Walk(func(e *schema.Expr) {
+		if e.Op == schema.OpRef {
+			allowed := p.schema.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
+			found = found || slices.ContainsFunc(allowed, func(a schema.Allowed) bool { return a.Wildcard })
+		}
+	})
+	return found
+}
+
+// closure returns m and the permissions of the same object that it leads to, each with its best role.
+func (p *plan) closure(m schema.Member) []rule {
+	found, known := p.closures[m]
+	if known {
+		return found
+	}
+	found = []rule{{leads: m.Name, role: wholeAnswer}}
+	roles := map[string]role{m.Name: wholeAnswer}
+	for i := 0; i < len(found); i++ {
+		for _, r := range p.implies[schema.Member{Type: m.Type, Name: found[i].leads}] {
+			if r.role &= found[i].role; r.role&^roles[r.leads] != 0 {
+				roles[r.leads] |= r.role
+				found = append(found, r)
+			}
+		}
+	}
+	found = slices.DeleteFunc(found, func(r rule) bool {
+		member := schema.Member{Type: m.Type, Name: r.leads}
+		return r.role != roles[r.leads] || member != p.goal && p.probes[member] == nil
+	})
+	p.closures[m] = found
+	return found
+}

@@ -1,0 +1,119 @@
+package lookup
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const now = tuple.Time(1_800_000_000_000_000)
+
+// world is one snapshot, as a Graph and a Checker that count their use.
+type world struct {
+	reference.Evaluator
+	snapshot *replica.Snapshot
+	// byAnchor holds each relationship under the filter of either end, in order of position.
+	byAnchor map[tuple.Filter][]placed
+	objects  []tuple.Object
+	// shortPages makes a scan return at most that many rows, whatever its limit.
+	shortPages int
+	// failAt makes the use with that number, scans and checks counted together, fail.
+	failAt             int64
+	uses, rows, checks atomic.Int64
+}
+
+type placed struct {
+	position replica.Cursor
+	tuple.Tuple
+}
+
+func worldOf(c *randomcase.Case, steps int) *world {
+	h, revision := c.History(), tuple.Revision(steps)
+	w := &world{Evaluator: h.At(revision, now), byAnchor: map[tuple.Filter][]placed{}}
+	w.snapshot = &replica.Snapshot{Revision: revision, Time: now, Schema: w.Schema}
+	seen := map[tuple.Object]bool{}
+	for _, t := range h.Tuples(revision, now) {
+		for _, anchor := range []tuple.Filter{
+			{ResourceType: t.Resource.Type, ResourceID: t.Resource.ID}, {SubjectType: t.Subject.Type, SubjectID: t.Subject.ID},
+		} {
+			w.byAnchor[anchor] = append(w.byAnchor[anchor], placed{w.CursorAfter(anchor, t.Key), t})
+		}
+		for _, o := range []tuple.Object{t.Resource, t.Subject.Object} {
+			if o.ID != tuple.Wildcard && !seen[o] {
+				seen[o] = true
+				w.objects = append(w.objects, o)
+			}
+		}
+	}
+	for _, tuples := range w.byAnchor {
+		slices.SortFunc(tuples, func(a, b placed) int { return strings.Compare(string(a.position), string(b.position)) })
+	}
+	return w
+}
+
+func (w *world) engine() *Engine {
+	return New(w, w, func(_ context.Context, work func() error) error { return work() })
+}
+
+// tinyEngine returns an engine in which a handful of relationships crosses every boundary.
+func (w *world) tinyEngine() *Engine {
+	e := w.engine()
+	e.sizes.firstRows, e.sizes.laterRows, e.sizes.distinct, e.sizes.chunk = 2, 3, 2, 2
+	return e
+}
+
+func (w *world) CursorAfter(f tuple.Filter, k tuple.Key) replica.Cursor {
+	peer := k.Resource
+	if f.ResourceID != "" {
+		peer = k.Subject.Object
+	}
+	return replica.Cursor(strings.Join([]string{k.Relation, peer.Type, k.Subject.Relation, peer.ID}, "\x00"))
+}
+
+func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error) {
+	if w.uses.Add(1) == w.failAt {
+		return nil, "", errInjected
+	}
+	if w.shortPages > 0 {
+		limit = min(limit, w.shortPages)
+	}
+	all := w.byAnchor[(&list{filter: f}).anchor()]
+	var found []tuple.Tuple
+	defer func() { w.rows.Add(int64(len(found))) }()
+	for _, t := range all[sort.Search(len(all), func(i int) bool { return all[i].position > after }):] {
+		if !f.Matches(t.Key) {
+			continue
+		}
+		if found = append(found, t.Tuple); len(found) == limit {
+			return found, t.position, nil
+		}
+	}
+	return found, "", nil
+}
+
+// Holds puts about half of the objects on other nodes.
+func (w *world) Holds(f tuple.Filter) bool {
+	id := f.ResourceID + f.SubjectID
+	return id[len(id)-1]%2 == 0
+}
+
+func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+	outcomes := make([]check.Outcome, len(requests))
+	for i, r := range requests {
+		w.checks.Add(1)
+		result, err := w.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
+		if w.uses.Add(1) == w.failAt {
+			err = errInjected
+		}
+		outcomes[i].Result, outcomes[i].Err = check.Result{Answer: check.Answer(result.Answer), Missing: result.Missing}, err
+	}
+	return outcomes, nil
+}

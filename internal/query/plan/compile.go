@@ -1,0 +1,195 @@
+package plan
+
+import (
+	"hash/crc32"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/schema"
+)
+
+// Compile returns the plan of a schema. A nil schema has an empty plan.
+func Compile(s *schema.Schema) *Plan {
+	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}}
+	if s == nil {
+		return p
+	}
+	var relations []*Relation
+	var sources []*schema.Relation
+	for _, d := range s.Definitions {
+		t := &Type{Name: d.Name, Index: uint32(len(p.Types)), relations: map[string]*Relation{}}
+		p.Types, p.types[d.Name] = append(p.Types, t), t
+		for _, source := range d.Relations {
+			r := &Relation{Name: source.Name, Index: uint32(len(relations)), Type: t}
+			t.Relations, t.relations[r.Name] = append(t.Relations, r), r
+			relations, sources = append(relations, r), append(sources, source)
+		}
+	}
+	for i, r := range relations {
+		for _, allowed := range sources[i].Allowed {
+			p.addKind(r, allowed)
+		}
+	}
+	for i, r := range relations {
+		r.Expr = compileExpr(r.Type, sources[i].Expr)
+	}
+	p.Relations = relations
+	p.chooseHomes(relations)
+	markFlat(relations)
+	return p
+}
+
+func (p *Plan) addKind(r *Relation, a schema.Allowed) {
+	if r.Kind(a.Type, a.Relation, a.Wildcard) != nil {
+		return // The same subjects, with another condition.
+	}
+	subject := p.types[a.Type]
+	k := &Kind{Index: uint32(len(p.Kinds)), Relation: r, Subject: subject, Userset: subject.Relation(a.Relation), Wildcard: a.Wildcard}
+	k.Walked = k.Wildcard || k.Userset != nil
+	for k.Tag = Tag(crc32.ChecksumIEEE([]byte(k.String()))); p.tags[k.Tag] != nil; {
+		k.Tag++
+	}
+	p.Kinds, p.tags[k.Tag], p.quickTags[uint8(k.Tag)] = append(p.Kinds, k), k, k
+	if k.Userset != nil {
+		r.Usersets = append(r.Usersets, k)
+	} else {
+		r.Direct = append(r.Direct, k)
+	}
+}
+
+func compileExpr(t *Type, source *schema.Expr) *Expr {
+	if source == nil {
+		return nil
+	}
+	e := &Expr{Op: source.Op}
+	switch source.Op {
+	case schema.OpRef:
+		e.Ref = t.Relation(source.Name)
+	case schema.OpArrow, schema.OpArrowAll:
+		via := t.Relation(source.Name)
+		for _, k := range slices.Concat(via.Direct, via.Usersets) {
+			// A subject whose type lacks the target adds nothing to .any(), but it spoils .all().
+			if target := k.Subject.Relation(source.Target); target != nil || source.Op == schema.OpArrowAll {
+				k.Walked = true
+				e.Steps = append(e.Steps, Step{Kind: k, Target: target})
+			}
+		}
+	default:
+		for _, arg := range source.Args {
+			e.Args = append(e.Args, compileExpr(t, arg))
+		}
+	}
+	return e
+}
+
+// Walk calls visit on the expression and all its parts. A nil Expr is empty.
+func (e *Expr) Walk(visit func(*Expr)) {
+	if e == nil {
+		return
+	}
+	visit(e)
+	for _, arg := range e.Args {
+		arg.Walk(visit)
+	}
+}
+
+// chooseHomes gives the subject's list the direct members of every set that many objects can
+// share: those that a userset names (groups), and those at the end of an arrow (organizations).
+// Types that inherit from their own kind (folders) are the exception. There are many of them,
+// each with few members, so a user's list would grow with them for no gain.
+func (p *Plan) chooseHomes(relations []*Relation) {
+	var steps []Step
+	inherits := map[*Type]bool{}
+	for _, r := range relations {
+		r.Expr.Walk(func(e *Expr) {
+			for _, s := range e.Steps {
+				if s.Target != nil {
+					steps = append(steps, s)
+					inherits[r.Type] = inherits[r.Type] || s.Target.Type == r.Type
+				}
+			}
+		})
+	}
+	shared := map[*Relation]bool{}
+	var share func(*Relation)
+	share = func(r *Relation) {
+		if r == nil || shared[r] {
+			return
+		}
+		shared[r] = true
+		for _, k := range r.Direct {
+			k.Held = !k.Wildcard
+		}
+		r.Expr.Walk(func(e *Expr) { share(e.Ref) })
+	}
+	for _, s := range steps {
+		s.Target.Type.Inner = true
+		if !inherits[s.Target.Type] {
+			share(s.Target)
+		}
+	}
+	for _, k := range p.Kinds {
+		share(k.Userset)
+	}
+	for _, k := range p.Kinds {
+		k.Subject.Inner = k.Subject.Inner || k.Userset != nil
+		if k.Held {
+			k.Subject.Holds, k.Subject.LastHeld = true, max(k.Subject.LastHeld, k.Relation.Name)
+		}
+		k.Relation.Type.Listed = k.Relation.Type.Listed || k.Listed()
+		k.Relation.Tags |= 1 << (k.Tag % 64)
+	}
+	for _, k := range p.Kinds {
+		if !k.Listed() {
+			k.Relation.Tags = 0
+		}
+	}
+}
+
+// markFlat sets Flat and Nests. A relation is flat unless it, or one that it draws on, is not.
+func markFlat(relations []*Relation) {
+	users := map[*Relation][]*Relation{}
+	var spoiled []*Relation
+	for _, r := range relations {
+		r.Flat = !slices.ContainsFunc(r.Direct, func(k *Kind) bool { return !k.Held })
+		r.Expr.Walk(func(e *Expr) {
+			if e.Op == schema.OpRef {
+				users[e.Ref] = append(users[e.Ref], r)
+			} else if e.Op != schema.OpUnion && e.Op != schema.OpNil {
+				r.Flat = false
+			}
+		})
+		for _, k := range r.Usersets {
+			users[k.Userset] = append(users[k.Userset], r)
+		}
+		if !r.Flat {
+			spoiled = append(spoiled, r)
+		}
+	}
+	for i := 0; i < len(spoiled); i++ {
+		for _, user := range users[spoiled[i]] {
+			if user.Flat {
+				user.Flat, spoiled = false, append(spoiled, user)
+			}
+		}
+	}
+	for _, r := range relations {
+		r.Nests = len(r.Usersets) > 0 && !slices.ContainsFunc(r.Usersets, func(k *Kind) bool { return !k.Userset.Flat })
+		for _, k := range r.Usersets {
+			if k.Userset.Flat && k.Userset.Parts == nil {
+				k.Userset.Parts = partsOf(k.Userset)
+			}
+		}
+	}
+}
+
+func partsOf(r *Relation) []*Relation {
+	named, seen := []*Relation{r}, map[*Relation]bool{r: true}
+	for i := 0; i < len(named); i++ {
+		named[i].Expr.Walk(func(e *Expr) {
+			if e.Ref != nil && !seen[e.Ref] {
+				named, seen[e.Ref] = append(named, e.Ref), true
+			}
+		})
+	}
+	return slices.DeleteFunc(named, func(part *Relation) bool { return part.Expr != nil })
+}

@@ -1,0 +1,162 @@
+// Package plan compiles a schema into the form that checks run on. Names become pointers, and each
+// kind of relationship is given a home: the list of its resource, or that of its subject.
+//
+// A plan depends on the schema alone, so every node derives the same one.
+package plan
+
+import "quillhouse.example/pemba/internal/model/schema"
+
+// Plan is a compiled schema. It is immutable.
+type Plan struct {
+	Schema *schema.Schema
+	Types  []*Type
+	// Relations includes the permissions.
+	Relations []*Relation
+	Kinds     []*Kind
+
+	types map[string]*Type
+	tags  map[Tag]*Kind
+	// quickTags holds some of tags, by their low bits.
+	quickTags [256]*Kind
+}
+
+// Type is a type of object.
+type Type struct {
+	Name      string
+	Index     uint32
+	Relations []*Relation
+	// Listed is set if its objects have lists as resources, and Holds if they have lists as subjects.
+	Listed, Holds bool
+	// LastHeld is the greatest name of a relation that its lists as subjects hold.
+	LastHeld string
+	// Inner is set if a check can reach its objects from other objects.
+	Inner bool
+
+	relations map[string]*Relation
+}
+
+// Relation is a relation, which has Kinds, or a permission, which has an Expr.
+type Relation struct {
+	Name string
+	// Index is unique in the plan.
+	Index uint32
+	Type  *Type
+	Expr  *Expr
+	// Direct holds the kinds with plain or wildcard subjects, and Usersets the others.
+	Direct, Usersets []*Kind
+	// Tags has bit Tag%64 set for each of its kinds, if they are all Listed. Otherwise it is zero.
+	Tags uint64
+	// Flat is set if its members are exactly the subjects that are Held by it or by the sets
+	// below it: no arrow, intersection, exclusion or wildcard lies on the way.
+	Flat bool
+	// Nests is set if it has usersets and all of them are Flat.
+	Nests bool
+	// Parts is set if it is Flat and a userset names it. It holds the relations of the same object whose union it is.
+	Parts []*Relation
+}
+
+// Tag stands for a Kind inside lists. It is derived from the kind's name, so that lists outlive
+// most schema changes, and it is unique in a plan.
+type Tag uint32
+
+// Kind is one form of relationship, such as doc#viewer@group#member.
+type Kind struct {
+	Tag      Tag
+	Index    uint32
+	Relation *Relation
+	Subject  *Type
+	// Userset is the subject's relation, or nil.
+	Userset  *Relation
+	Wildcard bool
+	// Walked is set if checks visit every such relationship of a resource, so its list holds them all.
+	Walked bool
+	// Held is set if the subject's list holds the relationship. Then a group of any size is never read.
+	Held bool
+}
+
+// Expr is a permission's body, or a part of it.
+type Expr struct {
+	Op schema.Op
+	// Ref is the relation that an OpRef names.
+	Ref *Relation
+	// Steps are the ways along an arrow.
+	Steps []Step
+	Args  []*Expr
+}
+
+// Step leads from a resource, along its relationships of one kind, to a relation of their subjects.
+type Step struct {
+	Kind *Kind
+	// Target is nil if the subjects' type lacks it.
+	Target *Relation
+}
+
+// Type returns the named type, or nil.
+func (p *Plan) Type(name string) *Type { return p.types[name] }
+
+// Tagged returns the kind with the given tag, or nil.
+func (p *Plan) Tagged(tag Tag) *Kind {
+	if k := p.quickTags[uint8(tag)]; k != nil && k.Tag == tag {
+		return k
+	}
+	return p.tags[tag]
+}
+
+// Relation returns the named relation or permission, or nil. A nil type has none.
+func (t *Type) Relation(name string) *Relation {
+	if t == nil {
+		return nil
+	}
+	return t.relations[name]
+}
+
+// Kind returns the kind of the relationships with such a subject, or nil. A nil relation has none.
+func (r *Relation) Kind(subjectType, subjectRelation string, wildcard bool) *Kind {
+	if r == nil {
+		return nil
+	}
+	kinds := r.Direct
+	if subjectRelation != "" {
+		kinds = r.Usersets
+	}
+	for _, k := range kinds {
+		if k.Subject.Name == subjectType && k.SubjectRelation() == subjectRelation && k.Wildcard == wildcard {
+			return k
+		}
+	}
+	return nil
+}
+
+// SubjectRelation returns the name of the subject's relation, or "" for a plain subject.
+func (k *Kind) SubjectRelation() string {
+	if k.Userset == nil {
+		return ""
+	}
+	return k.Userset.Name
+}
+
+// Listed reports whether the resource's list holds relationships of this kind.
+func (k *Kind) Listed() bool { return k.Walked || !k.Held }
+
+func (k *Kind) String() string {
+	name := k.Relation.Type.Name + "#" + k.Relation.Name + "@" + k.Subject.Name
+	switch {
+	case k.Wildcard:
+		return name + ":*"
+	case k.Userset != nil:
+		return name + "#" + k.Userset.Name
+	}
+	return name
+}
+
+// Keeps reports whether lists laid out by the older plan mean the same under this one. A new kind
+// has no relationships yet. A dropped one has none either, but its runs may still be marked as
+// overflowed, which would be wrong if it came back with another home.
+func (p *Plan) Keeps(old *Plan) bool {
+	for _, was := range old.Kinds {
+		if k := p.Tagged(was.Tag); k == nil || k.String() != was.String() || k.Walked != was.Walked || k.Held != was.Held {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,96 @@
+package resident
+
+import (
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/list"
+)
+
+// A span closes at either bound. Two are kept, so edits are remembered for at least spanTime
+// at up to spanEdits in that time.
+const (
+	spanTime  = 2 * time.Second
+	spanEdits = 1 << 19
+	// spanHashes is small enough to stay in the processor's cache. Few searches go far back.
+	spanHashes = 1 << 14
+)
+
+// recent remembers the last few seconds of edits to every list, whoever holds it. With them a
+// node brings up to date a list from a disk or a peer that is behind it, instead of waiting.
+type recent struct {
+	older, newer span
+	opened       time.Time
+}
+
+// span holds the edits after one revision.
+type span struct {
+	after tuple.Revision
+	// last holds the newest edit of the lists that share a hash, as one more than its index in edits.
+	last  *[spanHashes]int32
+	edits []pastEdit
+	// newest is the index of the first edit of the last revision.
+	newest int32
+}
+
+type pastEdit struct {
+	list.Edit
+	key      list.Key
+	revision tuple.Revision
+	previous int32
+}
+
+func newRecent(after tuple.Revision) recent {
+	return recent{
+		older:  span{after: after, last: new([spanHashes]int32)},
+		newer:  span{after: after, last: new([spanHashes]int32)},
+		opened: time.Now(),
+	}
+}
+
+// floor returns the revision after which every edit is remembered.
+func (r *recent) floor() tuple.Revision { return r.older.after }
+
+// age forgets the older span if the newer one is due to close. No edit is past applied.
+func (r *recent) age(applied tuple.Revision) {
+	if len(r.newer.edits) < spanEdits && time.Since(r.opened) < spanTime {
+		return
+	}
+	clear(r.older.last[:])
+	r.older, r.newer = r.newer, span{after: applied, last: r.older.last, edits: r.older.edits[:0]}
+	r.opened = time.Now()
+}
+
+// add notes an edit, and reports whether it is the list's first at that revision.
+func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
+	s := &r.newer
+	if len(s.edits) == 0 || s.edits[len(s.edits)-1].revision != revision {
+		s.newest = int32(len(s.edits))
+	}
+	last := &s.last[key.Lo%spanHashes]
+	earlier := *last
+	s.edits = append(s.edits, pastEdit{Edit: e, key: key, revision: revision, previous: earlier})
+	*last = int32(len(s.edits))
+	for earlier > s.newest && s.edits[earlier-1].key != key {
+		earlier = s.edits[earlier-1].previous
+	}
+	return earlier <= s.newest
+}
+
+// between fills an empty slice with a list's edits above one revision and up to another, in order.
+// It also returns the revision of the last, or zero.
+func (r *recent) between(edits []list.Edit, key list.Key, after, through tuple.Revision) (_ []list.Edit, last tuple.Revision) {
+	for _, s := range [...]*span{&r.newer, &r.older} {
+		for i := s.last[key.Lo%spanHashes]; i != 0 && s.edits[i-1].revision > after; i = s.edits[i-1].previous {
+			if e := &s.edits[i-1]; e.revision <= through && e.key == key {
+				edits, last = append(edits, e.Edit), max(last, e.revision)
+			}
+		}
+		if s.after <= after {
+			break
+		}
+	}
+	slices.Reverse(edits)
+	return edits, last
+}

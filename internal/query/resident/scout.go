@@ -1,0 +1,77 @@
+package resident
+
+import (
+	"quillhouse.example/pemba/internal/query/arena"
+	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/query/plan"
+)
+
+const (
+	// ScoutBatch is how many checks are worth scouting for together.
+	ScoutBatch = 32
+	// A scout goes at most scoutFanOut ways from one list, and to scoutLists for each that it starts from.
+	scoutFanOut = 64
+	scoutLists  = 32
+)
+
+// Scout runs ahead of a batch of checks, and brings the lists that they will probably read into the
+// processor's cache. One check is a chain of loads that each wait for the last, but the chains of
+// many checks can advance in step. It affects nothing but speed. The zero value is ready for use.
+type Scout struct {
+	read, walk []list.Key
+	prefetcher arena.Prefetcher
+	// seen has a few bits of the keys that were scouted lately. Their lists, and those beyond them,
+	// are probably still in the cache.
+	seen [1 << 12]uint16
+}
+
+func (s *Scout) isNew(key list.Key) bool {
+	cell, tag := &s.seen[key.Lo%uint64(len(s.seen))], uint16(key.Lo>>48)
+	if *cell == tag {
+		return false
+	}
+	*cell = tag
+	return true
+}
+
+// Read queues one list.
+func (s *Scout) Read(key list.Key) { s.read = append(s.read, key) }
+
+// Walk queues a resource's list, and those that it leads to.
+func (s *Scout) Walk(key list.Key) {
+	if s.isNew(key) {
+		s.walk = append(s.walk, key)
+	}
+}
+
+// WalkFrom queues the lists that a resource's list leads to.
+func (s *Scout) WalkFrom(l list.List, p *plan.Plan, groups bool) {
+	ways := 0
+	for kind, id := range l.Onward(p) {
+		if ways++; ways > scoutFanOut {
+			return
+		}
+		if groups || kind.Userset == nil || !kind.Relation.Nests {
+			s.Walk(id)
+		}
+	}
+}
+
+// Run empties the queues. Without groups, it keeps out of the usersets of relations that Nest.
+func (s *Scout) Run(v *View, groups bool) {
+	v.Prefetch(&s.prefetcher, s.read)
+	limit := scoutLists * len(s.walk)
+	for next := 0; len(s.walk)-next > 1 && next < limit; {
+		level := s.walk[next:]
+		v.Prefetch(&s.prefetcher, level)
+		for _, key := range level {
+			if groups && v.Nests != nil && v.Nests.MayKnow(key) {
+				continue // A closure answers for what is below it, which would use up the whole limit.
+			}
+			r, _ := v.Get(key)
+			s.WalkFrom(r.List, v.Plan, groups)
+		}
+		next += len(level)
+	}
+	s.read, s.walk = s.read[:0], s.walk[:0]
+}

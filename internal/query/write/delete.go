@@ -1,0 +1,140 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// One record names every relationship that a deletion removes, and every node applies it in one step.
+// A larger one holds up other writes for seconds, and can cost a busy leader its place.
+const (
+	// MaxDeleteCount is the most relationships that one deletion removes.
+	MaxDeleteCount = 100_000
+	// MaxDeleteBytes bounds the total length of their names.
+	MaxDeleteBytes = 8 << 20
+)
+
+// Deletion removes the relationships that match a filter.
+type Deletion struct {
+	Filter        tuple.Filter
+	Preconditions []Precondition
+	// Limit is the most that may be removed, or zero for as many as one record holds.
+	Limit int
+	// AllowPartial removes as many as the limit allows when more match. Otherwise that is an error.
+	AllowPartial bool
+	Metadata     []byte
+}
+
+// Deleted is the outcome of a deletion.
+type Deleted struct {
+	Revision tuple.Revision
+	Count    int
+	// Partial says that more relationships matched than were removed.
+	Partial bool
+}
+
+// Delete makes a deletion atomically.
+func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
+	m := matches{filter: d.Filter, limit: d.Limit}
+	if m.limit == 0 {
+		m.limit = MaxDeleteCount
+	}
+	rev, err := w.commit(ctx, func(a *attempt) error {
+		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
+			return err
+		}
+		if err := w.require(ctx, a, d.Preconditions); err != nil {
+			return err
+		}
+		if err := m.find(ctx, w, a.snap); err != nil {
+			return err
+		}
+		switch {
+		case !m.more:
+			a.proposal.Reads = append(a.proposal.Reads, d.Filter)
+		case !d.AllowPartial:
+			return withFilter(fault.New(codes.InvalidArgument, "TOO_MANY_RELATIONSHIPS_FOR_TRANSACTIONAL_DELETE",
+				"nothing was deleted: more than %d relationships match %s; allow partial deletions and repeat the call until it is complete",
+				len(m.found), d.Filter), "filter_", d.Filter).
+				With("limit", strconv.Itoa(len(m.found))).With("filter_resource_type", d.Filter.ResourceType)
+		default:
+			// A partial deletion promises only that it removed these, so new matches are no conflict.
+			for _, t := range m.found {
+				a.proposal.Present = append(a.proposal.Present, t.Key)
+			}
+		}
+		updates := make([]tuple.Update, len(m.found))
+		for i, t := range m.found {
+			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
+		}
+		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata}
+		return nil
+	})
+	if err != nil {
+		return Deleted{}, err
+	}
+	return Deleted{Revision: rev, Count: len(m.found), Partial: m.more}, nil
+}
+
+// matches holds as many of a filter's matches as one deletion may remove.
+type matches struct {
+	filter tuple.Filter
+	limit  int
+
+	found     []tuple.Tuple
+	sizeBytes int
+	// more says that a further match did not fit.
+	more bool
+	// allAt is the snapshot at which found was every match, or nil.
+	allAt *replica.Snapshot
+}
+
+// find brings the matches to a snapshot: from the log if they were too many to read at once, else by a scan.
+func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) error {
+	from, before := m.allAt, m.found
+	*m = matches{filter: m.filter, limit: m.limit}
+	changed := map[tuple.Key]tuple.Update{}
+	note := func(u tuple.Update) bool {
+		if m.filter.Matches(u.Key) {
+			changed[u.Key] = u
+		}
+		return len(changed) <= MaxDeleteCount
+	}
+	if len(before) > pageRows && w.replay(ctx, from, snap, note) {
+		now := slices.DeleteFunc(before, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })
+		for _, u := range changed {
+			if !u.Delete {
+				now = append(now, u.Tuple)
+			}
+		}
+		for _, t := range now {
+			if !t.ExpiredAt(snap.Time) && m.add(t) != nil {
+				break
+			}
+		}
+	} else if err := w.each(ctx, snap, m.filter, min(m.limit+1, pageRows), m.add); err != nil {
+		return err
+	}
+	if !m.more {
+		m.allAt = snap
+	}
+	return nil
+}
+
+func (m *matches) add(t tuple.Tuple) error {
+	m.sizeBytes += t.SizeBytes()
+	if m.more = len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes; m.more {
+		return errStop
+	}
+	t.Context = "" // It may be large, and is not needed.
+	m.found = append(m.found, t)
+	return nil
+}

@@ -1,0 +1,89 @@
+package write
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// concurrentPreconditions bounds how many of a request's preconditions are being read at once.
+const concurrentPreconditions = 8
+
+// Precondition must hold just before a change for the change to be made.
+type Precondition struct {
+	Filter tuple.Filter
+	// MustMatch requires some relationship to match the filter. Otherwise none may.
+	MustMatch bool
+}
+
+// require evaluates the preconditions and records what they rest on. One that must match rests on the
+// first relationship found alone, so that writes to the filter's other matches do not conflict with it.
+func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precondition) error {
+	if len(preconditions) == 0 {
+		return nil
+	}
+	for _, p := range preconditions {
+		if err := a.snap.Schema.CheckFilter(p.Filter); err != nil {
+			return err
+		}
+	}
+	witnesses := make([]*tuple.Tuple, len(preconditions))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentPreconditions)
+	for i, p := range preconditions {
+		group.Go(func() error {
+			return w.each(ctx, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
+				witnesses[i] = &t
+				return errStop
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for i, p := range preconditions {
+		switch witness := witnesses[i]; {
+		case p.MustMatch != (witness != nil):
+			return p.failure()
+		case witness == nil:
+			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: p.Filter})
+		default:
+			a.proposal.Present = append(a.proposal.Present, witness.Key)
+			if witness.Expires != 0 && (a.proposal.Until == 0 || witness.Expires < a.proposal.Until) {
+				a.proposal.Until = witness.Expires
+			}
+		}
+	}
+	return nil
+}
+
+func (p Precondition) failure() error {
+	operation, outcome := "OPERATION_MUST_NOT_MATCH", "a relationship matches"
+	if p.MustMatch {
+		operation, outcome = "OPERATION_MUST_MATCH", "no relationship matches"
+	}
+	return withFilter(fault.New(codes.FailedPrecondition, "WRITE_OR_DELETE_PRECONDITION_FAILURE",
+		"unable to satisfy write precondition: %s %s", outcome, p.Filter), "precondition_", p.Filter).
+		With("precondition_operation", operation)
+}
+
+// withFilter adds the fields that a filter sets to an error's metadata.
+func withFilter(e *fault.Error, prefix string, f tuple.Filter) *fault.Error {
+	for name, value := range map[string]string{
+		"resource_type": f.ResourceType, "resource_id": f.ResourceID, "resource_id_prefix": f.ResourceIDPrefix,
+		"relation": f.Relation, "subject_type": f.SubjectType, "subject_id": f.SubjectID,
+	} {
+		if value != "" {
+			e = e.With(prefix+name, value)
+		}
+	}
+	if f.HasSubjectRelation {
+		e = e.With(prefix+"subject_relation", f.SubjectRelation)
+	}
+	return e
+}

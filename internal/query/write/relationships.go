@@ -1,0 +1,81 @@
+package write
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Request is one atomic set of updates.
+type Request struct {
+	Updates []tuple.Update
+	// Creates lists the updated relationships that must not exist yet.
+	Creates       []tuple.Key
+	Preconditions []Precondition
+	// Metadata is shown to watchers.
+	Metadata []byte
+}
+
+// Write applies all of the request or none of it, and returns its revision.
+func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error) {
+	if err := distinct(req.Updates); err != nil {
+		return 0, err
+	}
+	return w.commit(ctx, func(a *attempt) error {
+		for _, u := range req.Updates {
+			if err := a.snap.Schema.CheckUpdate(u); err != nil {
+				return err
+			}
+		}
+		if err := w.require(ctx, a, req.Preconditions); err != nil {
+			return err
+		}
+		a.proposal.Body = change.Body{Kind: change.Write, Updates: req.Updates, Metadata: req.Metadata}
+		return w.requireNew(ctx, a, req.Creates)
+	})
+}
+
+func distinct(updates []tuple.Update) error {
+	if len(updates) < 2 {
+		return nil
+	}
+	seen := make(map[tuple.Key]struct{}, len(updates))
+	for i, u := range updates {
+		if seen[u.Key] = struct{}{}; len(seen) <= i {
+			return fault.New(codes.InvalidArgument, "UPDATES_ON_SAME_RELATIONSHIP",
+				"the request has more than one update of the relationship %s; send only one", u.Key).
+				With("definition_name", u.Resource.Type).With("relationship", u.Tuple.String())
+		}
+	}
+	return nil
+}
+
+func (w *Writer) requireNew(ctx context.Context, a *attempt, keys []tuple.Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	found, err := w.graph.Get(ctx, a.snap, keys)
+	if err != nil {
+		return err
+	}
+	for i, key := range keys {
+		if found[i].Exists {
+			return AlreadyExists(key)
+		}
+		a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: key.Filter()})
+	}
+	return nil
+}
+
+// AlreadyExists returns the refusal to create a relationship that exists.
+func AlreadyExists(k tuple.Key) error {
+	return fault.New(codes.AlreadyExists, "ATTEMPT_TO_RECREATE_RELATIONSHIP",
+		"could not CREATE relationship `%s`, as it already existed; use TOUCH to write it either way", k).
+		With("relationship", k.String()).
+		With("resource_type", k.Resource.Type).With("resource_object_id", k.Resource.ID).With("resource_relation", k.Relation).
+		With("subject_type", k.Subject.Type).With("subject_object_id", k.Subject.ID).With("subject_relation", k.Subject.Relation)
+}

@@ -1,0 +1,45 @@
+package write
+
+import (
+	"context"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Schema replaces the whole schema, unless that would leave a relationship without a meaning.
+func (w *Writer) Schema(ctx context.Context, text string) (tuple.Revision, error) {
+	next, err := schema.Compile(text)
+	if err != nil {
+		return 0, err
+	}
+	var safeAt *replica.Snapshot
+	return w.commit(ctx, func(a *attempt) error {
+		strands, err := schema.Stranded(a.snap.Schema, next)
+		if err != nil {
+			return err
+		}
+		harmless := func(u tuple.Update) bool {
+			return u.Delete || !slices.ContainsFunc(strands, func(s schema.Strand) bool {
+				return s.Filter.Matches(u.Key) && s.Check(u.Tuple) != nil
+			})
+		}
+		if len(strands) > 0 && !w.replay(ctx, safeAt, a.snap, harmless) {
+			for _, strand := range strands {
+				if err := w.each(ctx, a.snap, strand.Filter, pageRows, strand.Check); err != nil {
+					return err
+				}
+			}
+		}
+		safeAt = a.snap
+		for _, strand := range strands {
+			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
+			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
+		}
+		a.proposal.Body = change.Body{Kind: change.Schema, Text: text}
+		return nil
+	})
+}

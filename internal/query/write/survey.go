@@ -1,0 +1,72 @@
+package write
+
+import (
+	"context"
+	"errors"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// pageRows is how many relationships a long scan asks for at a time.
+const pageRows = 4096
+
+// errStop ends a scan or a replay early, without failing it.
+var errStop = errors.New("stop")
+
+// each visits the relationships that match a filter, reading page of them at a time.
+func (w *Writer) each(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, page int, visit func(tuple.Tuple) error) error {
+	defer w.graph.Pin(snap.Revision)()
+	var after replica.Cursor
+	for {
+		tuples, next, err := w.graph.Scan(ctx, snap, f, after, page)
+		if err != nil {
+			return err
+		}
+		for _, t := range tuples {
+			if err := visit(t); errors.Is(err, errStop) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		if after = next; after == "" {
+			return nil
+		}
+	}
+}
+
+// replay visits the updates made after one snapshot, up to another, and reports whether they were the
+// whole difference between the two and visit accepted them all. If not, the caller scans again.
+//
+// A scan of a large graph takes longer than the log remembers conflicts for, and under steady writes
+// no repeat of it would do better. Replay carries its result to a new snapshot in the time that it takes
+// to read the records in between, so each attempt starts closer to the head than the last.
+func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, visit func(tuple.Update) bool) (complete bool) {
+	if from == nil || from.SchemaRevision != to.SchemaRevision {
+		return false
+	}
+	if from.Revision == to.Revision {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
+	defer cancel()
+	_ = w.log.Follow(ctx, from.Revision, func(records []change.Record) error { // Any failure leaves complete false.
+		for _, record := range records {
+			if record.Kind == change.Import {
+				return errStop
+			}
+			for _, u := range record.Updates {
+				if !visit(u) {
+					return errStop
+				}
+			}
+			if complete = record.Revision == to.Revision; complete {
+				return errStop
+			}
+		}
+		return nil
+	})
+	return complete
+}

@@ -1,0 +1,168 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// world is a log with the voters' own conflict rules, and the graph that its records add up to.
+type world struct {
+	t       *testing.T
+	history *reference.History
+
+	// mu guards the fields below.
+	mu        sync.Mutex
+	machine   *sequence.Machine
+	sequencer *sequence.Sequencer
+	now       tuple.Time
+	records   []change.Record
+	head      *replica.Snapshot
+}
+
+func newWorld(t *testing.T, schemaText string, tuples ...string) *world {
+	w := &world{t: t, history: reference.New(), now: 1, head: &replica.Snapshot{}, machine: sequence.NewMachine(sequence.State{})}
+	w.sequencer = sequence.NewSequencer(w.machine)
+	w.step(func() { w.sequencer.Genesis(ident.Cluster{}) })
+	if _, err := w.node().writer.Schema(t.Context(), schemaText); err != nil {
+		t.Fatal(err)
+	}
+	w.write(tuples...)
+	return w
+}
+
+// step commits one batch.
+func (w *world) step(fill func()) *sequence.Batch {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sequencer.Begin(w.now)
+	fill()
+	batch := must(sequence.DecodeBatch(w.sequencer.Finish()))
+	must(w.machine.Apply(batch))
+	for _, record := range must(change.DecodeRecords(batch.Records)) {
+		head := *w.head
+		head.Revision, head.Time = record.Revision, record.Time
+		if record.Kind == change.Schema {
+			head.Schema, head.SchemaRevision = must(schema.Compile(record.Text)), record.Revision
+		}
+		w.history.Apply(record.Revision, record.Updates)
+		w.records, w.head = append(w.records, record), &head
+	}
+	return batch
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (w *world) latest() *replica.Snapshot {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.head
+}
+
+// request touches each relationship, or creates it after "+", or deletes it after "-".
+func request(lines ...string) (req Request) {
+	for _, line := range lines {
+		u := tuple.Update{Tuple: tuple.MustParse(strings.TrimLeft(line, "+-")), Delete: line[0] == '-'}
+		req.Updates = append(req.Updates, u)
+		if line[0] == '+' {
+			req.Creates = append(req.Creates, u.Key)
+		}
+	}
+	return req
+}
+
+// write makes a change through some other node.
+func (w *world) write(lines ...string) {
+	w.t.Helper()
+	if _, err := w.node().writer.Write(w.t.Context(), request(lines...)); err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *world) matching(snap *replica.Snapshot, f tuple.Filter) []tuple.Tuple {
+	return slices.DeleteFunc(w.history.Tuples(snap.Revision, snap.Time), func(t tuple.Tuple) bool { return !f.Matches(t.Key) })
+}
+
+// node is a writer on a node that hears nothing from the log after it is made, unless it asks.
+type node struct {
+	*world
+	writer *Writer
+	stale  *replica.Snapshot
+	// meanwhile runs between each attempt's reads and its proposal.
+	meanwhile func()
+	// failure, if set, is what Propose returns once the log has the proposal.
+	failure error
+	// The counts are guarded by the world's mutex.
+	reads, syncs, proposals int
+}
+
+func (w *world) node() *node {
+	n := &node{world: w, stale: w.latest(), meanwhile: func() {}}
+	n.writer = New(n, n)
+	return n
+}
+
+func (n *node) count(counter *int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	*counter++
+}
+
+func (n *node) Head() *replica.Snapshot { return n.stale }
+
+func (n *node) Pin(tuple.Revision) func() { return func() {} }
+
+func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
+	n.count(&n.syncs)
+	return n.latest(), nil
+}
+
+func (n *node) Get(_ context.Context, snap *replica.Snapshot, keys []tuple.Key) (found []replica.Found, _ error) {
+	n.count(&n.reads)
+	for _, key := range keys {
+		found = append(found, replica.Found{Exists: len(n.matching(snap, key.Filter())) > 0})
+	}
+	return found, nil
+}
+
+func (n *node) Scan(_ context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error) {
+	n.count(&n.reads)
+	tuples := slices.DeleteFunc(n.matching(snap, f), func(t tuple.Tuple) bool { return t.Key.String() <= string(after) })
+	slices.SortFunc(tuples, func(a, b tuple.Tuple) int { return strings.Compare(a.Key.String(), b.Key.String()) })
+	if len(tuples) <= limit {
+		return tuples, "", nil
+	}
+	return tuples[:limit], replica.Cursor(tuples[limit-1].Key.String()), nil
+}
+
+func (n *node) Propose(_ context.Context, p change.Proposal) (tuple.Revision, error) {
+	n.count(&n.proposals)
+	n.meanwhile()
+	batch := n.step(func() { n.sequencer.Propose(sequence.Prepare(&p)) })
+	if len(batch.Verdicts) > 0 {
+		return 0, batch.Verdicts[0].Outcome.Err()
+	}
+	return batch.Last(), n.failure
+}
+
+func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]change.Record) error) error {
+	n.mu.Lock()
+	records := n.records[after:]
+	n.mu.Unlock()
+	return apply(records)
+}

@@ -1,0 +1,111 @@
+// Package write turns a client's change into a proposal that the log can commit.
+//
+// Voters hold no graph, so a node evaluates whatever the change depends on at its own newest snapshot,
+// and the proposal says what that was. The log rejects it if a later record changed any of that, and
+// the node tries again at a newer snapshot. So a change that commits was valid where it committed,
+// however stale the node was, and one that depends only on the schema costs one trip and no reads.
+//
+// The log cannot vouch for a refusal, so the node confirms each one at a fully consistent snapshot.
+package write
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	maxAttempts = 24
+	// The pause before a retry is random, up to a bound that doubles between these two.
+	firstBackoff = time.Millisecond
+	maxBackoff   = 250 * time.Millisecond
+	// syncTimeout bounds the wait for a current snapshot. It is long enough for an election or two.
+	syncTimeout   = 15 * time.Second
+	replayTimeout = 5 * time.Minute
+)
+
+// Graph reads relationships at snapshots. *replica.Replica implements it.
+type Graph interface {
+	Head() *replica.Snapshot
+	Sync(context.Context) (*replica.Snapshot, error)
+	Pin(tuple.Revision) (release func())
+	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
+	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
+}
+
+// Log is a node's end of the log. *feed.Client implements it.
+type Log interface {
+	// Propose returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
+	Propose(context.Context, change.Proposal) (tuple.Revision, error)
+	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
+}
+
+// Writer makes changes. It is safe for concurrent use.
+type Writer struct {
+	graph Graph
+	log   Log
+}
+
+// New returns a writer that reads from graph and proposes to log.
+func New(graph Graph, log Log) *Writer { return &Writer{graph: graph, log: log} }
+
+// attempt is one try at a change.
+type attempt struct {
+	snap *replica.Snapshot
+	// proposal is what the try fills in.
+	proposal change.Proposal
+}
+
+// commit calls prepare at newer and newer snapshots, until the log commits its proposal or it fails at a
+// current one: any but the first, since those hold every write acknowledged before the request arrived.
+// An attempt is repeated only after a definite rejection: a write whose outcome is unknown
+// could, if repeated, undo a later one.
+func (w *Writer) commit(ctx context.Context, prepare func(*attempt) error) (tuple.Revision, error) {
+	snap := w.graph.Head()
+	for try := range maxAttempts {
+		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision}}
+		err := prepare(&a)
+		if err == nil {
+			rev, err := w.propose(ctx, a.proposal)
+			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
+				return rev, err
+			}
+		} else if try > 0 {
+			return 0, err
+		}
+		if snap, err = w.newer(ctx, try); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fault.New(codes.Aborted, "SERIALIZATION_FAILURE",
+		"nothing was written: in each of %d attempts, another write changed what this one depends on; try again", maxAttempts)
+}
+
+func (w *Writer) propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+	_, _ = cryptorand.Read(p.ID[:]) // It never fails.
+	return w.log.Propose(ctx, p)
+}
+
+// newer returns a current snapshot for the attempt after the given one.
+func (w *Writer) newer(ctx context.Context, try int) (*replica.Snapshot, error) {
+	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	if try > 0 {
+		pause.For(bounded, rand.N(min(firstBackoff<<try, maxBackoff)))
+	}
+	snap, err := w.graph.Sync(bounded)
+	if err != nil && ctx.Err() == nil {
+		return nil, fault.Unavailable("nothing was written: this node could not catch up with the log: %v", err)
+	}
+	return snap, err
+}

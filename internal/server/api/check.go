@@ -1,0 +1,182 @@
+package api
+
+import (
+	"context"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// CheckPermission answers one check. Most such calls never get here: see inline.go.
+func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionRequest) (*v1.CheckPermissionResponse, error) {
+	request, err := checkOf(req)
+	if err != nil {
+		return nil, err
+	}
+	requests := []check.Request{request}
+	if resp := new(v1.CheckPermissionResponse); s.handOver(ctx, v1.PermissionsService_CheckPermission_FullMethodName, req, requests, resp) {
+		return resp, nil
+	}
+	snap, outcomes, err := s.checkAll(ctx, req, requests)
+	if err != nil {
+		return nil, err
+	}
+	if outcomes[0].Err != nil {
+		return nil, outcomes[0].Err
+	}
+	item := itemOf(snap, &request, outcomes[0].Result)
+	return &v1.CheckPermissionResponse{
+		CheckedAt: s.token(snap.Revision), Permissionship: item.Permissionship, PartialCaveatInfo: item.PartialCaveatInfo, DebugTrace: item.DebugTrace,
+	}, nil
+}
+
+// CheckBulkPermissions answers many checks at one snapshot, in order. Bad syntax fails the whole request;
+// any other failure is its item's alone.
+func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
+	items := req.GetItems()
+	if len(items) > maxBulkChecks {
+		return nil, exceeds("UNSPECIFIED", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
+	}
+	requests := make([]check.Request, len(items))
+	for i, item := range items {
+		var err error
+		if requests[i], err = checkOf(item); err != nil {
+			return nil, inItem("items", i, err)
+		}
+	}
+	if resp := new(v1.CheckBulkPermissionsResponse); s.handOver(ctx, v1.PermissionsService_CheckBulkPermissions_FullMethodName, req, requests, resp) {
+		return resp, nil
+	}
+	snap, outcomes, err := s.checkAll(ctx, req, requests)
+	if err != nil {
+		return nil, err
+	}
+	pairs := make([]*v1.CheckBulkPermissionsPair, len(items))
+	for i, o := range outcomes {
+		pairs[i] = pairOf(snap, &requests[i], o)
+		pairs[i].Request = items[i]
+	}
+	return &v1.CheckBulkPermissionsResponse{CheckedAt: s.token(snap.Revision), Pairs: pairs}, nil
+}
+
+// checkCall is what the requests of the two calls have in common.
+type checkCall interface {
+	GetConsistency() *v1.Consistency
+	GetWithTracing() bool
+	MarshalVT() ([]byte, error)
+}
+
+func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.Request) (*replica.Snapshot, []check.Outcome, error) {
+	snap, err := s.snapshot(ctx, call.GetConsistency())
+	if err != nil {
+		return nil, nil, err
+	}
+	client := s.clientOf(ctx)
+	for i := range requests {
+		requests[i].Client, requests[i].Trace = client, call.GetWithTracing()
+	}
+	outcomes, err := s.Checker.CheckAll(ctx, snap, requests)
+	for i := range outcomes {
+		if outcomes[i].Err == nil && requests[i].Subject.ID == tuple.Wildcard {
+			outcomes[i] = check.Outcome{Err: fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED",
+				"the subject of a check cannot be a wildcard; name one subject").With("field", "subject.object_id")}
+		}
+		s.count(&outcomes[i])
+	}
+	return snap, outcomes, err
+}
+
+func (s *Server) count(o *check.Outcome) {
+	if o.Err == nil {
+		s.Meter.Checked(o.Rounds, 1)
+	}
+}
+
+// checkMessage is what a single check and an item of a bulk check have in common.
+type checkMessage interface {
+	GetResource() *v1.ObjectReference
+	GetPermission() string
+	GetSubject() *v1.SubjectReference
+	GetContext() *structpb.Struct
+}
+
+// checkOf converts a check and validates its syntax.
+func checkOf(m checkMessage) (check.Request, error) {
+	r := check.Request{Resource: wire.ObjectOf(m.GetResource()), Permission: m.GetPermission(), Subject: wire.SubjectOf(m.GetSubject())}
+	err := validateCheck(&r)
+	if err == nil {
+		r.Context, err = contextOf(m.GetContext())
+	}
+	return r, err
+}
+
+func validateCheck(r *check.Request) error {
+	if err := r.Resource.Validate(); err != nil {
+		return invalid(err)
+	}
+	if err := tuple.ValidateRelation("permission", r.Permission); err != nil {
+		return invalid(err)
+	}
+	if err := r.Subject.Validate(); err != nil {
+		return invalid(err)
+	}
+	return nil
+}
+
+func permissionshipOf(a check.Answer) v1.CheckPermissionResponse_Permissionship {
+	return [...]v1.CheckPermissionResponse_Permissionship{
+		check.No:          v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION,
+		check.Yes:         v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION,
+		check.Conditional: v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION,
+	}[a]
+}
+
+func itemOf(snap *replica.Snapshot, r *check.Request, result check.Result) *v1.CheckBulkPermissionsResponseItem {
+	item := &v1.CheckBulkPermissionsResponseItem{Permissionship: permissionshipOf(result.Answer)}
+	if result.Answer == check.Conditional {
+		item.PartialCaveatInfo = &v1.PartialCaveatInfo{MissingRequiredContext: result.Missing}
+	}
+	if result.Trace != nil {
+		item.DebugTrace = &v1.DebugInformation{Check: traceOf(result.Trace, wire.Subject(r.Subject), item.PartialCaveatInfo), SchemaUsed: snap.Schema.Text}
+	}
+	return item
+}
+
+// pairOf returns an item's part of a bulk response, without the item's request.
+func pairOf(snap *replica.Snapshot, r *check.Request, o check.Outcome) *v1.CheckBulkPermissionsPair {
+	if o.Err != nil {
+		return &v1.CheckBulkPermissionsPair{Response: &v1.CheckBulkPermissionsPair_Error{Error: statusOf(o.Err).Proto()}}
+	}
+	return &v1.CheckBulkPermissionsPair{Response: &v1.CheckBulkPermissionsPair_Item{Item: itemOf(snap, r, o.Result)}}
+}
+
+func traceOf(step *check.Step, subject *v1.SubjectReference, missing *v1.PartialCaveatInfo) *v1.CheckDebugTrace {
+	trace := &v1.CheckDebugTrace{
+		Resource: wire.Object(step.Resource), Permission: step.Relation, Subject: subject,
+		PermissionType: v1.CheckDebugTrace_PERMISSION_TYPE_RELATION,
+		Result:         v1.CheckDebugTrace_Permissionship(permissionshipOf(step.Answer)), // The two enums agree.
+	}
+	if step.IsPermission {
+		trace.PermissionType = v1.CheckDebugTrace_PERMISSION_TYPE_PERMISSION
+	}
+	if step.Answer == check.Conditional {
+		trace.CaveatEvaluationInfo = &v1.CaveatEvalInfo{Result: v1.CaveatEvalInfo_RESULT_MISSING_SOME_CONTEXT, PartialCaveatInfo: missing}
+	}
+	if step.Repeat {
+		trace.Resolution = &v1.CheckDebugTrace_WasCachedResult{WasCachedResult: true}
+	} else if len(step.Parts) > 0 {
+		parts := &v1.CheckDebugTrace_SubProblems{}
+		for _, part := range step.Parts {
+			parts.Traces = append(parts.Traces, traceOf(part, subject, missing))
+		}
+		trace.Resolution = &v1.CheckDebugTrace_SubProblems_{SubProblems: parts}
+	}
+	return trace
+}

@@ -1,0 +1,140 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/authzed/authzed-go/pkg/requestmeta"
+	"github.com/authzed/authzed-go/pkg/responsemeta"
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/meter"
+)
+
+// guard registers services with each handler wrapped, so that no call can skip authentication, whichever
+// server carries it, and no request is decoded for a stranger.
+type guard struct {
+	server    *Server
+	registrar grpc.ServiceRegistrar
+	services  map[string]grpc.ServiceInfo
+}
+
+// GetServiceInfo lists the services for gRPC reflection.
+func (g *guard) GetServiceInfo() map[string]grpc.ServiceInfo { return g.services }
+
+// RegisterService registers a guarded copy of the service.
+func (g *guard) RegisterService(service *grpc.ServiceDesc, impl any) {
+	desc := *service
+	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
+	for i, m := range desc.Methods {
+		desc.Methods[i].Handler = g.server.unary("/"+desc.ServiceName+"/"+m.MethodName, m.Handler)
+	}
+	for i, m := range desc.Streams {
+		desc.Streams[i].Handler = g.server.stream("/"+desc.ServiceName+"/"+m.StreamName, m.Handler)
+	}
+	g.services[desc.ServiceName] = grpc.ServiceInfo{}
+	g.registrar.RegisterService(&desc, impl)
+}
+
+func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHandler {
+	calls := s.Meter.Method(method)
+	return func(impl any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (resp any, err error) {
+		defer count(calls, time.Now(), &err)
+		defer s.finish(method, &err)
+		if err := s.admit(ctx, method); err != nil {
+			return nil, err
+		}
+		return handler(impl, ctx, decode, interceptor)
+	}
+}
+
+// stream runs the handler on a goroutine of its own, because only returning from here interrupts a send
+// or receive that waits for an idle client. The handler then finds its stream ended.
+func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHandler {
+	calls := s.Meter.Method(method)
+	return func(impl any, stream grpc.ServerStream) (err error) {
+		defer count(calls, time.Now(), &err)
+		if err := s.admit(stream.Context(), method); err != nil {
+			return err
+		}
+		timed := &timedStream{ServerStream: stream}
+		done := make(chan error, 1)
+		go func() {
+			var err error
+			defer func() { done <- err }()
+			defer s.finish(method, &err)
+			err = handler(impl, timed)
+		}()
+		idle, err := timed.await(done)
+		switch {
+		case !idle:
+			return err
+		case method == v1.WatchService_Watch_FullMethodName:
+			return fault.New(codes.ResourceExhausted, "", "the watcher read nothing for %v; resume from its last changes_through", idleTimeout)
+		default:
+			return fault.New(codes.DeadlineExceeded, "", "the client left the stream idle for %v", idleTimeout)
+		}
+	}
+}
+
+func count(calls *meter.Method, start time.Time, err *error) {
+	calls.Observe(status.Code(*err), time.Since(start))
+}
+
+// admit decides whether a call may begin, and sets the version header if the caller asked for it.
+func (s *Server) admit(ctx context.Context, method string) error {
+	if err := s.authorize(ctx, method); err != nil {
+		return err
+	}
+	if len(metadata.ValueFromIncomingContext(ctx, string(requestmeta.RequestServerVersion))) > 0 {
+		// The build suffix keeps zed from comparing the version with SpiceDB's releases.
+		if err := grpc.SetHeader(ctx, metadata.Pairs(string(responsemeta.ServerVersion), s.Version+"+pemba")); err != nil {
+			return err
+		}
+	}
+	if s.Replica.Cluster() == nil {
+		return fault.Unavailable("this node is starting, and has not yet heard from the log")
+	}
+	return nil
+}
+
+func (s *Server) authorize(ctx context.Context, method string) error {
+	_, err := s.Keys.Authorize(authorizationOf(ctx), method)
+	return err
+}
+
+func authorizationOf(ctx context.Context) string {
+	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
+		return values[0]
+	}
+	return ""
+}
+
+// finish gives a handler's error its code. It turns a panic into an error, because a client would
+// otherwise retry the request on each node until it had stopped them all.
+func (s *Server) finish(method string, err *error) {
+	if cause := recover(); cause != nil {
+		s.Logger.Error("a request hit a bug", "method", method, "panic", cause, "stack", string(debug.Stack()))
+		*err = fault.New(codes.Internal, "", "the request hit a bug in Pemba; the node's log has the details")
+	}
+	if *err != nil {
+		*err = statusOf(*err).Err()
+	}
+}
+
+// statusOf returns an error as the client should see it.
+func statusOf(err error) *status.Status {
+	var coded interface{ GRPCStatus() *status.Status }
+	if errors.As(err, &coded) {
+		return coded.GRPCStatus()
+	}
+	return fault.From(err).GRPCStatus()
+}

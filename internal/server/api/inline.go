@@ -1,0 +1,209 @@
+package api
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/authzed/authzed-go/pkg/requestmeta"
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// maxInlineChecks bounds the time for which one bulk call holds its connection.
+const maxInlineChecks = 256
+
+// Identify names the key in an authorization header. Any key may check.
+func (s *Server) Identify(authorization string) (client string, ok bool) {
+	key, err := s.Keys.Authorize(authorization, v1.PermissionsService_CheckPermission_FullMethodName)
+	if err != nil {
+		return "", false
+	}
+	return key.Name, true
+}
+
+// RegisterInline lets the calls that check run without a goroutine or a decoded message. They take
+// only requests that are valid and can start at once at the node's head. The ordinary handlers get
+// all others, so every refusal and every wait is written once, there.
+func (s *Server) RegisterInline(server *front.Server) {
+	for method, bulk := range map[string]bool{
+		v1.PermissionsService_CheckPermission_FullMethodName:      false,
+		v1.PermissionsService_CheckBulkPermissions_FullMethodName: true,
+	} {
+		m := &inlineMethod{server: s, bulk: bulk, meter: s.Meter.Method(method)}
+		m.calls.New = func() any { return &inlineCall{inlineMethod: m} }
+		server.RegisterInline(method, m.start)
+	}
+}
+
+type inlineMethod struct {
+	server *Server
+	bulk   bool
+	meter  *meter.Method
+	calls  sync.Pool
+}
+
+// inlineCall is a call whose checks are under way.
+type inlineCall struct {
+	*inlineMethod
+	call     *front.Call
+	started  time.Time
+	snapshot *replica.Snapshot
+	message  wire.Checks
+	outcomes []check.Outcome
+	// awaited is one too high until every check has been started.
+	awaited atomic.Int32
+	request check.Request
+	reply   []byte
+}
+
+func (m *inlineMethod) start(call *front.Call, message string) bool {
+	if call.Shed() {
+		m.meter.Observe(codes.Unavailable, 0)
+		return true
+	}
+	c := m.calls.Get().(*inlineCall)
+	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
+		m.calls.Put(c)
+		return false
+	}
+	items := c.message.Items
+	c.call, c.started = call, time.Now()
+	c.outcomes = append(c.outcomes[:0], make([]check.Outcome, len(items))...)
+	c.awaited.Store(int32(len(items)) + 1)
+	batch := call.Batch().(*check.Batch)
+	for i := range items {
+		c.request = requestOf(&items[i], call.Client())
+		batch.Start(c.snapshot, &c.request, c, i)
+	}
+	c.countDown()
+	return true
+}
+
+func requestOf(item *wire.Check, client string) check.Request {
+	return check.Request{Resource: item.Resource, Permission: item.Permission, Subject: item.Subject, Context: item.Arguments, Client: client}
+}
+
+// accept reads the message and picks the snapshot.
+func (c *inlineCall) accept(message string) bool {
+	r := c.server.Replica
+	if !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
+		return false
+	}
+	if c.snapshot = r.Head(); !c.server.readyFor(c.message.Token, c.snapshot) {
+		return false
+	}
+	for i := range c.message.Items {
+		if !prepare(&c.message.Items[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// readyFor reports whether a check with the given token, or none, can start at a snapshot.
+func (s *Server) readyFor(text string, snapshot *replica.Snapshot) bool {
+	if snapshot.Schema == nil || text == "" {
+		return snapshot.Schema != nil
+	}
+	revision, err := token.Decode(s.Replica.Cluster(), text)
+	return err == nil && revision <= snapshot.Revision
+}
+
+// prepare decodes a check's context, and reports whether the check is valid.
+func prepare(item *wire.Check) bool {
+	if request := requestOf(item, ""); validateCheck(&request) != nil || item.Subject.ID == tuple.Wildcard {
+		return false
+	}
+	if item.Context != "" {
+		var arguments structpb.Struct
+		if len(item.Context) > maxRequestContextBytes || proto.Unmarshal([]byte(item.Context), &arguments) != nil {
+			return false
+		}
+		item.Arguments = arguments.AsMap()
+	}
+	return true
+}
+
+func (c *inlineCall) Checked(i int, o check.Outcome) {
+	c.outcomes[i] = o
+	c.countDown()
+}
+
+func (c *inlineCall) countDown() {
+	if c.awaited.Add(-1) != 0 {
+		return
+	}
+	code := codes.OK
+	if err := c.encode(); err != nil {
+		failure := statusOf(err)
+		code = failure.Code()
+		c.call.Fail(failure)
+	} else {
+		c.call.Reply(c.reply)
+	}
+	c.meter.Observe(code, time.Since(c.started))
+	c.calls.Put(c)
+}
+
+// Field numbers of the responses.
+const (
+	checkedAtField = 1
+	tokenField     = 1
+	answerField    = 2
+	partialField   = 3
+	pairField      = 2
+	requestField   = 1
+	itemField      = 2
+)
+
+func appendField[T string | []byte](b []byte, number protowire.Number, value T) []byte {
+	return append(protowire.AppendVarint(protowire.AppendTag(b, number, protowire.BytesType), uint64(len(value))), value...)
+}
+
+func (c *inlineCall) encode() error {
+	var text, field [64]byte
+	checkedAt := appendField(field[:0], tokenField, token.Append(text[:0], c.server.Replica.Cluster(), c.snapshot.Revision))
+	c.reply = appendField(c.reply[:0], checkedAtField, checkedAt)
+	for i := range c.outcomes {
+		o := &c.outcomes[i]
+		c.server.count(o)
+		if err := c.appendOutcome(&c.message.Items[i], o); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// appendOutcome writes a plain yes or no itself, and leaves anything else to the generated code.
+func (c *inlineCall) appendOutcome(item *wire.Check, o *check.Outcome) (err error) {
+	answer := byte(permissionshipOf(o.Answer))
+	if !c.bulk {
+		c.reply = append(protowire.AppendTag(c.reply, answerField, protowire.VarintType), answer)
+		if o.Answer == check.Conditional {
+			partial, err := itemOf(c.snapshot, nil, o.Result).PartialCaveatInfo.MarshalVT()
+			c.reply = appendField(c.reply, partialField, partial)
+			return err
+		}
+		return o.Err
+	}
+	response := []byte{itemField<<3 | byte(protowire.BytesType), 2, 1<<3 | byte(protowire.VarintType), answer}
+	if o.Err != nil || o.Answer == check.Conditional {
+		response, err = pairOf(c.snapshot, nil, *o).MarshalVT()
+	}
+	size := protowire.SizeTag(requestField) + protowire.SizeBytes(len(item.Encoded)) + len(response)
+	c.reply = protowire.AppendVarint(protowire.AppendTag(c.reply, pairField, protowire.BytesType), uint64(size))
+	c.reply = append(appendField(c.reply, requestField, item.Encoded), response...)
+	return err
+}

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/lookup"
+)
+
+// LookupResources streams the resources on which a subject has a permission, each once and with a cursor.
+func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.ServerStreamingServer[v1.LookupResourcesResponse]) error {
+	q := lookup.ResourcesQuery{Type: req.GetResourceObjectType(), Permission: req.GetPermission(), Subject: wire.SubjectOf(req.GetSubject())}
+	err := invalid(cmp.Or(tuple.ValidateType("resource type", q.Type), tuple.ValidateRelation("permission", q.Permission), q.Subject.Validate()))
+	if err != nil {
+		return err
+	}
+	v, err := s.openLookup(stream.Context(), req, req.GetOptionalLimit(), &q.Context, "resources", q.Type, q.Permission, q.Subject.String())
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	if err := v.Schema.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation); err != nil {
+		return err
+	}
+	if q.Subject.ID == tuple.Wildcard {
+		return fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED", "the subject of a lookup cannot be a wildcard; name one subject").
+			With("field", "subject.object_id")
+	}
+	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
+	return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
+		permissionship, missing := lookupOutcomeOf(found.Result)
+		return stream.Send(&v1.LookupResourcesResponse{
+			LookedUpAt: v.token, ResourceObjectId: found.ID, Permissionship: permissionship, PartialCaveatInfo: missing,
+			AfterResultCursor: v.cursor(found.Position),
+		})
+	})
+}
+
+// LookupSubjects streams the subjects that have a permission on a resource, in order and each with a cursor.
+func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.ServerStreamingServer[v1.LookupSubjectsResponse]) error {
+	q := lookup.SubjectsQuery{
+		Resource: wire.ObjectOf(req.GetResource()), Permission: req.GetPermission(),
+		SubjectType: req.GetSubjectObjectType(), SubjectRelation: req.GetOptionalSubjectRelation(),
+		OmitWildcard: req.GetWildcardOption() == v1.LookupSubjectsRequest_WILDCARD_OPTION_EXCLUDE_WILDCARDS,
+	}
+	err := cmp.Or(q.Resource.Validate(), tuple.ValidateRelation("permission", q.Permission), tuple.ValidateType("subject type", q.SubjectType))
+	if err == nil && q.SubjectRelation != "" {
+		err = tuple.ValidateRelation("subject relation", q.SubjectRelation)
+	}
+	if err != nil {
+		return invalid(err)
+	}
+	v, err := s.openLookup(stream.Context(), req, req.GetOptionalConcreteLimit(), &q.Context,
+		"subjects", q.Resource.String(), q.Permission, q.SubjectType, q.SubjectRelation, strconv.FormatBool(q.OmitWildcard))
+	if err != nil {
+		return err
+	}
+	defer v.close()
+	if err := v.Schema.CheckQuery(q.Resource.Type, q.Permission, q.SubjectType, q.SubjectRelation); err != nil {
+		return err
+	}
+	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalConcreteLimit())}
+	return s.lookups.Subjects(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
+		return stream.Send(subjectsResponse(v, found))
+	})
+}
+
+// lookupMessage is what the requests of both lookups have in common.
+type lookupMessage interface {
+	GetConsistency() *v1.Consistency
+	GetOptionalCursor() *v1.Cursor
+	GetContext() *structpb.Struct
+}
+
+// openLookup checks the limit, converts the caveat context into *arguments, and opens a view whose
+// cursors are tied to that context as well as to the query.
+func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, arguments *map[string]any, query ...string) (v *view, err error) {
+	if err := checkLimit(limit, maxLimit); err != nil {
+		return nil, err
+	}
+	if *arguments, err = contextOf(m.GetContext()); err != nil {
+		return nil, err
+	}
+	encoded, err := tuple.EncodeContext(m.GetContext())
+	if err != nil {
+		return nil, invalid(err)
+	}
+	return s.open(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded)...)
+}
+
+//nolint:staticcheck // Released clients still read the deprecated fields.
+func subjectsResponse(v *view, found lookup.Found) *v1.LookupSubjectsResponse {
+	subject := resolvedSubject(found)
+	response := &v1.LookupSubjectsResponse{
+		LookedUpAt: v.token, Subject: subject, AfterResultCursor: v.cursor(found.Position),
+		SubjectObjectId: found.ID, Permissionship: subject.Permissionship, PartialCaveatInfo: subject.PartialCaveatInfo,
+	}
+	for _, excluded := range found.Excluded {
+		response.ExcludedSubjects = append(response.ExcludedSubjects, resolvedSubject(excluded))
+		response.ExcludedSubjectIds = append(response.ExcludedSubjectIds, excluded.ID)
+	}
+	return response
+}
+
+func resolvedSubject(found lookup.Found) *v1.ResolvedSubject {
+	permissionship, missing := lookupOutcomeOf(found.Result)
+	return &v1.ResolvedSubject{SubjectObjectId: found.ID, Permissionship: permissionship, PartialCaveatInfo: missing}
+}
+
+func lookupOutcomeOf(result check.Result) (v1.LookupPermissionship, *v1.PartialCaveatInfo) {
+	if result.Answer == check.Yes {
+		return v1.LookupPermissionship_LOOKUP_PERMISSIONSHIP_HAS_PERMISSION, nil
+	}
+	return v1.LookupPermissionship_LOOKUP_PERMISSIONSHIP_CONDITIONAL_PERMISSION, &v1.PartialCaveatInfo{MissingRequiredContext: result.Missing}
+}
+
+// ExpandPermissionTree returns the tree of relations behind a permission.
+func (s *Server) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermissionTreeRequest) (*v1.ExpandPermissionTreeResponse, error) {
+	set := tuple.Subject{Object: wire.ObjectOf(req.GetResource()), Relation: req.GetPermission()}
+	if err := cmp.Or(set.Object.Validate(), tuple.ValidateRelation("permission", set.Relation)); err != nil {
+		return nil, invalid(err)
+	}
+	v, err := s.open(ctx, req.GetConsistency(), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	if err := v.Schema.CheckName(set.Type, set.Relation); err != nil {
+		return nil, err
+	}
+	tree, err := s.lookups.Expand(ctx, v.Snapshot, set)
+	if err != nil {
+		return nil, err
+	}
+	return &v1.ExpandPermissionTreeResponse{ExpandedAt: v.token, TreeRoot: treeMessage(tree)}, nil
+}
+
+func treeMessage(tree *lookup.Tree) *v1.PermissionRelationshipTree {
+	message := &v1.PermissionRelationshipTree{ExpandedObject: wire.Object(tree.Of.Object), ExpandedRelation: tree.Of.Relation}
+	set := &v1.AlgebraicSubjectSet{}
+	switch tree.Op {
+	case schema.OpUnion:
+		set.Operation = v1.AlgebraicSubjectSet_OPERATION_UNION
+	case schema.OpIntersect:
+		set.Operation = v1.AlgebraicSubjectSet_OPERATION_INTERSECTION
+	case schema.OpExclude:
+		set.Operation = v1.AlgebraicSubjectSet_OPERATION_EXCLUSION
+	default:
+		leaf := &v1.DirectSubjectSet{Subjects: wire.Subjects(tree.Subjects)}
+		message.TreeType = &v1.PermissionRelationshipTree_Leaf{Leaf: leaf}
+		return message
+	}
+	for _, child := range tree.Children {
+		set.Children = append(set.Children, treeMessage(child))
+	}
+	message.TreeType = &v1.PermissionRelationshipTree_Intermediate{Intermediate: set}
+	return message
+}

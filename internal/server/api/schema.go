@@ -1,0 +1,34 @@
+package api
+
+import (
+	"context"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+// ReadSchema returns the newest schema, as it was written.
+func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.ReadSchemaResponse, error) {
+	snap, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if snap.Schema == nil || len(snap.Schema.Definitions)+len(snap.Schema.Caveats) == 0 {
+		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
+	}
+	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
+}
+
+// WriteSchema replaces the schema.
+func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*v1.WriteSchemaResponse, error) {
+	if size := len(req.GetSchema()); size > maxSchemaBytes {
+		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
+	}
+	rev, err := s.writer.Schema(ctx, req.GetSchema())
+	if err != nil {
+		return nil, err
+	}
+	return &v1.WriteSchemaResponse{WrittenAt: s.token(rev)}, nil
+}

@@ -1,0 +1,109 @@
+// Package api serves authzed.api.v1, SpiceDB's API, from one node.
+//
+// A handler validates its request, picks a snapshot (consistency.go), calls the package that does the
+// work and converts the result. Every handler is reached through the guard (guard.go), which
+// authenticates the caller first and gives each error its gRPC code.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/lookup"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/gateway"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Importer commits a stream of new relationships, which next ends with io.EOF. *bulk.Importer implements it.
+type Importer interface {
+	Import(ctx context.Context, next func() ([]tuple.Tuple, error)) (count uint64, rev tuple.Revision, err error)
+}
+
+// Config names the parts of a node that the API serves from.
+type Config struct {
+	Replica  *replica.Replica
+	Feed     write.Log
+	Checker  *check.Engine
+	Endpoint *mesh.Endpoint
+	Importer Importer
+	Keys     *auth.Keyring
+	// Meter counts the calls. Nil means one that nobody reads.
+	Meter *meter.Meter
+	// Version is reported to clients that ask.
+	Version string
+	Logger  *slog.Logger
+}
+
+// Server implements the services. Calls that it lacks answer UNIMPLEMENTED.
+type Server struct {
+	v1.UnimplementedPermissionsServiceServer
+	v1.UnimplementedSchemaServiceServer
+	v1.UnimplementedWatchServiceServer
+
+	Config
+	writer  *write.Writer
+	pace    pace
+	lookups *lookup.Engine
+	helpers helpers
+	// draining ends when the node starts to stop.
+	draining context.Context
+	drain    context.CancelFunc
+}
+
+// New returns a server. It starts nothing.
+func New(cfg Config) *Server {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.Default()
+	}
+	if cfg.Meter == nil {
+		cfg.Meter = new(meter.Meter)
+	}
+	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
+	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
+	s.draining, s.drain = context.WithCancel(context.Background())
+	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
+	return s
+}
+
+// Drain makes health report NOT_SERVING and ends the streams that would never end by themselves, so that
+// a graceful stop can finish. Other calls are still answered.
+func (s *Server) Drain() { s.drain() }
+
+// Register adds every service to a server. Only health answers without a key.
+func (s *Server) Register(registrar grpc.ServiceRegistrar) {
+	grpc_health_v1.RegisterHealthServer(registrar, health{server: s})
+	guarded := &guard{server: s, registrar: registrar, services: map[string]grpc.ServiceInfo{
+		grpc_health_v1.Health_ServiceDesc.ServiceName: {},
+	}}
+	v1.RegisterPermissionsServiceServer(guarded, s)
+	v1.RegisterSchemaServiceServer(guarded, s)
+	v1.RegisterWatchServiceServer(guarded, s)
+	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
+	reflection.Register(guarded)
+	guarded.RegisterService(checkStreamService(), s) // It has no protobuf descriptor.
+}
+
+// HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.
+func (s *Server) HTTP() http.Handler {
+	return gateway.New(gateway.Config{
+		Register: s.Register,
+		Authenticate: func(header string) error {
+			_, err := s.Keys.Authorize(header, "")
+			return err
+		},
+		MaxMessageBytes: MaxMessageBytes,
+		IdleTimeout:     idleTimeout,
+	})
+}

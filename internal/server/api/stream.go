@@ -1,0 +1,199 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/model/checkstream"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/server/front"
+)
+
+const (
+	// maxStreamChecks is how many of a stream's checks may be unanswered before it is no longer read.
+	maxStreamChecks = 4096
+	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
+	checksPerTurn = 256
+	// replyPatience is the most that a reply waits for the rest of its batch. A packet costs as much as several checks.
+	replyPatience = time.Millisecond
+)
+
+func checkStreamService() *grpc.ServiceDesc {
+	return &grpc.ServiceDesc{
+		ServiceName: checkstream.Service,
+		HandlerType: (*any)(nil),
+		Streams: []grpc.StreamDesc{{
+			StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true,
+			Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).streamChecks(stream) },
+		}},
+	}
+}
+
+// checkStream is one client's stream of batched checks (see package checkstream). One goroutine reads
+// and starts checks, and another sends whatever replies have gathered each time that a batch is complete.
+type checkStream struct {
+	*Server
+	stream grpc.ServerStream
+	ctx    context.Context
+	checks *meter.Method
+	// Only the reader uses these. queries holds the batch being started.
+	takeTurn  func() (end func())
+	sinceTurn int
+	client    string
+	queries   []checkstream.Query
+	// ready wakes the sender, and sent the reader.
+	ready, sent chan struct{}
+	// placement is the revision of the last directory sent. Only the sender uses it.
+	placement tuple.Revision
+
+	mu sync.Mutex // guards the fields below
+	// open counts the checks whose replies have not been sent, and gathered those of them in messages.
+	open, gathered int
+	messages       [][]byte
+	lastToken      string // in the last message
+	// overdue wakes the sender, and runs while replies are gathered.
+	overdue *time.Timer
+}
+
+// streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere.
+func (s *Server) streamChecks(stream grpc.ServerStream) error {
+	ctx, end := context.WithCancelCause(stream.Context())
+	defer end(nil)
+	c := &checkStream{Server: s, stream: stream, ctx: ctx, ready: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
+	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
+	c.takeTurn = front.Turns(ctx)
+	c.overdue = time.AfterFunc(replyPatience, func() { pause.Wake(c.ready) })
+	if err := c.send(); err != nil {
+		return err
+	}
+	go func() { end(c.read()) }()
+	for {
+		select {
+		case <-c.ready:
+			if err := c.send(); err != nil {
+				return err
+			}
+		case <-s.draining.Done():
+			return errStopping()
+		case <-ctx.Done():
+			if errors.Is(context.Cause(ctx), io.EOF) {
+				return nil
+			}
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *checkStream) read() (err error) {
+	defer c.finish(checkstream.Method, &err)
+	for {
+		var message wrapperspb.BytesValue
+		if err := c.stream.RecvMsg(&message); err != nil {
+			c.awaitOpenBelow(1)
+			return err
+		}
+		if size := len(message.GetValue()); size > 2*checkstream.BatchBytes {
+			return invalidf("a batch of checks is %d bytes, but the maximum is %d", size, 2*checkstream.BatchBytes)
+		}
+		if err := c.authorize(c.ctx, checkstream.Method); err != nil { // The key may have been withdrawn.
+			return err
+		}
+		if err := c.startBatch(message.GetValue()); err != nil {
+			return invalid(err)
+		}
+		c.awaitOpenBelow(maxStreamChecks)
+	}
+}
+
+func (c *checkStream) awaitOpenBelow(limit int) {
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		open := c.open
+		c.mu.Unlock()
+		if open < limit {
+			return
+		}
+		select {
+		case <-c.sent:
+		case <-c.ctx.Done():
+		}
+	}
+}
+
+// expect counts checks that are about to start. A batch of none is a ping, and gets a message of no replies.
+func (c *checkStream) expect(checks int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open += checks; checks == 0 {
+		c.lastMessage()
+		pause.Wake(c.ready)
+	}
+}
+
+// lastMessage returns the message that replies are being added to. The caller holds c.mu.
+func (c *checkStream) lastMessage() *[]byte {
+	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
+		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
+	}
+	return &c.messages[len(c.messages)-1]
+}
+
+// reply gathers one of the batch's replies.
+func (b *streamBatch) reply(r *checkstream.Reply) {
+	c := b.checkStream
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b.unanswered--; b.unanswered == 0 {
+		pause.Wake(c.ready)
+	} else if c.gathered == 0 {
+		c.overdue.Reset(replyPatience)
+	}
+	message := c.lastMessage()
+	if r.Token == c.lastToken {
+		r.Token = ""
+	} else if r.Token != "" {
+		c.lastToken = r.Token
+	}
+	*message = checkstream.AppendReply(*message, r)
+	c.gathered++
+}
+
+// send sends the replies that have gathered, and a directory if the client's is out of date.
+func (c *checkStream) send() error {
+	if !c.Serving() {
+		return fault.Unavailable("this node is starting, stopping or cut off from the log; try another")
+	}
+	c.mu.Lock()
+	messages, replies := c.messages, c.gathered
+	c.messages, c.gathered = nil, 0
+	c.overdue.Stop()
+	c.mu.Unlock()
+	if routes := c.Replica.Routes(); routes.Revision != c.placement {
+		encoded, err := routes.Placement.Encode()
+		if err != nil {
+			return err
+		}
+		directory := checkstream.Directory{Cluster: string(c.Replica.Cluster().Name[:]), Node: routes.Self.Name, Placement: encoded}
+		messages, c.placement = append(messages, directory.Message()), routes.Revision
+	}
+	for _, message := range messages {
+		if err := c.stream.SendMsg(wrapperspb.Bytes(message)); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	c.open -= replies
+	c.mu.Unlock()
+	pause.Wake(c.sent)
+	return nil
+}

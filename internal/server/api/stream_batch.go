@@ -1,0 +1,114 @@
+package api
+
+import (
+	"strings"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+
+	"quillhouse.example/pemba/internal/model/checkstream"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/query/check"
+)
+
+// streamBatch is the checks of one message on a stream.
+type streamBatch struct {
+	*checkStream
+	arrived time.Time
+	// token names the snapshot of the checks that could start at once.
+	token string
+	asked []asked
+	// unanswered is guarded by the stream's mutex.
+	unanswered int
+}
+
+// asked is what a reply needs from its query.
+type asked struct {
+	id      uint64
+	slot    ident.Slot
+	hasSlot bool
+}
+
+// startBatch starts the valid checks that need not wait at the node's head, without a goroutine.
+// CheckPermission gets all others, as it does from inline.go.
+func (c *checkStream) startBatch(message []byte) error {
+	c.queries = c.queries[:0]
+	if err := checkstream.ReadQueries(message, func(q *checkstream.Query) { c.queries = append(c.queries, *q) }); err != nil {
+		return err
+	}
+	if c.sinceTurn += len(c.queries); c.sinceTurn >= checksPerTurn {
+		c.sinceTurn = 0
+		defer c.takeTurn()()
+	}
+	c.expect(len(c.queries))
+	fresh := c.Replica.Fresh()
+	head := c.Replica.Head()
+	b := &streamBatch{checkStream: c, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
+	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
+	batch := c.Checker.NewBatch()
+	defer batch.Flush()
+	for i := range c.queries {
+		q := &c.queries[i]
+		if b.asked[i] = (asked{id: q.ID, hasSlot: q.WantsSlot}); q.WantsSlot {
+			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
+		}
+		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
+		if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
+			request := requestOf(&item, c.client)
+			batch.Start(head, &request, b, i)
+		} else {
+			go b.checkSlowly(i, *q)
+		}
+	}
+	return nil
+}
+
+// Checked takes the outcome of a query.
+func (b *streamBatch) Checked(i int, o check.Outcome) {
+	b.count(&o)
+	b.answer(b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err)
+}
+
+func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
+	var response *v1.CheckPermissionResponse
+	var err error
+	defer func() {
+		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
+		b.answer(b.asked[i], response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
+	}()
+	defer b.finish(checkstream.Method, &err)
+	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
+	if q.FullyConsistent {
+		request.Consistency = wire.Latest()
+	} else if q.Token != "" {
+		request.Consistency = wire.AtLeast(&v1.ZedToken{Token: q.Token})
+	}
+	request.Context, err = tuple.DecodeContext(q.Context)
+	if err = invalid(err); err == nil {
+		response, err = b.CheckPermission(b.ctx, request)
+	}
+}
+
+func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) {
+	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
+	switch {
+	case err != nil:
+		status := statusOf(err)
+		r = checkstream.Reply{ID: to.id, Code: status.Code(), Message: status.Message()}
+		for _, detail := range status.Details() {
+			if info, ok := detail.(*errdetails.ErrorInfo); ok {
+				r.Reason = strings.TrimPrefix(info.GetReason(), "ERROR_REASON_")
+			}
+		}
+	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
+		r.Outcome = checkstream.Allowed
+	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
+		r.Outcome, r.Missing = checkstream.Conditional, missing
+	}
+	b.checks.Observe(r.Code, time.Since(b.arrived))
+	b.reply(&r)
+}

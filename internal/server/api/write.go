@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/write"
+)
+
+// WriteRelationships applies a set of updates atomically.
+func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationshipsRequest) (*v1.WriteRelationshipsResponse, error) {
+	if n := len(req.GetUpdates()); n > maxUpdates {
+		return nil, exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates", n, maxUpdates, "update_count", "maximum_updates_allowed")
+	}
+	request := write.Request{Updates: make([]tuple.Update, len(req.GetUpdates()))}
+	for i, update := range req.GetUpdates() {
+		t, err := tupleOf(update.GetRelationship())
+		if err != nil {
+			return nil, inItem("updates", i, err)
+		}
+		request.Updates[i].Tuple = t
+		switch update.GetOperation() {
+		case v1.RelationshipUpdate_OPERATION_TOUCH:
+		case v1.RelationshipUpdate_OPERATION_CREATE:
+			request.Creates = append(request.Creates, t.Key)
+		case v1.RelationshipUpdate_OPERATION_DELETE:
+			request.Updates[i].Delete = true
+		default:
+			return nil, inItem("updates", i, invalidf("the operation must be CREATE, TOUCH or DELETE"))
+		}
+	}
+	var err error
+	if request.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+		return nil, err
+	}
+	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
+		return nil, err
+	}
+	rev, err := s.writer.Write(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &v1.WriteRelationshipsResponse{WrittenAt: s.token(rev)}, nil
+}
+
+// DeleteRelationships removes the relationships that match a filter, atomically.
+func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelationshipsRequest) (*v1.DeleteRelationshipsResponse, error) {
+	deletion := write.Deletion{Limit: int(req.GetOptionalLimit()), AllowPartial: req.GetOptionalAllowPartialDeletions()}
+	err := checkLimit(req.GetOptionalLimit(), maxLimit)
+	if err != nil {
+		return nil, err
+	}
+	if deletion.Filter, err = filterOf(req.GetRelationshipFilter()); err != nil {
+		return nil, err
+	}
+	if deletion.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+		return nil, err
+	}
+	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
+		return nil, err
+	}
+	deleted, err := s.writer.Delete(ctx, deletion)
+	if err != nil {
+		return nil, err
+	}
+	progress := v1.DeleteRelationshipsResponse_DELETION_PROGRESS_COMPLETE
+	if deleted.Partial {
+		progress = v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
+	}
+	return &v1.DeleteRelationshipsResponse{
+		DeletedAt: s.token(deleted.Revision), DeletionProgress: progress, RelationshipsDeletedCount: uint64(deleted.Count),
+	}, nil
+}
+
+func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
+	if len(in) > maxPreconditions {
+		return nil, exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of preconditions", len(in), maxPreconditions,
+			"precondition_count", "maximum_preconditions_allowed")
+	}
+	preconditions := make([]write.Precondition, len(in))
+	for i, p := range in {
+		mustMatch := p.GetOperation() == v1.Precondition_OPERATION_MUST_MATCH
+		filter, err := filterOf(p.GetFilter())
+		switch {
+		case !mustMatch && p.GetOperation() != v1.Precondition_OPERATION_MUST_NOT_MATCH:
+			err = invalidf("the operation must be MUST_MATCH or MUST_NOT_MATCH")
+		case p.GetFilter() != nil && p.GetFilter().SizeVT() == 0:
+			err = fault.New(codes.InvalidArgument, "INVALID_FILTER", "the precondition's filter is empty; it must set at least one field")
+		}
+		if err != nil {
+			return nil, inItem("optional_preconditions", i, err)
+		}
+		preconditions[i] = write.Precondition{Filter: filter, MustMatch: mustMatch}
+	}
+	return preconditions, nil
+}
+
+// metadataOf encodes a write's metadata for the log, in the same form as a caveat's context.
+func metadataOf(fields *structpb.Struct) ([]byte, error) {
+	encoded, err := tuple.EncodeContext(fields)
+	if len(encoded) > maxMetadataBytes {
+		return nil, exceeds("TRANSACTION_METADATA_TOO_LARGE", "the size in bytes of the transaction metadata", len(encoded), maxMetadataBytes,
+			"metadata_byte_size", "maximum_allowed_metadata_byte_size")
+	}
+	return []byte(encoded), invalid(err)
+}

@@ -1,0 +1,98 @@
+// Package console serves what operators use over HTTP: the status page, metrics and profiles.
+//
+// Everything needs a client key, as a bearer token or, for browsers, as the password of HTTP's basic
+// authentication. Nothing here can change data.
+package console
+
+import (
+	"embed"
+	"encoding/json"
+	"net/http"
+	"net/http/pprof"
+
+	"quillhouse.example/pemba/internal/cluster/status"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// StatusPath serves a status.Report.
+const StatusPath = "/status.json"
+
+//go:embed page
+var page embed.FS
+
+// Config names the parts of a node that the console shows.
+type Config struct {
+	Keys    *auth.Keyring
+	Status  *status.Gatherer
+	Meter   *meter.Meter
+	Replica *replica.Replica
+	Engine  *check.Engine
+	// API is the JSON API, which authenticates for itself and takes every path that the console does not.
+	API     http.Handler
+	Serving func() bool
+	// Expiries gives the end of each certificate in use, by what it is for.
+	Expiries Expiries
+	Version  string
+}
+
+// New returns the handler of all of a node's HTTP.
+func New(c Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", c.API)
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET /{$}":          func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") },
+		"GET /page/{file}":  http.FileServerFS(page).ServeHTTP,
+		"GET " + StatusPath: c.serveStatus,
+		"POST /explain":     c.explain,
+		"GET /metrics":      c.metrics().ServeHTTP,
+	} {
+		mux.Handle(pattern, c.guard(false, handler))
+	}
+	// pprof's page of the command line is left out, since that may hold a key.
+	for pattern, handler := range map[string]http.HandlerFunc{
+		"GET /debug/pprof/":        pprof.Index,
+		"GET /debug/pprof/profile": pprof.Profile,
+		"GET /debug/pprof/trace":   pprof.Trace,
+	} {
+		mux.Handle(pattern, c.guard(true, handler))
+	}
+	return mux
+}
+
+// guard admits any key or, for what can slow the node down, only one that may write.
+func (c Config) guard(costly bool, next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if _, password, ok := r.BasicAuth(); ok {
+			r.Header.Set("Authorization", "Bearer "+password)
+		}
+		header := w.Header()
+		header.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Cache-Control", "no-store")
+		switch key, err := c.Keys.Authorize(r.Header.Get("Authorization"), ""); {
+		case err != nil:
+			header.Set("WWW-Authenticate", `Basic realm="Pemba: any user name, and a key as the password"`)
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		case costly && key.ReadOnly:
+			http.Error(w, "profiles need a read-write key", http.StatusForbidden)
+		default:
+			next(w, r)
+		}
+	}
+}
+
+func (c Config) serveStatus(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(c.Status.Report(r.Context())) // It fails only if the client has gone.
+}
+
+// explain is the API's check under the browser's credentials. The API itself does not take
+// those, because a browser would send them with a write that another site had forged.
+func (c Config) explain(w http.ResponseWriter, r *http.Request) {
+	r = r.Clone(r.Context())
+	r.URL.Path, r.URL.RawPath = "/v1/permissions/check", ""
+	c.API.ServeHTTP(w, r)
+}

@@ -1,0 +1,141 @@
+package console
+
+import (
+	"context"
+	"net/http"
+	"path"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/arena"
+)
+
+// Expiries returns when each of a node's certificates stops being valid, by what it is for.
+type Expiries map[string]func() time.Time
+
+// metrics returns the handler of /metrics. Everything is read when it is scraped.
+func (c Config) metrics() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{c})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collector is what Prometheus calls unchecked: it describes nothing in advance.
+type collector struct{ Config }
+
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	c.collectNode(out)
+	c.collectLists(out)
+	c.collectCalls(out)
+	c.collectLog(out)
+}
+
+type samples chan<- prometheus.Metric
+
+func (s samples) add(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("pemba_"+name, help, nil, labels), kind, value)
+}
+
+func (s samples) gauge(name, help string, value float64) {
+	s.add(prometheus.GaugeValue, name, help, value, nil)
+}
+
+func (c collector) collectNode(out samples) {
+	routes, head := c.Replica.Routes(), c.Replica.Head()
+	out.add(prometheus.GaugeValue, "node_info", "The node's identity.", 1,
+		prometheus.Labels{"name": routes.Self.Name, "region": routes.Self.Region, "version": c.Version})
+	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
+	out.gauge("head_revision", "The newest revision that the node has applied.", float64(head.Revision))
+	out.gauge("disk_revision", "The newest revision that the node has written to its disk.", float64(c.Replica.DiskRevision()))
+	out.gauge("slots", "Slots that the node serves.", float64(routes.Served().Len()))
+	if usage, err := c.Replica.Store().Usage(); err == nil {
+		out.gauge("store_bytes", "Disk space that the node's data takes.", float64(usage.StoreBytes))
+		out.gauge("disk_free_bytes", "Free space on the node's disk.", float64(usage.FreeBytes))
+		out.gauge("disk_total_bytes", "Size of the node's disk.", float64(usage.TotalBytes))
+	}
+	if routes.Placement != nil {
+		missing := routes.Placement.Slots(routes.Self.Name).Minus(routes.Served())
+		out.gauge("slots_missing", "Slots that the node has yet to copy.", float64(missing.Len()))
+		out.gauge("lag_seconds", "How far the node's newest record is behind its own clock.", time.Since(head.Time.UTC()).Seconds())
+	}
+	for use, expiry := range c.Expiries {
+		out.add(prometheus.GaugeValue, "certificate_expiry_timestamp_seconds", "When a certificate in use stops being valid.",
+			float64(expiry().Unix()), prometheus.Labels{"use": use})
+	}
+}
+
+func (c collector) collectLists(out samples) {
+	stats := c.Engine.Stats()
+	out.gauge("warming", "1 while the node is reading its relationships into memory.", oneIf(stats.Warming))
+	for kind, usage := range map[string]arena.Usage{"owned": stats.Owned, "copies": stats.Copies} {
+		labels := prometheus.Labels{"kind": kind}
+		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
+		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
+	}
+	for source, n := range map[string]uint64{"disk": stats.Disk, "peer": stats.Remote, "second_peer": stats.Hedged} {
+		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
+			float64(n), prometheus.Labels{"source": source})
+	}
+	out.add(prometheus.CounterValue, "questions_total", "Requests to peers that were answered with a yes or no in place of lists.",
+		float64(stats.Answered), nil)
+}
+
+func (c collector) collectCalls(out samples) {
+	totals := c.Meter.Totals()
+	for rounds, n := range totals.ByRounds {
+		label := strconv.Itoa(rounds)
+		if rounds == meter.ManyRounds {
+			label += "+"
+		}
+		out.add(prometheus.CounterValue, "checks_total", "Checks answered, single or in bulk, by their network rounds.",
+			float64(n), prometheus.Labels{"rounds": label})
+	}
+	for name, calls := range totals.Methods {
+		if calls == (meter.Calls{}) {
+			continue
+		}
+		method := path.Base(name)
+		for code, n := range calls.ByCode {
+			if code := codes.Code(code); n > 0 || code == codes.Unavailable {
+				out.add(prometheus.CounterValue, "calls_total", "Calls that have ended, by their gRPC code.",
+					float64(n), prometheus.Labels{"method": method, "code": code.String()})
+			}
+		}
+		count, buckets := uint64(0), map[float64]uint64{}
+		for i, n := range calls.ByBucket {
+			if count += n; i < len(meter.Bounds) {
+				buckets[meter.Bounds[i].Seconds()] = count
+			}
+		}
+		desc := prometheus.NewDesc("pemba_call_seconds", "How long calls took inside the node.", nil, prometheus.Labels{"method": method})
+		out <- prometheus.MustNewConstHistogram(desc, count, calls.Took.Seconds(), buckets)
+	}
+}
+
+// collectLog stands in for the voters, which have no port for HTTP.
+func (c collector) collectLog(out samples) {
+	log := c.Status.Log(context.Background())
+	for _, v := range log.Voters {
+		labels := prometheus.Labels{"voter": v.Name}
+		out.add(prometheus.GaugeValue, "voter_up", "1 if the voter answers this node, and votes.", oneIf(v.Serving), labels)
+		out.add(prometheus.GaugeValue, "voter_leader", "1 if the voter leads the log.", oneIf(v.Name == log.Leader), labels)
+		if v.Reachable {
+			out.add(prometheus.GaugeValue, "voter_records", "Records that the voter keeps.", float64(v.Revision-v.Trimmed), labels)
+		}
+	}
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,143 @@
+package front
+
+import (
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// Past maxPendingBytes, streams and the reader wait for the client to read.
+const maxPendingBytes = 256 << 10
+
+// A reply waits for others only while lingerCalls are still open, for lingerTime, and until its call is lingerAge old.
+const (
+	lingerCalls = 2
+	lingerTime  = 1500 * time.Microsecond
+	lingerAge   = 4 * time.Millisecond
+)
+
+// output holds the frames that are yet to be written. It is guarded by the connection's lock.
+type output struct {
+	pending, written []byte
+	// changed is signalled when there may be room to send, or the connection has failed.
+	changed sync.Cond
+	wake    chan struct{}
+	// While either of these is set, whatever is appended will be sent without waking the writer.
+	readerWillFlush, flushing bool
+	failed                    bool
+	// linger wakes the writer for replies that wait for company, while lingering is set.
+	linger    *time.Timer
+	lingering bool
+	// tableResized is set until a header block has acknowledged the client's new table size.
+	tableResized bool
+}
+
+func (o *output) init(mu *sync.Mutex) {
+	o.changed.L, o.wake = mu, make(chan struct{}, 1)
+	o.linger = time.AfterFunc(time.Hour, func() { pause.Wake(o.wake) })
+	o.linger.Stop()
+}
+
+// Write lets the framer append to the output.
+func (o *output) Write(p []byte) (int, error) {
+	o.pending = append(o.pending, p...)
+	return len(p), nil
+}
+
+// header begins a frame whose payload the caller appends.
+func (o *output) header(kind http2.FrameType, flags http2.Flags, stream uint32, length int) {
+	o.pending = append(o.pending, byte(length>>16), byte(length>>8), byte(length), byte(kind), byte(flags))
+	o.pending = binary.BigEndian.AppendUint32(o.pending, stream)
+}
+
+// headers appends a header block.
+func (o *output) headers(stream uint32, block []byte, endStream bool) {
+	if o.tableResized {
+		o.tableResized, block = false, append([]byte{emptyTable}, block...)
+	}
+	kind, flags := http2.FrameHeaders, http2.Flags(0)
+	if endStream {
+		flags = http2.FlagHeadersEndStream
+	}
+	for ; len(block) > maxFrameBytes; kind, flags = http2.FrameContinuation, 0 {
+		o.header(kind, flags, stream, maxFrameBytes)
+		o.pending, block = append(o.pending, block[:maxFrameBytes]...), block[maxFrameBytes:]
+	}
+	o.header(kind, flags|http2.FlagHeadersEndHeaders, stream, len(block))
+	o.pending = append(o.pending, block...)
+}
+
+func (o *output) wakeWriter() {
+	if o.readerWillFlush || o.flushing {
+		return
+	}
+	pause.Wake(o.wake)
+}
+
+// wakeWriterSoon is wakeWriter for the reply to an inline call that was read at the given time.
+//
+// Calls that arrive together end a few at a time, as each peer answers, and a packet for each few costs
+// more than the calls did. So an early reply may wait for the others. A late one, which is what the
+// client's tail is made of, never does.
+func (c *conn) wakeWriterSoon(readAt time.Time) {
+	if c.readerWillFlush || c.flushing {
+		return
+	}
+	switch left := lingerAge - time.Since(readAt); {
+	case left <= 0 || c.inlined < lingerCalls:
+		c.wakeWriter()
+	case !c.lingering:
+		c.lingering = true
+		c.linger.Reset(min(left, lingerTime))
+	}
+}
+
+func (o *output) fail() {
+	o.failed, o.pending = true, nil
+	o.changed.Broadcast()
+}
+
+// flush writes what is pending, unless another goroutine is doing so. It releases c.mu meanwhile.
+// What gathers during the write is left to the writer, so that a reader gets back to reading.
+func (c *conn) flush() {
+	// This comes first, since a cancelled call lingers with nothing to send.
+	if c.lingering {
+		c.lingering = false
+		c.linger.Stop()
+	}
+	if c.flushing || c.failed || len(c.pending) == 0 {
+		return
+	}
+	c.flushing, c.written, c.pending = true, c.pending, c.written[:0]
+	c.mu.Unlock()
+	_, err := c.socket.Write(c.written)
+	if err != nil {
+		abort(c.socket)
+	}
+	c.mu.Lock()
+	if c.flushing = false; err != nil {
+		c.fail()
+	}
+	c.changed.Broadcast()
+	if len(c.pending) > 0 {
+		c.wakeWriter()
+	}
+}
+
+// writeLoop sends what other goroutines append while the reader is waiting.
+func (c *conn) writeLoop() {
+	for {
+		select {
+		case <-c.wake:
+		case <-c.ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		c.flush()
+		c.mu.Unlock()
+	}
+}

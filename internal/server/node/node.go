@@ -1,0 +1,198 @@
+// Package node assembles the parts of Pemba into its two kinds of process, the node and the voter.
+//
+// It is the only package that knows them all. Disk, network and clock come from the config, so
+// the same assembly runs on a real machine and inside a test.
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/cluster/status"
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/log/feed"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/query/bulk"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/server/api"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/console"
+	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Config is what a node is made from.
+type Config struct {
+	Host
+	Self placement.Member
+	// Initial lists the nodes to start with, if the cluster is new.
+	Initial []placement.Member
+	Voters  []voter.Member
+	// Listener accepts clients. The node closes it, even if it fails to start.
+	Listener net.Listener
+	Keys     *auth.Keyring
+	// MemoryBytes bounds the caches of the store and the engine together.
+	MemoryBytes int64
+	// ColumnBlocks is the store's.
+	ColumnBlocks bool
+	Thresholds   check.Thresholds
+	Version      string
+	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
+	History, LogTail, DeadAfter time.Duration
+}
+
+// Node is a running node.
+type Node struct {
+	*process
+	Feed    *feed.Client
+	Replica *replica.Replica
+	Steward *steward.Steward
+	Meter   *meter.Meter
+	Engine  *check.Engine
+	API     *api.Server
+	Status  *status.Gatherer
+	// HTTP serves everything but gRPC: the JSON API and the console.
+	HTTP http.Handler
+
+	server *front.Server
+}
+
+// Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
+func Start(c Config) (*Node, error) { return (&Node{process: newProcess()}).start(c, 0) }
+
+// start leaves clients in the listener's queue until the node can answer, or the given time has passed.
+func (n *Node) start(c Config, hold time.Duration) (*Node, error) {
+	if err := n.assemble(c); err != nil {
+		return nil, errors.Join(err, c.Listener.Close(), n.Close())
+	}
+	for end := time.Now().Add(hold); time.Now().Before(end) && !n.API.Serving() && n.ctx.Err() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	n.serve(c.Listener)
+	return n, nil
+}
+
+func (n *Node) assemble(c Config) error {
+	endpoint, err := c.listen(n.process)
+	if err != nil {
+		return err
+	}
+	n.Feed = feed.Connect(feed.Config{
+		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Logger: c.Logger,
+	})
+	n.closeAtEnd(n.Feed.Close)
+
+	n.Meter = new(meter.Meter)
+	n.Meter.Sample()
+	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
+	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
+	n.Replica, err = replica.Open(replica.Config{
+		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, ColumnBlocks: c.ColumnBlocks,
+		History: c.History, Endpoint: endpoint, Log: n.Feed, Busy: n.isBusy, Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.own(n.Replica.Close)
+
+	n.Engine = check.New(check.Config{
+		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds,
+		ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
+	})
+	n.closeAtEnd(n.Engine.Close)
+	importer := bulk.New(bulk.Config{
+		Endpoint: endpoint, Store: n.Replica.Store(), Replica: n.Replica, Feed: n.Feed,
+		Writer: write.New(n.Replica, n.Feed), Logger: c.Logger,
+	})
+	n.API = api.New(api.Config{
+		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
+		Keys: c.Keys, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
+	})
+	n.Steward = steward.New(steward.Config{
+		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
+		Cold:      n.Engine.Cold,
+		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
+	})
+	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
+	n.HTTP = console.New(console.Config{
+		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Replica: n.Replica, Engine: n.Engine,
+		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
+	})
+	n.run(n.Replica.Run)
+	n.run(n.Steward.Run)
+	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
+	n.parts.Go(func() { n.tend(c.Logger) })
+	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
+	return nil
+}
+
+// busyChecksPerSecond is the load above which compactions and copies of slots give way to checks.
+const busyChecksPerSecond = 50
+
+func (n *Node) isBusy() bool { return n.Meter.Load().ChecksPerSecond > busyChecksPerSecond }
+
+// tend does what the node does once a second, on one timer, since waking costs more than the work.
+// Freshness lapses without any event, so it polls.
+func (n *Node) tend(log *slog.Logger) {
+	for was := false; pause.For(n.ctx, time.Second); {
+		n.Meter.Sample()
+		n.Replica.Store().GiveWay(n.isBusy())
+		switch is := n.Replica.Ready(); {
+		case is && !was:
+			was = true
+			log.Info("serving", "revision", n.Replica.Head().Revision)
+		case was && !is:
+			was = false
+			if !n.Replica.Fresh() { // Other causes, such as having left, are logged where they arise.
+				log.Warn("refusing checks: cut off from the log, or too far behind it", "revision", n.Replica.Head().Revision)
+			}
+		}
+	}
+}
+
+// expiries finds the certificates that the node uses.
+func (c Config) expiries() console.Expiries {
+	found := console.Expiries{}
+	for use, holder := range map[string]any{"cluster": c.Credentials, "clients": c.Listener} {
+		if certificate, ok := holder.(interface{ Expires() time.Time }); ok {
+			found[use] = certificate.Expires
+		}
+	}
+	return found
+}
+
+func (n *Node) serve(listener net.Listener) {
+	n.server = front.New(front.Config{
+		Identify: n.API.Identify, NewBatch: func() front.Batch { return n.Engine.NewBatch() },
+		MaxMessageBytes: api.MaxMessageBytes, HTTP: n.HTTP,
+	})
+	n.API.Register(n.server)
+	n.API.RegisterInline(n.server)
+	n.run(func(context.Context) error { return n.server.Serve(listener) })
+	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
+}
+
+// Drain turns new clients away, and waits until the calls in progress are answered or ctx ends.
+func (n *Node) Drain(ctx context.Context) {
+	n.API.Drain()
+	n.server.Stop(ctx)
+}
+
+// nearestFirst returns the voters' addresses, starting with the one in the given region.
+func nearestFirst(voters []voter.Member, region string) []string {
+	var addresses []string
+	own := max(0, slices.IndexFunc(voters, func(v voter.Member) bool { return v.Region == region }))
+	for _, v := range slices.Concat(voters[own:], voters[:own]) {
+		addresses = append(addresses, v.Addr)
+	}
+	return addresses
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+const (
+	introduceMethod = "node.introduce"
+	seedTimeout     = 5 * time.Second
+	// introductionFile lets a node that joined by a seed start again when the seed has gone.
+	introductionFile   = "introduction.json"
+	introductionFormat = 1
+)
+
+// Introduction is what a new node needs to learn from any running node or voter.
+type Introduction struct {
+	Format int    `json:"format"`
+	Region string `json:"region"`
+	// Voters are the voters' addresses, nearest first.
+	Voters []string `json:"voters"`
+}
+
+func answerAsSeed(endpoint *mesh.Endpoint, region string, voters func() []string) {
+	mesh.Handle(endpoint, introduceMethod, func(context.Context, struct{}) (Introduction, error) {
+		return Introduction{Format: introductionFormat, Region: region, Voters: voters()}, nil
+	})
+}
+
+// Introduce asks the process at a seed address about its cluster. If that fails, it returns the answer that an
+// earlier call kept in the host's directory.
+func (h Host) Introduce(ctx context.Context, seed string) (Introduction, error) {
+	endpoint, err := mesh.Listen(h.Network, "", h.Credentials)
+	if err != nil {
+		return Introduction{}, err
+	}
+	defer endpoint.Close()
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	introduction, err := mesh.Call[struct{}, Introduction](ctx, endpoint, seed, introduceMethod, struct{}{})
+	if err == nil {
+		return introduction, h.keep(introduction)
+	}
+	introduction, keptErr := h.kept()
+	if keptErr != nil {
+		return introduction, fmt.Errorf("the seed %s did not answer; it must be the address at which other processes reach "+
+			"a running node or voter, not a port for clients: %w", seed, err)
+	}
+	h.Logger.Warn("the seed did not answer, so the voters are taken from an earlier start", "seed", seed, "error", err)
+	return introduction, nil
+}
+
+func (h Host) keep(introduction Introduction) error {
+	if err := h.FS.MkdirAll(h.Dir, 0o700); err != nil {
+		return err
+	}
+	path := h.FS.PathJoin(h.Dir, introductionFile)
+	file, err := h.FS.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(file).Encode(introduction), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return h.FS.Rename(path+".new", path)
+}
+
+func (h Host) kept() (introduction Introduction, _ error) {
+	file, err := h.FS.Open(h.FS.PathJoin(h.Dir, introductionFile))
+	if err != nil {
+		return introduction, err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(file).Decode(&introduction); err != nil {
+		return introduction, err
+	}
+	if introduction.Format != introductionFormat || len(introduction.Voters) == 0 {
+		return introduction, fmt.Errorf("%s has format %d, not %d", introductionFile, introduction.Format, introductionFormat)
+	}
+	return introduction, nil
+}

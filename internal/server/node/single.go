@@ -1,0 +1,36 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// singleStart is how long a single node keeps its first clients waiting, since they have no other node to try.
+const singleStart = 3 * time.Second
+
+// StartSingle starts a whole cluster of one voter and one node in this process. They meet on a network
+// in memory, so only the listener takes a port. It sets the config's members and network itself.
+func StartSingle(c Config) (*Node, error) {
+	const region = "local"
+	network, dir := mesh.NewMemory(), c.Dir
+	host := func(name string) Host {
+		return Host{FS: c.FS, Dir: c.FS.PathJoin(dir, name), Network: network.Host(name), Bind: name, Logger: c.Logger}
+	}
+	c.Voters = []voter.Member{{Name: "log", Region: region, Addr: "log"}}
+	v, err := StartVoter(VoterConfig{Host: host("log"), Name: "log", Voters: c.Voters})
+	if err != nil {
+		return nil, errors.Join(err, c.Listener.Close())
+	}
+	c.Host = host("node")
+	c.Self = placement.Member{Name: "node", Region: region, Addr: "node", API: c.Listener.Addr().String()}
+	c.Initial = []placement.Member{c.Self}
+
+	n := &Node{process: newProcess()}
+	n.own(v.Close)
+	n.failWith(v.Done(), v.Err)
+	return n.start(c, singleStart)
+}

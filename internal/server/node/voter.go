@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/log/feed"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// Host is the disk, network and log that a process runs on.
+type Host struct {
+	FS  vfs.FS
+	Dir string
+	// Network and Credentials reach the other processes, which in turn reach this one at Bind.
+	Network     mesh.Network
+	Credentials mesh.Credentials
+	Bind        string
+	Logger      *slog.Logger
+}
+
+// listen joins the mesh for as long as the process lives.
+func (h Host) listen(p *process) (*mesh.Endpoint, error) {
+	endpoint, err := mesh.Listen(h.Network, h.Bind, h.Credentials)
+	if err != nil {
+		return nil, fmt.Errorf("listen for the other processes: %w", err)
+	}
+	p.closeAtEnd(endpoint.Close)
+	return endpoint, nil
+}
+
+// VoterConfig is what a voter is made from.
+type VoterConfig struct {
+	Host
+	Name   string
+	Voters []voter.Member
+	// Clock is the wall clock. Nil means the machine's.
+	Clock func() time.Time
+}
+
+// Voter is a running member of the log, and its service to nodes.
+type Voter struct {
+	*process
+	Log *voter.Voter
+}
+
+// StartVoter starts a voter. It does not wait for the others.
+func StartVoter(c VoterConfig) (*Voter, error) {
+	v := &Voter{process: newProcess()}
+	if err := v.assemble(c); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+// Drain hands the lead to another voter, so that stopping this one pauses no write for an election.
+func (v *Voter) Drain(ctx context.Context) { v.Log.Resign(ctx) }
+
+func (v *Voter) assemble(c VoterConfig) error {
+	endpoint, err := c.listen(v.process)
+	if err != nil {
+		return err
+	}
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
+	v.Log, err = voter.Open(voter.Config{
+		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	v.closeAtEnd(v.Log.Close)
+	v.closeAtEnd(feed.Serve(endpoint, v.Log, placement.Count).Close)
+	v.failWith(v.Log.Done(), v.Log.Err)
+	region := v.Log.Status().Region
+	answerAsSeed(endpoint, region, func() []string {
+		var members []voter.Member
+		for _, peer := range v.Log.Status().Peers {
+			members = append(members, peer.Member)
+		}
+		return nearestFirst(members, region)
+	})
+	return nil
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// firstHedge is how long a read waits for one round before it also starts the next. Each later wait is
+	// hedgeGrowth times longer, so that a scan that is merely long does not start on every copy.
+	firstHedge  = 150 * time.Millisecond
+	hedgeGrowth = 4
+	// suspicion is how long a member that others had to answer for is asked only as a last resort.
+	suspicion = 2 * time.Second
+)
+
+// part is one member's answer about some slots.
+type part[T any] struct {
+	member *placement.Member // nil for this node
+	slots  ident.SlotSet
+	round  int
+	value  T
+	err    error
+}
+
+// gather reads slots from whoever holds them, in rounds: first from this node's disk and its cell, then from
+// each further cell in turn. A round asks for what is still missing, and starts when the one before has ended
+// or is late. Each slot is in exactly one of the parts returned, though a value may cover further slots.
+// The member passed to ask is nil for this node.
+func gather[T any](ctx context.Context, r *Replica, at tuple.Revision, missing ident.SlotSet,
+	ask func(context.Context, *placement.Member, ident.SlotSet) (T, error),
+) ([]part[T], error) {
+	if routes := r.Routes(); missing.Minus(routes.served).Empty() && r.DiskRevision() >= at {
+		if value, err := ask(ctx, nil, missing); err == nil {
+			return []part[T]{{slots: missing, value: value}}, nil
+		}
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var (
+		plan       = rounds{routes: r.Routes(), suspects: &r.suspects}
+		answers    = make(chan *part[T])
+		unanswered = map[*part[T]]bool{}
+		parts      []part[T]
+		firstErr   error
+		late       <-chan time.Time
+	)
+	for round, awaited, hedge := 0, 0, firstHedge; !missing.Empty(); {
+		if awaited == 0 {
+			round++
+			for member, slots := range plan.next(missing) {
+				p := &part[T]{member: member, slots: *slots, round: round}
+				unanswered[p] = true
+				awaited++
+				running.Go(func() {
+					p.value, p.err = ask(ctx, member, *slots)
+					select {
+					case answers <- p:
+					case <-ctx.Done():
+					}
+				})
+			}
+			if len(unanswered) == 0 {
+				return nil, cmp.Or[error](firstErr, fault.Unavailable("no node holds %d of the slots that this read needs", missing.Len()))
+			}
+			late = time.After(hedge)
+		}
+		select {
+		case p := <-answers:
+			delete(unanswered, p)
+			if p.round == round {
+				awaited--
+			}
+			firstErr = cmp.Or(firstErr, p.err)
+			if p.slots = p.slots.Intersect(missing); p.err == nil && !p.slots.Empty() {
+				parts, missing = append(parts, *p), missing.Minus(p.slots)
+			}
+		case <-late:
+			awaited, hedge = 0, min(hedge*hedgeGrowth, time.Minute)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	for p := range unanswered {
+		if p.member != nil && p.round < parts[len(parts)-1].round {
+			r.suspects.add(p.member.Name)
+		}
+	}
+	return parts, nil
+}
+
+// rounds chooses whom each round of one read asks.
+type rounds struct {
+	routes   *Routes
+	suspects *suspects
+	tried    int // tables
+	deferred map[*placement.Member]*ident.SlotSet
+}
+
+// next returns whom to ask about which of the missing slots, or nothing once everyone has been asked.
+func (r *rounds) next(missing ident.SlotSet) map[*placement.Member]*ident.SlotSet {
+	for tables := r.routes.tables(); r.tried < len(tables); {
+		var local ident.SlotSet
+		if r.tried == 0 {
+			local = missing.Intersect(r.routes.served)
+		}
+		shares := tables[r.tried].Split(missing.Minus(local))
+		r.tried++
+		delete(shares, r.routes.Self)
+		for member, slots := range shares {
+			if r.suspects.has(member.Name) {
+				if r.deferred == nil {
+					r.deferred = map[*placement.Member]*ident.SlotSet{}
+				}
+				r.deferred[member] = slots
+				delete(shares, member)
+			}
+		}
+		if !local.Empty() {
+			shares[nil] = &local
+		}
+		if len(shares) > 0 {
+			return shares
+		}
+	}
+	shares := r.deferred
+	r.deferred = nil
+	return shares
+}
+
+// suspects remembers which members have lately left a read waiting.
+type suspects struct {
+	mu    sync.Mutex // guards until
+	until map[string]time.Time
+}
+
+func (s *suspects) has(name string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().Before(s.until[name])
+}
+
+func (s *suspects) add(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.until == nil {
+		s.until = map[string]time.Time{}
+	}
+	s.until[name] = time.Now().Add(suspicion)
+}

@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+const getMethod = "replica.get"
+
+// Found is the state of one relationship.
+type Found struct {
+	Exists  bool          `cbor:"1,keyasint,omitempty"`
+	Payload tuple.Payload `cbor:"2,keyasint,omitzero"`
+}
+
+// Get returns the state of each relationship, wherever it is held. An expired one does not exist.
+func (r *Replica) Get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key) ([]Found, error) {
+	if _, err := r.Await(ctx, snapshot.Revision); err != nil {
+		return nil, err
+	}
+	var needed ident.SlotSet
+	slotOf := make([]ident.Slot, len(keys))
+	for i, key := range keys {
+		slotOf[i] = r.Cluster().Of(key.Resource).Slot()
+		needed.Add(slotOf[i])
+	}
+	found := make([]Found, len(keys))
+	type answer struct {
+		indexes []int
+		found   []Found
+	}
+	parts, err := gather(ctx, r, snapshot.Revision, needed, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (a answer, err error) {
+		request := getRequest{At: snapshot.Revision, Now: snapshot.Time, Slots: slots}
+		for i, key := range keys {
+			if slots.Has(slotOf[i]) {
+				a.indexes, request.Keys = append(a.indexes, i), tuple.AppendKey(request.Keys, key)
+			}
+		}
+		if m == nil {
+			a.found, err = r.getLocal(ctx, request)
+		} else {
+			a.found, err = mesh.Call[getRequest, []Found](ctx, r.config.Endpoint, m.Addr, getMethod, request)
+		}
+		if err == nil && len(a.found) != len(a.indexes) {
+			err = fmt.Errorf("asked about %d relationships, and was told of %d", len(a.indexes), len(a.found))
+		}
+		return a, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		for j, i := range part.value.indexes {
+			found[i] = part.value.found[j]
+		}
+	}
+	return found, nil
+}
+
+type getRequest struct {
+	At    tuple.Revision
+	Now   tuple.Time
+	Slots ident.SlotSet // those of the keys' resources
+	Keys  []byte
+}
+
+func (r *Replica) getLocal(ctx context.Context, request getRequest) ([]Found, error) {
+	var all []Found
+	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
+		decoder := tuple.NewDecoder(string(request.Keys))
+		for decoder.Len() > 0 && ctx.Err() == nil {
+			key := decoder.Key()
+			payload, exists, err := r.Lookup(key.Resource.Type, r.Cluster().Of(key.Resource), key.Relation, key.Subject, request.At)
+			if err != nil {
+				return err
+			}
+			var found Found
+			if exists && !payload.ExpiredAt(request.Now) {
+				found = Found{Exists: true, Payload: payload}
+			}
+			all = append(all, found)
+		}
+		return cmp.Or(ctx.Err(), decoder.Finish())
+	})
+	return all, err
+}

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// A new cluster's nodes take turns to propose its placement, so that usually only one does.
+const (
+	proposalTurn = 50 * time.Millisecond
+	lastTurn     = 40
+)
+
+// proposeInitial gives a new log its first placement. Any node may: the log commits only one.
+func (r *Replica) proposeInitial(ctx context.Context) error {
+	if len(r.config.Initial) == 0 || r.store.Checkpoint().PlacementRevision != 0 {
+		return nil
+	}
+	initial, err := placement.New(r.config.Initial)
+	if err != nil {
+		return err
+	}
+	turn := min(max(0, slices.Index(initial.Members(), initial.Member(r.config.Self.Name))), lastTurn)
+	for delay := time.Duration(turn) * proposalTurn; ; delay = retryPause {
+		checkpoint, err := persist(ctx, r.log.Checkpoint)
+		if err != nil || checkpoint.PlacementRevision != 0 {
+			return err
+		}
+		if !pause.For(ctx, delay) || r.Routes().Placement != nil {
+			return ctx.Err()
+		}
+		if _, err := r.ProposePlacement(ctx, initial, checkpoint.Revision); err != nil {
+			r.logger.Debug("the first placement was not accepted", "error", err)
+		}
+	}
+}
+
+// ProposePlacement commits a placement, unless the log has had another since the given revision.
+func (r *Replica) ProposePlacement(ctx context.Context, p *placement.Placement, readAt tuple.Revision) (tuple.Revision, error) {
+	encoded, err := p.Encode()
+	if err != nil {
+		return 0, err
+	}
+	proposal := change.Proposal{ReadAt: readAt, Body: change.Body{Kind: change.Placement, Data: encoded}}
+	_, _ = rand.Read(proposal.ID[:]) // It never fails.
+	return r.log.Propose(ctx, proposal)
+}

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	// lingering is how long a node goes on serving slots that have moved, for nodes that have not yet heard.
+	lingering = 15 * time.Second
+	// A transfer is of no use until it is whole, and a fill is planned again only between transfers. So each
+	// carries as many slots as should take transferTime, judging by the one before. Each also forces a
+	// flush, so shorter ones would pile up layers of tables until compactions stopped giving way to checks.
+	transferTime             = 15 * time.Second
+	firstBatch, largestBatch = 4, 256
+	// maintenancePause is the longest that a node with nothing to do goes without looking again.
+	maintenancePause = 5 * time.Second
+)
+
+// maintain makes the slots on disk match the placement, and collects garbage when they do. It is the only
+// loop that copies or removes rows, so those never overlap.
+func (r *Replica) maintain(ctx context.Context) error {
+	var placed *placement.Placement
+	var placedAt time.Time
+	for delay := time.Duration(0); ; {
+		routes := r.Routes()
+		// While the node replays the log, its placement is one of the past.
+		if !r.Fresh() || !r.log.Fresh(r.DiskRevision()) || routes != r.Routes() {
+			if !pause.For(ctx, retryPause/4) {
+				return ctx.Err()
+			}
+			continue
+		}
+		if routes.Placement != placed {
+			placed, placedAt = routes.Placement, time.Now()
+		}
+		if err := r.reconcile(ctx, routes, time.Since(placedAt) >= lingering); err != nil && ctx.Err() == nil {
+			r.logger.Warn("this node's slots do not yet match the placement", "error", err)
+			delay = min(max(2*delay, retryPause), maintenancePause)
+		} else {
+			delay = 0
+		}
+		idle, cancel := context.WithTimeout(ctx, cmp.Or(delay, maintenancePause))
+		_, _ = r.AwaitRoutes(idle, routes) // Whether they changed or not, look again.
+		cancel()
+		if !pause.For(ctx, min(delay, retryPause)) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus bool) error {
+	if routes.Placement.Member(routes.Self.Name) != nil {
+		if err := r.disk.enrol(ctx); err != nil {
+			return err
+		}
+	}
+	wanted := routes.Placement.Slots(routes.Self.Name)
+	var surplus ident.SlotSet
+	if dropSurplus {
+		surplus = routes.served.Minus(wanted)
+	}
+	if err := r.disk.tidy(ctx, surplus); err != nil {
+		return err
+	}
+	timelineErr := r.fillTimeline(ctx, routes)
+	if missing := wanted.Minus(routes.served); !missing.Empty() {
+		return r.fill(ctx, routes, missing)
+	}
+	return errors.Join(timelineErr, r.collect(ctx, routes))
+}
+
+// fill copies slots from the nearest nodes that serve them. It returns early if the placement changes.
+//
+// The store's writes are blind, so the two halves of a slot can arrive in either order: from startFill on,
+// the slot gets every new record from the log, while a peer that has reached that revision sends the rest.
+func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSet) error {
+	started, total := time.Now(), missing.Len()
+	r.logger.Info("copying slots", "slots", total)
+	f := &filling{Replica: r, routes: routes, missing: missing, tried: map[*placement.Member]ident.SlotSet{}}
+	for _, tables := range routes.copyTables() {
+		for {
+			sources := chooseSources(tables, f.missing, f.mayAsk)
+			if len(sources) == 0 {
+				break
+			}
+			if f.copyFrom(ctx, sources); f.missing.Empty() {
+				r.logger.Info("copied slots", "slots", total, "took", time.Since(started).Round(time.Millisecond))
+				return nil
+			}
+			if ctx.Err() != nil || r.Routes().Placement != routes.Placement {
+				return nil
+			}
+		}
+	}
+	return errors.Join(fmt.Errorf("no node could send %d of its slots", f.missing.Len()), f.firstErr)
+}
+
+// filling is the state of one call of fill.
+type filling struct {
+	*Replica
+	routes *Routes
+
+	mu       sync.Mutex // guards the fields below while copyFrom runs
+	missing  ident.SlotSet
+	tried    map[*placement.Member]ident.SlotSet
+	firstErr error
+}
+
+func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
+	tried := f.tried[peer]
+	return peer != f.routes.Self && !tried.Has(slot)
+}
+
+// copyFrom copies from several machines at once, and from one node at a time on each.
+func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
+	gentle := gentleRate(min(len(sources), maxSources), nodesOnMachine(f.routes))
+	var machines errgroup.Group
+	machines.SetLimit(maxSources)
+	for _, onMachine := range sources {
+		machines.Go(func() error {
+			for _, s := range onMachine {
+				f.copyShare(ctx, s, gentle)
+			}
+			return nil
+		})
+	}
+	_ = machines.Wait() // Failures are in firstErr.
+}
+
+func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
+	slots := slices.Collect(s.slots.All())
+	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
+		f.awaitCompactions(ctx)
+		batch, started := slots[:min(size, len(slots))], time.Now()
+		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
+		for _, slot := range batch {
+			request.Slots.Add(slot)
+		}
+		copied, err := f.fillFrom(ctx, s.peer, request)
+		f.mu.Lock()
+		if err == nil {
+			f.missing, f.tried[s.peer] = f.missing.Minus(copied), f.tried[s.peer].Union(request.Slots)
+		} else {
+			f.firstErr, f.tried[s.peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", s.peer.Name, err)), ident.AllSlots()
+		}
+		f.mu.Unlock()
+		if err != nil {
+			return
+		}
+		slots = slots[len(batch):]
+		size = int(min(1+time.Duration(len(batch))*transferTime/(1+time.Since(started)), largestBatch))
+	}
+}
+
+// awaitCompactions lets a busy node merge what it has copied at a gentle pace, but never stops the fill for long.
+func (r *Replica) awaitCompactions(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, transferTime)
+	defer cancel()
+	for r.config.Busy() && r.store.Backlogged() && pause.For(ctx, retryPause) {
+	}
+}
+
+// fillFrom copies as many of the slots as the peer serves, and returns those.
+func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request exportRequest) (offered ident.SlotSet, _ error) {
+	err := r.fetch(ctx, peer, request, func(offer exportOffer, start startTransfer) error {
+		if offered = offer.Slots.Intersect(request.Slots); offered.Empty() {
+			return nil
+		}
+		if err := r.disk.startFill(ctx, offered); err != nil {
+			return err
+		}
+		ingest := func(recv receiver) (store.Span, error) { return r.store.Ingest(ctx, offered, recv) }
+		if err := start(ingest); err != nil {
+			return errors.Join(err, r.disk.remove(ctx, offered))
+		}
+		return r.disk.finishFill(ctx, offered)
+	})
+	return offered, err
+}
+
+// fillTimeline copies the times and schemas of the revisions from before this disk started, if it lacks them.
+func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
+	if r.hasTimeline() {
+		return nil
+	}
+	err := errors.New("there is no other node")
+	for _, table := range slices.Concat(routes.copyTables()...) {
+		peer := table.Owner(ident.Slot(rand.IntN(ident.Slots)))
+		if peer == routes.Self {
+			continue
+		}
+		err = r.fetch(ctx, peer, exportRequest{Timeline: true}, func(offer exportOffer, start startTransfer) error {
+			if !offer.Timeline {
+				return fmt.Errorf("%s lacks it too", peer.Name)
+			}
+			return start(func(recv receiver) (store.Span, error) { return r.store.IngestTimeline(ctx, recv) })
+		})
+		if err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("copy the history of past snapshots: %w", err)
+}
+
+func (r *Replica) hasTimeline() bool {
+	_, err := r.store.TimeAt(max(1, r.store.Oldest()))
+	return err == nil
+}

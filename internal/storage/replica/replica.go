@@ -1,0 +1,159 @@
+// Package replica keeps one node's copy of the graph: it follows the log, stores the node's slots, copies
+// those that it lacks from other nodes, and reads across the cell.
+//
+// Four loops do the work, each in its own file. follow.go takes records from the log, shows them to
+// observers and publishes the head. disk.go writes them to the store from a bounded queue, so that a slow
+// disk does not delay the head. refill.go makes the slots on disk match the placement, and history.go
+// gives up old snapshots.
+//
+// Invariant: a read of a slot at revision r succeeds only if the slot was served from before the read began
+// until after it ended, and oldest <= r <= disk revision <= head. Otherwise it fails; it never sees less.
+package replica
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// retryPause separates attempts at something that failed for a reason that may pass.
+const retryPause = 200 * time.Millisecond
+
+// Log is a node's view of the log, as feed.Client provides it.
+type Log interface {
+	Checkpoint(ctx context.Context) (change.Checkpoint, error)
+	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
+	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
+	Probe(ctx context.Context) (tuple.Revision, error)
+	Fresh(applied tuple.Revision) bool
+	SetRelays(self string, region map[string]string)
+}
+
+// Config is what a replica is made from.
+type Config struct {
+	Self placement.Member
+	// Initial is proposed as the placement if the log has none yet.
+	Initial []placement.Member
+	FS      vfs.FS
+	Dir     string
+	// MemoryBytes and ColumnBlocks are the store's.
+	MemoryBytes  int64
+	ColumnBlocks bool
+	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.
+	History  time.Duration
+	Endpoint *mesh.Endpoint
+	Log      Log
+	// Busy reports whether the node is answering checks, which copying must not disturb. Nil means never.
+	Busy   func() bool
+	Logger *slog.Logger
+}
+
+// Replica is one node's copy.
+type Replica struct {
+	config Config
+	log    Log
+	logger *slog.Logger
+	store  *store.Store
+
+	// cluster is set, and head leaves revision 0, once the log has vouched for the disk and has a placement.
+	cluster atomic.Pointer[ident.Cluster]
+	head    atomic.Pointer[Snapshot]
+	newHead signal
+	router  router
+
+	observers    observers
+	schemas      schemaCache
+	disk         *disk
+	history      history
+	suspects     suspects
+	exportLimits exportLimits
+}
+
+// Open opens the node's disk and starts to answer other nodes. Nothing can be read until Run has reached the log.
+func Open(config Config) (*Replica, error) {
+	config.History = cmp.Or(config.History, DefaultHistory)
+	if config.Busy == nil {
+		config.Busy = func() bool { return false }
+	}
+	r := &Replica{
+		config:       config,
+		log:          config.Log,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		exportLimits: newExportLimits(),
+	}
+	r.head.Store(&Snapshot{})
+	r.router.current.Store(newRoutes(config.Self, nil, 0))
+	var err error
+	if r.store, err = r.openStore(); err != nil {
+		return nil, err
+	}
+	if r.disk, err = newDisk(r.store, &r.router, r.logger); err != nil {
+		return nil, cmp.Or(err, r.store.Close())
+	}
+	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
+	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
+	config.Endpoint.HandleStream(exportService, r.export)
+	return r, nil
+}
+
+// Run keeps the copy current until the context ends, and then returns nil. Any other result is a reason for
+// the node to stop, such as a failed disk.
+func (r *Replica) Run(ctx context.Context) error {
+	group, running := errgroup.WithContext(ctx)
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.maintain, r.proposeInitial} {
+		group.Go(func() error { return loop(running) })
+	}
+	err := group.Wait()
+	if failure := r.store.Err(); failure != nil {
+		return r.diskFailed(failure)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// Close releases the disk. Run must have returned, and a failure that it reported is not reported again.
+func (r *Replica) Close() error {
+	failed := r.store.Err() != nil
+	if err := r.store.Close(); !failed {
+		return err
+	}
+	return nil
+}
+
+// Store returns the node's disk, for staging imports.
+func (r *Replica) Store() *store.Store { return r.store }
+
+// Cluster returns the cluster's identity. It is nil until the head has left revision 0.
+func (r *Replica) Cluster() *ident.Cluster { return r.cluster.Load() }
+
+// Routes returns the current routes. The pointer changes whenever the placement or the served slots do.
+func (r *Replica) Routes() *Routes { return r.router.current.Load() }
+
+// AwaitRoutes returns the routes once they differ from the given ones.
+func (r *Replica) AwaitRoutes(ctx context.Context, known *Routes) (*Routes, error) {
+	err := r.router.changed.until(ctx, func() bool { return r.Routes() != known })
+	return r.Routes(), err
+}
+
+// Ready reports whether clients should use the node: it is a fresh member, and has every slot or others to ask.
+func (r *Replica) Ready() bool {
+	if !r.Fresh() || r.store.Err() != nil {
+		return false
+	}
+	routes := r.Routes()
+	return routes.Placement.Member(routes.Self.Name) != nil && (len(routes.Placement.Members()) > 1 || routes.served == ident.AllSlots())
+}

@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	scanMethod = "replica.scan"
+	// maxPageBytes ends one node's page early, so that large contexts cannot outgrow a frame.
+	maxPageBytes = 4 << 20
+	// growAfterRows is the count at which a page looks likely to fill, and gets all its room at once.
+	growAfterRows = 32
+)
+
+// Cursor is a place in the scan of one filter, valid on any node. The empty cursor is the start or, as a result, the end.
+type Cursor string
+
+// CursorAfter returns the cursor that resumes a scan of the filter just after one of its results.
+func (r *Replica) CursorAfter(filter tuple.Filter, key tuple.Key) Cursor {
+	return Cursor(store.ScanPosition(r.Cluster(), filter, key))
+}
+
+// Holds reports whether a scan of the filter would read this node's disk alone.
+func (r *Replica) Holds(filter tuple.Filter) bool {
+	slot, single := store.ScanSlot(r.Cluster(), filter)
+	return single && r.Routes().Serves(slot)
+}
+
+// Scan returns the first limit unexpired relationships after the cursor that match the filter, wherever they
+// are held. If it returns fewer, the scan is complete. Every node gives the same order.
+//
+// Each holder is first asked for a little more than its even share of the page. The pages are merged in
+// order of position, and only a holder whose page runs out is asked for more, twice as much each time.
+func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Filter, after Cursor, limit int) ([]tuple.Tuple, Cursor, error) {
+	if _, err := r.Await(ctx, snapshot.Revision); err != nil {
+		return nil, "", err
+	}
+	request := scanRequest{At: snapshot.Revision, Now: snapshot.Time, Filter: filter, After: []byte(after), Limit: max(limit, 1)}
+	if slot, single := store.ScanSlot(r.Cluster(), filter); single {
+		request.Slots.Add(slot)
+	} else {
+		request.Slots = ident.AllSlots()
+		if tables := r.Routes().tables(); len(tables) > 0 {
+			request.Limit = min(request.Limit, request.Limit/len(tables[0].Members())*3/2+8)
+		}
+	}
+	sources, err := r.openSources(ctx, request)
+	inHand := 0
+	for _, s := range sources {
+		inHand += len(s.rows)
+	}
+	tuples := make([]tuple.Tuple, 0, min(inHand, limit))
+	for last := request.After; err == nil && len(sources) > 0; {
+		if len(tuples) >= limit {
+			return tuples, Cursor(last), nil
+		}
+		// The least position is known only when every source has a row in hand.
+		i := slices.IndexFunc(sources, func(s *source) bool { return len(s.rows) == 0 })
+		if i >= 0 {
+			next := sources[i].next
+			next.Limit = min(2*next.Limit, limit-len(tuples))
+			var more []*source
+			more, err = r.openSources(ctx, *next)
+			sources = slices.Replace(sources, i, i+1, more...)
+			continue
+		}
+		least := slices.MinFunc(sources, func(a, b *source) int { return bytes.Compare(a.rows[0].position, b.rows[0].position) })
+		// After a failover two sources may hold the same row.
+		if row := &least.rows[0]; bytes.Compare(row.position, last) > 0 {
+			tuples, last = append(tuples, row.tuple), row.position
+		}
+		if least.rows = least.rows[1:]; least.exhausted() {
+			sources = slices.DeleteFunc(sources, (*source).exhausted)
+		}
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	return tuples, "", nil
+}
+
+// source is what a scan has in hand from some slots, and how to ask for what follows, if anything may.
+type source struct {
+	rows []row
+	next *scanRequest
+}
+
+type row struct {
+	position store.Position
+	tuple    tuple.Tuple
+}
+
+func (s *source) exhausted() bool { return len(s.rows) == 0 && s.next == nil }
+
+func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*source, error) {
+	parts, err := gather(ctx, r, request.At, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (scanPage, error) {
+		request := request
+		request.Slots = slots
+		if m == nil {
+			return r.scanLocal(ctx, request)
+		}
+		return mesh.Call[scanRequest, scanPage](ctx, r.config.Endpoint, m.Addr, scanMethod, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var sources []*source
+	for _, part := range parts {
+		s := &source{}
+		if s.rows, err = part.value.rows(); err != nil {
+			return nil, err
+		}
+		if part.value.More {
+			s.next = new(request)
+			s.next.Slots, s.next.After = part.slots, s.rows[len(s.rows)-1].position
+		}
+		if !s.exhausted() {
+			sources = append(sources, s)
+		}
+	}
+	return sources, nil
+}
+
+type scanRequest struct {
+	At     tuple.Revision
+	Now    tuple.Time
+	Filter tuple.Filter
+	Slots  ident.SlotSet
+	After  store.Position
+	Limit  int
+}
+
+type scanPage struct {
+	Rows  []byte // each a position and a tuple
+	Count int
+	More  bool // never set on an empty page
+	// local takes the place of Rows in a page from this node's own disk.
+	local []row
+}
+
+func (p *scanPage) rows() ([]row, error) {
+	rows := slices.Grow(p.local, p.Count)
+	decoder := tuple.NewDecoder(string(p.Rows))
+	for decoder.Len() > 0 {
+		rows = append(rows, row{position: store.Position(decoder.Text()), tuple: decoder.Tuple()})
+	}
+	return rows, decoder.Finish()
+}
+
+func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage, error) {
+	page, err := r.scanLocal(ctx, request)
+	for _, row := range page.local {
+		page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, row.position), row.tuple)
+	}
+	return scanPage{Rows: page.Rows, Count: len(page.local), More: page.More}, err
+}
+
+func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage, error) {
+	var page scanPage
+	var positions []byte
+	sizeBytes := 0
+	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
+		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position store.Position, t tuple.Tuple) bool {
+			if t.ExpiredAt(request.Now) {
+				return true
+			}
+			if len(page.local) == growAfterRows {
+				rest := min(request.Limit, maxPageBytes*growAfterRows/sizeBytes)
+				page.local, positions = slices.Grow(page.local, rest), make([]byte, 0, rest*len(position))
+			}
+			positions = append(positions, position...)
+			page.local = append(page.local, row{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
+			sizeBytes += len(position) + t.SizeBytes() + len(t.Context)
+			page.More = len(page.local) >= request.Limit || sizeBytes >= maxPageBytes
+			return !page.More
+		})
+	})
+	return page, err
+}

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// maxWait bounds a wait for a revision, whatever the caller's deadline.
+const maxWait = 5 * time.Second
+
+// Snapshot is what the log had established by one revision. It is immutable.
+type Snapshot struct {
+	Revision tuple.Revision
+	Time     tuple.Time
+	// Schema is nil before the first one is written.
+	Schema         *schema.Schema
+	SchemaRevision tuple.Revision
+}
+
+// Head returns the newest snapshot that this node has applied: revision 0 until it has reached the log.
+func (r *Replica) Head() *Snapshot { return r.head.Load() }
+
+// Fresh reports whether a Head taken after this call is proved recent enough to answer from.
+func (r *Replica) Fresh() bool {
+	revision := r.Head().Revision
+	return revision != 0 && r.log.Fresh(revision)
+}
+
+// Await returns the head once it has reached the revision. It gives up after a few seconds.
+func (r *Replica) Await(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {
+	err := reach(ctx, &r.newHead, "this node", func() tuple.Revision { return r.Head().Revision }, max(revision, 1))
+	if err != nil {
+		return nil, err
+	}
+	return r.Head(), nil
+}
+
+// DiskRevision returns the revision that this node's disk has reached.
+func (r *Replica) DiskRevision() tuple.Revision { return r.store.Applied() }
+
+// AwaitDisk waits until both the head and the disk have reached the revision. It gives up after a few seconds.
+func (r *Replica) AwaitDisk(ctx context.Context, revision tuple.Revision) error {
+	if _, err := r.Await(ctx, revision); err != nil {
+		return err
+	}
+	r.disk.hurry(revision)
+	return reach(ctx, &r.disk.advanced, "this node's disk", r.DiskRevision, revision)
+}
+
+func reach(ctx context.Context, changed *signal, who string, current func() tuple.Revision, want tuple.Revision) error {
+	if current() >= want {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	err := changed.until(limited, func() bool { return current() >= want })
+	if err != nil && ctx.Err() == nil {
+		return fault.Unavailable("%s has not reached revision %d: it is at %d", who, want, current())
+	}
+	return err
+}
+
+// Sync returns a snapshot that holds every write acknowledged before the call.
+func (r *Replica) Sync(ctx context.Context) (*Snapshot, error) {
+	committed, err := r.log.Probe(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.Await(ctx, committed)
+}
+
+// At returns the snapshot at exactly the revision, or OUT_OF_RANGE if it is no longer kept.
+func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {
+	head, err := r.Await(ctx, revision)
+	if err != nil || head.Revision == revision {
+		return head, err
+	}
+	if err := r.AwaitDisk(ctx, revision); err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision}
+	snapshot.Time, err = r.store.TimeAt(revision)
+	if err == nil && revision < head.SchemaRevision {
+		var text string
+		if snapshot.SchemaRevision, text, err = r.store.SchemaAt(revision); err == nil {
+			snapshot.Schema, err = r.schemas.compile(snapshot.SchemaRevision, text)
+		}
+	}
+	switch {
+	case revision < max(1, r.store.Oldest(), r.history.horizon()):
+		return nil, errTooOld(revision)
+	case errors.Is(err, store.ErrCompacted):
+		return nil, fault.Unavailable("this node is still copying the history that revision %d is part of", revision)
+	case err != nil:
+		return nil, err
+	case snapshot.Time < before(head.Time, r.config.History):
+		return nil, errTooOld(revision)
+	}
+	return snapshot, nil
+}
+
+func errTooOld(revision tuple.Revision) error {
+	return fault.New(codes.OutOfRange, "", "the snapshot at revision %d is older than the history that is kept; "+
+		"use at_least_as_fresh, which accepts a token of any age", revision)
+}
+
+func before(t tuple.Time, d time.Duration) tuple.Time { return t - tuple.Time(d.Microseconds()) }
+
+// schemaCache keeps the last few schemas used, so that one revision's schema is usually one pointer.
+type schemaCache struct {
+	mu     sync.Mutex // guards recent
+	recent []cachedSchema
+}
+
+type cachedSchema struct {
+	revision tuple.Revision
+	schema   *schema.Schema
+}
+
+const cachedSchemas = 8
+
+// compile returns the schema that the revision set, or nil for revision 0.
+func (c *schemaCache) compile(revision tuple.Revision, text string) (*schema.Schema, error) {
+	if revision == 0 {
+		return nil, nil
+	}
+	c.mu.Lock()
+	i := slices.IndexFunc(c.recent, func(s cachedSchema) bool { return s.revision == revision })
+	if i >= 0 {
+		defer c.mu.Unlock()
+		return c.recent[i].schema, nil
+	}
+	c.mu.Unlock()
+
+	compiled, err := schema.Compile(text)
+	if err != nil {
+		return nil, fmt.Errorf("this version of pemba cannot compile the schema of revision %d, so upgrade it: %w", revision, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recent = append(c.recent[max(0, len(c.recent)+1-cachedSchemas):], cachedSchema{revision, compiled})
+	return compiled, nil
+}

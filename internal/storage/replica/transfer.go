@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// A transfer is one stream. The receiver sends an exportRequest, and the sender an exportOffer of as much
+// as it has. The receiver then names the revision that the copy must reach, and the store's frames follow.
+const exportService = "replica.export"
+
+const (
+	// connectTimeout is how long a receiver waits to learn whether a peer is there.
+	connectTimeout = 2 * time.Second
+	// stallTimeout ends a transfer from a peer that is alive but sends nothing, as with a hung disk.
+	stallTimeout = time.Minute
+)
+
+type exportRequest struct {
+	Slots    ident.SlotSet
+	Timeline bool
+	// GentleRate is the bytes a second to keep to while either end is busy. Busy says that the receiver is.
+	GentleRate int
+	Busy       bool
+}
+
+type exportOffer struct {
+	Slots    ident.SlotSet
+	Timeline bool
+}
+
+type receiver = func() ([]byte, error)
+
+// startTransfer has the peer send what it offered, up to at least the revision that this disk is at now.
+type startTransfer func(ingest func(receiver) (store.Span, error)) error
+
+// fetch asks a peer for an offer, and passes it to accept.
+func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exportRequest, accept func(exportOffer, startTransfer) error) error {
+	opening, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, exportService)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	if err := stream.SendValue(request); err != nil {
+		return err
+	}
+	var offer exportOffer
+	if err := stream.RecvValue(&offer); err != nil {
+		return err
+	}
+	return accept(offer, func(ingest func(receiver) (store.Span, error)) error {
+		through := r.DiskRevision()
+		if err := stream.SendValue(through); err != nil {
+			return err
+		}
+		span, err := ingest(func() ([]byte, error) {
+			defer time.AfterFunc(stallTimeout, stream.Close).Stop()
+			return stream.Recv()
+		})
+		if err == nil && span.Applied < through {
+			return fmt.Errorf("the copy ends at revision %d, before %d", span.Applied, through)
+		}
+		return err
+	})
+}
+
+func (r *Replica) export(ctx context.Context, stream *mesh.Stream) {
+	if err := r.exportTo(ctx, stream); err != nil {
+		r.logger.Debug("a transfer to another node ended early", "error", err)
+	}
+}
+
+func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
+	var request exportRequest
+	if err := stream.RecvValue(&request); err != nil {
+		return err
+	}
+	routes := r.Routes()
+	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.hasTimeline()}
+	if err := stream.SendValue(offer); err != nil {
+		return err
+	}
+	var through tuple.Revision
+	if err := stream.RecvValue(&through); err != nil {
+		return err
+	}
+	if err := r.AwaitDisk(ctx, through); err != nil {
+		return err
+	}
+	pace := r.exportLimits.forTransfer(request, r.config.Busy)
+	var packed mesh.Packed
+	// The last frame completes the copy, so no frame may follow a break in serving.
+	sendFrame := func(frame []byte) error {
+		if !r.router.keptAll(routes, offer.Slots) {
+			return ErrNotServed
+		}
+		packed.Set(frame)
+		sentBytes, err := stream.SendPacked(&packed)
+		if err != nil {
+			return err
+		}
+		return pace(ctx, sentBytes)
+	}
+	var err error
+	if offer.Timeline {
+		_, err = r.store.ExportTimeline(ctx, sendFrame)
+	} else {
+		_, err = r.store.Export(ctx, offer.Slots, sendFrame)
+	}
+	return err
+}

@@ -1,0 +1,205 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// grow adds 50 relationships at the next revision, by a write or an import, and makes them durable.
+func grow(t *testing.T, s *Store) error {
+	revision := s.Applied() + 1
+	record := change.Record{Revision: revision, Time: 1, Body: change.Body{Kind: change.Write}}
+	var tuples []tuple.Tuple
+	for i := range 50 {
+		tuples = append(tuples, tuple.MustParse(fmt.Sprintf("doc:%d#viewer@user:%d", revision, i)))
+		record.Updates = append(record.Updates, tuple.Update{Tuple: tuples[i]})
+	}
+	if id := (ImportID{byte(revision)}); revision%3 == 0 {
+		record.Body = change.Body{Kind: change.Import, Data: id.RecordData()}
+		if err := stage(t, s, Share{ID: id, Slots: ident.AllSlots(), Expires: 2}, tuples); err != nil {
+			return err
+		}
+	}
+	if err := s.Apply([]change.Record{record}, ident.AllSlots()); err != nil {
+		return err
+	}
+	_, err := s.Sync()
+	return err
+}
+
+func count(t *testing.T, s *Store) (n int, err error) {
+	err = s.Scan(t.Context(), tuple.Filter{}, ident.AllSlots(), s.Applied(), nil, func(Position, tuple.Tuple) bool { n++; return true })
+	return n, err
+}
+
+func newStore(t *testing.T, fs vfs.FS) *Store {
+	s := openStore(t, fs)
+	applyOne(s, change.Body{Kind: change.Genesis, Cluster: testCluster})
+	must(s.Sync())
+	return s
+}
+
+func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
+	for fullAfter := range int64(150) {
+		fs := vfs.NewCrashableMem()
+		var left atomic.Int64
+		left.Store(1 << 60)
+		s := newStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && left.Add(-1) < 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		left.Store(fullAfter * 3)
+		err := grow(t, s)
+		for err == nil {
+			err = grow(t, s)
+		}
+		if !errors.Is(err, syscall.ENOSPC) || IsCorrupt(err) {
+			t.Fatalf("full after %d: %v", fullAfter, err)
+		}
+		<-s.Failed()
+		if _, err := count(t, s); err == nil {
+			t.Fatal("a failed store answered")
+		}
+		durable := s.Durable()
+		if s.Close() == nil {
+			t.Fatal("Close hid the failure")
+		}
+		s = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(fullAfter%2) * 100, RNG: rand.New(rand.NewPCG(1, 1))}))
+		if n := must(count(t, s)); s.Applied() < durable || n != 50*int(s.Applied()-1) {
+			t.Fatalf("full after %d: %d was durable; came back at %d with %d relationships", fullAfter, durable, s.Applied(), n)
+		}
+		check(s.Close())
+	}
+}
+
+func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := newStore(t, sound)
+	for range 12 {
+		check(grow(t, s))
+	}
+	check(s.Close())
+	random, detected := rand.New(rand.NewPCG(1, 2)), 0
+	for _, name := range must(sound.List("data/tuples")) {
+		for try := range 20 {
+			fs, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}), "data/tuples/"+name
+			data, err := disk.ReadFile(fs, path)
+			if err != nil || len(data) == 0 || !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") && !strings.HasSuffix(name, ".log") {
+				break
+			}
+			data[random.IntN(len(data))] ^= 0x10
+			file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
+			must(file.Write(data))
+			check(file.Close())
+			s, err := Open(Config{FS: fs, Dir: "data"})
+			if err == nil {
+				var n int
+				if n, err = count(t, s); err == nil && n != 50*int(max(s.Applied(), 1)-1) {
+					t.Fatalf("%s, try %d: %d relationships at revision %d", name, try, n, s.Applied())
+				}
+				_ = s.Close() // It repeats the error.
+			}
+			if err != nil && !IsCorrupt(err) {
+				t.Errorf("%s, try %d: not reported as damage: %v", name, try, err)
+			}
+			if err != nil {
+				detected++
+			}
+		}
+	}
+	if detected == 0 {
+		t.Fatal("no damage was noticed")
+	}
+}
+
+// Pebble alone would open most of these with tables missing, or fail in a way that does not say why.
+func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := newStore(t, sound)
+	for range 12 {
+		check(grow(t, s))
+	}
+	check(s.Close())
+	find := func(part string) string {
+		names := slices.Sorted(slices.Values(must(sound.List("data/tuples"))))
+		return "data/tuples/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, part) })]
+	}
+	edit := func(fs vfs.FS, path string, change func([]byte) []byte) {
+		data := change(must(disk.ReadFile(fs, path)))
+		file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
+		must(file.Write(data))
+		check(file.Close())
+	}
+	damages := map[string]func(vfs.FS){
+		"a lost table":  func(fs vfs.FS) { check(fs.Remove(find(".sst"))) },
+		"a short table": func(fs vfs.FS) { edit(fs, find(".sst"), func(data []byte) []byte { return data[:len(data)/2] }) },
+	}
+	for tenth := range 10 {
+		damages[fmt.Sprintf("the seal, and the manifest at %d/10", tenth)] = func(fs vfs.FS) {
+			for _, path := range []string{"data/seal", find("MANIFEST")} {
+				edit(fs, path, func(data []byte) []byte { data[len(data)*tenth/10] ^= 0x10; return data })
+			}
+		}
+	}
+	for name, damage := range damages {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+		damage(fs)
+		if s, err := Open(Config{FS: fs, Dir: "data"}); err == nil {
+			t.Errorf("%s: opened at revision %d with %d relationships", name, s.Applied(), must(count(t, s)))
+			check(s.Close())
+		} else if !IsCorrupt(err) {
+			t.Errorf("%s: not reported as damage: %v", name, err)
+		}
+	}
+}
+
+func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
+	sound := vfs.NewCrashableMem()
+	s := newStore(t, sound)
+	for range 13 {
+		check(grow(t, s))
+	}
+	check(s.Close())
+	for _, name := range must(sound.List("data/tuples")) {
+		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
+		check(fs.Remove("data/tuples/" + name))
+		s, err := Open(Config{FS: fs, Dir: "data"})
+		if err != nil {
+			if !IsCorrupt(err) {
+				t.Errorf("without %s: not reported as damage: %v", name, err)
+			}
+			continue
+		}
+		if n := must(count(t, s)); n != 50*int(max(s.Applied(), 1)-1) {
+			t.Errorf("without %s: %d relationships at revision %d", name, n, s.Applied())
+		}
+		check(s.Close())
+	}
+}
+
+func TestANewerFormatIsRefused(t *testing.T) {
+	fs := vfs.NewMem()
+	s := newStore(t, fs)
+	check(s.db.Set(formatKey, uvarint(format+1), pebble.Sync))
+	check(s.Close())
+	if _, err := Open(Config{FS: fs, Dir: "data"}); !errors.Is(err, ErrFormat) || IsCorrupt(err) {
+		t.Fatal(err)
+	}
+}

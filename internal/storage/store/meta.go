@@ -1,0 +1,189 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// format is the version of everything that the store writes: keys, values, staged shares and exports.
+const format = 1
+
+// The keys that are not rows. They all sort before the rows, and the timeline's come last.
+var (
+	formatKey  = []byte("Aformat")
+	clusterKey = []byte("Acluster")
+	appliedKey = []byte("Aapplied")
+	oldestKey  = []byte("Aoldest")
+	stateKey   = []byte("Astate")
+
+	timelineStart = []byte{byte(placements)}
+)
+
+// series is the first byte of a family of keys that continue with a number.
+type series byte
+
+const (
+	// importTags maps an import's tag to its revision.
+	importTags series = 'I'
+	// placements and schemas map a record's revision to its content.
+	placements series = 'P'
+	schemas    series = 'S'
+	// times maps the last revision of a batch to the times of its records.
+	times series = 'T'
+)
+
+func (s series) key(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte{byte(s)}, n) }
+func (s series) end() []byte         { return []byte{byte(s) + 1} }
+func numberOf(key []byte) uint64     { return binary.BigEndian.Uint64(key[1:]) }
+
+func uvarint(n uint64) []byte { return binary.AppendUvarint(nil, n) }
+
+func checkFormat(found uint64) error {
+	if found != format {
+		return fmt.Errorf("%w: it has version %d and this program knows only %d; run a newer release", ErrFormat, found, format)
+	}
+	return nil
+}
+
+// ErrFormat reports data that a newer release wrote.
+var ErrFormat = errors.New("unknown storage format")
+
+// State returns what SetState last stored, or nil.
+func (s *Store) State() ([]byte, error) { return s.get(stateKey) }
+
+// SetState durably stores the caller's own account of this disk, such as which slots are whole.
+// Everything written before it becomes durable too.
+func (s *Store) SetState(state []byte) error {
+	return s.write(pebble.Sync, func(b *batch) { b.set(stateKey, state) })
+}
+
+// get returns a copy of a key's value, or nil.
+func (s *Store) get(key []byte) (value []byte, _ error) {
+	c, err := s.read(0, nil)
+	if err != nil {
+		return nil, err
+	}
+	if c.seek(key); c.valid && bytes.Equal(c.it.Key(), key) {
+		value = bytes.Clone(c.it.Value())
+	}
+	return value, c.close()
+}
+
+func (s *Store) getNumber(key []byte) (uint64, error) {
+	value, err := s.get(key)
+	n, _ := binary.Uvarint(value)
+	return n, err
+}
+
+// load fills in a store that has just been opened.
+func (s *Store) load() error {
+	s.head.Store(&change.Checkpoint{})
+	s.imports.Store(&importTable{})
+	found, err := s.getNumber(formatKey)
+	if err != nil {
+		return err
+	}
+	if found == 0 {
+		err = s.write(pebble.Sync, func(b *batch) { b.set(formatKey, uvarint(format)) })
+	} else {
+		err = checkFormat(found)
+	}
+	if err != nil {
+		return err
+	}
+	oldest, err := s.getNumber(oldestKey)
+	if err != nil {
+		return err
+	}
+	s.oldest.Store(oldest)
+	if err := s.loadHead(); err != nil {
+		return err
+	}
+	if err := s.loadImports(); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.clearScratch(), s.loadShares()); err != nil {
+		return err
+	}
+	_, err = s.Sync()
+	return err
+}
+
+func (s *Store) loadHead() error {
+	applied, err := s.get(appliedKey)
+	if applied == nil {
+		return err
+	}
+	var head change.Checkpoint
+	d := tuple.NewDecoder(string(applied))
+	head.Revision, head.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uvarint())
+	cluster, err := s.get(clusterKey)
+	if err != nil {
+		return err
+	}
+	_, err = binary.Decode(cluster, binary.BigEndian, &head.Cluster)
+	var text []byte
+	var schemaErr, placementErr error
+	head.SchemaRevision, text, schemaErr = s.latest(schemas, head.Revision)
+	head.PlacementRevision, head.Placement, placementErr = s.latest(placements, head.Revision)
+	head.SchemaText = string(text)
+	s.head.Store(&head)
+	return errors.Join(d.Finish(), err, schemaErr, placementErr)
+}
+
+// advance moves head over the records, and stores all that they change but the rows.
+func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
+	for i := range records {
+		switch record := &records[i]; record.Kind {
+		case change.Genesis:
+			head.Cluster = *record.Cluster
+			b.setCluster(head)
+		case change.Schema:
+			head.SchemaRevision, head.SchemaText = record.Revision, record.Text
+			b.set(schemas.key(uint64(record.Revision)), []byte(record.Text))
+		case change.Placement:
+			head.PlacementRevision, head.Placement = record.Revision, bytes.Clone(record.Data)
+			b.set(placements.key(uint64(record.Revision)), record.Data)
+		case change.Tick, change.Write, change.Import:
+		}
+	}
+	last := &records[len(records)-1]
+	head.Revision, head.Time = last.Revision, last.Time
+	b.set(times.key(uint64(last.Revision)), encodeTimes(records))
+	b.set(appliedKey, binary.AppendUvarint(uvarint(uint64(last.Revision)), uint64(last.Time)))
+}
+
+// startAt stores a checkpoint as if the records that it sums up had been applied.
+func (b *batch) startAt(start *change.Checkpoint) {
+	b.setCluster(start)
+	if start.SchemaRevision != 0 {
+		b.set(schemas.key(uint64(start.SchemaRevision)), []byte(start.SchemaText))
+	}
+	if start.PlacementRevision != 0 {
+		b.set(placements.key(uint64(start.PlacementRevision)), start.Placement)
+	}
+	b.advance(start, []change.Record{{Revision: start.Revision, Time: start.Time, Body: change.Body{Kind: change.Tick}}})
+}
+
+func (b *batch) setCluster(head *change.Checkpoint) {
+	encoded, err := binary.Append(nil, binary.BigEndian, head.Cluster)
+	b.err = errors.Join(b.err, err)
+	b.set(clusterKey, encoded)
+}
+
+// raiseOldest durably refuses reads below the revision. The caller holds removeMu.
+func (s *Store) raiseOldest(revision tuple.Revision) error {
+	if revision <= s.Oldest() {
+		return nil
+	}
+	s.oldest.Store(uint64(revision))
+	return s.write(pebble.Sync, func(b *batch) { b.set(oldestKey, uvarint(uint64(revision))) })
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func viewers(n int) (tuples []tuple.Tuple) {
+	for i := range n {
+		tuples = append(tuples, tuple.MustParse(fmt.Sprintf("doc:%d#viewer@user:%d", i, i)))
+	}
+	return tuples
+}
+
+func slotsBelow(end ident.Slot) (slots ident.SlotSet) {
+	for slot := range end {
+		slots.Add(slot)
+	}
+	return slots
+}
+
+func TestARepeatIsFoundNearOrFar(t *testing.T) {
+	s := newStore(t, vfs.NewMem())
+	for _, repeated := range []int{0, 199} {
+		tuples := viewers(200)
+		again := tuples[repeated]
+		again.Expires = 5
+		err := stage(t, s, Share{Slots: ident.AllSlots()}, append(tuples, again))
+		if repeat, ok := errors.AsType[*RepeatError](err); !ok || repeat.Key != again.Key {
+			t.Errorf("repeating %v: %v", again, err)
+		}
+	}
+}
+
+func TestAnImportIsAppliedOnlyToSlotsThatWereStaged(t *testing.T) {
+	s, tuples := newStore(t, vfs.NewMem()), viewers(200)
+	share := Share{ID: ImportID{1}, Slots: slotsBelow(2000), Expires: 9}
+	check(stage(t, s, share, tuples))
+	records := []change.Record{
+		{Revision: 2, Time: 1, Body: change.Body{Kind: change.Tick}},
+		{Revision: 3, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}},
+	}
+	missing, ok := errors.AsType[*MissingShareError](s.Apply(records, slotsBelow(3000)))
+	if !ok || missing.Revision != 3 || missing.Slots != slotsBelow(3000).Minus(share.Slots) || s.Applied() != 2 {
+		t.Fatalf("got %v at revision %d", missing, s.Applied())
+	}
+	check(s.Apply(records, slotsBelow(1000)))
+	want := 0
+	for _, t := range tuples {
+		if testCluster.Of(t.Resource).Slot() < 1000 {
+			want++
+		}
+	}
+	if got := must(count(t, s)); got != want {
+		t.Fatalf("got %d relationships, want %d", got, want)
+	}
+}
+
+func TestAnAbandonedShareIsUnseenAndExpires(t *testing.T) {
+	disk := vfs.NewMem()
+	s := newStore(t, disk)
+	check(stage(t, s, Share{ID: ImportID{1}, Slots: ident.AllSlots(), Expires: 9}, viewers(200)))
+	for _, step := range []struct {
+		time   tuple.Time
+		shares int
+	}{{9, 1}, {10, 0}} {
+		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: step.time, Body: change.Body{Kind: change.Tick}}}, ident.AllSlots()))
+		check(s.Close())
+		s = openStore(t, disk)
+		if shares, n := must(disk.List("data/shares")), must(count(t, s)); len(shares) != step.shares || n != 0 {
+			t.Fatalf("at time %d: shares %v, %d relationships", step.time, shares, n)
+		}
+	}
+}
+
+// Frames come from other nodes. No frame may stop the store, or leave rows that cannot be read.
+func FuzzIngest(f *testing.F) {
+	source := openStore(f, vfs.NewMem())
+	applyOne(source, change.Body{Kind: change.Genesis, Cluster: testCluster})
+	applyOne(source, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: viewers(1)[0]}}})
+	var rows, timeline pipe
+	must(source.Export(f.Context(), ident.AllSlots(), rows.send))
+	must(source.ExportTimeline(f.Context(), timeline.send))
+	f.Add(rows[0])
+	f.Add(timeline[0])
+	f.Add([]byte{format, frameRows, 1, 'r', 0})
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		s, all := newStore(t, vfs.NewMem()), ident.AllSlots()
+		frames := func() func() ([]byte, error) { return (&pipe{frame, rows[1]}).recv }
+		if index, err := IndexFrame(frame); err == nil && !bytes.Equal(index.Select(nil, &all), frame) {
+			t.Fatal("cutting a frame to every slot changed it")
+		}
+		_, _ = s.Ingest(t.Context(), all, frames())
+		_, _ = s.IngestTimeline(t.Context(), frames())
+		_ = s.Stage(t.Context(), Share{Slots: all}, frames())
+		applyOne(s, change.Body{Kind: change.Tick})
+		if _, err := count(t, s); err != nil && !errors.Is(err, ErrCompacted) {
+			t.Fatal(err)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// spoolBytes is how much of an import is sorted in memory at a time.
+const spoolBytes = 32 << 20
+
+// Spool sorts the rows of an import in bounded memory, on the node that the client sends it to. It is
+// for one goroutine, and must be closed before its store.
+//
+// Each memory-load is written as a table, and reading merges the tables. A row's version is its number
+// in the import, so that a repeated relationship stays two rows, side by side.
+type Spool struct {
+	store   *Store
+	cluster *ident.Cluster
+	tables  tableWriter
+	added   int
+	// limit is spoolBytes, except in tests.
+	limit int
+
+	rows []byte
+	// byType indexes rows by the start of their keys: the side and the anchor's type.
+	byType     map[string]*[]spooledRow
+	key, value []byte
+}
+
+// spooledRow keeps enough of the key at hand that most comparisons need not follow the offset.
+type spooledRow struct {
+	anchorHi uint64
+	offset   int
+}
+
+// RepeatError reports a relationship that an import holds twice.
+type RepeatError struct{ Key tuple.Key }
+
+func (e *RepeatError) Error() string { return "the import holds " + e.Key.String() + " twice" }
+
+// NewSpool returns an empty spool.
+func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
+	return &Spool{
+		store: s, cluster: cluster, limit: spoolBytes,
+		tables: tableWriter{store: s, newPath: s.scratchPath},
+		byType: map[string]*[]spooledRow{},
+	}
+}
+
+// Add adds both copies of a relationship.
+func (p *Spool) Add(t *tuple.Tuple) error {
+	if p.rows == nil {
+		p.rows = make([]byte, 0, p.limit+p.limit/16)
+	}
+	for _, side := range sides {
+		anchor, _ := side.ends(&t.Key)
+		id := p.cluster.Of(*anchor)
+		p.key = appendVersion(appendPosition(p.key[:0], side, id, &t.Key), version(p.added))
+		p.value = appendValue(p.value[:0], side, t)
+		index := p.byType[string(p.key[:typeLen(p.key)])]
+		if index == nil {
+			index = new([]spooledRow)
+			p.byType[string(p.key[:typeLen(p.key)])] = index
+		}
+		*index = append(*index, spooledRow{anchorHi: id.Hi, offset: len(p.rows)})
+		p.rows = appendRow(p.rows, p.key, p.value)
+	}
+	if p.added++; len(p.rows) < p.limit {
+		return nil
+	}
+	return p.spill()
+}
+
+func (p *Spool) spill() error {
+	for _, anchorType := range slices.Sorted(maps.Keys(p.byType)) {
+		index := p.byType[anchorType]
+		slices.SortFunc(*index, func(a, b spooledRow) int {
+			if a.anchorHi != b.anchorHi {
+				return cmp.Compare(a.anchorHi, b.anchorHi)
+			}
+			keyA, _, _ := cutString(p.rows[a.offset:])
+			keyB, _, _ := cutString(p.rows[b.offset:])
+			return bytes.Compare(keyA, keyB)
+		})
+		for _, row := range *index {
+			key, value, _, _ := cutRow(p.rows[row.offset:])
+			if err := p.tables.add(key, value); err != nil {
+				return err
+			}
+		}
+		*index = (*index)[:0]
+	}
+	p.rows = p.rows[:0]
+	return p.tables.finish()
+}
+
+// read visits the rows in order, and gives up the memory that they were sorted in.
+func (p *Spool) read(upper []byte, visit func(Position, []byte) error) error {
+	if err := p.spill(); err != nil {
+		return err
+	}
+	p.rows = nil
+	clear(p.byType)
+	return p.store.readTables(p.tables.paths, upper, func(key, value []byte) error {
+		position, _ := splitVersion(key)
+		return visit(position, value)
+	})
+}
+
+// Send sends everything added, as frames for IndexFrame and Stage. It stops with a *RepeatError if a
+// relationship was added twice. It may be called again, and send must not keep a frame.
+func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
+	w := p.store.newFrameWriter(ctx, importFrameBytes, send)
+	var previous []byte
+	err := p.read(nil, func(position Position, value []byte) error {
+		if bytes.Equal(position, previous) {
+			t, err := decodeTuple(position, value)
+			return cmp.Or(err, error(&RepeatError{Key: t.Key}))
+		}
+		previous = append(previous[:0], position...)
+		w.add(position, value)
+		return w.err
+	})
+	if err != nil {
+		return err
+	}
+	return w.finish(Span{})
+}
+
+// Each visits every relationship added, until visit returns an error.
+func (p *Spool) Each(visit func(tuple.Tuple) error) error {
+	return p.read([]byte{byte(BySubject)}, func(position Position, value []byte) error {
+		t, err := decodeTuple(position, value)
+		if err != nil {
+			return err
+		}
+		return visit(t)
+	})
+}
+
+// Close removes the spool's files.
+func (p *Spool) Close() error { return p.tables.discard() }
+
+func decodeTuple(position Position, value []byte) (tuple.Tuple, error) {
+	var e Edge
+	if err := e.decode(position, value); err != nil {
+		return tuple.Tuple{}, err
+	}
+	return e.tuple(position), nil
+}
