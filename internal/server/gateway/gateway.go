@@ -14,6 +14,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -40,6 +41,7 @@ func New(cfg Config) http.Handler {
 	mux := runtime.NewServeMux(
 		runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)),
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec),
+		runtime.WithMetadata(idempotencyKey),
 		runtime.WithForwardResponseOption(trailersAsHeaders),
 	)
 	ctx := context.Background() // Registering uses no context, and cannot fail for a client.
@@ -61,6 +63,15 @@ func New(cfg Config) http.Handler {
 		mux.ServeHTTP(x, r)
 		_ = x.drain() // Nobody is left to tell.
 	})
+}
+
+// idempotencyKey hands that header to the handler as it came. A header matcher would drop a value
+// that is not ASCII, and the write would then go unprotected.
+func idempotencyKey(_ context.Context, r *http.Request) metadata.MD {
+	if values := r.Header.Values("Idempotency-Key"); len(values) > 0 {
+		return metadata.MD{"idempotency-key": values}
+	}
+	return nil
 }
 
 // trailersAsHeaders shows a call's trailers, such as an import's token, to clients that do not read HTTP's.
