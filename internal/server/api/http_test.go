@@ -68,6 +68,28 @@ func TestHTTP(t *testing.T) {
 		expect("/v1/experimental/relationships/bulkexport", "{"+latest+`, "optionalLimit": 50}`, 200, "afterResultCursor", 3)
 		expect("/v1/experimental/countrelationships", "{}", 501, "not implemented", 1)
 
+		// No part of a request is ignored, at any depth or place in a stream.
+		const docs = `"relationshipFilter": {"resourceType": "doc"`
+		for _, bad := range []struct{ path, body, cause string }{
+			{"/v1/relationships/delete", "{" + docs + `, "resourceId": "plan"}}`, "resourceId"},
+			{"/v1/relationships/delete", "{" + docs + `}}, "optionalLimit": 1}`, "does not end"},
+			{"/v1/relationships/delete", "{" + docs + `}} {"optionalLimit": 1}`, "does not end"},
+			{"/v1/relationships/delete?optionalLimit=1", "{" + docs + "}}", "optionalLimit"},
+			{"/v1/permissions/check", strings.Replace(check, "consistency", "consistancy", 1), "consistancy"},
+			{"/v1/permissions/check", strings.Replace(check, "fullyConsistent", "fully", 1), "fully"},
+			{"/v1/permissions/subjects", `{"wildcardOption": "EXCLUDE"}`, `\"EXCLUDE`},
+			{"/v1/relationships/read", "{" + docs + `}, "limit": 1}`, "limit"},
+			{"/v1/watch", `{"startCursor": {}}`, "startCursor"},
+			{"/v1/relationships/importbulk", batch("doc:lost#viewer@user:ana") + `{"relationships": [{"caveat": {}}]}`, "caveat"},
+			{"/v1/experimental/relationships/bulkimport", batch("doc:lost#viewer@user:ana") + `{"rows": []}`, "rows"},
+		} {
+			expect(bad.path, bad.body, 400, bad.cause, 1)
+		}
+		expect("/v1/permissions/check", `{"context": {"any": {"name": 1}},`+check[1:]+"\r\n", 200, "HAS_PERMISSION", 1)
+		if left := len(everything(t, c)); left != 101 {
+			t.Errorf("refused requests left %d relationships of 101", left)
+		}
+
 		// An event must arrive while the stream stays open.
 		shared := c.MustWrite(testcluster.Touch(anaViews))
 		_, events := send(http.MethodPost, "/v1/watch", fmt.Sprintf(`{"optionalStartCursor": {"token": %q}}`, shared.Token))

@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -52,7 +53,7 @@ func New(cfg Config) http.Handler {
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != healthPath {
-			if err := cfg.Authenticate(r.Header.Get("Authorization")); err != nil {
+			if err := cmp.Or(cfg.Authenticate(r.Header.Get("Authorization")), refuseQuery(r.URL)); err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return
 			}

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-// marshaler is grpc-gateway's default, with a faster way to write the API's replies.
+// marshaler is grpc-gateway's default, with a strict way to read requests and a faster way to write the API's replies.
 //
 // protojson reflects on every field of every message, which was most of the cost of a long reply. This
 // takes a message's generated wire form and rewrites it as JSON by a table made once for each type. The
@@ -26,7 +26,7 @@ type marshaler struct {
 // newMarshaler prepares for the replies of the services in some files.
 func newMarshaler(files ...protoreflect.FileDescriptor) *marshaler {
 	m := &marshaler{layouts: map[protoreflect.FullName]*layout{}}
-	m.EmitUnpopulated, m.DiscardUnknown = true, true
+	m.EmitUnpopulated = true
 	for _, file := range files {
 		methods := file.Services().Get(0).Methods()
 		for i := range methods.Len() {
