@@ -28,10 +28,30 @@ func QueryOf(c *ident.Cluster, fields ...string) Query {
 	return Query(mac(c, b))
 }
 
+// Mode is the kind of consistency that a request asks for. Cursors carry these numbers.
+type Mode byte
+
+// The modes.
+const (
+	// Unrecorded is the mode of a cursor in the first format, which does not say.
+	Unrecorded Mode = iota
+	MinimizeLatency
+	AtLeastAsFresh
+	AtExactSnapshot
+	FullyConsistent
+)
+
+// String returns the API's name for the mode.
+func (m Mode) String() string {
+	return [...]string{"an unrecorded consistency", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent"}[m]
+}
+
 // Cursor is a place in the results of one query at one snapshot.
 type Cursor struct {
 	Revision tuple.Revision
-	Query    Query
+	// Mode is that of the request that the cursor came from.
+	Mode  Mode
+	Query Query
 	// Position means something only to the call that made it.
 	Position []byte
 }
@@ -39,7 +59,7 @@ type Cursor struct {
 // Encode returns the cursor as clients see it.
 func (cur Cursor) Encode(c *ident.Cluster) string {
 	var raw [192]byte
-	b := binary.BigEndian.AppendUint64(appendHeader(raw[:0], cursorFormat, c, cur.Revision), uint64(cur.Query))
+	b := binary.BigEndian.AppendUint64(appendHeader(raw[:0], cursorFormat+byte(cur.Mode), c, cur.Revision), uint64(cur.Query))
 	var text [256]byte
 	return string(encoding.AppendEncode(text[:0], sign(c, append(b, cur.Position...))))
 }
@@ -56,13 +76,36 @@ func DecodeCursor(c *ident.Cluster, text string, query Query) (Cursor, error) {
 	if err != nil || len(raw) < tokenBytes+queryBytes {
 		return invalid(errGarbled)
 	}
-	rev, body, err := verify(c, cursorFormat, raw)
+	mode := min(Mode(raw[0]-cursorFormat), FullyConsistent) // verify refuses any other format.
+	rev, body, err := verify(c, cursorFormat+byte(mode), raw)
 	if err != nil {
 		return invalid(err)
 	}
 	if Query(binary.BigEndian.Uint64(body)) != query {
-		return Cursor{}, fault.New(codes.FailedPrecondition, "INVALID_CURSOR",
-			"the cursor came from a different request; repeat that request's fields, or start again without a cursor")
+		return Cursor{}, unfit("the cursor came from a different request; repeat that request's fields")
 	}
-	return Cursor{Revision: rev, Query: query, Position: body[queryBytes:]}, nil
+	return Cursor{Revision: rev, Mode: mode, Query: query, Position: body[queryBytes:]}, nil
+}
+
+// Meets returns an error unless the cursor's snapshot may answer a request in the given mode, whose
+// token, if it has one, is for the given revision.
+//
+// Later pages show the first one's snapshot. So a request may ask for what the first did, or for exactly
+// that snapshot, and its token must be one that the snapshot holds.
+func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
+	switch {
+	case rev > cur.Revision:
+		return unfit("the cursor's snapshot is older than the request's token; repeat the first page's consistency")
+	case mode == AtExactSnapshot && rev != cur.Revision:
+		return unfit("the cursor's snapshot is not the one that at_exact_snapshot names; repeat the first page's consistency")
+	case mode == AtExactSnapshot, mode == cur.Mode, cur.Mode == Unrecorded && mode != FullyConsistent:
+		return nil
+	}
+	return unfit("the cursor came from a request with %v, and this one has %v; repeat the first page's consistency, "+
+		"give its token as at_exact_snapshot", cur.Mode, mode)
+}
+
+// unfit reports a genuine cursor that does not suit its request.
+func unfit(format string, args ...any) error {
+	return fault.New(codes.FailedPrecondition, "INVALID_CURSOR", format+", or start again without a cursor", args...)
 }

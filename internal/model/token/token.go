@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	tokenFormat  = 0x01
+	tokenFormat = 0x01
+	// A cursor's format is cursorFormat plus its Mode.
 	cursorFormat = 0x81
 
 	nameAt      = 9

@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 var (
@@ -92,9 +93,9 @@ func TestRecognisesSpiceDBTokens(t *testing.T) {
 }
 
 func TestCursorBelongsToItsQuery(t *testing.T) {
-	want := Cursor{Revision: 9, Query: QueryOf(ours, "read", "doc"), Position: bytes.Repeat([]byte{0xff}, 3000)}
+	want := Cursor{Revision: 9, Mode: FullyConsistent, Query: QueryOf(ours, "read", "doc"), Position: bytes.Repeat([]byte{0xff}, 3000)}
 	text := want.Encode(ours)
-	if got, err := DecodeCursor(ours, text, want.Query); err != nil || got.Revision != 9 || !bytes.Equal(got.Position, want.Position) {
+	if got, err := DecodeCursor(ours, text, want.Query); err != nil || got.Revision != 9 || got.Mode != want.Mode || !bytes.Equal(got.Position, want.Position) {
 		t.Fatalf("got %v, %v", got, err)
 	}
 	if _, err := DecodeCursor(ours, text, QueryOf(ours, "readd", "oc")); err == nil || fault.From(err).Code != codes.FailedPrecondition {
@@ -102,6 +103,32 @@ func TestCursorBelongsToItsQuery(t *testing.T) {
 	}
 	if _, err := DecodeCursor(theirs, text, want.Query); err == nil || fault.From(err).Code != codes.InvalidArgument {
 		t.Errorf("another cluster gave %v", err)
+	}
+}
+
+func TestFirstFormatStillOpens(t *testing.T) {
+	if rev, err := Decode(ours, "AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g"); rev != 42 || err != nil {
+		t.Errorf("the token gave %d, %v", rev, err)
+	}
+	cursor, err := DecodeCursor(ours, "gQAAAAAAAAAqAQAAAAAAAAD5jTDYAgdibnBsYWNlyCDAV-Se7jU", QueryOf(ours, "read", "doc"))
+	if err != nil || cursor.Revision != 42 || string(cursor.Position) != "place" {
+		t.Fatalf("the cursor gave %v, %v", cursor, err)
+	}
+	for _, c := range []struct {
+		mode  Mode
+		rev   tuple.Revision
+		meets bool
+	}{
+		{MinimizeLatency, 0, true},
+		{AtLeastAsFresh, 42, true},
+		{AtLeastAsFresh, 43, false},
+		{AtExactSnapshot, 42, true},
+		{AtExactSnapshot, 41, false},
+		{FullyConsistent, 0, false}, // Its first page may have been any age.
+	} {
+		if err := cursor.Meets(c.mode, c.rev); (err == nil) != c.meets {
+			t.Errorf("%v of revision %d gave %v", c.mode, c.rev, err)
+		}
 	}
 }
 

@@ -12,31 +12,52 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// snapshot returns the snapshot that a request is answered at. Unless the request names an exact one,
-// it holds the request's token and is proved recent; otherwise the request is refused.
-func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snapshot, error) {
+// consistency is what a request asks of its snapshot.
+type consistency struct {
+	mode token.Mode
+	// revision is that of the request's token, or zero.
+	revision tuple.Revision
+}
+
+func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
 	switch r := c.GetRequirement().(type) {
 	case *v1.Consistency_FullyConsistent:
 		if !r.FullyConsistent {
-			return nil, invalidf("fully_consistent must be true when it is set")
+			return consistency{}, invalidf("fully_consistent must be true when it is set")
 		}
-		return s.latest(ctx)
+		return consistency{mode: token.FullyConsistent}, nil
 	case *v1.Consistency_AtExactSnapshot:
 		rev, err := token.Decode(s.Replica.Cluster(), r.AtExactSnapshot.GetToken())
-		if err != nil {
-			return nil, err
-		}
-		return s.exactly(ctx, rev)
+		return consistency{token.AtExactSnapshot, rev}, err
 	case *v1.Consistency_AtLeastAsFresh:
 		rev, err := token.Decode(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
 		if errors.Is(err, token.ErrSpiceDB) {
-			return s.latest(ctx) // It was issued before the data moved here.
-		} else if err != nil {
-			return nil, err
+			return consistency{mode: token.FullyConsistent}, nil // It was issued before the data moved here.
 		}
-		return s.atLeast(ctx, rev)
+		return consistency{token.AtLeastAsFresh, rev}, err
 	default:
-		return s.atLeast(ctx, 0)
+		return consistency{mode: token.MinimizeLatency}, nil
+	}
+}
+
+// snapshot returns the snapshot that a request is answered at. Unless the request names an exact one,
+// it holds the request's token and is proved recent; otherwise the request is refused.
+func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snapshot, error) {
+	want, err := s.consistencyOf(c)
+	if err != nil {
+		return nil, err
+	}
+	return s.reach(ctx, want)
+}
+
+func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot, error) {
+	switch want.mode {
+	case token.FullyConsistent:
+		return s.latest(ctx)
+	case token.AtExactSnapshot:
+		return s.exactly(ctx, want.revision)
+	default:
+		return s.atLeast(ctx, want.revision)
 	}
 }
 
@@ -82,24 +103,29 @@ type view struct {
 	close func()
 
 	server *Server
+	mode   token.Mode
 	query  token.Query
 }
 
-// open begins a long read. A cursor overrides the consistency, and must come from a call with the same
-// query: the call's name and the fields that decide its results.
+// open begins a long read. A cursor decides the snapshot. It must meet the consistency, and come from
+// a call with the same query: the call's name and the fields that decide its results.
 func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
-	v := &view{server: s, query: token.QueryOf(s.Replica.Cluster(), query...)}
-	var err error
-	if cursor == nil {
-		v.Snapshot, err = s.snapshot(ctx, c)
-	} else {
-		var from token.Cursor
-		if from, err = token.DecodeCursor(s.Replica.Cluster(), cursor.GetToken(), v.query); err == nil {
-			v.after = string(from.Position)
-			v.Snapshot, err = s.exactly(ctx, from.Revision)
-		}
-	}
+	want, err := s.consistencyOf(c)
 	if err != nil {
+		return nil, err
+	}
+	v := &view{server: s, mode: want.mode, query: token.QueryOf(s.Replica.Cluster(), query...)}
+	if cursor != nil {
+		from, err := token.DecodeCursor(s.Replica.Cluster(), cursor.GetToken(), v.query)
+		if err != nil {
+			return nil, err
+		}
+		if err := from.Meets(want.mode, want.revision); err != nil {
+			return nil, err
+		}
+		v.after, want = string(from.Position), consistency{token.AtExactSnapshot, from.Revision}
+	}
+	if v.Snapshot, err = s.reach(ctx, want); err != nil {
 		return nil, err
 	}
 	v.token, v.close = s.token(v.Revision), s.Replica.Pin(v.Revision)
@@ -108,5 +134,5 @@ func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor,
 
 // cursor returns the cursor that resumes the read from a position.
 func (v *view) cursor(position []byte) *v1.Cursor {
-	return &v1.Cursor{Token: token.Cursor{Revision: v.Revision, Query: v.query, Position: position}.Encode(v.server.Replica.Cluster())}
+	return &v1.Cursor{Token: token.Cursor{Revision: v.Revision, Mode: v.mode, Query: v.query, Position: position}.Encode(v.server.Replica.Cluster())}
 }

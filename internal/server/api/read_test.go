@@ -35,7 +35,7 @@ func TestCursorsResumeOneSnapshotOnAnyNode(t *testing.T) {
 					got = append(got, textOf(row.Relationship))
 				}
 				c.MustWrite(testcluster.Delete(want[i]))
-				req.Consistency, req.OptionalCursor = wire.Latest(), rows[len(rows)-1].AfterResultCursor
+				req.OptionalCursor = rows[len(rows)-1].AfterResultCursor
 			}
 			wantSame(t, got, want)
 
