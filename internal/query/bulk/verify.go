@@ -86,7 +86,7 @@ func (im *Importer) serveVerify(ctx context.Context, q question) (verdict, error
 		return verdict{}, err
 	}
 	routes := im.Replica.Routes()
-	existing, err := im.Store.FindExisting(ctx, q.ID, q.Slots, q.At, q.Now)
+	existing, err := im.Store.FindExisting(ctx, []store.ImportID{q.ID}, q.Slots, q.At, q.Now)
 	if err == nil && (routes != im.Replica.Routes() || q.Slots.Minus(routes.Served()).Len() > 0) {
 		err = errors.New("the node's slots have changed")
 	}

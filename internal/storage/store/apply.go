@@ -27,7 +27,7 @@ func (s *Store) Apply(records []change.Record, slots ident.SlotSet) error {
 	}
 	for len(records) > 0 {
 		if records[0].Kind == change.Import {
-			if err := s.commitShare(&records[0], slots); err != nil {
+			if err := s.commitShares(&records[0], slots); err != nil {
 				return err
 			}
 		}

@@ -85,7 +85,7 @@ func load(b *testing.B) *Store {
 			check(spool.Close())
 		})
 		timed(&staging, func() { check(s.Stage(b.Context(), share, frames.recv)) })
-		timed(&verifying, func() { must(s.FindExisting(b.Context(), share.ID, share.Slots, s.Applied(), 1)) })
+		timed(&verifying, func() { must(s.FindExisting(b.Context(), []ImportID{share.ID}, share.Slots, s.Applied(), 1)) })
 		timed(&applying, func() { applyOne(s, change.Body{Kind: change.Import, Data: share.ID.RecordData()}) })
 		must(s.Sync())
 	}

@@ -124,12 +124,17 @@ func (c *cursor) settle() bool {
 		if c.slots.Has(slot) {
 			break
 		}
-		for slot < ident.Slots && !c.slots.Has(slot) {
-			slot++
-		}
-		c.seek(slotStart(key, slot))
+		c.seek(nextSlotStart(key, slot, c.slots))
 	}
 	return c.valid
+}
+
+// nextSlotStart is slotStart for the first of the slots that is not before the given one.
+func nextSlotStart(key []byte, slot ident.Slot, slots *ident.SlotSet) []byte {
+	for slot < ident.Slots && !slots.Has(slot) {
+		slot++
+	}
+	return slotStart(key, slot)
 }
 
 // next finds the next relationship that exists at the cursor's revision.
@@ -147,10 +152,11 @@ func (c *cursor) resolve() bool {
 	position, v := splitVersion(c.it.Key())
 	c.position, c.value = append(c.position[:0], position...), c.value[:0]
 	var newest tuple.Revision
+	var chosen version
 	for steps := 1; ; steps++ {
 		revision := c.imports.revision(v)
-		if newest < revision && revision <= c.at {
-			newest, c.value = revision, append(c.value[:0], c.it.Value()...)
+		if newest < revision && revision <= c.at || newest == revision && revision != 0 && c.imports.rank(chosen) < c.imports.rank(v) {
+			newest, chosen, c.value = revision, v, append(c.value[:0], c.it.Value()...)
 		}
 		switch {
 		case steps < stepsBeforeSeek || v.isTag():
@@ -224,7 +230,9 @@ func (c *cursor) history(versions []storedVersion) ([]storedVersion, bool) {
 		}
 	}
 	if len(versions) > 1 {
-		slices.SortFunc(versions, func(a, b storedVersion) int { return cmp.Compare(b.revision, a.revision) })
+		slices.SortFunc(versions, func(a, b storedVersion) int {
+			return cmp.Or(cmp.Compare(b.revision, a.revision), cmp.Compare(c.imports.rank(b.version), c.imports.rank(a.version)))
+		})
 	}
 	return versions, !c.stop(c.it.Error())
 }

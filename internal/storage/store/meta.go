@@ -31,11 +31,13 @@ var (
 type series byte
 
 const (
-	// importTags maps an import's tag to its revision.
+	// importTags maps a share's tag to its revision and rank.
 	importTags series = 'I'
 	// placements and schemas map a record's revision to its content.
 	placements series = 'P'
 	schemas    series = 'S'
+	// loads maps a record's revision to the load that it committed. It outlasts the rest of the timeline.
+	loads series = 'R'
 	// times maps the last revision of a batch to the times of its records.
 	times series = 'T'
 )
@@ -152,7 +154,11 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 		case change.Placement:
 			head.PlacementRevision, head.Placement = record.Revision, bytes.Clone(record.Data)
 			b.set(placements.key(uint64(record.Revision)), record.Data)
-		case change.Tick, change.Write, change.Import:
+		case change.Write:
+			if load, ok := loadIn(record.Metadata); ok {
+				b.set(loads.key(uint64(record.Revision)), load[:])
+			}
+		case change.Tick, change.Import:
 		}
 	}
 	last := &records[len(records)-1]

@@ -155,7 +155,7 @@ func (w *world) bulkImport() {
 		}
 	}
 	check(stage(w, w.store, Share{ID: id, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
-	existing := must(w.store.FindExisting(w.Context(), id, ident.AllSlots(), w.head(), now))
+	existing := must(w.store.FindExisting(w.Context(), []ImportID{id}, ident.AllSlots(), w.head(), now))
 	switch {
 	case existing == nil && slices.Contains(slices.Collect(maps.Values(clashes)), true):
 		w.Fatal("an existing relationship was not found")

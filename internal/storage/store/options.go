@@ -33,7 +33,7 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		// Level 0 is merged when it is six layers deep. Writes fall all over the keys, so each merge rewrites
 		// the whole of the next level, which is therefore kept to about the size of what is merged into it.
 		L0CompactionThreshold:      12,
-		L0StopWritesThreshold:      200,
+		L0StopWritesThreshold:      1 << 20, // An import adds a layer for each of its parts, all at once.
 		LBaseMaxBytes:              max(4*memTable, 128<<20),
 		FlushSplitBytes:            tableBytes,
 		MaxOpenFiles:               16384,

@@ -15,13 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// ImportID names one staging of an import.
-type ImportID [16]byte
-
-// RecordData returns the Data of the Import record that commits the staging.
-func (id ImportID) RecordData() []byte { return append([]byte{format}, id[:]...) }
-
-// Share is one node's part of an import.
+// Share is what one node holds of one part of an import.
 //
 // It is staged as finished tables, outside Pebble, whose rows carry a tag in place of a revision.
 // Applying the Import record gives the tag its revision and links the tables in, which takes the same
@@ -92,13 +86,26 @@ func (s *Store) Unstage(id ImportID) error {
 	return s.removeShares(func(share *stagedShare) bool { return share.ID == id })
 }
 
-// FindExisting returns a relationship of a staged share, among those whose resource is in the slots,
-// that already exists at the revision and has not expired by the time. It returns nil if there is none.
-func (s *Store) FindExisting(ctx context.Context, id ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
-	share := s.shares.get(id)
-	if share == nil || slots.Minus(share.Slots).Len() > 0 {
-		return nil, errNotStaged
+// Keep durably replaces the time at which a share expires with what the function makes of it. It returns
+// the share's slots: none if this node lacks the share, or has committed it.
+func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	share := s.shares.byID[id]
+	if share == nil || share.committed.Load() != 0 {
+		return ident.SlotSet{}, nil
 	}
+	next := expires(share.Expires)
+	if next == share.Expires {
+		return share.Slots, nil
+	}
+	share.Expires = next
+	return share.Slots, s.failure.Check(s.writeManifest(share))
+}
+
+// FindExisting returns a relationship of the staged shares, among those whose resource is in the slots,
+// that already exists at the revision and has not expired by the time. It returns nil if there is none.
+func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
 	c, err := s.readAt(at, expectingNothing())
 	if err != nil {
 		return nil, err
@@ -108,12 +115,8 @@ func (s *Store) FindExisting(ctx context.Context, id ImportID, slots ident.SlotS
 	var anchor []byte
 	anchorExists := false
 	errFound := errors.New("found")
-	err = s.readTables(s.shareTables(share), []byte{byte(BySubject)}, func(key, value []byte) error {
-		position, _ := splitVersion(key)
-		if !slots.Has(anchorOf(key).Slot()) {
-			return nil
-		}
-		if prefix := key[:prefixLen(key)]; !bytes.Equal(prefix, anchor) {
+	err = s.mergeShares(ids, slots, func(position Position, value []byte) error {
+		if prefix := position[:prefixLen(position)]; !bytes.Equal(prefix, anchor) {
 			anchor, c.oneAnchor = append(anchor[:0], prefix...), true
 			c.seek(anchor)
 			anchorExists = c.valid
@@ -137,41 +140,51 @@ func (s *Store) FindExisting(ctx context.Context, id ImportID, slots ident.SlotS
 	return existing, nil
 }
 
-// commitShare puts the rows of an Import record into the slots. Doing so twice does no harm.
-func (s *Store) commitShare(record *change.Record, slots ident.SlotSet) error {
-	if len(record.Data) != len(ImportID{}.RecordData()) || record.Data[0] != format {
-		return fmt.Errorf("%w: the import at revision %d was made by a newer release", ErrFormat, record.Revision)
+// commitShares puts the rows of an Import record into the slots. Doing so twice does no harm.
+func (s *Store) commitShares(record *change.Record, slots ident.SlotSet) error {
+	load, err := loadOf(record)
+	if err != nil {
+		return err
 	}
-	share := s.shares.get(ImportID(record.Data[1:]))
-	missing := slots
-	if share != nil {
-		missing = slots.Minus(share.Slots)
+	var parts []*stagedShare
+	var missing ident.SlotSet
+	for _, id := range load.Parts {
+		if share := s.shares.get(id); share != nil {
+			parts, missing = append(parts, share), missing.Union(slots.Minus(share.Slots))
+		} else {
+			missing = slots
+		}
 	}
-	switch {
-	case missing.Len() > 0:
+	if !missing.Empty() {
 		return &MissingShareError{Revision: record.Revision, Slots: missing}
-	case share == nil:
-		return nil
 	}
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.gate.leave()
-	s.holdCompactions()
-	if err := s.commitTag(share.tag, record.Revision); err != nil {
+	if err := s.commitTags(load.ID, parts, record.Revision); err != nil {
 		return err
 	}
-	tables := tableWriter{store: s, newPath: s.scratchPath}
-	err := s.copyShare(share, slots, &tables)
-	if err == nil {
-		err = s.ingestTables(tables.paths)
+	for _, share := range parts {
+		s.holdCompactions()
+		tables := tableWriter{store: s, newPath: s.scratchPath}
+		err := s.copyShare(share, slots, &tables)
+		if err == nil {
+			err = s.ingestTables(tables.paths)
+		}
+		share.committed.Store(uint64(record.Revision))
+		if err := s.failure.Check(errors.Join(err, tables.discard())); err != nil {
+			return err
+		}
 	}
-	share.committed.Store(uint64(record.Revision))
-	return s.failure.Check(errors.Join(err, tables.discard()))
+	return nil
 }
 
 // copyShare gives Pebble, which consumes what it ingests, its own tables of the share's rows in the slots.
 func (s *Store) copyShare(share *stagedShare, slots ident.SlotSet, tables *tableWriter) error {
+	if slots.Empty() {
+		return nil
+	}
 	if slots != share.Slots {
 		err := s.readTables(s.shareTables(share), nil, func(key, value []byte) error {
 			if !slots.Has(anchorOf(key).Slot()) {

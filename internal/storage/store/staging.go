@@ -35,7 +35,7 @@ func (s *stagedShare) isSpent(durable tuple.Revision, now tuple.Time) bool {
 
 // shares are the finished stagings on this disk.
 type shares struct {
-	mu      sync.Mutex // guards both fields
+	mu      sync.Mutex // guards both fields, and when each share expires
 	byID    map[ImportID]*stagedShare
 	nextTag version
 }
@@ -107,11 +107,15 @@ func (s *Store) writeManifest(share *stagedShare) error {
 	if err != nil {
 		return err
 	}
-	file, err := disk.CreateChecked(s.fs, s.manifestPath(share.tag), data)
+	path := s.manifestPath(share.tag)
+	file, err := disk.CreateChecked(s.fs, path+".new", data)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), s.syncDir(s.shareDir(share.tag)), s.syncDir(s.sharesDir()))
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(s.fs.Rename(path+".new", path), s.syncDir(s.shareDir(share.tag)), s.syncDir(s.sharesDir()))
 }
 
 func (s *Store) syncDir(path string) error {

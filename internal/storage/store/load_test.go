@@ -1,0 +1,121 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// stageViewers stages the same relationships as each of the parts, with the part's number for a caveat.
+func stageViewers(t *testing.T, s *Store, n int, parts ...byte) (ids []ImportID) {
+	for _, part := range parts {
+		tuples := viewers(n)
+		for i := range tuples {
+			tuples[i].Caveat = fmt.Sprint("part", part)
+		}
+		ids = append(ids, ImportID{part})
+		check(stage(t, s, Share{ID: ImportID{part}, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
+	}
+	return ids
+}
+
+func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
+	for _, arrival := range [][]byte{{1, 2, 3}, {3, 2, 1}, {1, 3, 2}} {
+		disk, all := vfs.NewMem(), ident.AllSlots()
+		s, load := newStore(t, disk), Load{ID: ImportID{9}, Parts: []ImportID{{1}, {2}, {3}}}
+		stageViewers(t, s, 50, arrival...)
+		applyOne(s, change.Body{Kind: change.Import, Data: load.RecordData()})
+		verify := func(s *Store, when string) {
+			last := 0
+			check(s.Scan(t.Context(), tuple.Filter{}, all, 2, nil, func(_ Position, found tuple.Tuple) bool {
+				last++
+				return found.Caveat == "part3"
+			}))
+			if at := must(s.CommittedAt(load.ID)); last != 50 || at != 2 || must(s.CommittedAt(ImportID{1})) != 0 {
+				t.Errorf("staged as %v, %s: row %d is the last of part 3, committed at %d", arrival, when, last, at)
+			}
+		}
+		verify(s, "at first")
+		check(s.Close())
+		s = openStore(t, disk)
+		verify(s, "after a restart")
+
+		var rows, timeline pipe
+		must(s.Export(t.Context(), all, rows.send))
+		must(s.ExportTimeline(t.Context(), timeline.send))
+		copied := openStore(t, vfs.NewMem())
+		check(copied.Reset(s.Checkpoint()))
+		must(copied.Ingest(t.Context(), all, rows.recv))
+		must(copied.IngestTimeline(t.Context(), timeline.recv))
+		verify(copied, "in a copy")
+
+		check(s.CollectGarbage(t.Context(), 2, all))
+		verify(s, "after a sweep")
+	}
+}
+
+func TestASmallLoadIsKnownByItsMetadata(t *testing.T) {
+	s, load := newStore(t, vfs.NewMem()), ImportID{0xab}
+	applyOne(s, change.Body{Kind: change.Write, Metadata: load.Metadata()})
+	var seen structpb.Struct
+	check(proto.Unmarshal(load.Metadata(), &seen))
+	if at := must(s.CommittedAt(load)); at != 2 || seen.AsMap()["pemba_import"] != fmt.Sprintf("%x", load) {
+		t.Fatalf("committed at %d; a watcher sees %v", at, &seen)
+	}
+}
+
+func TestALoadNeedsEveryPart(t *testing.T) {
+	s := newStore(t, vfs.NewMem())
+	load := Load{ID: ImportID{9}, Parts: append(stageViewers(t, s, 50, 1), ImportID{2})}
+	err := s.Apply([]change.Record{{Revision: 2, Body: change.Body{Kind: change.Import, Data: load.RecordData()}}}, slotsBelow(7))
+	if missing, ok := errors.AsType[*MissingShareError](err); !ok || missing.Slots != slotsBelow(7) || must(count(t, s)) != 0 {
+		t.Fatal(err)
+	}
+}
+
+func TestStagedRowsAreReadInOrder(t *testing.T) {
+	const rows = 3 * minTableRows // So that a share is several tables.
+	s, slots := newStore(t, vfs.NewMem()), slotsBelow(3000)
+	want, got := 0, 0
+	for _, t := range viewers(rows) {
+		if slots.Has(testCluster.Of(t.Resource).Slot()) {
+			want += 2
+		}
+	}
+	var previous Position
+	check(s.EachStaged(t.Context(), stageViewers(t, s, rows, 1, 2), slots, func(position Position, found *tuple.Tuple) error {
+		if bytes.Compare(previous, position) != got%2-1 || !bytes.Equal(position, ScanPosition(testCluster, tuple.Filter{}, found.Key)) {
+			t.Fatalf("row %d, %v, is out of place", got, found)
+		}
+		previous, got = bytes.Clone(position), got+1
+		return nil
+	}))
+	if got != want {
+		t.Fatalf("got %d rows, want %d", got, want)
+	}
+}
+
+func TestAKeptShareOutlastsItsFirstExpiryAndACrash(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s, id := newStore(t, disk), ImportID{1}
+	must(s.Sync())
+	check(stage(t, s, Share{ID: id, Slots: slotsBelow(7), Expires: 9}, viewers(200)))
+	must(s.Keep(id, func(tuple.Time) tuple.Time { return 20 }))
+	s = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	for now, want := range []ident.SlotSet{slotsBelow(7), {}} {
+		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: tuple.Time(20 + now), Body: change.Body{Kind: change.Tick}}}, ident.AllSlots()))
+		must(s.Sync())
+		if got := must(s.Keep(id, func(same tuple.Time) tuple.Time { return same })); got != want {
+			t.Errorf("at time %d the share has %d slots", 20+now, got.Len())
+		}
+	}
+}
