@@ -57,7 +57,9 @@ type Proposal struct {
 	ReadAt tuple.Revision
 	// Reads conflict with any update that they match.
 	Reads []tuple.Filter
-	// Absent conflict only with updates that set a relationship that they match.
+	// Absent conflict only with updates that set a relationship that they match. Those of a Tick conflict
+	// with nothing. They ask the leader to hold such updates back, for a moment or until the next Import or
+	// Tick proposal, so that an import with the same claims can commit under steady writes.
 	Absent []Absent
 	// Present conflict only with updates that delete them or make them expire.
 	Present []tuple.Key
@@ -65,7 +67,8 @@ type Proposal struct {
 	// conflicts with any record of that time or later.
 	Until tuple.Time
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
-	// and once committed they count as updates themselves. Only the leader sees them.
+	// and once committed they count as updates themselves. Only the leader sees them. An import without
+	// them conflicts with any other, and once committed counts as an update of every relationship.
 	Creates []uint64
 	Body
 }

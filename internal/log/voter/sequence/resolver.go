@@ -100,15 +100,17 @@ func (r *resolver) forget(through tuple.Revision) {
 
 // inquiry asks whether anything above readAt falsifies a proposal.
 type inquiry struct {
-	readAt      tuple.Revision
-	claims      []claim
-	creates     []uint64
+	readAt  tuple.Revision
+	claims  []claim
+	creates []uint64
+	// unlisted is set for an import that has no fingerprints.
+	unlisted    bool
 	comparisons int
 }
 
 func (r *resolver) conflicts(p *Prepared) bool {
-	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates}
-	if len(q.claims) == 0 && len(q.creates) == 0 {
+	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates, unlisted: p.Kind == change.Import && len(p.Creates) == 0}
+	if p.Kind == change.Tick || len(q.claims) == 0 && p.Kind != change.Import {
 		return false
 	}
 	return q.readAt < r.floor || slices.ContainsFunc(r.spans, func(s *span) bool { return s.last > q.readAt && s.conflicts(&q) })
@@ -140,9 +142,13 @@ func (s *span) conflicts(q *inquiry) bool {
 }
 
 // conflicts knows only an import's fingerprints, so any claim wider than one key may have been falsified.
+// Without them, anything may have been.
 func (i imported) conflicts(q *inquiry) bool {
+	if q.unlisted || len(i.creates) == 0 {
+		return true
+	}
 	return intersect(i.creates, q.creates) || slices.ContainsFunc(q.claims, func(c claim) bool {
-		return !c.exact || len(i.creates) == 0 || holds(i.creates, c.fingerprint)
+		return !c.exact || holds(i.creates, c.fingerprint)
 	})
 }
 

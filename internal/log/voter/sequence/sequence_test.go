@@ -94,6 +94,8 @@ func (g generator) proposal(head tuple.Revision) *change.Proposal {
 	case 2, 3:
 		p.Kind, p.Creates = change.Import, []uint64{change.Fingerprint(g.key()), change.Fingerprint(g.key())}
 		slices.Sort(p.Creates)
+	case 4:
+		p.Kind = change.Import
 	default:
 		payload := tuple.Payload{Caveat: g.pick("", "c"), Expires: tuple.Time(g.IntN(2))}
 		p.Updates = []tuple.Update{{Tuple: tuple.Tuple{Key: g.key(), Payload: payload}, Delete: g.IntN(3) == 0}}
@@ -115,6 +117,9 @@ func falsifies(later, p *change.Proposal) bool {
 		}
 		for _, k := range p.Present {
 			filters = append(filters, k.Filter())
+		}
+		if len(later.Creates) == 0 || p.Kind == change.Import && len(p.Creates) == 0 {
+			return len(filters) > 0 || p.Kind == change.Import
 		}
 		return slices.ContainsFunc(p.Creates, func(f uint64) bool { return slices.Contains(later.Creates, f) }) ||
 			slices.ContainsFunc(filters, func(f tuple.Filter) bool {
@@ -158,7 +163,7 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 				want = []Verdict{{ID: p.ID, Revision: tuple.Revision(earlier + 1)}}
 			case p.ReadAt < b.Horizon:
 				want = []Verdict{{ID: p.ID, Outcome: TooOld}}
-			case p.ReadAt < termStart && len(p.Reads)+len(p.Absent)+len(p.Present)+len(p.Creates) > 0,
+			case p.ReadAt < termStart && (len(p.Reads)+len(p.Absent)+len(p.Present) > 0 || p.Kind == change.Import),
 				slices.ContainsFunc(log[p.ReadAt:], func(later *change.Proposal) bool { return falsifies(later, p) }):
 				want = []Verdict{{ID: p.ID, Outcome: Conflict}}
 			default:

@@ -14,6 +14,7 @@ type Sequencer struct {
 	machine  *Machine
 	state    State
 	resolver resolver
+	reserved reservation
 	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
 	unapplied map[change.RequestID]tuple.Revision
 	order     []change.RequestID
@@ -39,6 +40,9 @@ func (s *Sequencer) Begin(now tuple.Time) {
 		delete(s.unapplied, s.order[0])
 	}
 	s.batch = Batch{After: s.state.Revision, Plain: true, Records: s.batch.Records[:0]}
+	if s.now >= s.reserved.until {
+		s.reserve(nil)
+	}
 }
 
 // Finish returns the batch, encoded.
@@ -58,7 +62,7 @@ func (s *Sequencer) Break() { s.batch.Break = true }
 // Tick adds a record that only carries the time.
 func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
 
-// Propose adds a proposal's record, or a verdict on it.
+// Propose adds a proposal's record, or a verdict on it: now, or when the reservation that holds it back ends.
 func (s *Sequencer) Propose(p *Prepared) {
 	verdict := Verdict{ID: p.ID}
 	switch revision, repeated := s.committedAt(p.Proposal); {
@@ -69,7 +73,7 @@ func (s *Sequencer) Propose(p *Prepared) {
 	case s.conflicts(p):
 		verdict.Outcome = Conflict
 	default:
-		s.add(p)
+		s.admit(p)
 		return
 	}
 	s.batch.Verdicts = append(s.batch.Verdicts, verdict)

@@ -1,0 +1,44 @@
+package sequence
+
+import (
+	"slices"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
+	viewers := []change.Absent{{Filter: tuple.Filter{ResourceType: "doc", Relation: "viewer"}}}
+	touching := func(id byte, text string) *change.Proposal {
+		return &change.Proposal{ID: change.RequestID{id}, Body: change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuple.MustParse(text)}}}}
+	}
+	for name, c := range map[string]struct {
+		wait     tuple.Time
+		kind     change.Kind
+		want     []change.RequestID
+		verdicts []Verdict
+	}{
+		"by its import": {kind: change.Import, want: []change.RequestID{{9}, {2}}, verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 4}, {ID: change.RequestID{4}, Outcome: Conflict}}},
+		"by another":    {kind: change.Tick, want: []change.RequestID{{2}, {4}, {9}}, verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 3}}},
+		"by itself": {
+			wait: tuple.Time(reservationLife.Microseconds()), kind: change.Import, want: []change.RequestID{{2}, {4}},
+			verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 3}, {ID: change.RequestID{9}, Outcome: Conflict}},
+		},
+	} {
+		l := newPipeline(t)
+		l.propose(&change.Proposal{ID: change.RequestID{1}, Absent: viewers, Body: change.Body{Kind: change.Tick}})
+		touch, create := touching(2, "doc:a#viewer@user:ana"), touching(4, "doc:b#viewer@user:ana")
+		create.Absent = []change.Absent{{Filter: create.Updates[0].Filter()}}
+		for _, p := range []*change.Proposal{touch, touch, touching(3, "doc:a#owner@user:ana"), create} {
+			if b := l.propose(p); len(b.Verdicts) > 0 || (len(b.IDs) == 1) != (p.ID[0] == 3) {
+				t.Fatalf("%s: %v gave %+v", name, p.Updates, b)
+			}
+		}
+		l.now += c.wait
+		b := l.propose(&change.Proposal{ID: change.RequestID{9}, ReadAt: 1, Absent: viewers, Body: change.Body{Kind: c.kind}})
+		if !slices.Equal(b.IDs, c.want) || !slices.Equal(b.Verdicts, c.verdicts) {
+			t.Errorf("ended %s: records %v, verdicts %v", name, b.IDs, b.Verdicts)
+		}
+	}
+}
