@@ -19,6 +19,8 @@ import (
 
 // A record is: key 16 | from u64 | older position 40 bits, weight 23, kept 1 | length u32 | value.
 // A position is a chunk's number and an offset in units of four bytes. Zero is none.
+// Chunk numbers wrap, so older never points into the other queue: a record is reclaimed before its
+// own queue can use a number again, but the other may go round any number of times meanwhile.
 const (
 	headerBytes   = 36
 	alignBytes    = 4
@@ -158,7 +160,7 @@ func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, Pr
 		cell.CompareAndSwap(word, word|usedFlag)
 	}
 	for r.from() > at {
-		if r, _ = t.record(r.older()); r == nil {
+		if r, _ = t.record(r.older()); r == nil || r.key() != key {
 			return nil, 0, Missing
 		}
 	}
@@ -189,11 +191,15 @@ func (t *Table) absence(moved uint64) Presence {
 func (t *Table) Mark(key ident.ID) { t.Put(key, Version{From: unknown}) }
 
 // Put copies in a version that directly follows the key's current one, if it has one.
+// A change of Kept forgets the earlier versions.
 func (t *Table) Put(key ident.ID, v Version) {
 	v.Weight = min(v.Weight, maxWeight)
 	if cell, word, r := t.find(key); r != nil {
-		t.count(r.version(), -1)
-		cell.Store(cellOf(key, v, t.write(key, v, word&positionMask)) | word&usedFlag)
+		was, older := r.version(), word&positionMask
+		if t.count(was, -1); was.Kept != v.Kept {
+			older = 0
+		}
+		cell.Store(cellOf(key, v, t.write(key, v, older)) | word&usedFlag)
 	} else {
 		t.insert(key, cellOf(key, v, t.write(key, v, 0)))
 	}

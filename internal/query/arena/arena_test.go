@@ -165,3 +165,17 @@ func TestALargeTableUsesPreparedBlocksAndLosesNothing(t *testing.T) {
 		t.Errorf("an absent key is %v, in a table of %d bytes", presence, table.Usage().Bytes)
 	}
 }
+
+func TestAPromotedValueLeadsToNoOtherOnceChunkNumbersWrap(t *testing.T) {
+	table := New(32 << 10)
+	promoted, other := keyOf(0), keyOf(1)
+	table.Put(promoted, Version{From: 10, Value: []byte("mine")})
+	table.Put(promoted, Version{From: 10, Value: []byte("mine"), Kept: true})
+	chunkful := make([]byte, table.stride-headerBytes)
+	for range chunkNumbers {
+		table.Put(other, Version{From: 1, Value: chunkful})
+		if value, from, presence := table.Get(promoted, 5); presence != Missing {
+			t.Fatalf("before its first version, the key has %d bytes from revision %d", len(value), from)
+		}
+	}
+}
