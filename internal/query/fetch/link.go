@@ -34,7 +34,7 @@ const (
 )
 
 var (
-	errRefused = errors.New("its owner does not serve it at this revision")
+	errRefused = errors.New("its owner does not serve it at this revision, or runs a release that lays out lists differently")
 	errSilent  = errors.New("its owner did not answer")
 )
 
@@ -133,7 +133,7 @@ func (l *link) send(fl *flight, now time.Time) bool {
 		return false
 	}
 	l.pending.add(request{flight: fl, sent: now})
-	l.outbox.add(&fl.name, fl.view.Snapshot)
+	l.outbox.add(&fl.name, &fl.view)
 	if !l.due && !l.gathering {
 		l.gathering = true
 		l.fetcher.gathering.add(l)

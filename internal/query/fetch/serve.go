@@ -129,7 +129,7 @@ func (out *responder) answerAll(asked []asking) {
 }
 
 // viewFor returns the cache at the request's snapshot, or at the head if that is older. It fails
-// unless the request's schema is the head's.
+// unless the request's schema is the head's, and its plan this node's.
 func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View, bool) {
 	if a.schemaRevision != head.SchemaRevision {
 		return resident.View{}, false
@@ -141,7 +141,8 @@ func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View,
 	if out.at == nil || *out.at != at {
 		out.at = new(at)
 	}
-	return out.fetcher.cache.View(out.at), true
+	view := out.fetcher.cache.View(out.at)
+	return view, view.Plan.Fingerprint == a.fingerprint
 }
 
 // pose queues a question, and reports whether it did. Unlike a list, an answer cannot be brought
@@ -282,7 +283,7 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 	}
 	if err == nil && at.SchemaRevision == a.schemaRevision {
 		answer.view = f.cache.View(at)
-		if name, ok := f.resolve(a, answer.view.Plan); ok {
+		if name, ok := f.resolve(a, answer.view.Plan); ok && answer.view.Plan.Fingerprint == a.fingerprint {
 			if answer.reading, err = d.read(&answer.view, &name); err == nil {
 				answer.name = name
 			}

@@ -10,13 +10,13 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/resident"
-	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // The service's name carries the version of its frames. Bytes between two machines are scarce, so
 // whatever the other end can work out is left out. A request frame is any number of
 //
-//	snapshot: form u8 | revision | schema revision | time      for the requests that follow it
+//	plan:     form u8 | schema revision | fingerprint u64      for the requests that follow it
+//	snapshot: form u8 | revision | time                        likewise
 //	list:     side u8 | index of type | ID
 //	probe:    side u8 | index of kind | ID | subject's name
 //	question: form u8 | index of relation | ID | index of subject's type | subject's ID | subject's list
@@ -31,7 +31,7 @@ import (
 // Most are of groups with no subgroups, and a key would be most of their size.
 //
 // Names and lists follow their length. Numbers without a size are varints.
-const service = "lists/2"
+const service = "lists/3"
 
 // The first byte of a response frame.
 const (
@@ -45,6 +45,7 @@ const (
 const (
 	questionForm = byte(list.Probe) + 1 + iota
 	snapshotForm
+	planForm
 )
 
 // The forms of a response.
@@ -60,10 +61,11 @@ var (
 	errMalformed = errors.New("a peer sent a malformed frame of lists")
 )
 
-// moment is a snapshot as a request names it.
+// moment is a snapshot as a request names it, with the fingerprint of the asker's plan there.
 type moment struct {
 	revision, schemaRevision tuple.Revision
 	time                     tuple.Time
+	fingerprint              uint64
 }
 
 // asking is a request as its server reads it.
@@ -93,12 +95,15 @@ func appendSized[T ~string | ~[]byte](b []byte, value T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
 }
 
-func (f *requestFrame) add(name *list.Name, snapshot *replica.Snapshot) {
-	b := f.bytes
-	if at := (moment{snapshot.Revision, snapshot.SchemaRevision, snapshot.Time}); at != f.at {
-		b = binary.AppendUvarint(binary.AppendUvarint(append(b, snapshotForm), uint64(at.revision)), uint64(at.schemaRevision))
-		b, f.at = binary.AppendUvarint(b, uint64(at.time)), at
+func (f *requestFrame) add(name *list.Name, view *resident.View) {
+	b, at := f.bytes, moment{view.Revision, view.SchemaRevision, view.Time, view.Plan.Fingerprint}
+	if at.schemaRevision != f.at.schemaRevision || at.fingerprint != f.at.fingerprint {
+		b = le.AppendUint64(binary.AppendUvarint(append(b, planForm), uint64(at.schemaRevision)), at.fingerprint)
 	}
+	if at.revision != f.at.revision || at.time != f.at.time {
+		b = binary.AppendUvarint(binary.AppendUvarint(append(b, snapshotForm), uint64(at.revision)), uint64(at.time))
+	}
+	f.at = at
 	begin := func(form byte, index uint32) []byte {
 		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), name.ID)
 	}
@@ -226,8 +231,11 @@ func (r *reader) list() list.List {
 // request overwrites the last request with the next, which keeps its moment unless the frame gives another.
 func (r *reader) request(a *asking) {
 	*a = asking{moment: a.moment, form: r.byte()}
+	if a.form == planForm {
+		a.schemaRevision, a.fingerprint, a.form = r.revision(), r.uint64(), r.byte()
+	}
 	if a.form == snapshotForm {
-		a.moment, a.form = moment{r.revision(), r.revision(), tuple.Time(r.varint())}, r.byte()
+		a.revision, a.time, a.form = r.revision(), tuple.Time(r.varint()), r.byte()
 	}
 	switch a.index, a.object = r.varint(), r.id(); a.form {
 	case byte(list.Resource), byte(list.Subject):

@@ -6,6 +6,7 @@ import (
 
 	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -20,7 +21,7 @@ func FuzzFrames(f *testing.F) {
 		frame.add(r)
 		f.Add(frame.bytes)
 	}
-	for _, a := range []asking{{form: byte(list.Probe), subjectName: "ana"}, {moment: moment{3, 2, 1}, form: questionForm, held: one}} {
+	for _, a := range []asking{{form: byte(list.Probe), subjectName: "ana"}, {moment: moment{3, 2, 1, 4}, form: questionForm, held: one}} {
 		f.Add(encode(&a))
 	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
@@ -54,6 +55,7 @@ func encode(a *asking) []byte {
 		}
 	}
 	var frame requestFrame
-	frame.add(&name, &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time})
+	snapshot := &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time}
+	frame.add(&name, &resident.View{Snapshot: snapshot, Plan: &plan.Plan{Fingerprint: a.fingerprint}})
 	return frame.bytes
 }

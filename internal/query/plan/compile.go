@@ -35,6 +35,7 @@ func Compile(s *schema.Schema) *Plan {
 	p.Relations = relations
 	p.chooseHomes(relations)
 	markFlat(relations)
+	p.Fingerprint = p.fingerprint()
 	return p
 }
 

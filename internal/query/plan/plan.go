@@ -1,7 +1,7 @@
 // Package plan compiles a schema into the form that checks run on. Names become pointers, and each
 // kind of relationship is given a home: the list of its resource, or that of its subject.
 //
-// A plan depends on the schema alone, so every node derives the same one.
+// A plan depends on the schema alone, so every node of one release derives the same one.
 package plan
 
 import "quillhouse.example/pemba/internal/model/schema"
@@ -13,6 +13,9 @@ type Plan struct {
 	// Relations includes the permissions.
 	Relations []*Relation
 	Kinds     []*Kind
+	// Fingerprint is equal for two plans only if they lay out lists alike, and mean the same by each index.
+	// Whatever leaves the process and depends on the plan must carry it: another release may plan differently.
+	Fingerprint uint64
 
 	types map[string]*Type
 	tags  map[Tag]*Kind
