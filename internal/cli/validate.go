@@ -18,7 +18,9 @@ func newValidateCommand() *cobra.Command {
 		Long: `Check schemas without a server, for use in CI.
 
 A .zed file is compiled. Any other file is read as YAML in the format of "zed validate": a schema,
-sample relationships, assertions and expected relations. The exit status is 0 only if all of them hold.`,
+sample relationships, assertions and expected relations. The exit status is 0 only if all of them hold.
+
+Every arrow that can match nothing is reported: as a failure if that widens access, and otherwise as a warning.`,
 		Example: "  pemba validate examples/sharing.yaml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
@@ -40,6 +42,9 @@ func validate(out io.Writer, path string) (ok bool) {
 	var failures []string
 	s, err := scenario.Load(path)
 	if err == nil {
+		for _, warning := range s.Warnings() {
+			fmt.Fprintf(out, "%s: warning: %s\n", path, warning)
+		}
 		failures, err = s.Run(tuple.TimeOf(time.Now()))
 	}
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 // runCase writes a random history to both servers and compares reads after each step. Then it tries
 // bad input, and leaves both servers empty.
 func (p *pair) runCase(ctx context.Context, seed uint64) error {
+	ctx = wire.Restoring(ctx) // Random schemas have dead arrows, which SpiceDB accepts anywhere.
 	now := tuple.TimeOf(time.Now().Truncate(24 * time.Hour))
 	c := randomcase.Generate(seed, randomcase.Options{Acyclic: true, NoConditions: seed%2 == 0, Now: now, Steps: 3})
 	random := rand.New(rand.NewPCG(seed, 1))

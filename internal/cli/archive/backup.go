@@ -170,7 +170,7 @@ func (im *Importer) Restore(ctx context.Context, dir string) (Totals, error) {
 	}
 	switch current, err := readSchema(ctx, im.Nodes); {
 	case status.Code(err) == codes.NotFound:
-		if _, err := v1.NewSchemaServiceClient(im.Nodes[0]).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: string(text)}); err != nil {
+		if _, err := v1.NewSchemaServiceClient(im.Nodes[0]).WriteSchema(wire.Restoring(ctx), &v1.WriteSchemaRequest{Schema: string(text)}); err != nil {
 			return Totals{}, plain(err)
 		}
 	case err != nil:

@@ -5,16 +5,18 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// Run returns a line for each assertion or expected relation that does not hold at the given time.
-// It fails if the schema or a relationship is invalid.
+// Run returns a line for each assertion or expected relation that does not hold at the given time, and for
+// each arrow that WriteSchema would refuse. It fails if the schema or a relationship is invalid.
 func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 	evaluator, err := s.Evaluator(now)
 	if err != nil {
 		return nil, err
 	}
+	failures = deadArrows(evaluator.Schema, true)
 	for _, a := range s.Assertions {
 		switch got, err := evaluator.Check(a.Query); {
 		case err != nil:
@@ -31,6 +33,24 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 	}
 	unmet, err := s.runExpected(now)
 	return append(failures, unmet...), err
+}
+
+// Warnings returns a line for each arrow that matches nothing, yet widens no access.
+func (s *Scenario) Warnings() []string {
+	compiled, err := schema.Compile(s.Schema)
+	if err != nil {
+		return nil // Run reports it.
+	}
+	return deadArrows(compiled, false)
+}
+
+func deadArrows(s *schema.Schema, widening bool) (lines []string) {
+	for _, d := range s.DeadArrows() {
+		if d.Widening() == widening {
+			lines = append(lines, d.Err().Error())
+		}
+	}
+	return lines
 }
 
 // runExpected takes every caveat as undecided, whatever context is stored with it, as zed does.

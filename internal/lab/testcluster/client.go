@@ -66,7 +66,18 @@ func Connect(t testing.TB, address, key string, options ...grpc.DialOption) *Cli
 // MustWriteSchema writes a schema.
 func (c *Client) MustWriteSchema(text string) *v1.ZedToken {
 	c.t.Helper()
-	reply, err := c.WriteSchema(c.t.Context(), &v1.WriteSchemaRequest{Schema: text}, grpc.WaitForReady(true))
+	return c.mustWriteSchema(c.t.Context(), text)
+}
+
+// MustRestoreSchema writes any schema that a cluster may hold, such as a random one.
+func (c *Client) MustRestoreSchema(text string) *v1.ZedToken {
+	c.t.Helper()
+	return c.mustWriteSchema(wire.Restoring(c.t.Context()), text)
+}
+
+func (c *Client) mustWriteSchema(ctx context.Context, text string) *v1.ZedToken {
+	c.t.Helper()
+	reply, err := c.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text}, grpc.WaitForReady(true))
 	if err != nil {
 		c.t.Fatalf("write the schema: %v\n%s", err, text)
 	}

@@ -137,12 +137,17 @@ type Expr struct {
 
 // Walk calls visit on the expression and everything in it, parents first. A nil Expr is empty.
 func (e *Expr) Walk(visit func(*Expr)) {
+	e.walkSigned(false, func(e *Expr, _ bool) { visit(e) })
+}
+
+// walkSigned is Walk with a sign, which flips on the right side of each exclusion.
+func (e *Expr) walkSigned(negated bool, visit func(e *Expr, negated bool)) {
 	if e == nil {
 		return
 	}
-	visit(e)
-	for _, arg := range e.Args {
-		arg.Walk(visit)
+	visit(e, negated)
+	for i, arg := range e.Args {
+		arg.walkSigned(negated != (e.Op == OpExclude && i > 0), visit)
 	}
 }
 

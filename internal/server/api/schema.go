@@ -7,6 +7,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/wire"
 )
 
 // ReadSchema returns the newest schema, as it was written.
@@ -21,10 +23,17 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 
-// WriteSchema replaces the schema.
+// WriteSchema replaces the schema. Only a restored one may have a dead arrow that widens access.
 func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*v1.WriteSchemaResponse, error) {
 	if size := len(req.GetSchema()); size > maxSchemaBytes {
 		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
+	}
+	compiled, err := schema.Compile(req.GetSchema())
+	if err == nil && !wire.IsRestoring(ctx) {
+		err = compiled.CheckArrows()
+	}
+	if err != nil {
+		return nil, err
 	}
 	rev, err := s.writer.Schema(ctx, req.GetSchema())
 	if err != nil {
