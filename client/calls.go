@@ -24,31 +24,44 @@ var repeatable = []string{
 }
 
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
-// refused or its node goes down. A write never is: it may have been saved, and a repeat could undo a later change.
+// refused or its node goes down. So is a write, under an idempotency key.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	onlyReads := slices.Contains(repeatable, path.Base(method))
+	send := func(ctx context.Context, conn *grpc.ClientConn) error {
+		return conn.Invoke(ctx, method, request, reply, options...)
+	}
+	if slices.Contains(keyed, path.Base(method)) {
+		return c.write(ctx, send)
+	}
+	onlyReads, grace := slices.Contains(repeatable, path.Base(method)), callTimeout
+	if onlyReads {
+		grace = 0
+	}
 	for refusals := 0; ; refusals++ {
 		l, err := c.awaitLink(ctx, refusals)
 		if err != nil {
 			return err
 		}
-		try, cancel := context.WithTimeout(ctx, callTimeout)
-		stop := context.AfterFunc(l.ctx, func() {
-			if onlyReads {
-				cancel()
-			}
-		})
-		l.addStandard(1)
-		err = l.node.conn.Invoke(try, method, request, reply, options...)
-		l.addStandard(-1)
-		if !stop() && ctx.Err() == nil && status.Code(err) == codes.Canceled {
-			err = status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
-		}
-		cancel()
-		if !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
+		if err := l.try(ctx, grace, send); !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
 			return err
 		}
 	}
+}
+
+// try makes a call once. If its node goes down, it waits for the answer only a grace longer.
+func (l *link) try(ctx context.Context, grace time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
+	try, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stop := context.AfterFunc(l.ctx, func() {
+		pause.For(try, grace)
+		cancel()
+	})
+	l.addStandard(1)
+	err := send(try, l.node.conn)
+	l.addStandard(-1)
+	if !stop() && ctx.Err() == nil && status.Code(err) == codes.Canceled {
+		return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
+	}
+	return err
 }
 
 // NewStream starts a standard streaming call on a node that is up. If it fails, resume it from its last cursor.

@@ -33,8 +33,8 @@ func Newer(a, b Token) Token {
 	return b
 }
 
-// Write applies a request's updates atomically, and returns their token. After an error that is
-// UNAVAILABLE or a timeout, they may or may not have been saved.
+// Write applies a request's updates atomically and once, and returns their token. It tries other nodes for up to a
+// minute. After an error that is still UNAVAILABLE or a timeout, they may or may not have been saved.
 func (c *Client) Write(ctx context.Context, request *v1.WriteRelationshipsRequest) (Token, error) {
 	response, err := v1.NewPermissionsServiceClient(c).WriteRelationships(ctx, request)
 	return Token(response.GetWrittenAt().GetToken()), err

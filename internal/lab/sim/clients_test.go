@@ -82,6 +82,7 @@ type clientRecord struct {
 	writes   []*write
 	checks   []*check
 	listings []*listing
+	repeated []*repeated
 	tokens   []*v1.ZedToken
 }
 
@@ -106,6 +107,7 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 			}
 		})
 	}
+	w.startRepeaters(ctx, running)
 	if w.alwaysAsks {
 		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
 		running.Go(func() {
@@ -166,6 +168,14 @@ func (w *world) writeSomething(random *rand.Rand, client *testcluster.Client, n 
 }
 
 func (w *world) writeRelationships(random *rand.Rand, client *testcluster.Client, n int) {
+	op, request := w.randomWrite(random, n)
+	w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
+		reply, err := client.WriteRelationships(ctx, request)
+		return reply.GetWrittenAt(), err
+	})
+}
+
+func (w *world) randomWrite(random *rand.Rand, n int) (*write, *v1.WriteRelationshipsRequest) {
 	op := &write{updates: testcluster.Touch(fmt.Sprintf("receipt:%d#owner@user:0", n))}
 	for range 1 + random.IntN(4) {
 		u := tuple.Update{Tuple: randomTuple(random), Delete: random.IntN(5) < 3}
@@ -192,10 +202,7 @@ func (w *world) writeRelationships(random *rand.Rand, client *testcluster.Client
 	case kind < 5 && !op.updates[1].Delete:
 		op.absent, updates[1].Operation = new(op.updates[1].Filter()), v1.RelationshipUpdate_OPERATION_CREATE
 	}
-	w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
-		reply, err := client.WriteRelationships(ctx, request)
-		return reply.GetWrittenAt(), err
-	})
+	return op, request
 }
 
 func importedUpdates() []tuple.Update {

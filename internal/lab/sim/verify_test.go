@@ -45,6 +45,7 @@ func (w *world) verify() {
 		}
 	}
 	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
+	t.verifyRepeats()
 	for _, op := range w.record.listings {
 		if !refusal(op.err) {
 			t.verifyListing(op)

@@ -97,15 +97,21 @@ func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) er
 	return err
 }
 
-// Propose commits a proposal and returns its revision, once nodes everywhere should have it.
+// Propose is Commit, for a caller that needs only the revision.
+func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+	receipt, err := c.Commit(ctx, p)
+	return receipt.Revision, err
+}
+
+// Commit commits a proposal and returns its receipt, once nodes everywhere should have it.
 //
 // After change.ErrConflict or change.ErrTooOld the proposal has not been and never will be committed.
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
-func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	defer c.proposals.Add(-1)
 	inFlight := c.proposals.Add(1)
 	if inFlight > maxProposals {
-		return 0, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
+		return change.Receipt{}, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
 	}
 	bounded, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
@@ -117,15 +123,15 @@ func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision
 	switch {
 	case err == nil:
 		c.subscriptions.expect(r.Revision)
-		return r.Revision, nil
+		return r.receipt(), nil
 	case ctx.Err() != nil:
-		return 0, ctx.Err()
+		return change.Receipt{}, ctx.Err()
 	case bounded.Err() != nil, resent && errors.Is(err, change.ErrTooOld):
 		// A log that has forgotten the id cannot say whether an earlier send was committed.
-		return 0, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
+		return change.Receipt{}, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
 			"a majority of regions may be out of reach")
 	default:
-		return 0, err
+		return change.Receipt{}, err
 	}
 }
 

@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -61,8 +62,8 @@ type reply struct {
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Records are encoded.
-	Records []byte
+	// Encoded holds records or, unless it is zero, a receipt's result.
+	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
 	Checkpoint *change.Checkpoint
@@ -73,6 +74,19 @@ type reply struct {
 // Linger implements mesh.Lingerer.
 func (r reply) Linger() time.Duration { return r.linger }
 
+func replyOf(receipt change.Receipt) reply {
+	r := reply{Revision: receipt.Revision}
+	if receipt.Result != 0 {
+		r.Encoded = binary.AppendUvarint(nil, uint64(receipt.Result))
+	}
+	return r
+}
+
+func (r reply) receipt() change.Receipt {
+	result, _ := binary.Uvarint(r.Encoded) // Of nothing it is zero.
+	return change.Receipt{Revision: r.Revision, Result: uint32(result)}
+}
+
 // address says where a voter is.
 type address struct {
 	_      struct{} `cbor:",toarray"`
@@ -82,8 +96,7 @@ type address struct {
 
 // definite reports whether a call failed in a way that trying again, or elsewhere, would not change.
 func definite(err error) bool {
-	if restored := change.Restore(err); errors.Is(restored, change.ErrConflict) ||
-		errors.Is(restored, change.ErrTooOld) || errors.Is(restored, change.ErrTrimmed) {
+	if _, refused := errors.AsType[change.Refusal](change.Restore(err)); refused {
 		return true
 	}
 	code := fault.From(err).Code

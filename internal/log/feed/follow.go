@@ -41,7 +41,7 @@ func (c *Client) recordsAfter(ctx context.Context, after tuple.Revision) ([]chan
 		if err != nil {
 			return nil, err
 		}
-		b = batch{after: after, last: r.Revision, records: r.Records}
+		b = batch{after: after, last: r.Revision, records: r.Encoded}
 	}
 	records, err := change.DecodeRecords(b.records)
 	if err != nil {

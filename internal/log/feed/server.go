@@ -162,17 +162,18 @@ func (s *Server) propose(ctx context.Context, req request) (reply, error) {
 	if err != nil {
 		return reply{}, err
 	}
-	revision, err := s.log.Propose(ctx, proposal)
-	if err != nil || s.alone() {
-		return reply{Revision: revision}, err
+	receipt, err := s.log.Propose(ctx, proposal)
+	r := replyOf(receipt)
+	if err == nil && !s.alone() {
+		s.holdAcknowledgement(ctx, receipt.Revision)
+		r.linger = replyLinger
 	}
-	s.holdAcknowledgement(ctx, revision)
-	return reply{Revision: revision, linger: replyLinger}, nil
+	return r, err
 }
 
 func (s *Server) read(ctx context.Context, req request) (reply, error) {
 	records, last, err := s.log.Read(ctx, req.Revision, catchUpBytes)
-	return reply{Revision: last, Records: records}, err
+	return reply{Revision: last, Encoded: records}, err
 }
 
 // checkpoint first catches up, so that a voter that was cut off cannot start a node in the distant past.

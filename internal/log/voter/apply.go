@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -96,15 +97,17 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	c.tail.append(batch, c.machine.State, c.appliedIndex)
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
-			c.settle(id, batch.After+1+tuple.Revision(i), nil)
+			if p := c.pending[id]; p != nil {
+				c.settle(id, result{Receipt: change.Receipt{Revision: batch.After + 1 + tuple.Revision(i), Result: p.request.result}})
+			}
 		}
 		for _, verdict := range batch.Verdicts {
-			c.settle(verdict.ID, verdict.Revision, verdict.Outcome.Err())
+			c.settle(verdict.ID, result{verdict.Receipt, verdict.Err()})
 		}
 	}
 	if turned && c.appliedIndex > c.markedIndex {
 		c.write(raftlog.Write{Mark: c.mark()})
-		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.Horizon)))); ok {
+		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom())))); ok {
 			c.write(cut)
 		}
 	}

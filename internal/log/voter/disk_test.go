@@ -48,13 +48,13 @@ func TestTrimmedLogRefillsAnEmptyVoterAndStillKnowsIDs(t *testing.T) {
 		if _, _, err := leader.Read(g.within(time.Second), revision-1, 1); !errors.Is(err, change.ErrTrimmed) {
 			g.Fatalf("a read before the trim gave %v", err)
 		}
-		if again, err := leader.Propose(g.within(5*time.Second), recent); err != nil || again != revision {
+		if again, err := leader.Propose(g.within(5*time.Second), recent); err != nil || again.Revision != revision {
 			g.Fatalf("a resent write gave revision %d (%v), want %d", again, err, revision)
 		}
 		if _, err := leader.Propose(g.within(time.Second), early); !errors.Is(err, change.ErrTooOld) {
 			g.Fatalf("a write from before the window gave %v", err)
 		}
-		if got := leader.Checkpoint(); got.SchemaRevision != schema || got.SchemaText == "" {
+		if got := leader.Checkpoint(); got.SchemaRevision != schema.Revision || got.SchemaText == "" {
 			g.Fatalf("the snapshot lost the schema: %+v", got)
 		}
 	})

@@ -190,9 +190,9 @@ func touch(h *host, id string) change.Proposal {
 
 func (g *group) write(h *host, id string) tuple.Revision {
 	g.Helper()
-	revision, err := h.Propose(g.within(10*time.Second), touch(h, id))
+	receipt, err := h.Propose(g.within(10*time.Second), touch(h, id))
 	g.must(err)
-	return revision
+	return receipt.Revision
 }
 
 // records returns a host's log after a revision, through the head, and checks that it is dense and its time never falls.

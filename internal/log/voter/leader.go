@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"crypto/rand"
 	"slices"
 	"time"
@@ -74,14 +75,15 @@ func (c *core) appendRequests() time.Duration {
 		c.stop(err) // The sequencer is now ahead of the log. The checks above leave Raft no reason to refuse.
 	}
 	c.inFlightBytes += len(batch)
-	c.batchedAt = time.Now()
 	return 0
 }
 
 func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
 	before := s.Revision()
-	s.Begin(now)
+	began := time.Now()
+	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
+	c.batchedAt = began
 	if before == 0 {
 		s.Genesis(newCluster())
 	}

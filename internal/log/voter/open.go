@@ -77,7 +77,7 @@ func (v *Voter) load(self Member) (c *core, err error) {
 	return c, nil
 }
 
-// replay rebuilds the state, and the window behind it, from the committed entries on disk.
+// replay rebuilds the state, and the window and the keys behind it, from the committed entries on disk.
 func (c *core) replay() error {
 	newest := c.log.MarkAtMost(math.MaxUint64)
 	if c.markedIndex = newest.Index; newest.Index == 0 {
@@ -88,7 +88,7 @@ func (c *core) replay() error {
 	if err != nil {
 		return err
 	}
-	from := c.log.MarkAtMost(uint64(s.State.Horizon))
+	from := c.log.MarkAtMost(uint64(s.State.RebuiltFrom()))
 	if s, err = c.snapshotAt(from); err != nil {
 		return err
 	}

@@ -27,6 +27,8 @@ type request struct {
 	Trim     *trim  `cbor:"2,keyasint,omitempty"`
 
 	prepared *sequence.Prepared
+	// result is the proposal's Result, on the voter that it was made at.
+	result uint32
 }
 
 // prepare decodes the proposal, unless that has been done. It is called before the request reaches the leader's
@@ -81,13 +83,13 @@ func (c *core) submit(id change.RequestID, r request, w waiter) {
 }
 
 // settle ends a request, if it is this voter's.
-func (c *core) settle(id change.RequestID, revision tuple.Revision, err error) {
+func (c *core) settle(id change.RequestID, outcome result) {
 	p := c.pending[id]
 	if p == nil {
 		return
 	}
 	for _, w := range p.waiters {
-		w.answer(revision, err)
+		w.results <- outcome
 	}
 	p.waiters = nil
 	c.pendingBytes -= p.request.footprint()
@@ -133,7 +135,7 @@ func (c *core) resend(p *pending) {
 func (c *core) tickRequests() {
 	for id, p := range c.pending {
 		if p.waiters = slices.DeleteFunc(p.waiters, waiter.abandoned); len(p.waiters) == 0 {
-			c.settle(id, 0, nil)
+			c.settle(id, result{})
 		} else if p.resendAt <= c.ticks {
 			c.resend(p)
 		}

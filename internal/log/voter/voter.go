@@ -109,25 +109,25 @@ func (v *Voter) Err() error {
 	return nil
 }
 
-// Propose commits a proposal and returns its revision, which for an id that is already committed is the
-// first one. It waits through elections. change.ErrConflict and change.ErrTooOld are rejections; after any
-// other error the proposal may or may not be committed.
-func (v *Voter) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+// Propose commits a proposal and returns its receipt, which for an id or a key that is already committed is the
+// first one. It waits through elections. A change.Refusal is a rejection; after any other error the proposal
+// may or may not be committed.
+func (v *Voter) Propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	if p.Kind <= change.Genesis || p.Kind > change.Import {
-		return 0, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d", p.Kind)
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d", p.Kind)
 	}
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
 	encoded := change.AppendProposal(nil, &p)
 	if len(encoded) > change.MaxProposalBytes {
-		return 0, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
 			change.MaxProposalBytes>>20, len(encoded)>>20)
 	}
-	r := request{Proposal: encoded}
+	r := request{Proposal: encoded, result: p.Result}
 	if v.status.Load().Leader == v.config.Name {
 		if err := r.prepare(); err != nil {
-			return 0, err
+			return change.Receipt{}, err
 		}
 	}
 	return v.await(ctx, func(c *core, w waiter) { c.submit(p.ID, r, w) })
@@ -145,7 +145,8 @@ func (v *Voter) Trim(ctx context.Context, through, placementRevision tuple.Revis
 // ReadIndex returns a committed revision that is at least that of every write acknowledged before the call.
 // A majority confirms it, and this voter can serve it. It waits through elections.
 func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
-	return v.await(ctx, (*core).read)
+	confirmed, err := v.await(ctx, (*core).read)
+	return confirmed.Revision, err
 }
 
 // waiter is a caller that the core answers at most once.
@@ -155,11 +156,13 @@ type waiter struct {
 }
 
 type result struct {
-	revision tuple.Revision
-	err      error
+	change.Receipt
+	err error
 }
 
-func (w waiter) answer(revision tuple.Revision, err error) { w.results <- result{revision, err} }
+func (w waiter) answer(revision tuple.Revision, err error) {
+	w.results <- result{change.Receipt{Revision: revision}, err}
+}
 
 func (w waiter) abandoned() bool {
 	select {
@@ -171,16 +174,16 @@ func (w waiter) abandoned() bool {
 }
 
 // await has the core run start, and waits for it to answer the waiter.
-func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (tuple.Revision, error) {
+func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (change.Receipt, error) {
 	w := waiter{gone: ctx.Done(), results: make(chan result, 1)}
 	v.post(ctx, func(c *core) { start(c, w) })
 	select {
 	case r := <-w.results:
-		return r.revision, r.err
+		return r.Receipt, r.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return change.Receipt{}, ctx.Err()
 	case <-v.running.Done():
-		return 0, errStopped
+		return change.Receipt{}, errStopped
 	}
 }
 

@@ -71,9 +71,9 @@ func TestPendingWriteSurvivesTheLeader(t *testing.T) {
 			leader, _ := g.split()
 			g.kill(leader)
 			id, writer := fmt.Sprint("w", round), g.hosts[4]
-			revision, err := writer.Propose(g.within(3*time.Second), touch(writer, id))
+			receipt, err := writer.Propose(g.within(3*time.Second), touch(writer, id))
 			g.must(err)
-			g.mustHold(writer, revision, id)
+			g.mustHold(writer, receipt.Revision, id)
 		}
 	})
 }
@@ -183,9 +183,9 @@ func TestLargestProposalCommitsAndALargerIsRefused(t *testing.T) {
 			g.Fatalf("an oversized proposal gave %v", err)
 		}
 		p.Data = p.Data[100:]
-		revision, err := others[0].Propose(g.within(5*time.Second), p)
+		receipt, err := others[0].Propose(g.within(5*time.Second), p)
 		g.must(err)
-		if got := g.records(leader, revision-1)[0]; len(got.Data) != len(p.Data) {
+		if got := g.records(leader, receipt.Revision-1)[0]; len(got.Data) != len(p.Data) {
 			g.Fatalf("the record has %d bytes", len(got.Data))
 		}
 	})

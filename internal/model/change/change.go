@@ -70,6 +70,9 @@ type Proposal struct {
 	// and once committed they count as updates themselves. Only the leader sees them. An import without
 	// them conflicts with any other, and once committed counts as an update of every relationship.
 	Creates []uint64
+	// Idempotency, if it has a key, makes the log remember Result for whoever repeats the request.
+	Idempotency
+	Result uint32
 	Body
 }
 

@@ -8,8 +8,11 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// version is the first byte of every encoded record and proposal.
-const version = 1
+// The first byte of every encoded record and proposal is version, or keyedVersion for a proposal with a key.
+const (
+	version      = 1
+	keyedVersion = 2
+)
 
 // MaxProposalBytes is the size of the largest encoded proposal that the log takes.
 const MaxProposalBytes = 48 << 20
@@ -50,7 +53,7 @@ func DecodeRecords(b []byte) ([]Record, error) {
 	records := make([]Record, count)
 	for i := range records {
 		d.Fixed(lengthBytes)
-		if err := d.version(); err != nil {
+		if _, err := d.version(version); err != nil {
 			return nil, err
 		}
 		r := &records[i]
@@ -64,7 +67,13 @@ func DecodeRecords(b []byte) ([]Record, error) {
 
 // AppendProposal appends a proposal.
 func AppendProposal(b []byte, p *Proposal) []byte {
-	b = append(append(b, version), p.ID[:]...)
+	if p.Keyed() {
+		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
+		b = binary.AppendUvarint(b, uint64(p.Result))
+	} else {
+		b = append(b, version)
+	}
+	b = append(b, p.ID[:]...)
 	b = binary.AppendUvarint(b, uint64(p.ReadAt))
 	b = appendList(b, p.Reads, tuple.AppendFilter)
 	b = appendList(b, p.Absent, appendAbsent)
@@ -78,8 +87,16 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 func DecodeProposal(b []byte) (Proposal, error) {
 	var p Proposal
 	d := decoder{Decoder: tuple.NewDecoder(string(b))}
-	if err := d.version(); err != nil {
+	v, err := d.version(keyedVersion)
+	if err != nil {
 		return p, err
+	}
+	if v == keyedVersion {
+		copy(p.Key[:], d.Fixed(uint64(len(p.Key))))
+		copy(p.Digest[:], d.Fixed(uint64(len(p.Digest))))
+		if p.Result = uint32(d.Uvarint()); !p.Keyed() {
+			return p, fmt.Errorf("decode a proposal's key: %w", tuple.ErrCorrupt)
+		}
 	}
 	copy(p.ID[:], d.Fixed(uint64(len(p.ID))))
 	p.ReadAt = tuple.Revision(d.Uvarint())
@@ -154,11 +171,12 @@ type decoder struct {
 	spare []tuple.Update
 }
 
-func (d *decoder) version() error {
-	if v := d.Byte(); v != version && d.Err() == nil {
-		return fmt.Errorf("the log's format is version %d, but this program reads only version %d: upgrade it", v, version)
+func (d *decoder) version(newest byte) (byte, error) {
+	v := d.Byte()
+	if (v < version || v > newest) && d.Err() == nil {
+		return v, fmt.Errorf("the log's format is version %d, but this program reads only up to version %d: upgrade it", v, newest)
 	}
-	return d.Err()
+	return v, d.Err()
 }
 
 func (d *decoder) absent() Absent {

@@ -37,10 +37,14 @@ func run() (records []Record, encoded []byte) {
 
 func proposal(body Body) *Proposal {
 	key := tuple.MustParse("doc:plan#viewer@user:ana").Key
-	return &Proposal{
+	p := &Proposal{
 		ID: RequestID{7}, ReadAt: 9, Until: 11, Reads: []tuple.Filter{{ResourceIDPrefix: "p"}}, Present: []tuple.Key{key}, Creates: []uint64{1, 1 << 63},
 		Absent: []Absent{{Filter: key.Filter()}, {Variant: &Variant{}}, {Variant: &Variant{Caveat: "office", Expiring: true}}}, Body: body,
 	}
+	if body.Metadata != nil {
+		p.Idempotency, p.Result = Idempotency{Key: IdempotencyKey{11: 1}, Digest: [8]byte{7: 2}}, 1<<31+5
+	}
+	return p
 }
 
 func TestRoundTrips(t *testing.T) {
@@ -67,9 +71,13 @@ func TestNewerVersionIsRefused(t *testing.T) {
 }
 
 func TestRestore(t *testing.T) {
-	for _, refusal := range []error{ErrConflict, ErrTooOld, ErrTrimmed} {
-		if copied := *fault.From(refusal); !errors.Is(Restore(&copied), refusal) {
+	for refusal := ErrConflict; refusal <= ErrKeysFull; refusal++ {
+		copied := *fault.From(refusal)
+		if copied.Message = "reworded"; !errors.Is(Restore(&copied), refusal) {
 			t.Errorf("%v was not restored", refusal)
+		}
+		if errors.Is(Restore(fault.Unavailable("%v", refusal)), refusal) {
+			t.Errorf("another error was taken for %q by its text", refusal)
 		}
 	}
 }

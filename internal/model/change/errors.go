@@ -2,32 +2,63 @@ package change
 
 import (
 	"errors"
+	"strconv"
 
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// The log's refusals. They are fault errors so that they can cross the mesh; see Restore.
-var (
+// Refusal is an answer of the log that asking again, or asking another voter, would not change.
+// Its values cross the mesh, and those that answer a proposal are stored.
+type Refusal uint8
+
+// The refusals.
+const (
 	// ErrConflict rejects a proposal because something that it read has changed. No copy of the
 	// proposal has been or will be committed.
-	ErrConflict error = fault.Unavailable("a concurrent write changed what this one depends on")
+	ErrConflict Refusal = iota + 1
 	// ErrTooOld rejects a proposal prepared before the window that the log remembers. No copy of it will be
 	// committed from now on, but one that was sent earlier may have been.
-	ErrTooOld error = fault.Unavailable("the write was prepared too long ago")
+	ErrTooOld
 	// ErrTrimmed reports that the log no longer holds the records asked for.
-	ErrTrimmed error = fault.New(codes.OutOfRange, "", "the log has been trimmed past that revision")
+	ErrTrimmed
+	// ErrKeyReused rejects a proposal whose idempotency key was committed with another request.
+	ErrKeyReused
+	// ErrKeysFull rejects a proposal with a new idempotency key, for which the log has no room.
+	ErrKeysFull
 )
 
-// Restore returns the refusal of which err is a copy made by a call between processes, or else err itself.
+// refusalKey is the item of a fault's metadata that holds a Refusal.
+const refusalKey = "log_refusal"
+
+func (r Refusal) Error() string { return r.describe().Message }
+
+// Unwrap returns the refusal as it reaches a client, or another process, which can Restore it.
+func (r Refusal) Unwrap() error { return r.describe().With(refusalKey, strconv.Itoa(int(r))) }
+
+func (r Refusal) describe() *fault.Error {
+	switch r {
+	case ErrConflict:
+		return fault.Unavailable("a concurrent write changed what this one depends on")
+	case ErrTooOld:
+		return fault.Unavailable("the write was prepared too long ago")
+	case ErrTrimmed:
+		return fault.New(codes.OutOfRange, "", "the log has been trimmed past that revision")
+	case ErrKeyReused:
+		return fault.New(codes.InvalidArgument, "", "nothing was written: this Idempotency-Key was used for a different request; give each request its own")
+	case ErrKeysFull:
+		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
+	default:
+		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
+	}
+}
+
+// Restore returns the Refusal of which err is a copy made by a call between processes, or else err itself.
 func Restore(err error) error {
-	var copied *fault.Error
-	if errors.As(err, &copied) {
-		for _, refusal := range []error{ErrConflict, ErrTooOld, ErrTrimmed} {
-			if copied.Message == refusal.Error() {
-				return refusal
-			}
+	if copied, ok := errors.AsType[*fault.Error](err); ok {
+		if n, parseErr := strconv.ParseUint(copied.Metadata[refusalKey], 10, 8); parseErr == nil {
+			return Refusal(n)
 		}
 	}
 	return err

@@ -29,8 +29,9 @@ type Deletion struct {
 	// Limit is the most that may be removed, or zero for as many as one record holds.
 	Limit int
 	// AllowPartial removes as many as the limit allows when more match. Otherwise that is an error.
-	AllowPartial bool
-	Metadata     []byte
+	AllowPartial   bool
+	Metadata       []byte
+	IdempotencyKey IdempotencyKey
 }
 
 // Deleted is the outcome of a deletion.
@@ -41,13 +42,16 @@ type Deleted struct {
 	Partial bool
 }
 
+// partialFlag joins the count in the result that the log keeps of a deletion.
+const partialFlag = 1 << 31
+
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	m := matches{filter: d.Filter, limit: d.Limit}
 	if m.limit == 0 {
 		m.limit = MaxDeleteCount
 	}
-	rev, err := w.commit(ctx, func(a *attempt) error {
+	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
 			return err
 		}
@@ -76,12 +80,15 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata}
+		if a.proposal.Result = uint32(len(m.found)); m.more {
+			a.proposal.Result |= partialFlag
+		}
 		return nil
 	})
 	if err != nil {
 		return Deleted{}, err
 	}
-	return Deleted{Revision: rev, Count: len(m.found), Partial: m.more}, nil
+	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 
 // matches holds as many of a filter's matches as one deletion may remove.

@@ -17,7 +17,8 @@ type Request struct {
 	Creates       []tuple.Key
 	Preconditions []Precondition
 	// Metadata is shown to watchers.
-	Metadata []byte
+	Metadata       []byte
+	IdempotencyKey IdempotencyKey
 }
 
 // Write applies all of the request or none of it, and returns its revision.
@@ -25,7 +26,7 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 	if err := distinct(req.Updates); err != nil {
 		return 0, err
 	}
-	return w.commit(ctx, func(a *attempt) error {
+	receipt, err := w.commit(ctx, req.IdempotencyKey.of(req.describe), func(a *attempt) error {
 		for _, u := range req.Updates {
 			if err := a.snap.Schema.CheckUpdate(u); err != nil {
 				return err
@@ -37,6 +38,7 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: req.Updates, Metadata: req.Metadata}
 		return w.requireNew(ctx, a, req.Creates)
 	})
+	return receipt.Revision, err
 }
 
 func distinct(updates []tuple.Update) error {

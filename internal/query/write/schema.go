@@ -11,13 +11,13 @@ import (
 )
 
 // Schema replaces the whole schema, unless that would leave a relationship without a meaning.
-func (w *Writer) Schema(ctx context.Context, text string) (tuple.Revision, error) {
+func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (tuple.Revision, error) {
 	next, err := schema.Compile(text)
 	if err != nil {
 		return 0, err
 	}
 	var safeAt *replica.Snapshot
-	return w.commit(ctx, func(a *attempt) error {
+	receipt, err := w.commit(ctx, key.of(describeSchema(text)), func(a *attempt) error {
 		strands, err := schema.Stranded(a.snap.Schema, next)
 		if err != nil {
 			return err
@@ -42,4 +42,5 @@ func (w *Writer) Schema(ctx context.Context, text string) (tuple.Revision, error
 		a.proposal.Body = change.Body{Kind: change.Schema, Text: text}
 		return nil
 	})
+	return receipt.Revision, err
 }

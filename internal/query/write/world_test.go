@@ -34,7 +34,7 @@ func newWorld(t *testing.T, schemaText string, tuples ...string) *world {
 	w := &world{t: t, history: reference.New(), now: 1, head: &replica.Snapshot{}, machine: sequence.NewMachine(sequence.State{})}
 	w.sequencer = sequence.NewSequencer(w.machine)
 	w.step(func() { w.sequencer.Genesis(ident.Cluster{}) })
-	if _, err := w.node().writer.Schema(t.Context(), schemaText); err != nil {
+	if _, err := w.node().writer.Schema(t.Context(), schemaText, IdempotencyKey{}); err != nil {
 		t.Fatal(err)
 	}
 	w.write(tuples...)
@@ -45,7 +45,7 @@ func newWorld(t *testing.T, schemaText string, tuples ...string) *world {
 func (w *world) step(fill func()) *sequence.Batch {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sequencer.Begin(w.now)
+	w.sequencer.Begin(w.now, 0)
 	fill()
 	batch := must(sequence.DecodeBatch(w.sequencer.Finish()))
 	must(w.machine.Apply(batch))
@@ -105,7 +105,7 @@ type node struct {
 	stale  *replica.Snapshot
 	// meanwhile runs between each attempt's reads and its proposal.
 	meanwhile func()
-	// failure, if set, is what Propose returns once the log has the proposal.
+	// failure, if set, is what Commit returns once the log has the proposal.
 	failure error
 	// The counts are guarded by the world's mutex.
 	reads, syncs, proposals int
@@ -150,14 +150,14 @@ func (n *node) Scan(_ context.Context, snap *replica.Snapshot, f tuple.Filter, a
 	return tuples[:limit], replica.Cursor(tuples[limit-1].Key.String()), nil
 }
 
-func (n *node) Propose(_ context.Context, p change.Proposal) (tuple.Revision, error) {
+func (n *node) Commit(_ context.Context, p change.Proposal) (change.Receipt, error) {
 	n.count(&n.proposals)
 	n.meanwhile()
 	batch := n.step(func() { n.sequencer.Propose(sequence.Prepare(&p)) })
 	if len(batch.Verdicts) > 0 {
-		return 0, batch.Verdicts[0].Outcome.Err()
+		return batch.Verdicts[0].Receipt, batch.Verdicts[0].Err()
 	}
-	return batch.Last(), n.failure
+	return change.Receipt{Revision: batch.Last(), Result: p.Result}, n.failure
 }
 
 func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]change.Record) error) error {

@@ -6,6 +6,7 @@
 // however stale the node was, and one that depends only on the schema costs one trip and no reads.
 //
 // The log cannot vouch for a refusal, so the node confirms each one at a fully consistent snapshot.
+// If the request has an idempotency key, it also asks the log whether it has been committed before.
 package write
 
 import (
@@ -45,8 +46,8 @@ type Graph interface {
 
 // Log is a node's end of the log. *feed.Client implements it.
 type Log interface {
-	// Propose returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
-	Propose(context.Context, change.Proposal) (tuple.Revision, error)
+	// Commit returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
+	Commit(context.Context, change.Proposal) (change.Receipt, error)
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
 }
 
@@ -70,30 +71,37 @@ type attempt struct {
 // current one: any but the first, since those hold every write acknowledged before the request arrived.
 // An attempt is repeated only after a definite rejection: a write whose outcome is unknown
 // could, if repeated, undo a later one.
-func (w *Writer) commit(ctx context.Context, prepare func(*attempt) error) (tuple.Revision, error) {
-	snap := w.graph.Head()
+func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
+	arrived, snap := time.Now(), w.graph.Head()
 	for try := range maxAttempts {
-		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision}}
+		if named.Keyed() && time.Since(arrived) > change.KeyGrace {
+			return change.Receipt{}, fault.Unavailable("the request has taken over %v, and the log may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
+		}
+		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named}}
 		err := prepare(&a)
 		if err == nil {
-			rev, err := w.propose(ctx, a.proposal)
+			receipt, err := w.propose(ctx, a.proposal)
 			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
-				return rev, err
+				return receipt, err
 			}
 		} else if try > 0 {
-			return 0, err
+			return w.unlessRepeated(ctx, &a, err)
 		}
 		if snap, err = w.newer(ctx, try); err != nil {
-			return 0, err
+			return change.Receipt{}, err
 		}
 	}
-	return 0, fault.New(codes.Aborted, "SERIALIZATION_FAILURE",
+	return change.Receipt{}, fault.New(codes.Aborted, "SERIALIZATION_FAILURE",
 		"nothing was written: in each of %d attempts, another write changed what this one depends on; try again", maxAttempts)
 }
 
-func (w *Writer) propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	_, _ = cryptorand.Read(p.ID[:]) // It never fails.
-	return w.log.Propose(ctx, p)
+	receipt, err := w.log.Commit(ctx, p)
+	if !p.Keyed() {
+		receipt.Result = p.Result // The log carries it only for a key.
+	}
+	return receipt, err
 }
 
 // newer returns a current snapshot for the attempt after the given one.

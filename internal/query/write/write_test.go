@@ -95,7 +95,7 @@ func TestWriteIsJudgedByTheNewestSchema(t *testing.T) {
 	for before, after := range map[string]string{testSchema: withoutCaveat, withoutCaveat: testSchema} {
 		w := newWorld(t, before)
 		n := w.node()
-		must(w.node().writer.Schema(t.Context(), after))
+		must(w.node().writer.Schema(t.Context(), after, IdempotencyKey{}))
 		if err := n.try(request(atWork)); (err == nil) != (after == testSchema) {
 			t.Errorf("got %v under %s", err, after)
 		}
@@ -184,7 +184,7 @@ func TestSchemaChangeUnderWrites(t *testing.T) {
 				}
 				c.meanwhile = []string{bob}
 			}
-			_, err := n.writer.Schema(t.Context(), withoutCaveat)
+			_, err := n.writer.Schema(t.Context(), withoutCaveat, IdempotencyKey{})
 			wantCode(t, err, c.want)
 		})
 	}
@@ -199,7 +199,7 @@ func TestSchemaScanThatOutlastsTheLogsWindowIsNotRepeated(t *testing.T) {
 			w.write(bob)
 		}
 	})
-	must(n.writer.Schema(t.Context(), withoutCaveat))
+	must(n.writer.Schema(t.Context(), withoutCaveat, IdempotencyKey{}))
 	if n.reads != 1 || n.proposals != 2 {
 		t.Errorf("%d scans and %d proposals", n.reads, n.proposals)
 	}

@@ -35,7 +35,11 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	rev, err := s.writer.Schema(ctx, req.GetSchema())
+	key, err := s.idempotencyKeyOf(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rev, err := s.writer.Schema(ctx, req.GetSchema(), key)
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,12 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/write"
 )
 
@@ -41,6 +43,9 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
 		return nil, err
 	}
+	if request.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
+		return nil, err
+	}
 	rev, err := s.writer.Write(ctx, request)
 	if err != nil {
 		return nil, err
@@ -64,6 +69,9 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
 		return nil, err
 	}
+	if deletion.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
+		return nil, err
+	}
 	deleted, err := s.writer.Delete(ctx, deletion)
 	if err != nil {
 		return nil, err
@@ -75,6 +83,25 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	return &v1.DeleteRelationshipsResponse{
 		DeletedAt: s.token(deleted.Revision), DeletionProgress: progress, RelationshipsDeletedCount: uint64(deleted.Count),
 	}, nil
+}
+
+const maxIdempotencyKeyBytes = 255
+
+// idempotencyKeyOf reads a call's Idempotency-Key, if it has one. It belongs to the name of the caller's
+// key and not to its secret, which may be replaced between a request and its repeat.
+func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, error) {
+	values := metadata.ValueFromIncomingContext(ctx, wire.IdempotencyKey)
+	if len(values) == 0 {
+		return write.IdempotencyKey{}, nil
+	}
+	if len(values) > 1 || values[0] == "" || len(values[0]) > maxIdempotencyKeyBytes {
+		return write.IdempotencyKey{}, invalidf("the header Idempotency-Key must have one value, of 1 to %d bytes", maxIdempotencyKeyBytes)
+	}
+	client, err := s.Keys.Authorize(authorizationOf(ctx), "")
+	if err != nil {
+		return write.IdempotencyKey{}, err
+	}
+	return write.IdempotencyKey{Client: client.Name, Key: values[0]}, nil
 }
 
 func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {

@@ -9,12 +9,17 @@ package sequence
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-const batchVersion = 2
+// A log's batches are of batchVersion until it meets its first idempotency key, and of keyedVersion from then on.
+const (
+	batchVersion = 2
+	keyedVersion = 3
+)
 
 // The bits of the byte after the version.
 const (
@@ -35,6 +40,9 @@ type Batch struct {
 	Horizon tuple.Revision
 	// Trimmed is the revision through which the log may be cut. It never decreases.
 	Trimmed tuple.Revision
+	// Uptime is the State's. While it is zero there are no Keys, and no verdict has a Result.
+	Uptime time.Duration
+	Keys   []Keyed
 	// IDs holds the id of each record's proposal, or zero if the leader made the record itself.
 	IDs      []change.RequestID
 	Verdicts []Verdict
@@ -44,32 +52,19 @@ type Batch struct {
 
 // Verdict answers a request that added no record.
 type Verdict struct {
-	ID      change.RequestID
-	Outcome Outcome
-	// Revision is where an earlier copy of the request was committed.
-	Revision tuple.Revision
+	ID change.RequestID
+	// Refusal is zero if the request succeeded.
+	Refusal change.Refusal
+	// Receipt is that of an earlier copy of the request.
+	change.Receipt
 }
 
-// Outcome is how a request ended. Its values are stored.
-type Outcome uint8
-
-// The outcomes.
-const (
-	Done Outcome = iota
-	Conflict
-	TooOld
-)
-
-// Err returns the outcome as a caller sees it.
-func (o Outcome) Err() error {
-	switch o {
-	case Done:
+// Err returns the refusal, or nil.
+func (v Verdict) Err() error {
+	if v.Refusal == 0 {
 		return nil
-	case Conflict:
-		return change.ErrConflict
-	default:
-		return change.ErrTooOld
 	}
+	return v.Refusal
 }
 
 // Last returns the revision of the batch's last record, or After if it has none.
@@ -77,7 +72,7 @@ func (b *Batch) Last() tuple.Revision { return b.After + tuple.Revision(len(b.ID
 
 // Encode returns the batch as a Raft entry holds it.
 func (b *Batch) Encode() []byte {
-	data := make([]byte, 0, 64+16*len(b.IDs)+len(b.Records))
+	data := make([]byte, 0, 80+16*len(b.IDs)+32*len(b.Keys)+len(b.Records))
 	data = append(data, batchVersion, 0)
 	if b.Plain {
 		data[1] |= plainFlag
@@ -92,16 +87,34 @@ func (b *Batch) Encode() []byte {
 		data = append(data, id[:]...)
 	}
 	for _, v := range b.Verdicts {
-		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Outcome)), uint64(v.Revision))
+		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Refusal)), uint64(v.Revision))
+	}
+	if b.Uptime != 0 {
+		data[0] = keyedVersion
+		data = b.appendKeys(data)
 	}
 	return append(data, b.Records...)
+}
+
+func (b *Batch) appendKeys(data []byte) []byte {
+	data = binary.BigEndian.AppendUint64(data, uint64(b.Uptime))
+	for _, v := range b.Verdicts {
+		data = binary.BigEndian.AppendUint32(data, v.Result)
+	}
+	data = binary.BigEndian.AppendUint64(data, uint64(len(b.Keys)))
+	for _, k := range b.Keys {
+		data = append(append(data, k.Key[:]...), k.Digest[:]...)
+		data = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(data, uint32(k.Revision-b.After)), k.Result)
+	}
+	return data
 }
 
 // DecodeBatch reads what Encode wrote. The batch's Records are part of data.
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
-	if v := r.take(1)[0]; v != batchVersion && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only version %d", v, batchVersion)
+	version := r.take(1)[0]
+	if version != batchVersion && version != keyedVersion && !r.short {
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d and %d", version, batchVersion, keyedVersion)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -113,13 +126,30 @@ func DecodeBatch(data []byte) (*Batch, error) {
 		b.IDs[i] = r.id()
 	}
 	for i := range b.Verdicts {
-		b.Verdicts[i] = Verdict{ID: r.id(), Outcome: Outcome(r.take(1)[0]), Revision: tuple.Revision(r.number())}
+		b.Verdicts[i] = Verdict{ID: r.id(), Refusal: change.Refusal(r.take(1)[0]), Receipt: change.Receipt{Revision: tuple.Revision(r.number())}}
 	}
-	if r.short {
+	if version == keyedVersion {
+		b.readKeys(&r)
+	}
+	if r.short || version == keyedVersion && b.Uptime == 0 {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)
 	}
 	b.Records = r.rest
 	return b, nil
+}
+
+func (b *Batch) readKeys(r *reader) {
+	b.Uptime = time.Duration(r.number())
+	for i := range b.Verdicts {
+		b.Verdicts[i].Result = r.half()
+	}
+	b.Keys = make([]Keyed, r.count())
+	for i := range b.Keys {
+		k := &b.Keys[i]
+		copy(k.Key[:], r.take(len(k.Key)))
+		copy(k.Digest[:], r.take(len(k.Digest)))
+		k.Revision, k.Result = b.After+tuple.Revision(r.half()), r.half()
+	}
 }
 
 // reader reads fixed-size fields without copying its input, and zeros once the input has run short.
@@ -139,6 +169,8 @@ func (r *reader) take(n int) []byte {
 }
 
 func (r *reader) number() uint64 { return binary.BigEndian.Uint64(r.take(8)) }
+
+func (r *reader) half() uint32 { return binary.BigEndian.Uint32(r.take(4)) }
 
 func (r *reader) id() change.RequestID { return change.RequestID(r.take(len(change.RequestID{}))) }
 

@@ -3,18 +3,31 @@ package sequence
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// State is what the log's batches add up to, apart from the window. Horizon and Trimmed are at most Revision.
+// State is what the log's batches add up to, apart from the window and the keys. Horizon, Trimmed and OldestKey are at most Revision.
 type State struct {
 	change.Checkpoint
 	Horizon tuple.Revision
 	Trimmed tuple.Revision
 	// BrokenAt is the time of the last break, or zero. Revisions from before it may have been used again.
 	BrokenAt tuple.Time
+	// Uptime is how long the log has had a leader since its first idempotency key, by the leaders' monotonic clocks.
+	Uptime time.Duration
+	// OldestKey is the revision of the oldest key that is remembered, or zero. It may differ a little between voters.
+	OldestKey tuple.Revision
+}
+
+// RebuiltFrom returns the newest revision from which applying the log again yields the window and the keys.
+func (s *State) RebuiltFrom() tuple.Revision {
+	if s.OldestKey != 0 {
+		return min(s.Horizon, s.OldestKey-1)
+	}
+	return s.Horizon
 }
 
 // advance applies a record, and reports whether it changed only the revision and the time.
@@ -35,11 +48,12 @@ func (s *State) advance(r *change.Record) (plain bool) {
 
 // Machine applies committed batches on every voter.
 //
-// Its window is not stored. It is rebuilt by applying the log again from a state at or below the horizon,
-// so the log is never cut above the horizon, and a Raft snapshot is only a State.
+// Its window and keys are not stored. They are rebuilt by applying the log again from a state at or below
+// RebuiltFrom, so the log is never cut above that, and a Raft snapshot is only a State.
 type Machine struct {
 	State
 	window window
+	keys   keys
 }
 
 // NewMachine returns a machine that continues from a state.
@@ -71,5 +85,10 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 	m.window.add(b)
 	m.Horizon, m.Trimmed = b.Horizon, b.Trimmed
 	m.window.forget(m.Horizon)
+	m.Uptime = b.Uptime
+	for _, keyed := range b.Keys {
+		m.keys.add(keyed, m.Uptime)
+	}
+	m.OldestKey = m.keys.expire(&m.State)
 	return m.window.turn(&m.Checkpoint), nil
 }

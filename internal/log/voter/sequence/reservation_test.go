@@ -19,11 +19,11 @@ func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
 		want     []change.RequestID
 		verdicts []Verdict
 	}{
-		"by its import": {kind: change.Import, want: []change.RequestID{{9}, {2}}, verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 4}, {ID: change.RequestID{4}, Outcome: Conflict}}},
-		"by another":    {kind: change.Tick, want: []change.RequestID{{2}, {4}, {9}}, verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 3}}},
+		"by its import": {kind: change.Import, want: []change.RequestID{{9}, {2}}, verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 4}}, {ID: change.RequestID{4}, Refusal: change.ErrConflict}}},
+		"by another":    {kind: change.Tick, want: []change.RequestID{{2}, {4}, {9}}, verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 3}}}},
 		"by itself": {
 			wait: tuple.Time(reservationLife.Microseconds()), kind: change.Import, want: []change.RequestID{{2}, {4}},
-			verdicts: []Verdict{{ID: change.RequestID{2}, Revision: 3}, {ID: change.RequestID{9}, Outcome: Conflict}},
+			verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 3}}, {ID: change.RequestID{9}, Refusal: change.ErrConflict}},
 		},
 	} {
 		l := newPipeline(t)

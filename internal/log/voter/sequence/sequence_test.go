@@ -18,6 +18,8 @@ type pipeline struct {
 	sequencer *Sequencer
 	inFlight  [][]byte
 	now       tuple.Time
+	// elapsed is the time between batches by the leader's monotonic clock.
+	elapsed time.Duration
 }
 
 func newPipeline(t testing.TB) *pipeline {
@@ -26,7 +28,7 @@ func newPipeline(t testing.TB) *pipeline {
 }
 
 func (l *pipeline) propose(proposals ...*change.Proposal) *Batch {
-	l.sequencer.Begin(l.now)
+	l.sequencer.Begin(l.now, l.elapsed)
 	for _, p := range proposals {
 		l.sequencer.Propose(Prepare(p))
 	}
@@ -141,7 +143,7 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 		g, l := generator{rand.New(rand.NewPCG(seed, 0))}, newPipeline(t)
 		var log, sent []*change.Proposal
 		var termStart tuple.Revision
-		seen := map[Outcome]int{}
+		seen := map[change.Refusal]int{}
 		for step := range 3000 {
 			l.now += tuple.Time(g.IntN(400_000))
 			l.applyAllBut(g.IntN(8))
@@ -159,13 +161,13 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 			b := l.propose(p)
 			want, earlier := []Verdict(nil), slices.Index(log, p)
 			switch {
-			case earlier >= 0 && (p.ReadAt >= b.Horizon || b.Verdicts[0].Outcome == Done):
-				want = []Verdict{{ID: p.ID, Revision: tuple.Revision(earlier + 1)}}
+			case earlier >= 0 && (p.ReadAt >= b.Horizon || b.Verdicts[0].Refusal == 0):
+				want = []Verdict{{ID: p.ID, Receipt: change.Receipt{Revision: tuple.Revision(earlier + 1)}}}
 			case p.ReadAt < b.Horizon:
-				want = []Verdict{{ID: p.ID, Outcome: TooOld}}
+				want = []Verdict{{ID: p.ID, Refusal: change.ErrTooOld}}
 			case p.ReadAt < termStart && (len(p.Reads)+len(p.Absent)+len(p.Present) > 0 || p.Kind == change.Import),
 				slices.ContainsFunc(log[p.ReadAt:], func(later *change.Proposal) bool { return falsifies(later, p) }):
-				want = []Verdict{{ID: p.ID, Outcome: Conflict}}
+				want = []Verdict{{ID: p.ID, Refusal: change.ErrConflict}}
 			default:
 				log = append(log, p)
 			}
@@ -173,7 +175,7 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 				t.Fatalf("seed %d, step %d: %+v got %+v, want %+v", seed, step, p, b.Verdicts, want)
 			}
 			for _, v := range want {
-				seen[v.Outcome]++
+				seen[v.Refusal]++
 			}
 		}
 		if len(seen) != 3 || len(l.machine.window) > 8 {
@@ -199,7 +201,8 @@ func TestResolverForgetsOnlyBehindItsFloor(t *testing.T) {
 }
 
 func FuzzDecodeBatch(f *testing.F) {
-	f.Add((&Batch{IDs: make([]change.RequestID, 1), Verdicts: []Verdict{{Outcome: TooOld}}, Records: []byte{1}}).Encode())
+	f.Add((&Batch{IDs: make([]change.RequestID, 1), Verdicts: []Verdict{{Refusal: change.ErrTooOld}}, Records: []byte{1}}).Encode())
+	f.Add((&Batch{Uptime: 1, IDs: make([]change.RequestID, 1), Keys: make([]Keyed, 1), Verdicts: make([]Verdict, 1)}).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if b, err := DecodeBatch(data); err == nil && !slices.Equal(b.Encode()[2:], data[2:]) {
 			t.Fatalf("%x is read as %+v", data, b)

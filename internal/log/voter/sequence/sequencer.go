@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -18,28 +19,41 @@ type Sequencer struct {
 	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
 	unapplied map[change.RequestID]tuple.Revision
 	order     []change.RequestID
-	batch     Batch
+	// unappliedKeys and keyOrder are the same for idempotency keys.
+	unappliedKeys map[change.IdempotencyKey]Keyed
+	keyOrder      []Keyed
+	batch         Batch
 	// now is the time of the batch's records.
 	now tuple.Time
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
 func NewSequencer(m *Machine) *Sequencer {
-	return &Sequencer{machine: m, state: m.State, resolver: resolver{floor: m.Revision}, unapplied: map[change.RequestID]tuple.Revision{}}
+	return &Sequencer{
+		machine: m, state: m.State, resolver: resolver{floor: m.Revision},
+		unapplied: map[change.RequestID]tuple.Revision{}, unappliedKeys: map[change.IdempotencyKey]Keyed{},
+	}
 }
 
 // Revision returns the last revision given out.
 func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
 
 // Begin starts a batch whose records bear the given time, unless the log's time is already later.
-func (s *Sequencer) Begin(now tuple.Time) {
+// Elapsed is how long ago this sequencer began the batch before, by a monotonic clock.
+func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 	s.now = max(s.state.Time, now)
+	if s.state.Uptime != 0 {
+		s.state.Uptime += elapsed
+	}
 	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
 	s.resolver.forget(s.state.Horizon)
 	for ; len(s.order) > int(s.state.Revision-s.machine.Revision); s.order = s.order[1:] {
 		delete(s.unapplied, s.order[0])
 	}
-	s.batch = Batch{After: s.state.Revision, Plain: true, Records: s.batch.Records[:0]}
+	for ; len(s.keyOrder) > 0 && s.keyOrder[0].Revision <= s.machine.Revision; s.keyOrder = s.keyOrder[1:] {
+		delete(s.unappliedKeys, s.keyOrder[0].Key)
+	}
+	s.batch = Batch{After: s.state.Revision, Plain: true, Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
 	if s.now >= s.reserved.until {
 		s.reserve(nil)
 	}
@@ -47,7 +61,7 @@ func (s *Sequencer) Begin(now tuple.Time) {
 
 // Finish returns the batch, encoded.
 func (s *Sequencer) Finish() []byte {
-	s.batch.Time, s.batch.Horizon, s.batch.Trimmed = s.state.Time, s.state.Horizon, s.state.Trimmed
+	s.batch.Time, s.batch.Horizon, s.batch.Trimmed, s.batch.Uptime = s.state.Time, s.state.Horizon, s.state.Trimmed, s.state.Uptime
 	return s.batch.Encode()
 }
 
@@ -65,13 +79,17 @@ func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Ki
 // Propose adds a proposal's record, or a verdict on it: now, or when the reservation that holds it back ends.
 func (s *Sequencer) Propose(p *Prepared) {
 	verdict := Verdict{ID: p.ID}
-	switch revision, repeated := s.committedAt(p.Proposal); {
+	switch first, repeated := s.committed(p.Proposal); {
+	case repeated && first.Digest != p.Digest:
+		verdict.Refusal = change.ErrKeyReused
 	case repeated:
-		verdict.Revision = revision
+		verdict.Receipt = first.Receipt
 	case p.ReadAt < s.state.Horizon:
-		verdict.Outcome = TooOld
-	case s.conflicts(p):
-		verdict.Outcome = Conflict
+		verdict.Refusal = change.ErrTooOld
+	case p.IsInquiry() || s.conflicts(p):
+		verdict.Refusal = change.ErrConflict
+	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
+		verdict.Refusal = change.ErrKeysFull
 	default:
 		s.admit(p)
 		return
@@ -81,18 +99,25 @@ func (s *Sequencer) Propose(p *Prepared) {
 
 // Trim lets the log be cut through a revision, unless the placement that made this safe has been replaced.
 func (s *Sequencer) Trim(id change.RequestID, through, placement tuple.Revision) {
-	verdict := Verdict{ID: id, Outcome: Conflict}
+	verdict := Verdict{ID: id, Refusal: change.ErrConflict}
 	if placement == s.state.PlacementRevision && through <= s.machine.Revision {
-		s.state.Trimmed, verdict.Outcome = max(s.state.Trimmed, through), Done
+		s.state.Trimmed, verdict.Refusal = max(s.state.Trimmed, through), 0
 	}
 	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
 }
 
-func (s *Sequencer) committedAt(p *change.Proposal) (tuple.Revision, bool) {
-	if revision, ok := s.unapplied[p.ID]; ok {
-		return revision, true
+// committed finds the record of an earlier proposal with the same key or, if this one has none, the same id.
+func (s *Sequencer) committed(p *change.Proposal) (first Keyed, found bool) {
+	if p.Keyed() {
+		if first, found = s.unappliedKeys[p.Key]; found {
+			return first, true
+		}
+		return s.machine.keys.find(p.Key)
 	}
-	return s.machine.window.committedAt(p)
+	if first.Revision, found = s.unapplied[p.ID]; !found {
+		first.Revision, found = s.machine.window.committedAt(p)
+	}
+	return first, found
 }
 
 func (s *Sequencer) conflicts(p *Prepared) bool {
@@ -110,6 +135,11 @@ func (s *Sequencer) add(p *Prepared) {
 	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
 	s.resolver.add(r.Revision, p)
 	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
+	if p.Keyed() {
+		keyed := Keyed{p.Idempotency, change.Receipt{Revision: r.Revision, Result: p.Result}}
+		s.unappliedKeys[p.Key], s.keyOrder, s.batch.Keys = keyed, append(s.keyOrder, keyed), append(s.batch.Keys, keyed)
+		s.state.Uptime = max(s.state.Uptime, 1)
+	}
 	s.batch.Records = slices.Grow(s.batch.Records, p.SizeBytes)
 	s.batch.IDs = append(s.batch.IDs, p.ID)
 	s.batch.Records = change.AppendRecord(s.batch.Records, &r)

@@ -1,0 +1,4 @@
+package wire
+
+// IdempotencyKey is the header Idempotency-Key, as gRPC metadata spells it.
+const IdempotencyKey = "idempotency-key"

@@ -1,0 +1,98 @@
+package write
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// IdempotencyKey makes a request safe to repeat for change.KeyWindow. The zero value is none.
+type IdempotencyKey struct {
+	// Client names whoever chose the key. The keys of different clients never meet.
+	Client string
+	Key    string
+}
+
+// of names a request, which describe writes out. The log stores the hashes, so their inputs may never change.
+func (k IdempotencyKey) of(describe func(*digest)) (named change.Idempotency) {
+	if k.Key == "" {
+		return named
+	}
+	key := sha256.Sum256(tuple.AppendString(tuple.AppendString(nil, k.Client), k.Key))
+	d := digest{hash: sha256.New()}
+	describe(&d)
+	copy(named.Key[:], key[:])
+	copy(named.Digest[:], d.hash.Sum(nil))
+	return named
+}
+
+// digest hashes what a request means, so that it is the same over gRPC and HTTP, and from any client's encoder.
+type digest struct {
+	hash  hash.Hash
+	field []byte
+}
+
+func digestField[T any](d *digest, value T, appendValue func([]byte, T) []byte) {
+	d.field = appendValue(d.field[:0], value)
+	d.hash.Write(d.field)
+}
+
+func digestList[T any](d *digest, values []T, appendValue func([]byte, T) []byte) {
+	digestField(d, uint64(len(values)), binary.AppendUvarint)
+	for _, value := range values {
+		digestField(d, value, appendValue)
+	}
+}
+
+func appendBool(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func appendPrecondition(b []byte, p Precondition) []byte {
+	return appendBool(tuple.AppendFilter(b, p.Filter), p.MustMatch)
+}
+
+func (r Request) describe(d *digest) {
+	digestField(d, "write", tuple.AppendString)
+	digestList(d, r.Updates, tuple.AppendUpdate)
+	digestList(d, r.Creates, tuple.AppendKey)
+	digestList(d, r.Preconditions, appendPrecondition)
+	digestField(d, r.Metadata, tuple.AppendString)
+}
+
+func (r Deletion) describe(d *digest) {
+	digestField(d, "delete", tuple.AppendString)
+	digestField(d, r.Filter, tuple.AppendFilter)
+	digestList(d, r.Preconditions, appendPrecondition)
+	digestField(d, uint64(r.Limit), binary.AppendUvarint)
+	digestField(d, r.AllowPartial, appendBool)
+	digestField(d, r.Metadata, tuple.AppendString)
+}
+
+func describeSchema(text string) func(*digest) {
+	return func(d *digest) {
+		digestField(d, "schema", tuple.AppendString)
+		digestField(d, text, tuple.AppendString)
+	}
+}
+
+// unlessRepeated returns a request's refusal, unless the log has committed the request already: then what
+// refuses it now may be its own effect, or any change since.
+func (w *Writer) unlessRepeated(ctx context.Context, a *attempt, refusal error) (change.Receipt, error) {
+	if !a.proposal.Keyed() {
+		return change.Receipt{}, refusal
+	}
+	receipt, err := w.propose(ctx, change.Inquiry(a.proposal.Idempotency, a.snap.Revision))
+	if errors.Is(err, change.ErrConflict) {
+		return change.Receipt{}, refusal
+	}
+	return receipt, err
+}

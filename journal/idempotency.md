@@ -1,0 +1,45 @@
+# Idempotency keys: where the window lives
+
+## The problem
+
+An outside test of 96acf78 let a share time out after it had landed, revoked it, and retried the share: access came back.
+No precondition helps, since the state after the revocation is the state before the share. The log already knew a proposal by a
+random id, but the id was made anew for each attempt, and its window shrank from 60 s to 10 s under load.
+`TestARetriedShareDoesNotUndoARevocation` reproduces it.
+
+## Where the keys are kept
+
+| Option | Why not, or why |
+|---|---|
+| Derive the proposal's id from the key, and lengthen the window of ids | An id is looked for only above the proposal's snapshot, and a repeat has a newer one. Every unkeyed write would pay for the longer window too |
+| On the nodes, in the store, as a row that the write creates | It would cost every node of every region a row and its deletion for each write, and a read before each write |
+| In the Raft snapshot | At 20,000 writes/s a snapshot would be 250 MB, and one is written every 10 s |
+| **In the Raft entry, beside the record; voters rebuild the table from the log** | Kept. It is how ids work, nodes and records do not change, and a snapshot stays small. The log is cut no later than the oldest key, which the default `log_tail` of an hour far exceeds. The price is that a voter's start reads up to 8 minutes of log, not 1 |
+
+The table is Go maps without pointers, each dropped whole. A key is 96 bits, since 128 takes the map's tables from 32 to 40 KiB.
+`BenchmarkKeys`, ten minutes at 20,000 writes/s, on a loaded shared machine: at most 8.6 million keys and 419 MB of heap, the ids included.
+A new key must miss in every map, so with maps of 400,000 the leader spent 6.5 µs a write in all; they now hold 800,000.
+When the table is full the log refuses new keys. Forgetting old ones early would break the promise just when retries are likeliest.
+
+## Which clock
+
+The log's time was the first idea. It is the median of wall clocks, so on `pemba serve` one step of the clock would empty the window, and a step
+back would stop expiry until the table filled. Each batch now carries the leaders' accumulated monotonic time. An outage does not count, which errs the safe way.
+
+Age alone was not enough either. A repeat sent in time can wait in a paused node, or in a cut link, until its key is forgotten, and would then commit.
+So a node stops choosing snapshots for a keyed request after 40 s, and a key that is old enough is dropped only once the horizon has passed that moment.
+The late repeat then finds either its key or that it is too old (`TestARepeatThatArrivesLateIsNeverCommitted`). A deletion whose scan takes over a minute
+therefore cannot succeed with a key. What no server can cover is a repeat that is delayed before any node reads it.
+
+## A repeat that would be refused
+
+A repeated CREATE meets its own first try. Asking the log about the key before every write would add a trip between regions to each. So the node
+prepares the write as usual, and asks only when it is about to refuse it. The question is a proposal that commits nothing, which orders it after any try that the leader has.
+
+Refusals are not remembered: a client that fixes the cause and retries expects the write. So a try that is still in flight can be saved after a
+later try was refused, if its precondition comes true again. It is still saved at most once, and only where its precondition holds.
+
+## Whose keys
+
+Keys belong to the name of the client key. With one namespace, two services that both count from 1 would have a revocation taken for a repeat and dropped,
+and could probe each other's keys. The secret would be the wrong owner, because replacing it would forget the keys.
