@@ -7,6 +7,7 @@ package condition
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/google/cel-go/cel"
@@ -48,6 +49,7 @@ type Compiled struct {
 	unused     []string
 	expression string
 	program    cel.Program
+	work       workTable
 }
 
 // SyntaxError is a mistake in an expression, at a line and column counted from 1.
@@ -91,11 +93,14 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 		}
 	}
 	// Metering costs more than most expressions do, so it is left out where no input can reach the limit.
-	var metering []cel.ProgramOption
+	var extras []cel.ProgramOption
 	if cost, err := env.EstimateCost(ast, largestInputs{}); err != nil || cost.Max > CostLimit {
-		metering = append(metering, cel.CostLimit(CostLimit))
+		extras = append(extras, cel.CostLimit(CostLimit))
 	}
-	c.program, err = env.Program(ast, metering...)
+	if c.work = newWorkTable(ast.NativeRep(), parameters); c.work.of(maxValueSize) > CostLimit {
+		extras = append(extras, cel.CustomDecoratorV2(addCheckpoints))
+	}
+	c.program, err = env.Program(ast, extras...)
 	return c, err
 }
 
@@ -108,11 +113,42 @@ func (c *Compiled) Unused() []string { return c.unused }
 // Eval evaluates the condition on a relationship's stored context, in the form of tuple.Payload,
 // and a request's, in the form of decoded JSON. Where both give a parameter, the stored value wins.
 func (c *Compiled) Eval(stored string, request map[string]any) (Outcome, error) {
+	return c.EvalPausing(nil, stored, request)
+}
+
+// EvalPausing is Eval for a caller that may have to give way or give up. A long evaluation calls
+// pause again and again, and ends with its error if it has one.
+func (c *Compiled) EvalPausing(pause func() error, stored string, request map[string]any) (Outcome, error) {
+	budget := math.MaxInt
+	return c.eval(&budget, pause, stored, request)
+}
+
+// ErrCostly reports a condition that was not evaluated, because it might have taken too long.
+var ErrCostly = errors.New("the condition may take more work than is allowed")
+
+// EvalWithin is Eval for a caller that must not be held up. It takes from the budget the most work
+// that the evaluation can be, or returns ErrCostly if there is not that much.
+func (c *Compiled) EvalWithin(budget *Work, stored string, request map[string]any) (Outcome, error) {
+	return c.eval(budget, nil, stored, request)
+}
+
+func spend(budget *Work, work Work) bool {
+	if work > *budget {
+		return false
+	}
+	*budget -= work
+	return true
+}
+
+func (c *Compiled) eval(budget *Work, pause func() error, stored string, request map[string]any) (Outcome, error) {
+	if !spend(budget, c.work.of(0)+len(stored)/storedBytesPerWork) {
+		return Outcome{}, ErrCostly
+	}
 	fields, err := decode(stored)
 	if err != nil {
 		return Outcome{}, err
 	}
-	args := &arguments{parameters: c.parameters, values: slices.Clone(c.unknowns)}
+	args, size := &arguments{parameters: c.parameters, values: slices.Clone(c.unknowns), pause: pause}, 0
 	for i, p := range c.parameters {
 		value, given := request[p.Name]
 		if field, ok := fields[p.Name]; ok {
@@ -121,11 +157,19 @@ func (c *Compiled) Eval(stored string, request map[string]any) (Outcome, error) 
 		if !given {
 			continue
 		}
+		paid := c.work.of(size)
+		if size += sizeOf(value); !spend(budget, c.work.of(size)-paid) {
+			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
+			return Outcome{}, ErrCostly
+		}
 		if args.values[i], err = p.Type.convert(value); err != nil {
 			return Outcome{}, c.parameterError(p, err)
 		}
 	}
 	value, _, err := c.program.Eval(args)
+	if args.stopped != nil {
+		return Outcome{}, args.stopped
+	}
 	switch value := value.(type) {
 	case types.Bool:
 		return Outcome{Holds: bool(value)}, nil
@@ -180,6 +224,9 @@ func decode(stored string) (map[string]*structpb.Value, error) {
 type arguments struct {
 	parameters []Parameter
 	values     []ref.Val
+	// pause may be nil. stopped is its error.
+	pause   func() error
+	stopped error
 }
 
 func (a *arguments) ResolveName(name string) (any, bool) {
@@ -187,6 +234,9 @@ func (a *arguments) ResolveName(name string) (any, bool) {
 		if a.parameters[i].Name == name {
 			return a.values[i], true
 		}
+	}
+	if name == argumentsName {
+		return a, true
 	}
 	return nil, false
 }

@@ -51,6 +51,8 @@ func TestEval(t *testing.T) {
 		{"v int", "v == 9223372036854775807", `{}`, `{"v": "9223372036854775807"}`, "true"},
 		{"v uint", "v == 18446744073709551615u && v > 5", `{}`, `{"v": "18446744073709551615"}`, "true"},
 		{"v string", "v.matches('^a+$')", `{}`, `{"v": "aa"}`, "true"},
+		{"v string, p string", "matches(v, p)", `{"p": "\\bé$"}`, `{"v": "aé"}`, "true"},
+		{"v list<string>", "v.exists(x, x.matches('^b'))", `{}`, `{"v": ["ab", "ba"]}`, "true"},
 		{"v timestamp", "v.getHours() == 1", `{}`, `{"v": "2030-01-01T03:00:00+02:00"}`, "true"},
 		{"v ipaddress", "v.in_cidr('10.0.0.0/8')", `{}`, `{"v": "::ffff:10.1.2.3"}`, "true"},
 		{"v list<ipaddress>, w ipaddress", "w in v", `{"v": ["::1"]}`, `{"w": "0::1"}`, "true"},
@@ -71,6 +73,7 @@ func TestEval(t *testing.T) {
 		{"v list<int>", "v.all(x, x > 0)", `{}`, `{}`, "missing [v]"},
 		{"n int", "!(1 in [n])", `{}`, `{}`, "missing [n]"},
 		{"n int", "{'a': n}.a != 1", `{}`, `{}`, "missing [n]"},
+		{"v string", "!v.matches('a')", `{}`, `{}`, "missing [v]"},
 		{"v ipaddress", "!v.in_cidr('::/0')", `{}`, `{}`, "missing [v]"},
 
 		{"v int", "v == 1", `{}`, `{"v": 1.5}`, badType},
@@ -81,6 +84,9 @@ func TestEval(t *testing.T) {
 		{"v list<timestamp>", "size(v) == 1", `{}`, `{"v": ["today"]}`, badType},
 		{"v int", "1 / v == 1", `{}`, `{"v": 0}`, failed},
 		{"v ipaddress", "v.in_cidr('nowhere')", `{}`, `{"v": "::1"}`, failed},
+		{"v string", "v.matches('(')", `{}`, `{"v": "a"}`, failed},
+		{"v any", "v.matches('a')", `{}`, `{"v": 1}`, failed},
+		{"v string", "v.matches(v)", `{}`, `{"v": "` + strings.Repeat("a", 2500) + `"}`, failed},
 		{"v any", "v.in_cidr('::/0')", `{}`, `{"v": "::1"}`, failed},
 		{"v list<int>", "v.all(a, v.all(b, v.all(c, v.all(d, a+b+c+d > 0))))", `{}`, `{"v": [1` + strings.Repeat(",1", 500) + `]}`, failed},
 	} {

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"context"
-
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -12,14 +10,13 @@ import (
 // uses it, and must call Flush before it waits for anything.
 type Batch struct {
 	engine *Engine
-	ctx    context.Context
 	// paced is set if the caller limits how many checks it has under way.
 	paced bool
 	tasks []fetch.Waiter
 }
 
 // NewBatch returns an empty batch.
-func (e *Engine) NewBatch() *Batch { return &Batch{engine: e, ctx: e.ctx} }
+func (e *Engine) NewBatch() *Batch { return &Batch{engine: e} }
 
 // Start adds a check at a snapshot that the node has applied. If all that it needs is in memory,
 // the receiver has its outcome by the end of the next Flush.
@@ -32,7 +29,7 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 	if b.engine.tap.listeners.Load() > 0 {
 		b.engine.tap.offer(r)
 	}
-	t.ctx, t.paced, t.receiver, t.tag = b.ctx, b.paced, to, tag
+	t.paced, t.receiver, t.tag = b.paced, to, tag
 	if b.tasks = append(b.tasks, t); len(b.tasks) == resident.ScoutBatch {
 		b.Flush()
 	}
@@ -56,16 +53,16 @@ func (e *Engine) runAll(tasks []fetch.Waiter) {
 		t.fetched.Announce(scout, &t.query, t.view.Plan)
 	}
 	scout.Run(&view, false)
-	open := tasks[:0]
+	open, spare := tasks[:0], spareWork
 	for _, t := range tasks {
-		if !t.(*task).glance(scout) {
+		if !t.(*task).glance(scout, &spare) {
 			open = append(open, t)
 		}
 	}
 	scout.Run(&view, true)
 	e.scouts.Put(scout)
 	for _, t := range open {
-		t.(*task).run()
+		t.(*task).run(&spare)
 	}
 	e.fetcher.Flush()
 }

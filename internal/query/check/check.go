@@ -14,7 +14,11 @@
 // This package alternates passes with rounds of fetching until there is an answer.
 package check
 
-import "quillhouse.example/pemba/internal/model/tuple"
+import (
+	"context"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
 
 // Request is one check. The caller has validated its syntax.
 type Request struct {
@@ -71,4 +75,6 @@ type Outcome struct {
 type Receiver interface {
 	// Checked is called once for each Batch.Start, perhaps before it returns. It must not block.
 	Checked(tag int, o Outcome)
+	// Context ends when the outcome is no longer wanted. It is called only for a check that takes long, before Checked.
+	Context() context.Context
 }

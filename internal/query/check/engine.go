@@ -60,6 +60,10 @@ type Engine struct {
 	debuting sync.WaitGroup
 	tap      tap
 
+	// longPasses counts those of all lanes that are on one of the cores.
+	longPasses atomic.Int32
+	cores      int
+
 	started               time.Time
 	seed                  maphash.Seed
 	lanes                 [lanes]lane
@@ -74,8 +78,10 @@ func New(cfg Config) *Engine {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.cores = runtime.GOMAXPROCS(0)
 	for i := range e.lanes {
-		e.lanes[i].long = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+		share := max(1, e.cores/2)
+		e.lanes[i].running, e.lanes[i].begun = make(chan struct{}, share), make(chan struct{}, share*passesPerCore)
 	}
 	e.tasks.New = func() any { return &task{engine: e} }
 	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
@@ -111,8 +117,8 @@ const checkWindow = 128
 
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
-	all := &gathering{outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
-	batch := Batch{engine: e, ctx: ctx, paced: true}
+	all := &gathering{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	batch := Batch{engine: e, paced: true}
 	for started, ended := 0, 0; ended < len(requests); ended++ {
 		if started-ended <= checkWindow/2 {
 			for ; started < len(requests) && started-ended < checkWindow; started++ {
@@ -128,13 +134,19 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 			return nil, errStopping()
 		}
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	return all.outcomes, nil
 }
 
 type gathering struct {
+	ctx      context.Context
 	outcomes []Outcome
 	done     chan struct{}
 }
+
+func (g *gathering) Context() context.Context { return g.ctx }
 
 func (g *gathering) Checked(tag int, o Outcome) {
 	g.outcomes[tag] = o

@@ -91,7 +91,7 @@ func (n *namer) learn(object tuple.Object, kind *plan.Kind) error {
 		SubjectType: kind.Subject.Name, SubjectRelation: kind.SubjectRelation(), HasSubjectRelation: true,
 	}
 	for after := replica.Cursor(""); ; {
-		tuples, next, err := r.Scan(n.task.ctx, n.task.view.Snapshot, filter, after, namingPage)
+		tuples, next, err := r.Scan(n.task.context(), n.task.view.Snapshot, filter, after, namingPage)
 		for _, t := range tuples {
 			n.names[r.Cluster().Of(t.Subject.Object)] = t.Subject.Object
 		}

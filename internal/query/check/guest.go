@@ -1,6 +1,7 @@
 package check
 
 import (
+	"context"
 	"errors"
 
 	"quillhouse.example/pemba/internal/query/eval"
@@ -19,7 +20,7 @@ func (e *Engine) decide(posed []fetch.Posed) {
 	receiver, tasks := Receiver(guests(posed)), make([]fetch.Waiter, 0, resident.ScoutBatch)
 	for i := range posed {
 		q, t := &posed[i], e.tasks.Get().(*task)
-		t.job = job{ctx: e.ctx, view: q.View, receiver: receiver, tag: i, guest: true, query: eval.Query{
+		t.job = job{view: q.View, receiver: receiver, tag: i, guest: true, query: eval.Query{
 			Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, SubjectType: q.SubjectType, Blind: true,
 		}}
 		t.fetched.Add(list.SubjectKey(q.Subject), q.Held)
@@ -27,6 +28,8 @@ func (e *Engine) decide(posed []fetch.Posed) {
 	}
 	e.runAll(tasks)
 }
+
+func (guests) Context() context.Context { return context.Background() }
 
 func (g guests) Checked(i int, o Outcome) {
 	g[i].Decided, g[i].Holds = o.Err == nil && o.Answer != Conditional, o.Answer == Yes

@@ -23,8 +23,8 @@ type lane struct {
 	waiting atomic.Int32
 	// prompt is when one of them last ended within patience, by the engine's clock.
 	prompt atomic.Int64
-	// long has room for the long passes that may run at once.
-	long chan struct{}
+	// running has room for the long passes that may be on a core at once, and begun for those that take turns there.
+	running, begun chan struct{}
 }
 
 func (e *Engine) laneOf(client string) *lane { return &e.lanes[maphash.String(e.seed, client)%lanes] }

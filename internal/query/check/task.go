@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime/debug"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
@@ -22,6 +24,8 @@ const (
 	// maxWants bounds the lists that one round fetches.
 	maxWants = 1 << 13
 	maxTime  = 30 * time.Second
+	// spareWork is what the conditions of a batch's quick passes share: under half a millisecond.
+	spareWork condition.Work = 4096
 )
 
 // task is one check. It has no goroutine: whichever one brings its last missing list runs the next pass.
@@ -39,13 +43,14 @@ type task struct {
 
 // job is the part of a task that is new for each check.
 type job struct {
-	ctx      context.Context
 	request  Request
 	query    eval.Query
 	view     resident.View
 	receiver Receiver
 	tag      int
 	rounds   int
+	// ctx is the receiver's, once the check has taken long enough to ask for it.
+	ctx context.Context
 	// lane and since are set once the check has had to wait.
 	lane  *lane
 	since time.Duration
@@ -75,36 +80,24 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 
 // glance makes a shallow pass, and reports whether that ended the check or started a round. If not,
 // it tells the scout where the check goes next.
-func (t *task) glance(scout *resident.Scout) bool {
-	return t.roundErr == nil && !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Shallow: true}, scout)
+func (t *task) glance(scout *resident.Scout, spare *condition.Work) bool {
+	return t.roundErr == nil && !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Shallow: true, Spare: spare}, scout)
 }
 
 // run makes a quick pass, and hands the check on to a long one if that is not enough.
-func (t *task) run() {
+func (t *task) run(spare *condition.Work) {
 	if t.roundErr != nil {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps}, nil) {
+	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}, nil) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
 		t.finish(Outcome{Err: err})
 		return
 	}
-	go func() {
-		long := t.lane.long
-		select {
-		case long <- struct{}{}:
-			defer func() { <-long }()
-			defer t.engine.fetcher.Flush()
-			t.pass(eval.Effort{Steps: MaxSteps}, nil)
-		case <-t.ctx.Done():
-			t.finish(Outcome{Err: t.ctx.Err()})
-		case <-time.After(maxTime + t.since - t.engine.clock()):
-			t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
-		}
-	}()
+	go t.runLong()
 }
 
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
@@ -113,7 +106,7 @@ func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
 	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {
-	case effort.Steps < MaxSteps && (tooLong || out.Visits != nil || out.Unread != nil):
+	case effort.Pause == nil && (tooLong || out.Visits != nil || out.Unread != nil):
 		for _, key := range out.Unread {
 			scout.Walk(key)
 		}
@@ -124,7 +117,7 @@ func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
 			"the answer depends on more than %d sets and relationships", MaxSteps)
 	case len(out.Wants) > 0:
 		if out.Err = t.mayWait(); out.Err == nil {
-			t.fetch(p, out)
+			t.fetch(p, out, effort.Spare)
 			return true
 		}
 	}
@@ -163,17 +156,31 @@ func (t *task) mayWait() error {
 		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
 		return t.lane.enter(t.since, t.paced)
 	}
-	switch {
+	return t.overdue(t.engine.clock())
+}
+
+// overdue reports why a check that has had to wait cannot go on. Most end too soon to be worth a context.
+func (t *task) overdue(now time.Duration) error {
+	switch waited := now - t.since; {
 	case t.engine.ctx.Err() != nil:
 		return errStopping()
-	case t.engine.clock()-t.since > maxTime:
+	case waited > maxTime:
 		return fault.Unavailable("the check did not end within %v", maxTime)
+	case t.ctx == nil && waited < patience:
+		return nil
 	}
-	return t.ctx.Err()
+	return t.context().Err()
+}
+
+func (t *task) context() context.Context {
+	if t.ctx == nil {
+		t.ctx = t.receiver.Context()
+	}
+	return t.ctx
 }
 
 // fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
-func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
+func (t *task) fetch(p *eval.Pass, out eval.Outcome, spare *condition.Work) {
 	wants := out.Wants[:min(len(out.Wants), maxWants)]
 	t.awaited, t.remote = len(wants)+1, false
 	for i := range wants {
@@ -182,7 +189,7 @@ func (t *task) fetch(p *eval.Pass, out eval.Outcome) {
 	t.engine.passes.Put(p)
 	t.mu.Lock()
 	if t.countDown() {
-		t.run()
+		t.run(cmp.Or(spare, new(spareWork)))
 	}
 }
 

@@ -10,6 +10,7 @@ const (
 	yes
 	// wanted stands for anything that depends on a list that is not at hand. A pass whose answer is
 	// not a constant and that wants lists is run again, so such values need not be told apart.
+	// The same goes for a condition that a quick pass puts off.
 	wanted
 	firstGate
 )
@@ -96,11 +97,11 @@ const gatesPerStep = 16
 
 // solve returns each gate's value in the well-founded model. It alternates between what is
 // possibly true, given what is surely so, and the reverse. Cycles take their least fixed point, and
-// a gate that depends on its own negation stays open. It gives up past maxSteps.
-func (c *circuit) solve(maxSteps int) ([]Verdict, bool) {
+// a gate that depends on its own negation stays open. It gives up at steps that are not allowed.
+func (c *circuit) solve(allows func(steps int) bool) ([]Verdict, bool) {
 	readers := c.readers()
 	surely := make([]bool, len(c.gates))
-	for work := 0; work/gatesPerStep <= maxSteps; work += 2 * len(c.gates) {
+	for work := 0; allows(work / gatesPerStep); work += 2 * len(c.gates) {
 		possibly := c.least(readers, true, surely)
 		next := c.least(readers, false, possibly)
 		if !slices.Equal(next, surely) {

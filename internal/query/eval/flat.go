@@ -180,8 +180,12 @@ func (p *Pass) isHeld(held list.List, id ident.ID, r *plan.Relation) bool {
 	for _, part := range r.Parts {
 		for _, kind := range part.Direct {
 			run := held.Find(kind.Tag)
-			if i, found := run.Search(id); found && !run.Payload(i).ExpiredAt(p.view.Time) {
-				p.flat.usable = p.flat.usable && run.Payload(i).Caveat == ""
+			i, found := run.Search(id)
+			if !found {
+				continue
+			}
+			if expired, conditional := run.Terms(i, p.view.Time); !expired {
+				p.flat.usable = p.flat.usable && !conditional
 				return true
 			}
 		}

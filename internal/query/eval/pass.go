@@ -7,7 +7,6 @@
 package eval
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -31,9 +30,6 @@ type postponed struct {
 	visit int32
 	depth int
 }
-
-// ErrTooLong reports a pass that needed more steps than it was allowed.
-var ErrTooLong = errors.New("the pass ran out of steps")
 
 // Query is a check, with its names resolved.
 type Query struct {
@@ -104,6 +100,7 @@ type Pass struct {
 	fetched *Fetched
 
 	circuit
+	spending
 	memo  memo
 	wants []list.Name
 	held  lazyList
@@ -113,25 +110,16 @@ type Pass struct {
 	postponed []postponed
 	flat      flatWalk
 
-	current         int32 // The visit in progress.
-	steps, maxSteps int
-	depth, nesting  int
-}
-
-// Effort bounds a pass.
-type Effort struct {
-	// Steps are each about one list or relationship.
-	Steps int
-	// Shallow keeps the pass from reading the lists of groups, which are most of what a check can
-	// read. Most checks that succeed are decided by the subject's own sets, without them.
-	Shallow bool
+	current        int32 // The visit in progress.
+	depth, nesting int
 }
 
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effort) Outcome {
-	p.query, p.view, p.fetched, p.maxSteps = q, view, fetched, effort.Steps
+	p.query, p.view, p.fetched = q, view, fetched
+	p.begin(effort)
 	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]
-	p.steps, p.depth, p.current, p.held = 0, 0, -1, lazyList{}
+	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.questions, p.postponed = p.wants[:0], p.questions[:0], p.postponed[:0]
 	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
 	p.reset()
@@ -145,18 +133,18 @@ func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effor
 	}
 	switch {
 	case p.exhausted():
-		return Outcome{Verdict: Open, Err: ErrTooLong}
+		return Outcome{Verdict: Open, Err: p.ended}
 	case root <= yes && !q.Trace:
 		return Outcome{Verdict: Verdict(root)}
 	case len(p.flat.unread) > 0:
 		return Outcome{Verdict: Open, Unread: p.flat.unread}
+	case p.putOff:
+		return Outcome{Verdict: Open, Err: ErrTooLong}
 	case len(p.wants) > 0 && (root > yes || q.Trace):
 		return p.wanting()
 	}
 	return p.settle(root)
 }
-
-func (p *Pass) exhausted() bool { return p.steps > p.maxSteps }
 
 // wanting also asks for the subject's list if it may be needed, which saves a round later.
 func (p *Pass) wanting() Outcome {
@@ -167,9 +155,9 @@ func (p *Pass) wanting() Outcome {
 }
 
 func (p *Pass) settle(root value) Outcome {
-	verdicts, ok := p.solve(p.maxSteps)
+	verdicts, ok := p.solve(p.allows)
 	if !ok {
-		return Outcome{Verdict: Open, Err: ErrTooLong}
+		return Outcome{Verdict: Open, Err: p.ended}
 	}
 	out := Outcome{Verdict: verdicts[root]}
 	if p.query.Trace {

@@ -7,9 +7,6 @@ import (
 	"quillhouse.example/pemba/internal/query/plan"
 )
 
-// conditionSteps is what evaluating one condition counts for.
-const conditionSteps = 16
-
 // lazyList is a list that is looked up when it is first needed.
 type lazyList struct {
 	list          list.List
@@ -197,7 +194,7 @@ func (p *Pass) all(o *object, steps []plan.Step) value {
 			return wanted
 		}
 		for i := 0; i < run.Len() && v != no && !p.exhausted(); i++ {
-			if !run.Payload(i).ExpiredAt(p.view.Time) {
+			if expired, _ := run.Terms(i, p.view.Time); !expired {
 				v, some = p.and(v, p.follow(run, i, step.Target)), true
 			}
 		}
@@ -236,24 +233,17 @@ func (p *Pass) guard(run list.Run, i int) value {
 	if !run.HasPayloads() {
 		return yes
 	}
-	payload := run.Payload(i)
-	switch {
-	case payload.ExpiredAt(p.view.Time):
+	switch expired, conditional := run.Terms(i, p.view.Time); {
+	case expired:
 		return no
-	case payload.Caveat == "":
+	case !conditional:
 		return yes
 	case p.query.Blind:
 		return p.doubt(nil, errBlind)
+	case p.putOff:
+		return wanted
 	}
-	p.steps += conditionSteps
-	outcome, err := p.view.Schema.Caveat(payload.Caveat).Compiled.Eval(payload.Context, p.query.Context)
-	switch {
-	case err != nil || len(outcome.Missing) > 0:
-		return p.doubt(outcome.Missing, err)
-	case outcome.Holds:
-		return yes
-	}
-	return no
+	return p.condition(run.Payload(i))
 }
 
 // direct evaluates whether a relationship names the subject itself, or its type's wildcard.

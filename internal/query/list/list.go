@@ -147,6 +147,15 @@ func (r Run) encodedPayload(i int) []byte {
 	return payloads[start:le.Uint32(offsets[i*offsetBytes:])]
 }
 
+// Terms tells whether entry i has expired, and whether it has a condition. Unlike Payload it copies no context.
+func (r Run) Terms(i int, now tuple.Time) (expired, conditional bool) {
+	b := r.encodedPayload(i)
+	if len(b) == 0 {
+		return false, false
+	}
+	return tuple.Payload{Expires: tuple.Time(le.Uint64(b))}.ExpiredAt(now), b[8] != 0
+}
+
 // Payload returns the condition and expiry of entry i.
 func (r Run) Payload(i int) tuple.Payload {
 	b := r.encodedPayload(i)

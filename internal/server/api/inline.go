@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +23,11 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// maxInlineChecks bounds the time for which one bulk call holds its connection.
-const maxInlineChecks = 256
+// These bound the time for which one bulk call holds its connection.
+const (
+	maxInlineChecks       = 256
+	maxInlineContextBytes = 32 << 10
+)
 
 // Identify names the key in an authorization header. Any key may check.
 func (s *Server) Identify(authorization string) (client string, ok bool) {
@@ -104,8 +109,10 @@ func (c *inlineCall) accept(message string) bool {
 	if c.snapshot = r.Head(); !c.server.readyFor(c.message.Token, c.snapshot) {
 		return false
 	}
+	contextBytes := 0
 	for i := range c.message.Items {
-		if !prepare(&c.message.Items[i]) {
+		item := &c.message.Items[i]
+		if contextBytes += len(item.Context); contextBytes > maxInlineContextBytes || !prepare(item) {
 			return false
 		}
 	}
@@ -135,6 +142,8 @@ func prepare(item *wire.Check) bool {
 	}
 	return true
 }
+
+func (c *inlineCall) Context() context.Context { return c.call.Context() }
 
 func (c *inlineCall) Checked(i int, o check.Outcome) {
 	c.outcomes[i] = o
@@ -178,6 +187,9 @@ func (c *inlineCall) encode() error {
 	c.reply = appendField(c.reply[:0], checkedAtField, checkedAt)
 	for i := range c.outcomes {
 		o := &c.outcomes[i]
+		if o.Err != nil && (errors.Is(o.Err, context.DeadlineExceeded) || errors.Is(o.Err, context.Canceled)) {
+			return o.Err // It is the call's, and not one item's.
+		}
 		c.server.count(o)
 		if err := c.appendOutcome(&c.message.Items[i], o); err != nil {
 			return err

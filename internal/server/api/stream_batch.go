@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -66,6 +67,9 @@ func (c *checkStream) startBatch(message []byte) error {
 	}
 	return nil
 }
+
+// Context is the stream's: a query has no deadline of its own.
+func (b *streamBatch) Context() context.Context { return b.ctx }
 
 // Checked takes the outcome of a query.
 func (b *streamBatch) Checked(i int, o check.Outcome) {

@@ -48,6 +48,7 @@ type Call struct {
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
 	requestEnded, closed bool
 	stream               *stream // Set in the ordinary stage.
+	context              inlineContext
 }
 
 // Client returns the name that Identify gave the caller.
@@ -158,6 +159,7 @@ func (call *Call) release() {
 func (call *Call) leaveInline() {
 	if call.stage == inlined {
 		call.conn.inlined--
+		call.context.end()
 	}
 }
 
@@ -171,6 +173,7 @@ func (call *Call) cancel() {
 		call.stream.cancel()
 		call.conn.changed.Broadcast()
 	case inlined:
+		call.context.end()
 	}
 }
 

@@ -1,0 +1,94 @@
+package condition
+
+import (
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/google/cel-go/common/overloads"
+	"github.com/google/cel-go/common/types"
+	"github.com/google/cel-go/common/types/ref"
+	"github.com/google/cel-go/interpreter"
+)
+
+// argumentsName is how a running program finds its own arguments. No parameter can have it.
+const argumentsName = "@arguments"
+
+func argumentsOf(frame *interpreter.ExecutionFrame) *arguments {
+	args, _ := frame.ResolveName(argumentsName)
+	return args.(*arguments)
+}
+
+// checkpoint ends the evaluation if pause fails. It does so as CEL's cost limit does, by a panic that
+// the program recovers, because || and && would swallow an error.
+func (a *arguments) checkpoint() {
+	if a.pause == nil {
+		return
+	}
+	if a.stopped = a.pause(); a.stopped != nil {
+		panic(interpreter.EvalCancelledError{Cause: interpreter.ContextCancelled})
+	}
+}
+
+// addCheckpoints decorates a program with one at each call, and at each character that a regular
+// expression reads. CEL's own interrupts reach only comprehensions.
+func addCheckpoints(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
+	call, ok := step.(interpreter.InterpretableCall)
+	if !ok {
+		return step, nil
+	}
+	p := &pausingCall{InterpretableCall: call}
+	if call.Function() != overloads.Matches {
+		return p, nil
+	}
+	p.compile = regexp.Compile
+	if literal, ok := call.Args()[1].(interpreter.InterpretableConst); ok {
+		if pattern, ok := literal.Value().(types.String); ok {
+			once := sync.OnceValues(func() (*regexp.Regexp, error) { return regexp.Compile(string(pattern)) })
+			p.compile = func(string) (*regexp.Regexp, error) { return once() }
+		}
+	}
+	return p, nil
+}
+
+type pausingCall struct {
+	interpreter.InterpretableCall
+	// compile is set for a call of matches.
+	compile func(pattern string) (*regexp.Regexp, error)
+}
+
+func (p *pausingCall) Eval(vars interpreter.Activation) ref.Val {
+	return p.Exec(interpreter.AsFrame(vars))
+}
+
+func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
+	args := argumentsOf(frame)
+	if args.checkpoint(); p.compile == nil {
+		return p.InterpretableCall.Exec(frame)
+	}
+	match := func(values ...ref.Val) ref.Val { return p.match(args, values[0], values[1]) }
+	return interpreter.NewCall(p.ID(), p.Function(), p.OverloadID(), p.Args(), match).Exec(frame)
+}
+
+func (p *pausingCall) match(args *arguments, textValue, patternValue ref.Val) ref.Val {
+	text, isText := textValue.(types.String)
+	pattern, isPattern := patternValue.(types.String)
+	if !isText || !isPattern {
+		return types.NoSuchOverloadErr()
+	}
+	expression, err := p.compile(string(pattern))
+	if err != nil {
+		return types.WrapErr(err)
+	}
+	return types.Bool(expression.MatchReader(&pausingText{strings.NewReader(string(text)), args}))
+}
+
+type pausingText struct {
+	text *strings.Reader
+	args *arguments
+}
+
+func (t *pausingText) ReadRune() (rune, int, error) {
+	t.args.checkpoint()
+	return t.text.ReadRune()
+}
