@@ -18,8 +18,12 @@ type Status struct {
 	Problem string
 	// Recovering is set from a start until the voter holds all that it may have acknowledged before.
 	Recovering bool
+	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
+	Unvouched bool
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// Time is the log's time for Revision.
+	Time tuple.Time
 	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
 	HeadStart time.Duration
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
@@ -48,7 +52,8 @@ func (v *Voter) Status() Status {
 func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
-		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, HeadStart: c.headStart(),
+		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(),
+		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait,
 	}
 	s.Serving = s.Problem == ""
 	for _, seat := range c.roster.Seats {
