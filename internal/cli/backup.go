@@ -38,8 +38,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Load a backup into a new cluster",
-		Long: "Check a backup, then load it into a cluster that has no schema yet. Send no checks to the cluster until this has\n" +
-			"finished: a grant may arrive before the ban that overrides it. The old cluster's tokens are refused by the new one.",
+		Long: "Check a backup, then load it into a cluster that has no schema yet. No permission holds until all of it is there.\n" +
+			"The old cluster's tokens are refused by the new one.",
 		Example: "  pemba restore backups/monday --key secret",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

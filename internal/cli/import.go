@@ -24,14 +24,14 @@ func newImportCommand() *cobra.Command {
 		Short: "Load relationships from files",
 		Long: "Load files of relationships, one a line, as in doc:plan#viewer@user:ana. Blank lines and lines that start with //\n" +
 			"are skipped. A name that ends in .gz is unzipped, and - is standard input. The cluster must have its schema.\n\n" +
-			"Each chunk of about 500,000 rows is imported whole or not at all. After a failure, --resume does the rest.",
+			"All the rows appear at once, or none do. After a failure, --resume sends only what was not yet staged.",
 		Example: "  pemba import relationships.txt.gz --key secret\n  pemba import part-*.txt --endpoint east-1:50051,east-2:50051 --resume",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) error {
 			var files []archive.File
 			for _, name := range names {
 				reader := cmd.InOrStdin()
-				if name != "-" {
+				if name != archive.StandardInput {
 					file, err := os.Open(name)
 					if err != nil {
 						return err
@@ -85,8 +85,8 @@ type importFlags struct {
 
 func (f *importFlags) register(cmd *cobra.Command) {
 	f.nodesFlags.register(cmd)
-	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to import at once")
-	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "skip what an unfinished run of this command on this machine has imported")
+	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to send at once")
+	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "take up an unfinished run of this command on this machine")
 }
 
 // run runs an import of the given number of rows, or -1 if that is unknown, and reports how it went.
@@ -101,21 +101,16 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 	return f.with(func(nodes []grpc.ClientConnInterface) error {
 		bar, start := newRowsBar(cmd.ErrOrStderr(), "importing", rows), time.Now()
 		f.importer.Nodes, f.importer.LedgerDir = nodes, filepath.Join(cache, "pemba")
-		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Imported + t.Skipped) }
+		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
 		totals, err := do(&f.importer)
 		_ = bar.Finish()
-		if err != nil && totals != (archive.Totals{}) {
-			return fmt.Errorf("%w\n%d rows are imported; run again with --resume for the rest", err, totals.Imported+totals.Skipped)
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "Imported %d relationships in %v.\n", totals.Imported, time.Since(start).Round(100*time.Millisecond))
-		if totals.Overwritten > 0 {
-			fmt.Fprintf(out, "%d of them were written over whatever was there.\n", totals.Overwritten)
-		}
-		if totals.Skipped > 0 {
-			fmt.Fprintf(out, "Skipped %d that an earlier run imported.\n", totals.Skipped)
+		fmt.Fprintf(out, "Imported %d relationships in %v.\n", totals.Rows, time.Since(start).Round(100*time.Millisecond))
+		if totals.Resumed > 0 {
+			fmt.Fprintf(out, "An earlier run had staged %d of them.\n", totals.Resumed)
 		}
 		return nil
 	})

@@ -1,7 +1,7 @@
 // Package archive moves relationships between files and a running cluster, as a client of its API.
 //
-// A file holds relationships in zed's text form. It is imported in chunks, each one atomic stream, several
-// at a time. A backup is such a file with the schema of the same snapshot.
+// A file holds relationships in zed's text form. The files of an import are cut into chunks, which are staged
+// several at a time and then committed together (see package loading). A backup is such a file with the schema of the same snapshot.
 package archive
 
 import (
@@ -10,98 +10,155 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // Importer imports files.
 type Importer struct {
 	// Nodes take the streams in turn. There must be at least one.
 	Nodes []grpc.ClientConnInterface
-	// Streams is how many chunks are imported at once.
+	// Streams is how many chunks are staged at once.
 	Streams int
 	// ChunkRows is about how many relationships a chunk holds. Zero means 500,000.
 	ChunkRows int
 	// Overwrite replaces relationships that exist or are repeated, which are otherwise errors.
 	Overwrite bool
-	// Resume skips what an unfinished run with the same file names has imported into this cluster.
+	// Resume takes up an unfinished run with the same file names and cluster.
 	Resume bool
 	// LedgerDir is where runs note their progress.
 	LedgerDir string
 	// Progress, if set, is given the totals so far after each chunk, one call at a time.
 	Progress func(Totals)
+
+	// keepEvery replaces keepInterval in tests.
+	keepEvery time.Duration
 }
 
 // Totals counts the rows of an import.
 type Totals struct {
-	// Imported includes Overwritten.
-	Imported int
-	// Overwritten rows were written one batch at a time, whether or not they existed.
-	Overwritten int
-	// Skipped rows had been imported by an earlier run.
-	Skipped int
+	Rows int
+	// Resumed rows, which Rows includes, had been staged by an earlier run.
+	Resumed int
 }
 
-// run is one call of Import.
+// UnfinishedError is a failure after which a resumed run has something to take up.
+type UnfinishedError struct {
+	Cause error
+	// InDoubt is set if the import may have been committed, whole. Otherwise none of it has been.
+	InDoubt bool
+}
+
+func (e *UnfinishedError) Error() string {
+	if e.InDoubt {
+		return e.Cause.Error() + "\nThe import may have been committed. Run again with --resume, which commits it only if it was not"
+	}
+	return e.Cause.Error() + "\nNothing was imported. Run again with --resume within a day, to send only what is not yet staged"
+}
+
+func (e *UnfinishedError) Unwrap() error { return e.Cause }
+
+const (
+	// keepInterval is how often a run renews its parts, which would otherwise expire after a day.
+	keepInterval = time.Hour
+	// maxPasses bounds how often the files are read again for parts that the cluster has lost.
+	maxPasses = 4
+)
+
+// run is one import.
 type run struct {
 	*Importer
+	files  []File
 	schema *schema.Schema
 	ledger *ledger
-
-	mu     sync.Mutex // guards the fields below
-	totals Totals
-	// failure is that of the earliest chunk that has one.
-	failure  error
-	failedAt int
 }
 
-// Import imports the files. After an error, the totals say how much of them is in the cluster.
+// Import imports the files at one revision, or not at all.
 func (im *Importer) Import(ctx context.Context, files ...File) (Totals, error) {
-	r := &run{Importer: im}
-	if err := r.open(ctx, files); err != nil {
+	return im.importThen(ctx, files, func() error { return nil })
+}
+
+// importThen is Import with a last step, which a resumed run repeats until it has succeeded.
+func (im *Importer) importThen(ctx context.Context, files []File, last func() error) (Totals, error) {
+	r := &run{Importer: im, files: files}
+	if err := r.open(ctx); err != nil {
 		return Totals{}, err
 	}
-	// A failure lets the streams under way finish, so that it leaves none in doubt.
-	var streams errgroup.Group
-	streams.SetLimit(im.Streams)
-	chunks := 0
-	for _, file := range files {
-		err := readChunks(file, cmp.Or(im.ChunkRows, defaultChunkRows), func(c *chunk) bool {
-			c.number, chunks = chunks, chunks+1
-			streams.Go(func() error {
-				if r.isSound() {
-					totals, err := r.importChunk(ctx, c)
-					r.finish(c.number, totals, err)
-				}
-				return nil
-			})
-			return r.isSound()
-		})
-		if err != nil {
-			r.finish(chunks, Totals{}, err)
+	keeping, stop := context.WithCancel(ctx)
+	var keeper sync.WaitGroup
+	keeper.Go(func() {
+		for first := true; first || pause.For(keeping, cmp.Or(im.keepEvery, keepInterval)); first = false {
+			r.keep(keeping, loading.Keep{Parts: r.ledger.parts()})
 		}
-		if !r.isSound() {
-			break
-		}
+	})
+	totals, err := r.load(ctx)
+	stop()
+	keeper.Wait()
+	if err == nil {
+		err = last()
 	}
-	_ = streams.Wait() // Failures are in r.
-	if r.failure != nil && ctx.Err() != nil {
-		r.failure = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
 	}
-	return r.totals, errors.Join(r.failure, r.ledger.close(r.failure == nil))
+	if err != nil && (r.ledger.inDoubt || len(r.ledger.parts()) > 0) {
+		return Totals{}, errors.Join(&UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt}, r.ledger.close())
+	}
+	return totals, errors.Join(err, r.ledger.remove())
 }
 
-func (r *run) open(ctx context.Context, files []File) error {
+// load stages and commits the files, until the cluster holds all their parts.
+func (r *run) load(ctx context.Context) (totals Totals, _ error) {
+	for passes := 1; ; passes++ {
+		p, err := r.stageFiles(ctx)
+		if err != nil {
+			return Totals{}, err
+		}
+		if passes == 1 {
+			totals = p.totals
+		}
+		lost, err := r.commit(ctx, p)
+		if err != nil || len(lost) == 0 {
+			return totals, err
+		}
+		if r.keep(ctx, loading.Keep{Abandoned: lost}); passes == maxPasses || !r.rewind() {
+			return Totals{}, fmt.Errorf("%d parts have expired, or too many of the nodes that staged them have failed", len(lost))
+		}
+	}
+}
+
+// keep may fail at no cost but time or space: a commit finds the parts that have expired, and the rest expire.
+func (r *run) keep(ctx context.Context, request loading.Keep) {
+	if len(request.Parts)+len(request.Abandoned) > 0 {
+		_ = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Keep(ctx, request) })
+	}
+}
+
+// rewind reports whether the files can be read again.
+func (r *run) rewind() bool {
+	return !slices.ContainsFunc(r.files, func(f File) bool {
+		seeker, ok := f.Reader.(io.Seeker)
+		if !ok || f.Name == StandardInput { // Its start need not be the file's.
+			return true
+		}
+		_, err := seeker.Seek(0, io.SeekStart)
+		return err != nil
+	})
+}
+
+func (r *run) open(ctx context.Context) error {
 	reply, err := readSchema(ctx, r.Nodes)
 	if status.Code(err) == codes.NotFound {
 		return errors.New("the cluster has no schema yet; write one first, with zed schema write")
@@ -116,14 +173,18 @@ func (r *run) open(ctx context.Context, files []File) error {
 		return err
 	}
 	var paths []byte
-	for _, file := range files {
+	for _, file := range r.files {
 		path, err := filepath.Abs(file.Name)
 		if err != nil {
 			return err
 		}
 		paths = append(append(paths, path...), 0)
 	}
-	r.ledger, err = openLedger(filepath.Join(r.LedgerDir, fmt.Sprintf("import-%.16x", sha256.Sum256(slices.Concat(cluster, paths)))), r.Resume)
+	path := filepath.Join(r.LedgerDir, fmt.Sprintf("import-%.16x", sha256.Sum256(slices.Concat(cluster, paths))))
+	var abandoned []loading.ID
+	if r.ledger, abandoned, err = openLedger(path, r.Resume); err == nil {
+		r.keep(ctx, loading.Keep{Abandoned: abandoned})
+	}
 	return err
 }
 
@@ -134,26 +195,6 @@ func readSchema(ctx context.Context, nodes []grpc.ClientConnInterface) (reply *v
 		}
 	}
 	return nil, fmt.Errorf("no node is ready (see --endpoint and --tls-ca): %w", plain(err))
-}
-
-func (r *run) isSound() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.failure == nil
-}
-
-func (r *run) finish(number int, totals Totals, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err != nil && (r.failure == nil || number < r.failedAt) {
-		r.failure, r.failedAt = err, number
-	}
-	r.totals.Imported += totals.Imported
-	r.totals.Overwritten += totals.Overwritten
-	r.totals.Skipped += totals.Skipped
-	if r.Progress != nil {
-		r.Progress(r.totals)
-	}
 }
 
 // plain strips gRPC's wrapping from the text of a server's error.

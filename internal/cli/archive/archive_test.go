@@ -1,21 +1,21 @@
 package archive
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
-	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -35,7 +35,11 @@ type fixture struct {
 }
 
 func start(t *testing.T, schema string) fixture {
-	client := testcluster.Start(t, testcluster.Options{}).Nodes[0].Client()
+	return through(t, testcluster.Start(t, testcluster.Options{}).Nodes[0], schema)
+}
+
+func through(t *testing.T, node *testcluster.Process, schema string) fixture {
+	client := node.Client()
 	if schema != "" {
 		client.MustWriteSchema(schema)
 	}
@@ -50,7 +54,7 @@ func (f fixture) want(rows []string) {
 	f.Helper()
 	var got []string
 	err := export(f.Context(), f.Nodes, f.client.MustWrite(nil), func(lines []byte, _ int) error {
-		got = slices.AppendSeq(got, strings.SplitSeq(strings.TrimSpace(string(lines)), "\n"))
+		got = slices.AppendSeq(got, strings.FieldsFuncSeq(string(lines), func(r rune) bool { return r == '\n' }))
 		return nil
 	})
 	if slices.Sort(got); err != nil || !slices.Equal(got, slices.Sorted(slices.Values(rows))) {
@@ -73,99 +77,65 @@ func zipped(text string) []byte {
 	return b.Bytes()
 }
 
-func rowsOf(name string, data []byte) (rows []row, _ error) {
-	err := readChunks(File{Name: name, Reader: bytes.NewReader(data)}, 4, func(c *chunk) bool {
-		rows = append(rows, c.rows...)
+// rowsOf returns each row of a file, after its line's number.
+func rowsOf(name string, data io.Reader) (rows []string, _ error) {
+	err := readRows([]File{{Name: name, Reader: data}}, func(r row) bool {
+		rows = append(rows, fmt.Sprint(r.line, " ", r.text))
 		return true
 	})
 	return rows, err
 }
 
 func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
-	const untidy = "\ufeff doc:a#viewer@user:ana \r\n\r\n// a note\r\n\tdoc:b#viewer@user:ana"
-	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(untidy)
-	want := []row{{1, "doc:a#viewer@user:ana"}, {4, "doc:b#viewer@user:ana"}}
-	for name, data := range map[string][]byte{"a.txt": []byte(untidy), "b.txt": []byte(utf16), "c.txt.gz": zipped(untidy)} {
-		if got, err := rowsOf(name, data); err != nil || !slices.Equal(got, want) {
-			t.Errorf("%s: %v, %v", name, got, err)
+	want := []string{"2 doc:a#viewer@user:ana", "5 doc:b#viewer@user:ana"}
+	for _, end := range []string{"\n", "\r\n", "\r"} {
+		untidy := strings.Join([]string{"\ufeff// a title", " doc:a#viewer@user:ana ", "", "// a note", "\tdoc:b#viewer@user:ana"}, end)
+		utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(untidy)
+		for name, data := range map[string]string{"a.txt": untidy, "b.txt": utf16, "c.txt.gz": string(zipped(untidy)), "d.txt": untidy + end} {
+			for _, reader := range []io.Reader{strings.NewReader(data), iotest.OneByteReader(strings.NewReader(data))} {
+				if got, err := rowsOf(name, reader); err != nil || !slices.Equal(got, want) {
+					t.Errorf("%s with %q: %q, %v", name, end, got, err)
+				}
+			}
 		}
 	}
+}
+
+func TestACommentNeverHidesARow(t *testing.T) {
+	for _, end := range otherLineEnds {
+		rows, err := rowsOf("a.txt", strings.NewReader("// a title"+string(end)+"doc:a#viewer@user:ana"))
+		if err == nil || !strings.HasPrefix(err.Error(), "a.txt:1: ") {
+			t.Errorf("%q: %v, %v", end, rows, err)
+		}
+	}
+}
+
+func FuzzScanLines(f *testing.F) {
+	f.Add("a\r\r\nb\n\rc\r")
+	f.Fuzz(func(t *testing.T, text string) {
+		var got []string
+		lines := bufio.NewScanner(iotest.OneByteReader(strings.NewReader(text)))
+		for lines.Split(scanLines); lines.Scan(); {
+			got = append(got, lines.Text())
+		}
+		var want []string
+		for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)) {
+			want = append(want, strings.TrimSuffix(line, "\n"))
+		}
+		if lines.Err() == nil && !slices.Equal(got, want) {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	})
 }
 
 func TestACutFileNeverYieldsACutRow(t *testing.T) {
 	whole := zipped(strings.Join(viewers(300), "\n"))
 	for size := range len(whole) {
-		rows, err := rowsOf("cut.gz", whole[:size])
-		if err == nil || slices.ContainsFunc(rows, func(r row) bool { return !strings.HasSuffix(r.text, "user:ana") }) {
+		rows, err := rowsOf("cut.gz", bytes.NewReader(whole[:size]))
+		if err == nil || slices.ContainsFunc(rows, func(r string) bool { return !strings.HasSuffix(r, "user:ana") }) {
 			t.Fatalf("%d of %d bytes: %v, %v", size, len(whole), rows, err)
 		}
 	}
-}
-
-func TestABadRowIsNamedAndTheImportResumes(t *testing.T) {
-	for bad, cause := range map[string]string{
-		"doc:x viewer ana":         "expected the form",
-		"doc:x#editor@user:ana":    "editor",
-		"doc:old#viewer@user:ana":  "in the cluster already",
-		"doc:199#viewer@user:ana":  "repeats line 200",
-		"doc:x#viewer@user:a[far]": "far",
-	} {
-		t.Run(cause, func(t *testing.T) {
-			t.Parallel()
-			f, rows := start(t, testSchema), viewers(400)
-			f.client.MustWrite(testcluster.Touch("doc:old#viewer@user:ana"))
-			first, err := f.load(slices.Insert(slices.Clone(rows), 200, bad))
-			if err == nil || !strings.HasPrefix(err.Error(), "rows.txt:201: ") || !strings.Contains(err.Error(), cause) {
-				t.Fatal(err)
-			}
-			f.Resume = true
-			second, err := f.load(rows)
-			if err != nil || second != (Totals{Skipped: first.Imported, Imported: len(rows) - first.Imported}) || first.Imported == 0 {
-				t.Fatalf("%+v, then %+v: %v", first, second, err)
-			}
-			f.want(append(rows, "doc:old#viewer@user:ana"))
-		})
-	}
-}
-
-func TestOverwriteKeepsTheLastOfRepeatedRows(t *testing.T) {
-	f := start(t, testSchema)
-	f.client.MustWrite(testcluster.Touch("doc:1#viewer@user:ana[near]"))
-	f.Overwrite = true
-	if _, err := f.load(append([]string{"doc:0#viewer@user:ana[near]"}, viewers(5)...)); err != nil {
-		t.Fatal(err)
-	}
-	f.want(viewers(5))
-}
-
-// deaf loses the reply to every second import.
-type deaf struct {
-	grpc.ClientConnInterface
-	imports int
-}
-
-type deafStream struct{ grpc.ClientStream }
-
-func (d *deaf) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	stream, err := d.ClientConnInterface.NewStream(ctx, desc, method, options...)
-	if d.imports++; desc.ClientStreams && d.imports%2 == 1 {
-		return deafStream{stream}, err
-	}
-	return stream, err
-}
-
-func (s deafStream) RecvMsg(m any) error {
-	_ = s.ClientStream.RecvMsg(m)
-	return status.Error(codes.Unavailable, "the connection broke")
-}
-
-func TestALostReplyLosesNoRows(t *testing.T) {
-	f := start(t, testSchema)
-	f.Nodes, f.Streams = []grpc.ClientConnInterface{&deaf{ClientConnInterface: f.Nodes[0]}}, 1
-	if totals, err := f.load(viewers(50)); err != nil || totals.Imported != 50 {
-		t.Fatal(totals, err)
-	}
-	f.want(viewers(50))
 }
 
 func TestABackupRestoresIntoANewCluster(t *testing.T) {

@@ -17,8 +17,6 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -87,10 +85,10 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, p
 func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedToken, write func(lines []byte, count int) error) error {
 	request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(at)}
 	var lines []byte
-	return retry(ctx, nodes, 0, func(node v1.PermissionsServiceClient) error {
+	return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		stream, err := node.ExportBulkRelationships(ctx, request)
+		stream, err := v1.NewPermissionsServiceClient(node).ExportBulkRelationships(ctx, request)
 		for err == nil {
 			var page *v1.ExportBulkRelationshipsResponse
 			if page, err = stream.Recv(); err != nil {
@@ -160,28 +158,4 @@ func VerifyBackup(dir string) (m Manifest, _ error) {
 		}
 	}
 	return m, nil
-}
-
-// Restore loads a verified backup into a cluster that has no schema yet or, to resume, has the backup's.
-func (im *Importer) Restore(ctx context.Context, dir string) (Totals, error) {
-	text, err := os.ReadFile(filepath.Join(dir, schemaFile))
-	if err != nil {
-		return Totals{}, err
-	}
-	switch current, err := readSchema(ctx, im.Nodes); {
-	case status.Code(err) == codes.NotFound:
-		if _, err := v1.NewSchemaServiceClient(im.Nodes[0]).WriteSchema(wire.Restoring(ctx), &v1.WriteSchemaRequest{Schema: string(text)}); err != nil {
-			return Totals{}, plain(err)
-		}
-	case err != nil:
-		return Totals{}, plain(err)
-	case !im.Resume || current.GetSchemaText() != string(text):
-		return Totals{}, errors.New("the cluster already has a schema; restore into a new cluster, or pass --resume to finish a restore of this backup")
-	}
-	file, err := os.Open(filepath.Join(dir, relationshipsFile))
-	if err != nil {
-		return Totals{}, err
-	}
-	defer file.Close()
-	return im.Import(ctx, File{Name: file.Name(), Reader: file})
 }

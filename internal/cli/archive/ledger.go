@@ -1,66 +1,134 @@
 package archive
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-)
+	"sync"
 
-// A ledger's lines are a state and a chunk's digest.
-const (
-	begun = "begun"
-	done  = "done"
-	// refused follows begun when the cluster has certainly not taken the chunk.
-	refused = "refused"
+	"quillhouse.example/pemba/internal/model/loading"
 )
 
 // ledger is the file in which an import notes its progress, so that a later run can resume it.
 type ledger struct {
 	file *os.File
-	// earlier holds the last state that earlier runs noted for each chunk, if this run resumes them.
-	earlier map[string]string
+	// nonce tells this import from others of the same rows.
+	nonce string
+	// inDoubt is set once a commit has been sent that was not certainly refused.
+	inDoubt bool
+
+	mu sync.Mutex // guards staged
+	// staged maps the digest of each chunk to its part.
+	staged map[string]loading.ID
 }
 
-func openLedger(path string, resume bool) (*ledger, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	l := &ledger{file: file, earlier: map[string]string{}}
-	if !resume {
-		return l, nil
-	}
+// entry is a line of a ledger, in JSON. It changes what it sets.
+type entry struct {
+	Nonce   string       `json:"nonce,omitempty"`
+	InDoubt *bool        `json:"in_doubt,omitempty"`
+	Digest  string       `json:"digest,omitempty"`
+	Part    loading.ID   `json:"part,omitzero"`
+	Lost    []loading.ID `json:"lost,omitempty"`
+}
+
+// openLedger opens the ledger of an earlier run, or replaces it and returns that run's parts.
+func openLedger(path string, resume bool) (l *ledger, abandoned []loading.ID, _ error) {
 	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
 	}
+	l = &ledger{staged: map[string]loading.ID{}}
 	for line := range strings.Lines(string(text)) {
-		state, digest, _ := strings.Cut(strings.TrimSpace(line), " ")
-		// A run that did not resume is refused the chunks that an earlier one imported.
-		if previous := l.earlier[digest]; previous != done {
-			l.earlier[digest] = state
+		if e := (entry{}); json.Unmarshal([]byte(line), &e) == nil { // A crash may have cut a line short.
+			l.apply(e)
 		}
 	}
-	return l, nil
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	if !resume {
+		l, abandoned, flags = &ledger{staged: map[string]loading.ID{}}, l.parts(), flags|os.O_TRUNC
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, nil, err
+	}
+	if l.file, err = os.OpenFile(path, flags, 0o600); err != nil {
+		return nil, nil, err
+	}
+	if l.nonce == "" {
+		if err := errors.Join(l.note(entry{Nonce: rand.Text()}), syncDir(filepath.Dir(path))); err != nil {
+			return nil, nil, errors.Join(err, l.close())
+		}
+	}
+	return l, abandoned, nil
+}
+
+func (l *ledger) apply(e entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case e.Nonce != "":
+		l.nonce = e.Nonce
+	case e.InDoubt != nil:
+		l.inDoubt = *e.InDoubt
+	case e.Digest != "":
+		l.staged[e.Digest] = e.Part
+	default:
+		maps.DeleteFunc(l.staged, func(_ string, part loading.ID) bool { return slices.Contains(e.Lost, part) })
+	}
 }
 
 // note is safe for concurrent use, because each line is one appending write.
-func (l *ledger) note(state, digest string) error {
-	if _, err := fmt.Fprintf(l.file, "\n%s %s\n", state, digest); err != nil {
+func (l *ledger) note(e entry) error {
+	line, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	l.apply(e)
+	if _, err := fmt.Fprintf(l.file, "\n%s\n", line); err != nil {
 		return err
 	}
 	return l.file.Sync()
 }
 
-// close removes the ledger of an import that has finished.
-func (l *ledger) close(finished bool) error {
-	if err := l.file.Close(); err != nil || !finished {
-		return err
-	}
-	return os.Remove(l.file.Name())
+func (l *ledger) noteStaged(digest string, part loading.ID) error {
+	return l.note(entry{Digest: digest, Part: part})
 }
+
+func (l *ledger) noteLost(parts []loading.ID) error { return l.note(entry{Lost: parts}) }
+
+func (l *ledger) noteDoubt(inDoubt bool) error { return l.note(entry{InDoubt: &inDoubt}) }
+
+// loadOf names the load of the chunks. A resumed run gives the same rows the same name, so they are committed once.
+func (l *ledger) loadOf(digests []string) loading.ID {
+	sum := sha256.Sum256([]byte(l.nonce + strings.Join(digests, "")))
+	return loading.ID(sum[:len(loading.ID{})])
+}
+
+func (l *ledger) part(digest string) (loading.ID, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	part, staged := l.staged[digest]
+	return part, staged
+}
+
+func (l *ledger) parts() []loading.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Values(l.staged))
+}
+
+func (l *ledger) partsBut(used []loading.ID) []loading.ID {
+	return slices.DeleteFunc(l.parts(), func(part loading.ID) bool { return slices.Contains(used, part) })
+}
+
+func (l *ledger) close() error { return l.file.Close() }
+
+// remove ends the ledger of a run that has left nothing to resume.
+func (l *ledger) remove() error { return errors.Join(l.close(), os.RemoveAll(l.file.Name())) }

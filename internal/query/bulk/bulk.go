@@ -1,4 +1,4 @@
-// Package bulk commits a stream of new relationships as one transaction.
+// Package bulk commits many relationships as one transaction: those of one stream, or of a load of many parts.
 //
 // A small import is an ordinary write. A large one is too big to send to every node through the log, so
 // the node that receives it coordinates three steps:
@@ -12,6 +12,8 @@
 //     then repeated.
 //
 // Applying the record makes a node's share visible. A node that missed its share refills from the others.
+//
+// A load has each of its parts staged in the same way. load.go describes its commit.
 package bulk
 
 import (
@@ -25,6 +27,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/write"
@@ -33,31 +36,21 @@ import (
 )
 
 const (
-	// MaxRelationships is the most that one import may hold: their fingerprints must fit one proposal.
+	// MaxRelationships is the most that one stream may hold: their fingerprints must fit one proposal.
 	MaxRelationships = 4_000_000
 	// MaxBytes is the most that their ids and caveat contexts may add up to.
 	MaxBytes = 4 << 30
 	// maxLarge is how many large imports a node coordinates at once. Each takes up to about 100 MB.
 	maxLarge = 16
-
-	// An import within both of these is small.
-	smallRelationships = 10_000
-	smallBytes         = 2 << 20
 )
 
 // Replica is a node's view of the log. *replica.Replica implements it.
 type Replica interface {
+	write.Graph
 	Cluster() *ident.Cluster
-	Head() *replica.Snapshot
-	Sync(context.Context) (*replica.Snapshot, error)
+	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	AwaitDisk(context.Context, tuple.Revision) error
 	Routes() *replica.Routes
-}
-
-// Log commits proposals. *feed.Client implements it.
-type Log interface {
-	// Propose returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
-	Propose(context.Context, change.Proposal) (tuple.Revision, error)
 }
 
 // Config holds the parts of a node that imports use.
@@ -65,7 +58,7 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	Store    *store.Store
 	Replica  Replica
-	Feed     Log
+	Feed     write.Log
 	Writer   *write.Writer
 	Logger   *slog.Logger
 }
@@ -82,6 +75,8 @@ func New(config Config) *Importer {
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	mesh.Handle(im.Endpoint, verifyMethod, im.serveVerify)
 	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
+	im.Endpoint.HandleStream(auditService, im.serveAudit)
+	mesh.Handle(im.Endpoint, keepMethod, im.serveKeep)
 	return im
 }
 
@@ -89,10 +84,10 @@ func New(config Config) *Importer {
 // number and the revision at which they appear.
 func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
 	var first []tuple.Tuple
-	for size := 0; len(first) <= smallRelationships && size <= smallBytes; {
+	for size := 0; len(first) <= loading.SmallRelationships && size <= loading.SmallBytes; {
 		batch, err := next()
 		if errors.Is(err, io.EOF) {
-			revision, err := im.importSmall(ctx, first)
+			revision, err := writeSmall(ctx, im.Writer, first, write.Request{}, false)
 			return uint64(len(first)), revision, err
 		}
 		if err != nil {
@@ -100,13 +95,12 @@ func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, erro
 		}
 		first, size = append(first, batch...), size+sizeOf(batch)
 	}
-	select {
-	case im.large <- struct{}{}:
-		defer func() { <-im.large }()
-	default:
-		return 0, 0, fault.Unavailable("this node is already taking %d large imports; try again, or use another node", maxLarge)
-	}
-	return im.importLarge(ctx, first, next)
+	var revision tuple.Revision
+	count, err := im.withSpool(ctx, first, next, true, func(tx *transaction) (err error) {
+		revision, err = tx.commit(ctx)
+		return err
+	})
+	return uint64(count), revision, err
 }
 
 func sizeOf(batch []tuple.Tuple) (bytes int) {
@@ -116,45 +110,57 @@ func sizeOf(batch []tuple.Tuple) (bytes int) {
 	return bytes
 }
 
-func (im *Importer) importSmall(ctx context.Context, tuples []tuple.Tuple) (tuple.Revision, error) {
-	request := write.Request{Updates: make([]tuple.Update, len(tuples)), Creates: make([]tuple.Key, len(tuples))}
+// writeSmall adds the relationships to a request, and writes it.
+func writeSmall(ctx context.Context, writer *write.Writer, tuples []tuple.Tuple, request write.Request, overwrite bool) (tuple.Revision, error) {
 	seen := make(map[tuple.Key]struct{}, len(tuples))
 	for i, t := range tuples {
 		if seen[t.Key] = struct{}{}; len(seen) <= i {
 			return 0, write.AlreadyExists(t.Key)
 		}
-		request.Updates[i], request.Creates[i] = tuple.Update{Tuple: t}, t.Key
+		if request.Updates = append(request.Updates, tuple.Update{Tuple: t}); !overwrite {
+			request.Creates = append(request.Creates, t.Key)
+		}
 	}
-	return im.Writer.Write(ctx, request)
+	return writer.Write(ctx, request)
 }
 
-func (im *Importer) importLarge(ctx context.Context, batch []tuple.Tuple, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
+// withSpool sorts a batch and the rest of its stream, gives them to finish as a transaction, and returns their number.
+func (im *Importer) withSpool(
+	ctx context.Context, batch []tuple.Tuple, next func() ([]tuple.Tuple, error), fingerprinted bool, finish func(*transaction) error,
+) (count int, _ error) {
+	select {
+	case im.large <- struct{}{}:
+		defer func() { <-im.large }()
+	default:
+		return 0, fault.Unavailable("this node is already taking %d large imports; try again, or use another node", maxLarge)
+	}
 	// A current snapshot, so that a refusal by its schema is not stale.
 	snap, err := im.sync(ctx)
 	if err != nil {
-		return 0, 0, err
+		return 0, err
 	}
 	tx := transaction{Importer: im, spool: im.Store.NewSpool(im.Replica.Cluster()), schemaRevision: snap.SchemaRevision}
 	defer tx.close(ctx)
 	for size := 0; err == nil; batch, err = next() {
-		if size += sizeOf(batch); size > MaxBytes || len(tx.fingerprints)+len(batch) > MaxRelationships {
-			return 0, 0, fault.New(codes.InvalidArgument, "TOO_MANY_UPDATES_IN_REQUEST",
-				"nothing was imported: one stream may hold at most %d relationships and %d GiB; send several streams, as pemba import does",
+		if size, count = size+sizeOf(batch), count+len(batch); size > MaxBytes || count > MaxRelationships {
+			return 0, fault.New(codes.InvalidArgument, "TOO_MANY_UPDATES_IN_REQUEST",
+				"nothing was imported: one stream may hold at most %d relationships and %d GiB; send several streams, or use pemba import",
 				MaxRelationships, MaxBytes>>30)
 		}
 		for i := range batch {
 			if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: batch[i]}); err != nil {
-				return 0, 0, err
+				return 0, err
 			}
 			if err := tx.spool.Add(&batch[i]); err != nil {
-				return 0, 0, err
+				return 0, err
 			}
-			tx.fingerprints = append(tx.fingerprints, change.Fingerprint(batch[i].Key))
+			if fingerprinted {
+				tx.fingerprints = append(tx.fingerprints, change.Fingerprint(batch[i].Key))
+			}
 		}
 	}
 	if !errors.Is(err, io.EOF) {
-		return 0, 0, err
+		return 0, err
 	}
-	revision, err := tx.commit(ctx)
-	return uint64(len(tx.fingerprints)), revision, err
+	return count, finish(&tx)
 }

@@ -30,19 +30,26 @@ const (
 	chancesToFail = 2
 )
 
-// staging is one dealing of an import's rows to the nodes of one placement.
-type staging struct {
-	id       store.ImportID
-	routes   *replica.Routes
-	deadline tuple.Time
+func after(t tuple.Time, d time.Duration) tuple.Time { return t + tuple.Time(d.Microseconds()) }
+
+// holding says where rows are staged, among the nodes of one placement.
+type holding struct {
+	routes *replica.Routes
 	// holders maps each node that has staged its share to the slots of it that the node serves.
 	holders map[string]ident.SlotSet
+}
+
+// staging is one dealing of a stream's rows.
+type staging struct {
+	holding
+	id       store.ImportID
+	deadline tuple.Time
 	// dealt is set once every slot is staged in a majority of regions.
 	dealt bool
 }
 
-func newStaging(routes *replica.Routes, head *replica.Snapshot) *staging {
-	s := &staging{routes: routes, deadline: head.Time + tuple.Time(stagingLife.Microseconds()), holders: map[string]ident.SlotSet{}}
+func newStaging(routes *replica.Routes, deadline tuple.Time) *staging {
+	s := &staging{holding: holding{routes, map[string]ident.SlotSet{}}, deadline: deadline}
 	_, _ = cryptorand.Read(s.id[:]) // It never fails.
 	return s
 }
@@ -97,7 +104,7 @@ func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []ord
 		targets := s.targets(left, len(proven) == 0 && !last)
 		if len(targets) > 0 {
 			targets = append(s.targets(proven[:min(1, len(proven))], false), targets...)
-			orders = append(orders, order{ID: s.id, Expires: s.deadline + tuple.Time(stagingGrace.Microseconds()), Targets: targets})
+			orders = append(orders, order{ID: s.id, Expires: after(s.deadline, stagingGrace), Targets: targets})
 		}
 	}
 	return orders
@@ -172,7 +179,7 @@ func (tx *transaction) deal(ctx context.Context, orders []order, failures map[st
 }
 
 // checkDurable fails unless every slot is staged, on a node that serves it, in a majority of regions.
-func (s *staging) checkDurable() error {
+func (s holding) checkDurable() error {
 	regions := s.routes.Placement.Regions()
 	var copies [ident.Slots]int
 	for _, region := range regions {

@@ -22,7 +22,7 @@ func stagingOver(t *testing.T, regions int) *staging {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newStaging(&replica.Routes{Self: p.Member("a1"), Placement: p}, &replica.Snapshot{})
+	return newStaging(&replica.Routes{Self: p.Member("a1"), Placement: p}, 0)
 }
 
 func (s *staging) hold(names ...string) {
@@ -85,7 +85,7 @@ func wideStaging(t *testing.T, cells, width int) *staging {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newStaging(&replica.Routes{Self: p.Member("0-0"), Placement: p}, &replica.Snapshot{})
+	return newStaging(&replica.Routes{Self: p.Member("0-0"), Placement: p}, 0)
 }
 
 func TestNoRelaySendsMoreThanThreeCopies(t *testing.T) {

@@ -20,12 +20,15 @@ const (
 	retryPause  = 200 * time.Millisecond
 	// logTimeout bounds each trip to the log.
 	logTimeout = 30 * time.Second
+	// diskTimeout bounds a wait for the disk, which may be linking in the parts of a load.
+	diskTimeout = 5 * time.Minute
 )
 
-// transaction is one large import, on the node that coordinates it.
+// transaction is one large stream, on the node that coordinates it.
 type transaction struct {
 	*Importer
-	spool        *store.Spool
+	spool *store.Spool
+	// fingerprints is nil for a part of a load.
 	fingerprints []uint64
 	// schemaRevision is that of the schema which admits every relationship in the spool.
 	schemaRevision tuple.Revision
@@ -36,29 +39,43 @@ type transaction struct {
 // againError is a failure that changed nothing, and that another attempt may not meet.
 type againError struct{ error }
 
-func (tx *transaction) commit(ctx context.Context) (revision tuple.Revision, err error) {
-	slices.Sort(tx.fingerprints)
+// persist repeats an attempt for as long as another may do better.
+func (im *Importer) persist(ctx context.Context, attempt func() error) (err error) {
 	for try := range maxAttempts {
 		if !pause.For(ctx, time.Duration(try)*retryPause) {
-			return 0, ctx.Err()
+			return ctx.Err()
 		}
-		if revision, err = tx.attempt(ctx); !errors.As(err, new(againError)) {
-			return revision, err
+		if err = attempt(); !errors.As(err, new(againError)) {
+			return err
 		}
-		tx.Logger.Info("import: trying again", "cause", err)
+		im.Logger.Info("import: trying again", "cause", err)
 	}
-	return 0, fault.Unavailable("nothing was imported, after %d attempts: %v", maxAttempts, err)
+	return fault.Unavailable("nothing was imported, after %d attempts: %v", maxAttempts, err)
 }
 
-func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
+func (tx *transaction) commit(ctx context.Context) (revision tuple.Revision, _ error) {
+	slices.Sort(tx.fingerprints)
+	err := tx.persist(ctx, func() (err error) {
+		revision, err = tx.attempt(ctx)
+		return err
+	})
+	return revision, err
+}
+
+// restage stages the spool for the given life, over the current placement, as far as that has not been done.
+func (tx *transaction) restage(ctx context.Context, life time.Duration) error {
 	if routes := tx.Replica.Routes(); !tx.staging.isUsable(routes, tx.Replica.Head()) {
 		tx.unstage(ctx)
 		if routes.Placement == nil {
-			return 0, againError{errors.New("the cluster has no placement yet")}
+			return againError{errors.New("the cluster has no placement yet")}
 		}
-		tx.staging = newStaging(routes, tx.Replica.Head())
+		tx.staging = newStaging(routes, after(tx.Replica.Head().Time, life))
 	}
-	if err := tx.stage(ctx); err != nil {
+	return tx.stage(ctx)
+}
+
+func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
+	if err := tx.restage(ctx, stagingLife); err != nil {
 		return 0, err
 	}
 	snap, err := tx.sync(ctx)
@@ -78,26 +95,34 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	if err := tx.verify(ctx, snap); err != nil {
 		return 0, err
 	}
-	return tx.propose(ctx, snap)
-}
-
-func (tx *transaction) propose(ctx context.Context, snap *replica.Snapshot) (tuple.Revision, error) {
-	proposal := change.Proposal{
+	revision, err := tx.commitRecord(ctx, change.Proposal{
 		ReadAt: snap.Revision, Creates: tx.fingerprints,
 		Body: change.Body{Kind: change.Import, Data: tx.staging.id.RecordData()},
+	})
+	if !errors.As(err, new(againError)) {
+		tx.staging = nil
 	}
-	_, _ = rand.Read(proposal.ID[:]) // It never fails.
-	ctx, cancel := context.WithTimeout(ctx, logTimeout)
-	defer cancel()
-	revision, err := tx.Feed.Propose(ctx, proposal)
+	return revision, err
+}
+
+// commitRecord proposes an Import record. Any error but an againError leaves the outcome unknown.
+func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
+	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}
 	}
-	tx.staging = nil
 	if err != nil {
 		return 0, fault.New(fault.From(err).Code, "", "the import may or may not have been committed: %v", err)
 	}
 	return revision, nil
+}
+
+func (im *Importer) propose(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
+	_, _ = rand.Read(proposal.ID[:]) // It never fails.
+	ctx, cancel := context.WithTimeout(ctx, logTimeout)
+	defer cancel()
+	receipt, err := im.Feed.Commit(ctx, proposal)
+	return receipt.Revision, err
 }
 
 func (im *Importer) sync(ctx context.Context) (*replica.Snapshot, error) {

@@ -39,17 +39,17 @@ func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error
 	bounded, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	s := tx.staging
-	verifiers := s.verifiers()
+	verifiers, err := s.verifiers(nil)
+	if err != nil {
+		return err
+	}
 	verdicts, errs := make([]verdict, len(verifiers)), make([]error, len(verifiers))
 	var calls sync.WaitGroup
-	left := ident.AllSlots()
 	for i, m := range verifiers {
-		q := question{ID: s.id, Slots: left.Intersect(s.holders[m.Name]), At: snap.Revision, Now: snap.Time}
-		if left = left.Minus(q.Slots); q.Slots.Len() > 0 {
-			calls.Go(func() {
-				verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, m.Addr, verifyMethod, q)
-			})
-		}
+		calls.Go(func() {
+			q := question{ID: s.id, Slots: m.Slots, At: snap.Revision, Now: snap.Time}
+			verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, m.Addr, verifyMethod, q)
+		})
 	}
 	calls.Wait()
 	for i, m := range verifiers {
@@ -62,33 +62,47 @@ func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error
 			s.dealt, errs[i] = false, fmt.Errorf("check for existing relationships on %s: %w", m.Name, errs[i])
 		}
 	}
-	if left.Len() > 0 {
-		errs = append(errs, errors.New("no node that serves some of the slots has staged them"))
-	}
 	if err := errors.Join(errs...); err != nil {
 		return againError{err}
 	}
 	return nil
 }
 
-// verifiers orders the members by preference: this region first, starting from any one of its cells.
-func (s *staging) verifiers() []*placement.Member {
+// verifiers gives each slot to one holder: of this region if possible, starting from any one of its cells,
+// and last of all those that have failed.
+func (s holding) verifiers(failures map[string]int) (chosen []target, _ error) {
 	near := s.routes.Region()
 	if len(near) > 0 {
 		cell := near[rand.N(len(near))].Cell
 		near = slices.Concat(near[slices.IndexFunc(near, func(m *placement.Member) bool { return m.Cell == cell }):], near)
 	}
-	return slices.Concat(near, s.routes.Placement.Members())
+	members, left := slices.Concat(near, s.routes.Placement.Members()), ident.AllSlots()
+	slices.SortStableFunc(members, func(a, b *placement.Member) int { return failures[a.Name] - failures[b.Name] })
+	for _, m := range members {
+		if slots := left.Intersect(s.holders[m.Name]); !slots.Empty() {
+			chosen, left = append(chosen, target{Name: m.Name, Addr: m.Addr, Slots: slots}), left.Minus(slots)
+		}
+	}
+	if !left.Empty() {
+		return nil, againError{errors.New("no node that serves some of the slots has staged them")}
+	}
+	return chosen, nil
 }
 
 func (im *Importer) serveVerify(ctx context.Context, q question) (verdict, error) {
 	if err := im.Replica.AwaitDisk(ctx, q.At); err != nil {
 		return verdict{}, err
 	}
-	routes := im.Replica.Routes()
-	existing, err := im.Store.FindExisting(ctx, []store.ImportID{q.ID}, q.Slots, q.At, q.Now)
-	if err == nil && (routes != im.Replica.Routes() || q.Slots.Minus(routes.Served()).Len() > 0) {
-		err = errors.New("the node's slots have changed")
-	}
+	existing, err := im.findExisting(ctx, []store.ImportID{q.ID}, q.Slots, q.At, q.Now)
 	return verdict{Existing: existing}, err
+}
+
+// findExisting is the store's FindExisting, for slots that are served throughout.
+func (im *Importer) findExisting(ctx context.Context, parts []store.ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
+	routes := im.Replica.Routes()
+	existing, err := im.Store.FindExisting(ctx, parts, slots, at, now)
+	if err == nil && (im.Replica.Routes().Reslotted(routes) || !slots.Minus(routes.Served()).Empty()) {
+		return nil, errors.New("the node's slots have changed")
+	}
+	return existing, err
 }

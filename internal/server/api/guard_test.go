@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -37,7 +38,7 @@ func methodNames() (names []string) {
 			names = append(names, "/"+service.ServiceName+"/"+m.StreamName)
 		}
 	}
-	return names
+	return append(names, loading.StageMethod, loading.KeepMethod, loading.CommitMethod)
 }
 
 // callEmpty sends an empty request to any method, and returns the code of the first response.

@@ -1,11 +1,21 @@
 package api
 
 import (
+	"context"
+	"errors"
+	"path"
+
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/bulk"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // WrittenAtTrailer carries the token of an import, whose response has no field for one.
@@ -13,24 +23,104 @@ const WrittenAtTrailer = "pemba-written-at"
 
 // ImportBulkRelationships creates all the relationships of a stream, or none.
 func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.ImportBulkRelationshipsRequest, v1.ImportBulkRelationshipsResponse]) error {
-	received := 0
-	count, rev, err := s.Importer.Import(stream.Context(), func() ([]tuple.Tuple, error) {
-		batch, err := stream.Recv()
-		if err != nil {
-			return nil, err
-		}
-		tuples := make([]tuple.Tuple, len(batch.GetRelationships()))
-		for i, relationship := range batch.GetRelationships() {
-			if tuples[i], err = tupleOf(relationship); err != nil {
-				return nil, inItem("relationships", received+i, err)
-			}
-		}
-		received += len(tuples)
-		return tuples, nil
-	})
+	count, rev, err := s.Importer.Import(stream.Context(), batchesOf(stream))
 	if err != nil {
 		return err
 	}
 	stream.SetTrailer(metadata.Pairs(WrittenAtTrailer, s.token(rev).GetToken()))
 	return stream.SendAndClose(&v1.ImportBulkRelationshipsResponse{NumLoaded: count})
+}
+
+// batchesOf returns a function that reads a stream's next relationships.
+func batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
+	received := 0
+	return func() ([]tuple.Tuple, error) {
+		var batch v1.ImportBulkRelationshipsRequest
+		if err := stream.RecvMsg(&batch); err != nil {
+			return nil, err
+		}
+		received += len(batch.GetRelationships())
+		return importedTuples(&batch, received-len(batch.GetRelationships()))
+	}
+}
+
+func importedTuples(batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
+	tuples := make([]tuple.Tuple, len(batch.GetRelationships()))
+	for i, relationship := range batch.GetRelationships() {
+		if tuples[i], err = tupleOf(relationship); err != nil {
+			return nil, inItem("relationships", earlier+i, err)
+		}
+	}
+	return tuples, nil
+}
+
+// loadingService is the service of package loading.
+func loadingService() *grpc.ServiceDesc {
+	return &grpc.ServiceDesc{
+		ServiceName: loading.Service,
+		HandlerType: (*any)(nil),
+		Methods:     []grpc.MethodDesc{loadingMethod(loading.KeepMethod, (*Server).keepParts), loadingMethod(loading.CommitMethod, (*Server).commitLoad)},
+		Streams: []grpc.StreamDesc{{
+			StreamName: path.Base(loading.StageMethod), ClientStreams: true,
+			Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).stagePart(stream) },
+		}},
+	}
+}
+
+func loadingMethod[Request, Reply any](name string, handle func(*Server, context.Context, Request) (Reply, error)) grpc.MethodDesc {
+	return grpc.MethodDesc{
+		MethodName: path.Base(name),
+		Handler: func(impl any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			request, err := loading.Receive[Request](decode)
+			if err != nil {
+				return nil, err
+			}
+			reply, err := handle(impl.(*Server), ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return loading.Encode(reply)
+		},
+	}
+}
+
+func (s *Server) stagePart(stream grpc.ServerStream) error {
+	part, err := s.Importer.Stage(stream.Context(), batchesOf(stream))
+	if err != nil {
+		return err
+	}
+	reply, err := loading.Encode(loading.ID(part))
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(reply)
+}
+
+func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
+	return struct{}{}, s.Importer.Keep(ctx, convertIDs[store.ImportID](request.Parts), convertIDs[store.ImportID](request.Abandoned))
+}
+
+func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loading.Outcome, error) {
+	var batch v1.ImportBulkRelationshipsRequest
+	err := proto.Unmarshal(request.Small, &batch)
+	rows := len(batch.GetRelationships())
+	if err != nil || request.Load == (loading.ID{}) || (rows > 0) == (len(request.Parts) > 0) || rows > loading.SmallRelationships {
+		return loading.Outcome{}, fault.New(codes.InvalidArgument, "", "a load needs a name, and either parts or 1 to %d relationships", loading.SmallRelationships)
+	}
+	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load), Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: request.Overwrite}
+	if load.Small, err = importedTuples(&batch, 0); err != nil {
+		return loading.Outcome{}, err
+	}
+	rev, err := s.Importer.Commit(ctx, load)
+	if lost, ok := errors.AsType[*bulk.LostError](err); ok {
+		return loading.Outcome{Lost: convertIDs[loading.ID](lost.Parts)}, nil
+	}
+	return loading.Outcome{WrittenAt: s.token(rev).GetToken()}, err
+}
+
+func convertIDs[To, From ~[16]byte](ids []From) (converted []To) {
+	for _, id := range ids {
+		converted = append(converted, To(id))
+	}
+	return converted
 }

@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/bulk"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/query/write"
@@ -26,18 +26,13 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// Importer commits a stream of new relationships, which next ends with io.EOF. *bulk.Importer implements it.
-type Importer interface {
-	Import(ctx context.Context, next func() ([]tuple.Tuple, error)) (count uint64, rev tuple.Revision, err error)
-}
-
 // Config names the parts of a node that the API serves from.
 type Config struct {
 	Replica  *replica.Replica
 	Feed     write.Log
 	Checker  *check.Engine
 	Endpoint *mesh.Endpoint
-	Importer Importer
+	Importer *bulk.Importer
 	Keys     *auth.Keyring
 	// Meter counts the calls. Nil means one that nobody reads.
 	Meter *meter.Meter
@@ -92,7 +87,9 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
 	reflection.Register(guarded)
-	guarded.RegisterService(checkStreamService(), s) // It has no protobuf descriptor.
+	// These have no protobuf descriptors.
+	guarded.RegisterService(checkStreamService(), s)
+	guarded.RegisterService(loadingService(), s)
 }
 
 // HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.

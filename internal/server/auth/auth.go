@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/loading"
 )
 
 // Key is one client credential. It is immutable, and is replaced when the key file changes.
@@ -64,6 +65,7 @@ func writes(method string) bool {
 	case v1.PermissionsService_WriteRelationships_FullMethodName,
 		v1.PermissionsService_DeleteRelationships_FullMethodName,
 		v1.PermissionsService_ImportBulkRelationships_FullMethodName,
+		loading.StageMethod, loading.KeepMethod, loading.CommitMethod,
 		v1.SchemaService_WriteSchema_FullMethodName,
 		v1.ExperimentalService_BulkImportRelationships_FullMethodName,
 		v1.ExperimentalService_ExperimentalRegisterRelationshipCounter_FullMethodName,

@@ -1,0 +1,95 @@
+// Package loading is the protocol by which pemba import and restore commit any number of relationships at once.
+//
+// A client stages the relationships as parts, through any nodes, and then commits the list of parts through
+// any node. No node coordinates a load between calls, so the client's list is all that resuming needs.
+//
+// It is a gRPC service with no protobuf descriptor. Stage takes the messages of ImportBulkRelationships, and
+// every other message is JSON in a google.protobuf.BytesValue.
+package loading
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+// The service and its methods.
+const (
+	Service = "pemba.v1.ImportService"
+	// StageMethod stores a stream of distinct relationships where no read sees them, and replies with the part's ID.
+	StageMethod = "/" + Service + "/Stage"
+	// KeepMethod takes a Keep, and replies with an empty object.
+	KeepMethod = "/" + Service + "/Keep"
+	// CommitMethod takes a Commit, and replies with an Outcome. It is safe to repeat, at any later time.
+	CommitMethod = "/" + Service + "/Commit"
+)
+
+// An import within both of these is small: it goes through the log like any write.
+const (
+	SmallRelationships = 10_000
+	SmallBytes         = 2 << 20
+)
+
+// ID names a part, or a load.
+type ID [16]byte
+
+// MarshalText returns the ID in hexadecimal.
+func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (id *ID) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(id)) {
+		return fmt.Errorf("%.40q is not the id of a part or a load", text)
+	}
+	_, err := hex.Decode(id[:], text)
+	return err
+}
+
+// Keep says which staged parts are still wanted. A part is removed a day after it was last staged or kept.
+type Keep struct {
+	Parts []ID `json:"parts,omitempty"`
+	// Abandoned parts are removed within minutes, unless they are kept or committed first.
+	Abandoned []ID `json:"abandoned,omitempty"`
+}
+
+// Commit makes all the relationships of a load appear at one revision.
+type Commit struct {
+	// Load is the client's name for it, and is not zero. Of the commits with one name, at most one takes effect.
+	Load  ID   `json:"load"`
+	Parts []ID `json:"parts,omitempty"`
+	// Small, in place of parts, is an encoded ImportBulkRelationshipsRequest.
+	Small []byte `json:"small,omitempty"`
+	// Overwrite replaces relationships that exist, or that an earlier part holds, which are otherwise ALREADY_EXISTS.
+	Overwrite bool `json:"overwrite,omitempty"`
+}
+
+// Outcome has one of its fields set.
+type Outcome struct {
+	// WrittenAt is the token of the revision that committed the load.
+	WrittenAt string `json:"written_at,omitempty"`
+	// Lost parts must be staged again, because too few nodes hold them. Nothing was committed.
+	Lost []ID `json:"lost,omitempty"`
+}
+
+// Encode returns the gRPC message that carries a value.
+func Encode(value any) (*wrapperspb.BytesValue, error) {
+	text, err := json.Marshal(value)
+	return wrapperspb.Bytes(text), err
+}
+
+// Receive decodes the message that recv gets.
+func Receive[T any](recv func(message any) error) (value T, _ error) {
+	var message wrapperspb.BytesValue
+	if err := recv(&message); err != nil {
+		return value, err
+	}
+	if err := json.Unmarshal(message.GetValue(), &value); err != nil {
+		return value, fault.New(codes.InvalidArgument, "", "the message is not one of %s: %v", Service, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,270 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// An audit stream carries an audit, and then any number of revisions to catch up with. Each gets a report.
+const auditService = "bulk.audit"
+
+// audit asks whether the rows of a load whose resources are in the slots could be committed.
+type audit struct {
+	Parts     []store.ImportID
+	Slots     ident.SlotSet
+	Overwrite bool
+	// At is a revision to start from at the earliest, and SchemaRevision that of its schema.
+	At, SchemaRevision tuple.Revision
+}
+
+type report struct {
+	// Relations, in the first report, are those that the rows are of.
+	Relations []schema.Member
+	// Refusal says why the load cannot be committed, and Failure why this audit cannot tell.
+	Refusal *fault.Error
+	Failure string
+}
+
+// refusalError marks the Refusal of a report.
+type refusalError struct{ error }
+
+var errVoided = errors.New("the schema changed, or another import was committed")
+
+// auditor is a node's end of one audit.
+type auditor struct {
+	*Importer
+	audit
+	// shards divide the slots, so that they are read in parallel.
+	shards []*shard
+	// followed is the revision through which writes have been checked.
+	followed atomic.Uint64
+	advanced chan struct{}
+
+	mu        sync.Mutex // guards relations while the shards are read
+	relations map[schema.Member]bool
+}
+
+type shard struct {
+	slots ident.SlotSet
+	// index is nil if the load overwrites.
+	index *index
+}
+
+func (im *Importer) serveAudit(ctx context.Context, stream *mesh.Stream) {
+	a := &auditor{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}}
+	if stream.RecvValue(&a.audit) != nil || a.Slots.Empty() {
+		return
+	}
+	// The other end sends nothing until it has a report, so only a read can tell that it has gone.
+	ctx, cancel := context.WithCancel(ctx)
+	asked := make(chan tuple.Revision, 1)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() {
+		defer cancel()
+		for through := tuple.Revision(0); stream.RecvValue(&through) == nil; {
+			select {
+			case asked <- through:
+			default:
+			}
+		}
+	})
+	err := a.run(ctx, asked, stream.SendValue)
+	last := report{Failure: err.Error()}
+	if refusal, ok := errors.AsType[refusalError](err); ok {
+		last = report{Refusal: fault.From(refusal.error)}
+	}
+	_ = stream.SendValue(last) // If that fails, the other end has gone.
+}
+
+// run reports until the audit fails or the context ends.
+func (a *auditor) run(ctx context.Context, asked <-chan tuple.Revision, send func(any) error) error {
+	closeShards, err := a.openShards()
+	defer closeShards()
+	if err != nil {
+		return err
+	}
+	snap, err := a.current(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.eachShard(ctx, func(ctx context.Context, s *shard) error { return a.read(ctx, s, snap.Schema) }); err != nil {
+		return err
+	}
+	// The log is followed during the long search for existing rows, so that it need not be kept until that ends.
+	if snap, err = a.current(ctx); err != nil {
+		return err
+	}
+	a.followed.Store(uint64(snap.Revision))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.Feed.Follow(ctx, snap.Revision, a.checkRecords) })
+	group.Go(func() error {
+		if err := a.search(ctx, snap); err != nil {
+			return err
+		}
+		for r := (report{Relations: slices.Collect(maps.Keys(a.relations))}); ; r = (report{}) {
+			if err := send(r); err != nil {
+				return err
+			}
+			if err := a.awaitFollowed(ctx, asked); err != nil {
+				return err
+			}
+		}
+	})
+	return group.Wait()
+}
+
+// openShards leaves half of the node's cores to checks.
+func (a *auditor) openShards() (closeAll func(), err error) {
+	closeAll = func() {
+		for _, s := range a.shards {
+			if s.index != nil {
+				if err := s.index.remove(); err != nil {
+					a.Logger.Warn("import: could not remove an index", "error", err)
+				}
+			}
+		}
+	}
+	for slots := range slices.Chunk(slices.Collect(a.Slots.All()), 1+a.Slots.Len()/max(1, runtime.GOMAXPROCS(0)/2)) {
+		s := new(shard)
+		for _, slot := range slots {
+			s.slots.Add(slot)
+		}
+		if !a.Overwrite {
+			if s.index, err = newIndex(a.Store); err != nil {
+				return closeAll, err
+			}
+		}
+		a.shards = append(a.shards, s)
+	}
+	return closeAll, nil
+}
+
+func (a *auditor) eachShard(ctx context.Context, do func(context.Context, *shard) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, s := range a.shards {
+		group.Go(func() error { return do(ctx, s) })
+	}
+	return group.Wait()
+}
+
+// current returns the head, once it is on disk, if it has the audit's schema.
+func (a *auditor) current(ctx context.Context) (*replica.Snapshot, error) {
+	if _, err := a.Replica.Await(ctx, a.At); err != nil {
+		return nil, err
+	}
+	snap := a.Replica.Head()
+	if snap.SchemaRevision != a.SchemaRevision {
+		return nil, errVoided
+	}
+	return snap, a.Replica.AwaitDisk(ctx, snap.Revision)
+}
+
+// read checks a shard's rows against the schema and one another, and indexes them.
+func (a *auditor) read(ctx context.Context, s *shard, current *schema.Schema) error {
+	var previous store.Position
+	relations := map[schema.Member]bool{}
+	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position store.Position, t *tuple.Tuple) error {
+		if err := current.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
+			return refusalError{fault.From(err).With("relationship", t.Key.String())}
+		}
+		if a.Overwrite {
+			return nil
+		}
+		if bytes.Equal(position, previous) {
+			return refusalError{write.AlreadyExists(t.Key)}
+		}
+		previous, relations[schema.Member{Type: t.Resource.Type, Name: t.Relation}] = append(previous[:0], position...), true
+		return s.index.add(position)
+	})
+	if err != nil || a.Overwrite {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.Copy(a.relations, relations)
+	return s.index.flush()
+}
+
+// search fails if a row that may not overwrite exists at the snapshot.
+func (a *auditor) search(ctx context.Context, snap *replica.Snapshot) error {
+	if a.Overwrite {
+		return nil
+	}
+	defer a.Replica.Pin(snap.Revision)()
+	return a.eachShard(ctx, func(ctx context.Context, s *shard) error {
+		existing, err := a.findExisting(ctx, a.Parts, s.slots, snap.Revision, snap.Time)
+		if existing != nil {
+			return refusalError{write.AlreadyExists(*existing)}
+		}
+		return err
+	})
+}
+
+func (a *auditor) checkRecords(records []change.Record) error {
+	for i := range records {
+		record := &records[i]
+		if record.Kind == change.Schema || record.Kind == change.Import {
+			return errVoided
+		}
+		for j := range record.Updates {
+			if u := &record.Updates[j]; !u.Delete && !u.ExpiredAt(record.Time) {
+				if err := a.checkWritten(u.Key); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	a.followed.Store(uint64(records[len(records)-1].Revision))
+	pause.Wake(a.advanced)
+	return nil
+}
+
+// checkWritten fails if a relationship that has just been written is one of the rows.
+func (a *auditor) checkWritten(k tuple.Key) error {
+	if !a.relations[schema.Member{Type: k.Resource.Type, Name: k.Relation}] {
+		return nil
+	}
+	slot := a.Replica.Cluster().Of(k.Resource).Slot()
+	i := slices.IndexFunc(a.shards, func(s *shard) bool { return s.slots.Has(slot) })
+	if i < 0 {
+		return nil
+	}
+	found, err := a.shards[i].index.has(store.ScanPosition(a.Replica.Cluster(), tuple.Filter{}, k))
+	if found {
+		return refusalError{write.AlreadyExists(k)}
+	}
+	return err
+}
+
+// awaitFollowed waits to be asked for a revision, and then until writes have been checked through it.
+func (a *auditor) awaitFollowed(ctx context.Context, asked <-chan tuple.Revision) error {
+	for through := tuple.Revision(0); through == 0 || a.followed.Load() < uint64(through); {
+		select {
+		case through = <-asked:
+		case <-a.advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

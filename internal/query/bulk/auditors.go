@@ -1,0 +1,102 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// auditors are the nodes that audit a load, as the node that commits it sees them. They share out the slots.
+type auditors struct {
+	*committer
+	nodes   []target
+	streams []*mesh.Stream
+	// claims cover every relationship of a load that may not overwrite.
+	claims []change.Absent
+}
+
+// openAudit returns once the load has passed its audit. The result must be closed.
+func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.Snapshot) (*auditors, error) {
+	nodes, err := held.verifiers(c.failures)
+	if err != nil {
+		return nil, err
+	}
+	a := &auditors{committer: c, nodes: nodes, streams: make([]*mesh.Stream, len(nodes))}
+	reports, err := a.ask(ctx, time.Duration(len(c.load.Parts))*verifyTimeout, func(i int) any {
+		return audit{Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, At: snap.Revision, SchemaRevision: snap.SchemaRevision}
+	})
+	if err != nil {
+		a.close()
+		return nil, err
+	}
+	for _, r := range reports {
+		for _, relation := range r.Relations {
+			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}
+			if !c.load.Overwrite && !slices.Contains(a.claims, claim) {
+				a.claims = append(a.claims, claim)
+			}
+		}
+	}
+	return a, nil
+}
+
+// catchUp returns once nothing up to the revision has voided the audit.
+func (a *auditors) catchUp(ctx context.Context, through tuple.Revision) error {
+	_, err := a.ask(ctx, verifyTimeout, func(int) any { return through })
+	return err
+}
+
+// ask sends each auditor a question, and fails as soon as one of them does.
+func (a *auditors) ask(ctx context.Context, patience time.Duration, question func(i int) any) ([]report, error) {
+	reports := make([]report, len(a.nodes))
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	var blame sync.Once
+	var calls sync.WaitGroup
+	for i, node := range a.nodes {
+		calls.Go(func() {
+			err := a.exchange(ctx, i, patience, question(i), &reports[i])
+			switch r := reports[i]; {
+			case r.Refusal != nil:
+				fail(r.Refusal)
+			case err != nil || r.Failure != "":
+				blame.Do(func() { a.failures[node.Name]++ })
+				fail(againError{fmt.Errorf("check the parts on %s: %w", node.Name, cmp.Or(err, errors.New(r.Failure)))})
+			}
+		})
+	}
+	calls.Wait()
+	return reports, context.Cause(ctx)
+}
+
+func (a *auditors) exchange(ctx context.Context, i int, patience time.Duration, question any, reply *report) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if a.streams[i] == nil {
+		if a.streams[i], err = a.Endpoint.OpenStream(ctx, a.nodes[i].Addr, auditService); err != nil {
+			return err
+		}
+	}
+	defer context.AfterFunc(ctx, a.streams[i].Close)()
+	if err := a.streams[i].SendValue(question); err != nil {
+		return err
+	}
+	return a.streams[i].RecvValue(reply)
+}
+
+func (a *auditors) close() {
+	for _, stream := range a.streams {
+		if stream != nil {
+			stream.Close()
+		}
+	}
+}

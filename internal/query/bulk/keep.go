@@ -1,0 +1,128 @@
+package bulk
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	keepMethod  = "bulk.keep"
+	keepTimeout = 10 * time.Second
+
+	// partLife is how long a part lasts after it was staged or kept, in log time. Keeping it adds renewalStep
+	// more, so that its manifest is rewritten no oftener than that.
+	partLife    = 24 * time.Hour
+	renewalStep = time.Hour
+)
+
+// keeping tells a node which parts are wanted at a revision, and which are not.
+type keeping struct {
+	At               tuple.Revision
+	Parts, Abandoned []store.ImportID
+}
+
+// inventory is a node's reply to a keeping.
+type inventory struct {
+	// Served is the node's slots, and Whole those of them for which it holds all the parts.
+	Served, Whole ident.SlotSet
+	// Lacking parts are those that it does not hold for all of Served.
+	Lacking []store.ImportID
+}
+
+// Keep renews parts, and lets abandoned ones expire soon, on every node that can be reached.
+func (im *Importer) Keep(ctx context.Context, parts, abandoned []store.ImportID) error {
+	snap, err := im.sync(ctx)
+	if err == nil {
+		im.keepEverywhere(ctx, im.Replica.Routes(), keeping{At: snap.Revision, Parts: parts, Abandoned: abandoned})
+	}
+	return err
+}
+
+func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, k keeping) map[string]inventory {
+	ctx, cancel := context.WithTimeout(ctx, keepTimeout)
+	defer cancel()
+	var mu sync.Mutex // guards inventories
+	inventories := map[string]inventory{}
+	var calls sync.WaitGroup
+	for _, m := range routes.Placement.Members() {
+		if m.State == placement.Failed {
+			continue
+		}
+		calls.Go(func() {
+			reply, err := mesh.Call[keeping, inventory](ctx, im.Endpoint, m.Addr, keepMethod, k)
+			if err != nil {
+				im.Logger.Warn("import: a node did not say which parts it holds", "node", m.Name, "error", err)
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			inventories[m.Name] = reply
+		})
+	}
+	calls.Wait()
+	return inventories
+}
+
+// survey renews the parts and finds who holds them all. It fails unless they are durable together: a node that
+// lacks one part has no use for the others, since it must then copy its slots again.
+func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []store.ImportID) (holding, error) {
+	routes := im.Replica.Routes()
+	held, possible := holding{routes, map[string]ident.SlotSet{}}, holding{routes, map[string]ident.SlotSet{}}
+	lacking := map[store.ImportID]bool{}
+	for name, node := range im.keepEverywhere(ctx, routes, keeping{At: snap.Revision, Parts: parts}) {
+		placed := routes.Placement.Slots(name)
+		held.holders[name], possible.holders[name] = node.Whole.Intersect(placed), node.Served.Intersect(placed)
+		for _, id := range node.Lacking {
+			lacking[id] = true
+		}
+	}
+	if err := possible.checkDurable(); err != nil {
+		return held, againError{err}
+	}
+	if held.checkDurable() != nil {
+		return held, &LostError{Parts: slices.Collect(maps.Keys(lacking))}
+	}
+	return held, nil
+}
+
+func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error) {
+	if err := im.Replica.AwaitDisk(ctx, k.At); err != nil {
+		return inventory{}, err
+	}
+	now := im.Store.Checkpoint().Time
+	// An abandoned part may be in a commit that is on its way. That commit has surveyed this node, so its
+	// snapshot is no later than now, and the grace outlasts it.
+	for _, id := range k.Abandoned {
+		if _, err := im.Store.Keep(id, func(expires tuple.Time) tuple.Time { return min(expires, after(now, stagingGrace)) }); err != nil {
+			return inventory{}, err
+		}
+	}
+	routes := im.Replica.Routes()
+	served := routes.Served().Intersect(routes.Placement.Slots(routes.Self.Name))
+	reply := inventory{Served: served, Whole: served}
+	for _, id := range k.Parts {
+		slots, err := im.Store.Keep(id, func(expires tuple.Time) tuple.Time {
+			if expires < after(now, partLife) {
+				return after(now, partLife+renewalStep)
+			}
+			return expires
+		})
+		if err != nil {
+			return inventory{}, err
+		}
+		if reply.Whole = reply.Whole.Intersect(slots); !served.Minus(slots).Empty() {
+			reply.Lacking = append(reply.Lacking, id)
+		}
+	}
+	return reply, nil
+}

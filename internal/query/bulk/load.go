@@ -1,0 +1,185 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// proposalsPerAudit is how often one audit may end in a proposal that the log rejects.
+const proposalsPerAudit = 5
+
+// Load is any number of relationships, to be committed at one revision, and at most once.
+//
+// The node that commits it keeps nothing between calls, and sends the log nothing for each row:
+//
+//  1. Survey (keep.go). Every node says for which slots it holds all the parts. Each slot needs a majority of regions.
+//  2. Audit (audit.go). For each slot, one node checks that the schema admits the rows, and that none repeats
+//     or exists. From then on it checks each write that the log commits against them.
+//  3. Reserve. Once the auditors have caught up with the log, its leader is asked to hold back writes to the
+//     load's relations. The auditors catch up with that point.
+//  4. Commit. One Import record lists the parts, and claims that nothing was written to those relations since.
+//
+// The claims make it safe, and the reservation only lets it finish under steady writes. The record also conflicts
+// with any other import since that point, and the auditors report any before it. So a second commit of a load,
+// however it races with the first, has to start again, and then finds the first in the store.
+type Load struct {
+	store.Load
+	// Small is all the relationships of a load that has no parts.
+	Small []tuple.Tuple
+	// Overwrite allows rows that exist or repeat, so it needs no claims and no reservation.
+	Overwrite bool
+}
+
+// LostError reports parts that too few nodes hold. The load can be committed once they have been staged again.
+type LostError struct{ Parts []store.ImportID }
+
+func (*LostError) Error() string { return "some parts of the import must be staged again" }
+
+// Stage durably stores, as one part of a load, the relationships that next returns before io.EOF.
+func (im *Importer) Stage(ctx context.Context, next func() ([]tuple.Tuple, error)) (part store.ImportID, _ error) {
+	_, err := im.withSpool(ctx, nil, next, false, func(tx *transaction) error {
+		if err := tx.persist(ctx, func() error { return tx.restage(ctx, partLife+renewalStep) }); err != nil {
+			return err
+		}
+		part, tx.staging = tx.staging.id, nil
+		return nil
+	})
+	return part, err
+}
+
+// Commit commits a load unless that has been done, and returns the revision at which it appears.
+func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revision, _ error) {
+	c := committer{Importer: im, load: load, failures: map[string]int{}}
+	err := im.persist(ctx, func() (err error) {
+		revision, err = c.attempt(ctx)
+		return err
+	})
+	if err == nil {
+		return revision, nil
+	}
+	// If an earlier call's commit landed meanwhile, that is why the rows exist or the parts are gone.
+	if _, lateErr := c.begin(ctx); c.committedAt == 0 {
+		return 0, cmp.Or(lateErr, err)
+	}
+	return c.committedAt, nil
+}
+
+// committer is one call of Commit.
+type committer struct {
+	*Importer
+	load Load
+	// committedAt is set once the load is found in the store.
+	committedAt tuple.Revision
+	// failures counts those of each auditor.
+	failures map[string]int
+}
+
+// begin returns a current snapshot, and looks for a commit of the load up to it.
+func (c *committer) begin(ctx context.Context) (*replica.Snapshot, error) {
+	snap, err := c.sync(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return snap, c.lookBack(ctx, snap.Revision)
+}
+
+func (c *committer) lookBack(ctx context.Context, through tuple.Revision) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	if err = c.Replica.AwaitDisk(ctx, through); err == nil {
+		c.committedAt, err = c.Store.CommittedAt(c.load.ID)
+	}
+	return err
+}
+
+func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
+	snap, err := c.begin(ctx)
+	if err != nil || c.committedAt != 0 {
+		return c.committedAt, err
+	}
+	if len(c.load.Parts) == 0 {
+		return writeSmall(ctx, write.New(c.Replica, onceOnly{c.Feed, c}), c.load.Small, write.Request{Metadata: c.load.ID.Metadata()}, c.load.Overwrite)
+	}
+	held, err := c.survey(ctx, snap, c.load.Parts)
+	if err != nil {
+		return 0, err
+	}
+	auditors, err := c.openAudit(ctx, held, snap)
+	if err != nil {
+		return 0, err
+	}
+	defer auditors.close()
+	for range proposalsPerAudit {
+		var proposal change.Proposal
+		if proposal, err = c.prepare(ctx, auditors); err != nil || c.committedAt != 0 {
+			return c.committedAt, err
+		}
+		var revision tuple.Revision
+		if revision, err = c.commitRecord(ctx, proposal); !errors.As(err, new(againError)) {
+			return revision, err
+		}
+	}
+	return 0, err
+}
+
+// prepare returns the load's proposal, as of a revision that the auditors have reached, unless it finds the load committed.
+func (c *committer) prepare(ctx context.Context, auditors *auditors) (p change.Proposal, _ error) {
+	snap, err := c.begin(ctx)
+	if err != nil || c.committedAt != 0 {
+		return p, err
+	}
+	held, err := c.survey(ctx, snap, c.load.Parts) // The audit may have taken hours.
+	if err != nil {
+		return p, err
+	}
+	if snap, err = c.sync(ctx); err != nil {
+		return p, err
+	}
+	p = change.Proposal{ReadAt: snap.Revision, Absent: auditors.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
+	if err := auditors.catchUp(ctx, p.ReadAt); err != nil {
+		return p, err
+	}
+	if len(p.Absent) > 0 {
+		if p.ReadAt, err = c.reserve(ctx, p.Absent); err != nil {
+			return p, againError{err}
+		}
+		if err := auditors.catchUp(ctx, p.ReadAt); err != nil {
+			_, _ = c.reserve(ctx, nil) // Or else it ends by itself.
+			return p, err
+		}
+	}
+	// The log rejects a placement that is newer than ReadAt.
+	if _, err := c.Replica.Await(ctx, p.ReadAt); err != nil || c.Replica.Routes().Revision != held.routes.Revision {
+		return p, againError{cmp.Or(err, errors.New("the placement changed"))}
+	}
+	return p, nil
+}
+
+// reserve replaces the leader's reservation, and returns the revision from which it holds.
+func (c *committer) reserve(ctx context.Context, claims []change.Absent) (tuple.Revision, error) {
+	return c.propose(ctx, change.Proposal{ReadAt: c.Replica.Head().Revision, Absent: claims, Body: change.Body{Kind: change.Tick}})
+}
+
+// onceOnly is the log as the write of a small load sees it.
+type onceOnly struct {
+	write.Log
+	*committer
+}
+
+// Commit makes the write depend on one of its own rows. So any other commit of the load either comes before
+// the write's snapshot, and is found, or conflicts with it.
+func (o onceOnly) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
+	if err := o.lookBack(ctx, p.ReadAt); err != nil || o.committedAt != 0 {
+		return change.Receipt{Revision: o.committedAt}, err
+	}
+	p.Reads = append(p.Reads, p.Updates[rand.N(len(p.Updates))].Filter())
+	return o.Log.Commit(ctx, p)
+}
