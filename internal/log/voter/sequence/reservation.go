@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // A reservation ends by itself after this long, or rather than hold back more than this much.
@@ -19,7 +18,7 @@ const (
 // any time. Writes wait and are not rejected, because a rejection must hold for every later copy of a proposal.
 type reservation struct {
 	claims    []claim
-	until     tuple.Time
+	age       time.Duration
 	held      []*Prepared
 	heldBytes int
 }
@@ -58,5 +57,5 @@ func (s *Sequencer) reserve(claims []claim) {
 	for _, p := range held {
 		s.Propose(p)
 	}
-	s.reserved = reservation{claims: claims, until: s.now + tuple.Time(reservationLife.Microseconds())}
+	s.reserved = reservation{claims: claims}
 }

@@ -3,6 +3,7 @@ package sequence
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -14,7 +15,7 @@ func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
 		return &change.Proposal{ID: change.RequestID{id}, Body: change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuple.MustParse(text)}}}}
 	}
 	for name, c := range map[string]struct {
-		wait     tuple.Time
+		wait     time.Duration
 		kind     change.Kind
 		want     []change.RequestID
 		verdicts []Verdict
@@ -22,7 +23,7 @@ func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
 		"by its import": {kind: change.Import, want: []change.RequestID{{9}, {2}}, verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 4}}, {ID: change.RequestID{4}, Refusal: change.ErrConflict}}},
 		"by another":    {kind: change.Tick, want: []change.RequestID{{2}, {4}, {9}}, verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 3}}}},
 		"by itself": {
-			wait: tuple.Time(reservationLife.Microseconds()), kind: change.Import, want: []change.RequestID{{2}, {4}},
+			wait: reservationLife, kind: change.Import, want: []change.RequestID{{2}, {4}},
 			verdicts: []Verdict{{ID: change.RequestID{2}, Receipt: change.Receipt{Revision: 3}}, {ID: change.RequestID{9}, Refusal: change.ErrConflict}},
 		},
 	} {
@@ -35,7 +36,7 @@ func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
 				t.Fatalf("%s: %v gave %+v", name, p.Updates, b)
 			}
 		}
-		l.now += c.wait
+		l.elapsed = c.wait
 		b := l.propose(&change.Proposal{ID: change.RequestID{9}, ReadAt: 1, Absent: viewers, Body: change.Body{Kind: c.kind}})
 		if !slices.Equal(b.IDs, c.want) || !slices.Equal(b.Verdicts, c.verdicts) {
 			t.Errorf("ended %s: records %v, verdicts %v", name, b.IDs, b.Verdicts)

@@ -54,7 +54,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		delete(s.unappliedKeys, s.keyOrder[0].Key)
 	}
 	s.batch = Batch{After: s.state.Revision, Plain: true, Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
-	if s.now >= s.reserved.until {
+	if s.reserved.age += elapsed; s.reserved.age >= reservationLife {
 		s.reserve(nil)
 	}
 }
