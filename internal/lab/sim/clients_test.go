@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -67,6 +68,8 @@ type write struct {
 	deletes         *tuple.Filter
 	schema          string
 	imported        bool
+	// load names an import of many parts, whose rows are the updates.
+	load loading.ID
 }
 
 type check struct {
@@ -108,6 +111,7 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 		})
 	}
 	w.startRepeaters(ctx, running)
+	running.Go(func() { w.loadNowAndThen(ctx) })
 	if w.alwaysAsks {
 		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
 		running.Go(func() {

@@ -79,8 +79,11 @@ func (t *truth) verifyListing(op *listing) {
 			}
 		}
 	}
-	for id := 0; op.subject.ID != "" && id < objects; id++ {
+	for id := 0; op.subject.ID != "" && id < objects+loadsPerSeed*docsPerLoad; id++ {
 		doc := tuple.Object{Type: "doc", ID: fmt.Sprint(id)}
+		if loaded := id - objects; loaded >= 0 {
+			doc = loadedDoc(1+loaded/docsPerLoad, loaded%docsPerLoad)
+		}
 		if result, _ := t.history.At(at, t.records[at].Time).Check(reference.Query{Resource: doc, Permission: "view", Subject: op.subject}); result.Answer == reference.Yes {
 			want = append(want, doc.ID)
 		}
@@ -96,6 +99,7 @@ func (t *truth) verifyContent(p *testcluster.Process, token *v1.ZedToken) {
 	for _, filter := range []tuple.Filter{
 		{ResourceType: "receipt"}, {ResourceType: "group"}, {ResourceType: "folder"},
 		{ResourceType: "doc", ResourceIDPrefix: "1"}, {ResourceType: "doc", ResourceIDPrefix: "imported49"},
+		{ResourceType: "doc", ResourceIDPrefix: "loaded"},
 	} {
 		op := &listing{at: token, filter: filter}
 		t.list(op, client)

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -35,7 +36,7 @@ func (w *world) verify() {
 		case change.Write:
 			t.history.Apply(r.Revision, r.Updates)
 		case change.Import:
-			t.history.Apply(r.Revision, importedUpdates())
+			t.history.Apply(r.Revision, w.importedBy(r))
 		case change.Schema:
 			s, err := schema.Compile(r.Text)
 			if err != nil {
@@ -111,7 +112,9 @@ func (t *truth) acknowledgedBefore(instant time.Time) (revision tuple.Revision) 
 func (op *write) made(r change.Record) bool {
 	switch {
 	case op.imported:
-		return r.Kind == change.Import
+		return r.Kind == change.Import && loadOf(r) == loading.ID{}
+	case op.load != loading.ID{}:
+		return loadOf(r) == op.load
 	case op.schema != "":
 		return r.Text == op.schema
 	default:
