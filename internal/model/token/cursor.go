@@ -43,7 +43,7 @@ const (
 
 // String returns the API's name for the mode.
 func (m Mode) String() string {
-	return [...]string{"an unrecorded consistency", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent"}[m]
+	return [...]string{"unrecorded", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent"}[m]
 }
 
 // Cursor is a place in the results of one query at one snapshot.
@@ -98,7 +98,9 @@ func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
 		return unfit("the cursor's snapshot is older than the request's token; repeat the first page's consistency")
 	case mode == AtExactSnapshot && rev != cur.Revision:
 		return unfit("the cursor's snapshot is not the one that at_exact_snapshot names; repeat the first page's consistency")
-	case mode == AtExactSnapshot, mode == cur.Mode, cur.Mode == Unrecorded && mode != FullyConsistent:
+	case mode == FullyConsistent && cur.Mode == Unrecorded:
+		return unfit("the cursor is from an earlier release, and may not be fully consistent; give its page's token as at_exact_snapshot")
+	case mode == AtExactSnapshot, mode == cur.Mode, cur.Mode == Unrecorded:
 		return nil
 	}
 	return unfit("the cursor came from a request with %v, and this one has %v; repeat the first page's consistency, "+
