@@ -69,6 +69,12 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
 
+      - alert: PembaBadKeyFile
+        expr: pemba_key_file_errors > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The key file of {{ $labels.instance }} has errors, so some keys may be refused and a restart would fail.
+
       - alert: PembaCertificateExpiring
         expr: pemba_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -38,7 +38,7 @@ func (g *guard) RegisterService(service *grpc.ServiceDesc, impl any) {
 		desc.Methods[i].Handler = g.server.unary("/"+desc.ServiceName+"/"+m.MethodName, m.Handler)
 	}
 	for i, m := range desc.Streams {
-		desc.Streams[i].Handler = g.server.stream("/"+desc.ServiceName+"/"+m.StreamName, m.Handler)
+		desc.Streams[i].Handler = g.server.stream("/"+desc.ServiceName+"/"+m.StreamName, m)
 	}
 	g.services[desc.ServiceName] = grpc.ServiceInfo{}
 	g.registrar.RegisterService(&desc, impl)
@@ -58,20 +58,20 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 
 // stream runs the handler on a goroutine of its own, because only returning from here interrupts a send
 // or receive that waits for an idle client. The handler then finds its stream ended.
-func (s *Server) stream(method string, handler grpc.StreamHandler) grpc.StreamHandler {
+func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler {
 	calls := s.Meter.Method(method)
 	return func(impl any, stream grpc.ServerStream) (err error) {
 		defer count(calls, time.Now(), &err)
 		if err := s.admit(stream.Context(), method); err != nil {
 			return err
 		}
-		timed := &timedStream{ServerStream: stream}
+		timed := &timedStream{ServerStream: s.keyed(stream, method, !desc.ServerStreams)}
 		done := make(chan error, 1)
 		go func() {
 			var err error
 			defer func() { done <- err }()
 			defer s.finish(method, &err)
-			err = handler(impl, timed)
+			err = desc.Handler(impl, timed)
 		}()
 		idle, err := timed.await(done)
 		switch {

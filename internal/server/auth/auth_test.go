@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -86,12 +87,66 @@ func TestKeysChangeWithoutRestart(t *testing.T) {
 		expect(t, keys, "Bearer old", read, codes.PermissionDenied)
 		expect(t, keys, "Bearer new", write, codes.OK)
 
-		save(t, path, "broken")
-		time.Sleep(2 * pollInterval)
-		expect(t, keys, "Bearer new", write, codes.OK)
-
 		save(t, path, "")
 		time.Sleep(2 * pollInterval)
 		expect(t, keys, "Bearer new", read, codes.PermissionDenied)
 	})
+}
+
+func TestRemovalTakesEffectWhateverElseIsWrong(t *testing.T) {
+	const stays = "web read-only stays\n"
+	for name, c := range map[string]struct {
+		text, cause string
+		stays       codes.Code
+	}{
+		"a typo elsewhere":  {"new read-wirte hunter2\n" + stays, "line 1: expected", codes.OK},
+		"a wrong comment":   {stays + "// old read-write hunter2", "line 2: expected", codes.OK},
+		"a misspelt demote": {stays + "old readonly hunter2", "line 2: expected", codes.OK},
+		"a repeated name":   {stays + "web read-write hunter2", "same name", codes.OK},
+		"a repeated secret": {stays + "new read-write stays", "same secret", codes.OK},
+		"many bad lines":    {stays + strings.Repeat("x\n", 1000), "line 4: expected", codes.OK},
+		"CR line ends":      {"# Keys.\rweb read-only stays\rx", "line 3: expected", codes.OK},
+		"too large":         {stays + strings.Repeat("\n", maxFileBytes), "larger than", codes.PermissionDenied},
+		"deleted":           {"", "no such file", codes.PermissionDenied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				path := save(t, filepath.Join(t.TempDir(), "keys"), stays+"old read-write hunter2")
+				keys, err := NewKeyring("direct", path)
+				if err != nil {
+					t.Fatal(err)
+				}
+				go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+				if save(t, path, c.text); c.text == "" && os.Remove(path) != nil {
+					t.Fatal("the file is still there")
+				}
+				time.Sleep(3 * pollInterval)
+				expect(t, keys, "Bearer hunter2", read, codes.PermissionDenied)
+				expect(t, keys, "Bearer stays", read, c.stays)
+				expect(t, keys, "Bearer stays", write, codes.PermissionDenied)
+				expect(t, keys, "Bearer direct", write, codes.OK)
+				if e := keys.FileErrors(); e.Count == 0 || !strings.Contains(e.Summary, c.cause) || strings.Contains(e.Summary, "hunter2") || len(e.Summary) > 1000 {
+					t.Errorf("got %+v, want an error about %q", e, c.cause)
+				}
+
+				save(t, path, stays)
+				time.Sleep(3 * pollInterval)
+				expect(t, keys, "Bearer stays", read, codes.OK)
+				if e := keys.FileErrors(); e != (FileErrors{}) {
+					t.Errorf("the mended file has %+v", e)
+				}
+			})
+		})
+	}
+}
+
+func TestUnreadableFileKeepsItsKeysOnlyIfUnchanged(t *testing.T) {
+	path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-only one")
+	before := keyFile{}.reread(path)
+	if same := before.unreadable(keyFile{}.reread(path).version, syscall.EMFILE); same.text != before.text || same.failure == "" {
+		t.Errorf("an unchanged file gave %+v", same)
+	}
+	if changed := before.unreadable(keyFile{}.reread(save(t, path, "")).version, syscall.EMFILE); changed.text != "" {
+		t.Errorf("a changed file gave %+v", changed)
+	}
 }

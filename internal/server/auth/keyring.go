@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,98 +14,102 @@ const (
 	// DefaultName is the name of the key that is given directly, not in a file.
 	DefaultName = "default"
 
-	maxFileBytes = 1 << 20
 	pollInterval = 500 * time.Millisecond
+	// describedErrors bounds how many of a file's errors are spelt out.
+	describedErrors = 3
 )
 
 // Keyring holds the keys that a node accepts. It is safe for concurrent use.
 type Keyring struct {
 	secret string
 	path   string
-	// loaded is the file's text at the start; Run tracks it from there.
-	loaded string
+	// first is the file at the start; Run tracks it from there.
+	first  keyFile
 	table  atomic.Pointer[table]
+	errors atomic.Pointer[FileErrors]
+}
+
+// FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
+type FileErrors struct {
+	// Count is the number of bad lines, plus one if the file cannot be read.
+	Count int
+	// Summary describes the first few, and is empty if there are none.
+	Summary string
+}
+
+func (e *FileErrors) add(description string) {
+	switch e.Count++; {
+	case e.Count == 1:
+		e.Summary = description
+	case e.Count <= describedErrors:
+		e.Summary += "; " + description
+	case e.Count == describedErrors+1:
+		e.Summary += "; and more"
+	}
 }
 
 // NewKeyring accepts secret as a read-write key, and the keys in the file at path. One may be empty.
+// It fails on any error in the file.
 //
 // Each line of the file is "NAME read-only SECRET" or "NAME read-write SECRET". Blank lines and lines
 // that start with # are ignored.
 func NewKeyring(secret, path string) (*Keyring, error) {
 	r := &Keyring{secret: strings.TrimSpace(secret), path: path}
-	var err error
 	if path != "" {
-		if r.loaded, err = readFile(path); err != nil {
-			return nil, err
-		}
+		r.first = r.first.reread(path)
 	}
-	if err := r.load(r.loaded); err != nil {
-		return nil, err
-	}
-	if len(r.table.Load().keys) == 0 {
+	switch keys, bad := r.load(r.first); {
+	case bad.Count > 0:
+		return nil, errors.New(bad.Summary)
+	case keys == 0:
 		return nil, errors.New("no client key is set, so no client could connect: give a key, or a key file with at least one")
 	}
 	return r, nil
 }
 
+// FileErrors returns what is wrong with the key file now.
+func (r *Keyring) FileErrors() FileErrors { return *r.errors.Load() }
+
 // Run follows changes to the key file until ctx ends. A change takes effect once two reads in a row agree,
-// so that a half-written file does not. While the file is unreadable or invalid, the last good keys stay.
+// so that a half-written file does not. A key is valid only while a good line is known to give it, so
+// no mistake elsewhere in the file can keep a removed key alive.
 func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 	if r.path == "" {
 		return
 	}
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
-	tried, previous, readable := r.loaded, r.loaded, true
+	applied, previous := r.first, r.first
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		text, err := readFile(r.path)
-		if err != nil && readable {
-			log.Error("keeping the previous client keys", "error", err)
-		}
-		if readable = err == nil; !readable {
-			continue
-		}
-		if text == previous && text != tried {
-			tried = text
-			if err := r.load(text); err != nil {
-				log.Error("keeping the previous client keys", "error", err)
+		file := previous.reread(r.path)
+		if file.equal(previous) && !file.equal(applied) {
+			applied = file
+			if keys, bad := r.load(file); bad.Count > 0 {
+				log.Error("the key file has errors, and only its good lines count", "keys", keys, "error", bad.Summary)
 			} else {
-				log.Info("reloaded the client keys", "count", len(r.table.Load().keys))
+				log.Info("reloaded the client keys", "count", keys)
 			}
 		}
-		previous = text
+		previous = file
 	}
 }
 
-func readFile(path string) (string, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return "", fmt.Errorf("read the key file: %w", err)
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return "", fmt.Errorf("read the key file: %w", err)
-	}
-	if len(text) > maxFileBytes {
-		return "", fmt.Errorf("the key file %s is larger than the limit of %d bytes", path, maxFileBytes)
-	}
-	return string(text), nil
-}
-
-// load replaces the keys. Its errors quote nothing from the file, where any word may be a secret.
-func (r *Keyring) load(text string) error {
+// load replaces the keys with those of the file's good lines.
+func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	next, names := newTable(), map[string]bool{}
 	if r.secret != "" {
 		next.add(&Key{Name: DefaultName, secret: r.secret})
 		names[DefaultName] = true
 	}
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+	if file.failure != "" {
+		bad.add(file.failure)
+	}
+	for i, line := range file.lines() {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 			continue
@@ -125,8 +127,9 @@ func (r *Keyring) load(text string) error {
 			names[fields[0]] = true
 			continue
 		}
-		return fmt.Errorf("key file %s, line %d: %s", r.path, i+1, problem)
+		bad.add(fmt.Sprintf("key file %s, line %d: %s", r.path, i+1, problem))
 	}
 	r.table.Store(next)
-	return nil
+	r.errors.Store(&bad)
+	return len(next.keys), bad
 }
