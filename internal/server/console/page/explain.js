@@ -39,20 +39,34 @@ function step(trace, isRoot) {
   return details;
 }
 
+// The form may have been edited since, so an answer says what it answers.
+function question({ resource, permission, subject: { object, optionalRelation }, context }) {
+  const subject = `${object.objectType}:${object.objectId}${optionalRelation && `#${optionalRelation}`}`;
+  return `${resource.objectType}:${resource.objectId}#${permission}@${subject}${context ? ` with ${JSON.stringify(context)}` : ""}`;
+}
+
 async function explain(form) {
-  const response = await request("/explain", { method: "POST", body: JSON.stringify(parseCheck(form)) });
+  const check = parseCheck(form);
+  const response = await request("/explain", { method: "POST", body: JSON.stringify(check) });
   const reply = await response.json();
   if (!response.ok) throw new Error(reply.message);
   const { sentence, style } = verdicts[reply.permissionship];
   const missing = reply.partialCaveatInfo?.missingRequiredContext;
   return [
-    element("p", "", element("strong", style, sentence), missing ? `: the context lacks ${missing.join(", ")}.` : ".",
+    element("p", "", element("strong", style, sentence), ": ", element("code", "", question(check)),
+      missing ? `. The context lacks ${missing.join(", ")}.` : "",
       element("span", "note", `Snapshot ${reply.checkedAt.token}`)),
     ...(reply.debugTrace?.check ? [step(reply.debugTrace.check, true)] : []),
   ];
 }
 
+// Answers may come out of order. Only the last question's is shown.
+let asked = 0;
+
 document.getElementById("explain").addEventListener("submit", async (event) => {
   event.preventDefault();
-  fill("explanation", await explain(event.target).catch((error) => [element("p", "bad", error.message)]));
+  const turn = ++asked;
+  fill("explanation", [element("p", "", "Asking…")]);
+  const answer = await explain(event.target).catch((error) => [element("p", "bad", error.message)]);
+  if (turn === asked) fill("explanation", answer);
 });

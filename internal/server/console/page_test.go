@@ -1,0 +1,27 @@
+package console
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+func TestExplainBoxShowsOnlyTheLastQuestionsAnswer(t *testing.T) {
+	node, err := exec.LookPath("node")
+	if err != nil {
+		t.Skip("running the page's script needs Node.js")
+	}
+	dir := t.TempDir()
+	for _, err := range []error{
+		os.CopyFS(dir, page), os.CopyFS(dir, os.DirFS("testdata")),
+		os.WriteFile(filepath.Join(dir, "package.json"), []byte(`{"type": "module"}`), 0o600),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if output, err := exec.CommandContext(t.Context(), node, filepath.Join(dir, "explain.js")).CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
