@@ -22,8 +22,9 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	var (
-		client clientFlags
-		asJSON bool
+		client  clientFlags
+		asJSON  bool
+		canStop string
 	)
 	cmd := &cobra.Command{
 		Use:   "status",
@@ -35,6 +36,9 @@ func newStatusCommand() *cobra.Command {
 			report, err := fetchStatus(cmd.Context(), &client)
 			if err != nil {
 				return err
+			}
+			if cmd.Flags().Changed("can-stop") {
+				return printCanStop(cmd.OutOrStdout(), report, canStop)
 			}
 			if asJSON {
 				encoder := json.NewEncoder(cmd.OutOrStdout())
@@ -51,7 +55,20 @@ func newStatusCommand() *cobra.Command {
 	}
 	client.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().StringVar(&canStop, "can-stop", "", "only say whether this `VOTER` is safe to stop now, with exit code 0 if so")
+	cmd.MarkFlagsMutuallyExclusive("json", "can-stop")
 	return cmd
+}
+
+func printCanStop(out io.Writer, report *status.Report, name string) error {
+	switch v := report.Voter(name); {
+	case v == nil:
+		return fmt.Errorf("the log has no voter named %q; `pemba status` lists them", name)
+	case !v.SafeToStop:
+		return fmt.Errorf("%s is not safe to stop now, since %s", name, v.IfStopped)
+	}
+	_, err := fmt.Fprintf(out, "%s is safe to stop now.\n", name)
+	return err
 }
 
 func fetchStatus(ctx context.Context, client *clientFlags) (*status.Report, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/model/placement"
 )
 
@@ -23,19 +24,40 @@ type symptom struct {
 }
 
 // symptoms lists the worst first. A node is reported under the first that it shows.
-func symptoms() []symptom {
+func symptoms(logWorks bool) []symptom {
+	const silent = "No answer: down, paused or cut off"
 	return []symptom{
+		{
+			func(n Node) bool { return !n.Reachable && !logWorks },
+			silent,
+		},
+		{
+			func(n Node) bool { return !n.Fresh && !logWorks },
+			"Refusing checks until the log works again",
+		},
+		{
+			func(n Node) bool { return !n.Reachable && n.cover == steward.Nowhere },
+			silent + ". No other node can answer for some of those slots, so calls that need them fail. Start again with the same disk",
+		},
+		{
+			func(n Node) bool { return n.Fresh && n.MissingSlots > 0 && n.cover == steward.Nowhere },
+			"Lacking slots that no other node can supply, so calls that need them fail. Start a node that has them, or restore a backup",
+		},
+		{
+			func(n Node) bool { return !n.Reachable && n.cover == steward.InOtherRegions },
+			silent + ". No other node of the region can answer for some of those slots, so checks that need them go to another region, slowly",
+		},
 		{
 			func(n Node) bool { return !n.Reachable && n.State == placement.Out.String() },
 			"No answer, for so long that other nodes took over the slots. Start again, or remove with `pemba leave`",
 		},
 		{
 			func(n Node) bool { return !n.Reachable },
-			"No answer: down, paused or cut off. The region's other cells answer for those slots",
+			silent + ". The region's other nodes answer for those slots",
 		},
 		{
 			func(n Node) bool { return !n.Fresh },
-			"Refusing checks, being cut off from the log or more than 5 s behind it. This ends by itself once caught up",
+			"Refusing checks, being cut off from the log or more than 5 s behind it. If that lasts, see the node's own messages",
 		},
 		{
 			func(n Node) bool { return n.FreeBytes > 0 && n.FreeBytes < max(lowDiskBytes, n.StoreBytes/10) },
@@ -62,8 +84,8 @@ func symptoms() []symptom {
 
 // diagnose returns what is wrong, worst first.
 func diagnose(r *Report) []string {
-	problems := diagnoseLog(r)
-	all := symptoms()
+	problems := append(diagnoseLog(r), diagnoseKeys(r)...)
+	all := symptoms(r.quorum().works())
 	affected := make([][]string, len(all))
 	for _, region := range r.Regions {
 		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable }) {
@@ -87,43 +109,64 @@ func diagnose(r *Report) []string {
 
 func diagnoseLog(r *Report) []string {
 	problems := []string{}
-	var reasons []string
-	idle := map[string][]string{} // the voters that give each reason
-	voters, serving := 0, 0
-	for _, region := range r.Regions {
-		v := region.Voter
-		if v == nil {
-			continue
-		}
-		voters++
+	var idle groups
+	for _, v := range r.voters() {
 		switch {
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
 		case !v.Serving:
-			reason := strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1)
-			if idle[reason] = append(idle[reason], v.Name); len(idle[reason]) == 1 {
-				reasons = append(reasons, reason)
-			}
-		default:
-			serving++
+			idle.add(strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1), v.Name)
+		case v.LagMillis > worryingLagMillis:
+			problems = append(problems, fmt.Sprintf("Voter %s is more than a second behind the log.", v.Name))
 		}
 	}
-	for _, reason := range reasons {
-		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(idle[reason]), reason))
+	for _, g := range idle {
+		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(g.names), g.reason))
 	}
 	var summary string
-	switch majority := voters/2 + 1; {
-	case serving < majority:
+	switch q := r.quorum(); {
+	case !q.works():
 		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
-			"writes fail and every node refuses checks.", serving, voters, majority, r.SeenFrom)
+			"writes fail and every node refuses checks. %s", q.serving(), len(q), q.majority(), r.SeenFrom, q.remedy())
 	case r.Leader == "":
 		summary = "The log has no leader. Writes wait for the election, which takes a few seconds."
-	case serving == majority && serving < voters:
-		summary = fmt.Sprintf("Only %d voters of %d work: losing one more stops writes and checks.", serving, voters)
+	case q.serving() == q.majority() && q.serving() < len(q):
+		summary = fmt.Sprintf("Only %d voters of %d work: losing one more, even to a clean restart, stops writes and checks.", q.serving(), len(q))
 	default:
 		return problems
 	}
 	return slices.Insert(problems, 0, summary)
+}
+
+func diagnoseKeys(r *Report) (problems []string) {
+	var byErrors groups
+	for _, region := range r.Regions {
+		for _, n := range region.Nodes {
+			if n.KeyErrors != "" {
+				byErrors.add(n.KeyErrors, n.Name)
+			}
+		}
+	}
+	for _, g := range byErrors {
+		problems = append(problems, fmt.Sprintf("%s: Some keys may be refused, and a restart would fail, until this is mended: %s.", list(g.names), g.reason))
+	}
+	return problems
+}
+
+// groups gathers the names that share a reason, in the order that the reasons came.
+type groups []group
+
+type group struct {
+	reason string
+	names  []string
+}
+
+func (all *groups) add(reason, name string) {
+	if i := slices.IndexFunc(*all, func(g group) bool { return g.reason == reason }); i >= 0 {
+		(*all)[i].names = append((*all)[i].names, name)
+	} else {
+		*all = append(*all, group{reason, []string{name}})
+	}
 }
 
 func list(names []string) string {
@@ -140,6 +183,8 @@ func (v *Voter) condition(leader string) string {
 		return "no answer"
 	case !v.Serving:
 		return "not voting"
+	case v.Learner:
+		return "learner"
 	case v.Name == leader:
 		return "leader"
 	default:

@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 func healthy() *Report {
@@ -46,6 +50,14 @@ func TestDiagnose(t *testing.T) {
 				region.Voter.Serving, region.Voter.Problem = false, "voter "+region.Voter.Name+" has restarted"
 			}
 		}, []string{"losing one more", "d-log, e-log: Not voting, as the voter has restarted"}},
+		"lost slots": {func(r *Report) {
+			r.Regions[1].Nodes[2].MissingSlots, r.Regions[1].Nodes[2].cover = 9, steward.Nowhere
+		}, []string{"b-3: Lacking slots that no other node can supply"}},
+		"a slow voter": {func(r *Report) { r.Regions[1].Voter.LagMillis = 3000 }, []string{"b-log is more than a second behind"}},
+		"a learner": {func(r *Report) {
+			loseVoters(2)(r)
+			r.Regions[0].Voter.Learner = true
+		}, []string{"2 voters of 4 work", "d-log", "e-log"}},
 		"warming":     {func(r *Report) { r.Regions[1].Nodes[2].Warming = true }, []string{"b-3: Still reading"}},
 		"an election": {func(r *Report) { r.Leader = "" }, []string{"no leader"}},
 		"many nodes":  {loseNodes(7), []string{"b-5 and 2 more: No answer"}},
@@ -65,6 +77,42 @@ func TestDiagnose(t *testing.T) {
 		}
 		if !matches {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestLagAllowsForWhenEachAnswered(t *testing.T) {
+	at := func(revision tuple.Revision, logMillis, heardMillis int64) progress {
+		return progress{revision, tuple.Time(1e6 + 1000*logMillis), time.UnixMilli(heardMillis)}
+	}
+	for name, c := range map[string]struct {
+		p, other progress
+		want     time.Duration
+	}{
+		"behind":                   {at(10, 0, 0), at(16, 3000, 0), 3 * time.Second},
+		"asked earlier":            {at(10, 0, 0), at(900, 2000, 2000), 0},
+		"behind and asked earlier": {at(10, 0, 0), at(900, 5000, 2000), 3 * time.Second},
+		"asked later in a stall":   {at(10, 0, 2000), at(10, 0, 0), 0},
+		"a tick is on its way":     {at(10, 0, 0), at(11, 500, 0), 0},
+		"silent":                   {progress{}, at(16, 3000, 0), 0},
+	} {
+		if got := c.p.lag([]progress{c.p, c.other}); got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestLaggingVoterCannotCarryTheLog(t *testing.T) {
+	r := healthy()
+	r.Regions = r.Regions[:3]
+	for _, v := range r.voters() {
+		v.inTouch = []string{"a-log", "b-log", "c-log"}
+	}
+	r.Voter("c-log").LagMillis = 3000
+	r.judgeStops()
+	for _, v := range r.voters() {
+		if v.SafeToStop != (v.Name == "c-log") {
+			t.Errorf("%s is safe to stop: %v", v.Name, v.SafeToStop)
 		}
 	}
 }

@@ -56,8 +56,12 @@ func (g *Gatherer) Report(ctx context.Context) *Report {
 func (g *Gatherer) gather(ctx context.Context) *Report {
 	var nodes *steward.Status
 	var nodesErr error
+	var surveyedAt time.Time
 	var surveying sync.WaitGroup
-	surveying.Go(func() { nodes, nodesErr = g.config.Steward.Status(ctx) })
+	surveying.Go(func() {
+		nodes, nodesErr = g.config.Steward.Status(ctx)
+		surveyedAt = time.Now()
+	})
 	log := g.Log(ctx)
 	surveying.Wait()
 
@@ -71,24 +75,27 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		for _, r := range nodes.Regions {
 			region := Region{Name: r.Name, Voter: log.Voters[r.Name]}
 			for _, n := range r.Nodes {
-				region.Nodes = append(region.Nodes, nodeOf(n))
+				region.Nodes = append(region.Nodes, nodeOf(n, surveyedAt))
 			}
 			regions[r.Name] = region
 		}
 	}
 	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
-	report.Problems = diagnose(report)
+	report.measureLags()
+	report.judgeStops()
+	report.Problems, report.Stops = diagnose(report), report.describeStops()
 	if nodesErr != nil {
 		report.Problems = append(report.Problems, "The nodes are unknown: "+nodesErr.Error()+".")
 	}
 	return report
 }
 
-func nodeOf(n steward.NodeStatus) Node {
+func nodeOf(n steward.NodeStatus, surveyedAt time.Time) Node {
 	node := Node{
 		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
-		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), LagMillis: n.Lag.Milliseconds(),
+		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
+		progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
 	}
 	node.Condition = node.condition()
 	return node
@@ -97,7 +104,7 @@ func nodeOf(n steward.NodeStatus) Node {
 // Log is the state of the voters.
 type Log struct {
 	Leader string
-	// Voters is keyed by region.
+	// Voters is keyed by region. Of a voter and the one that is replacing it, it has the first.
 	Voters map[string]*Voter
 }
 
@@ -121,12 +128,12 @@ func (g *Gatherer) Log(ctx context.Context) Log {
 func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
-	answers := make([]*voter.Status, len(members))
+	answers, heardAt := make([]*voter.Status, len(members)), make([]time.Time, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
 			if s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr); err == nil {
-				answers[i] = &s
+				answers[i], heardAt[i] = &s, time.Now()
 			}
 		})
 	}
@@ -136,10 +143,9 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 	var newest *voter.Status
 	for i, m := range members {
 		v := &Voter{Name: m.Name, Address: m.Addr}
-		log.Voters[m.Region] = v
+		log.Voters[m.Region] = cmp.Or(log.Voters[m.Region], v)
 		if s := answers[i]; s != nil {
-			v.Reachable, v.Serving, v.Problem = true, s.Serving, s.Problem
-			v.Revision, v.Trimmed = uint64(s.Revision), uint64(s.Trimmed)
+			v.describe(s, heardAt[i])
 			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
 				newest = s
 			}
@@ -149,12 +155,25 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 		log.Leader = newest.Leader
 		for _, peer := range newest.Peers {
 			current = append(current, peer.Member)
+			if v := log.Voters[peer.Region]; v != nil && v.Name == peer.Name {
+				v.Learner = peer.Learner
+			}
 		}
 	}
 	for _, v := range log.Voters {
 		v.Condition = v.condition(log.Leader)
 	}
 	return log, current
+}
+
+func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
+	v.Reachable, v.Serving, v.Problem, v.Unvouched = true, s.Serving, s.Problem, s.Unvouched
+	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
+	for _, peer := range s.Peers {
+		if peer.Healthy {
+			v.inTouch = append(v.inTouch, peer.Name)
+		}
+	}
 }
 
 func sameMembers(a, b []voter.Member) bool {

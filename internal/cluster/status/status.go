@@ -1,7 +1,10 @@
 // Package status describes a whole cluster as one of its nodes can see it, and says what is wrong in plain words.
 package status
 
-import "quillhouse.example/pemba/internal/platform/meter"
+import (
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/platform/meter"
+)
 
 // Report is the state of a cluster. Its JSON form is what /status.json serves.
 type Report struct {
@@ -13,6 +16,27 @@ type Report struct {
 	Regions  []Region `json:"regions"`
 	// Problems is empty when all is well. The worst comes first.
 	Problems []string `json:"problems"`
+	// Stops says in words which voters can be stopped now.
+	Stops []string `json:"stops"`
+}
+
+// Voter returns the named voter, or nil.
+func (r *Report) Voter(name string) *Voter {
+	for _, v := range r.voters() {
+		if v.Name == name {
+			return v
+		}
+	}
+	return nil
+}
+
+func (r *Report) voters() (voters []*Voter) {
+	for _, region := range r.Regions {
+		if region.Voter != nil {
+			voters = append(voters, region.Voter)
+		}
+	}
+	return voters
 }
 
 // Region is one region's voter, if it has one, and its nodes.
@@ -31,10 +55,22 @@ type Voter struct {
 	Reachable bool   `json:"reachable"`
 	Serving   bool   `json:"serving"`
 	// Problem is the voter's own account of why it does not serve.
-	Problem  string `json:"problem,omitempty"`
-	Revision uint64 `json:"revision"`
+	Problem string `json:"problem,omitempty"`
+	// Learner says that it is new, and does not vote yet.
+	Learner bool `json:"learner"`
+	// Unvouched says that it has restarted, and that too few others answer for it to recover by itself.
+	Unvouched bool   `json:"unvouched"`
+	Revision  uint64 `json:"revision"`
+	LagMillis int64  `json:"lag_ms"`
 	// Trimmed is the revision through which it has dropped the log.
 	Trimmed uint64 `json:"trimmed"`
+	// SafeToStop says that the log would carry on without it. Otherwise IfStopped says what would happen.
+	SafeToStop bool   `json:"safe_to_stop"`
+	IfStopped  string `json:"if_stopped,omitempty"`
+
+	progress progress
+	// inTouch names the recovered voters that it hears from, itself included.
+	inTouch []string
 }
 
 // Node is one node. Only what the placement knows is set unless it is Reachable.
@@ -59,4 +95,9 @@ type Node struct {
 	StoreBytes   uint64 `json:"store_bytes"`
 	FreeBytes    uint64 `json:"free_bytes"`
 	meter.Load
+	// KeyErrors says what is wrong with its key file, if anything.
+	KeyErrors string `json:"key_errors,omitempty"`
+
+	progress progress
+	cover    steward.Cover
 }

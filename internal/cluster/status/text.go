@@ -7,7 +7,7 @@ import (
 	"text/tabwriter"
 )
 
-// Print writes the report as a table, followed by its problems.
+// Print writes the report as a table, followed by the voters that can be stopped and by its problems.
 func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "nobody"), r.SeenFrom)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
@@ -15,7 +15,7 @@ func (r *Report) Print(out io.Writer) error {
 	const blanks = "\t\t\t\t\t\t\t\t\n"
 	for _, region := range r.Regions {
 		if v := region.Voter; v != nil && v.Reachable {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d"+blanks, region.Name, v.Name, v.Condition, v.Revision)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t\t\t%d ms\t\t\t\t\t\n", region.Name, v.Name, v.Condition, v.Revision, v.LagMillis)
 		} else if v != nil {
 			fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, v.Name, v.Condition)
 		}
@@ -32,6 +32,10 @@ func (r *Report) Print(out io.Writer) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	for _, sentence := range r.Stops {
+		fmt.Fprint(out, "\n", sentence)
+	}
+	fmt.Fprintln(out)
 	if len(r.Problems) == 0 {
 		fmt.Fprintln(out, "\nNothing is wrong.")
 		return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -41,24 +42,41 @@ type RegionStatus struct {
 	// Durable is the revision up to which the region has every slot on disk, or zero if it lacks a slot.
 	Durable   tuple.Revision
 	Retention replica.Retention
+	// Uncovered holds the slots that no node of the region can answer for.
+	Uncovered ident.SlotSet
 	Nodes     []NodeStatus
 }
 
-// NodeStatus is the state of one node. Only Member is set unless it is Alive.
+// Cover says where the slots that a node owns can be read, on it or on others, at worst.
+type Cover uint8
+
+// The covers, from best to worst.
+const (
+	InRegion Cover = iota
+	InOtherRegions
+	Nowhere
+)
+
+// NodeStatus is the state of one node. Only Member and Cover are set unless it is Alive.
 type NodeStatus struct {
 	Member placement.Member
+	Cover  Cover
 	Alive  bool
 	// Fresh says that the node can prove its data recent enough to answer checks.
 	Fresh bool
 	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
 	Warming       bool
 	Head, Durable tuple.Revision
-	// Lag is how far, in the log's time, the node is behind the node that surveyed its region.
-	Lag time.Duration
+	// HeadTime is the log's time for Head.
+	HeadTime tuple.Time
+	// Age is how long before the status was returned the node answered.
+	Age time.Duration
 	// Slots counts the slots that the node serves, and Missing those that it has yet to copy.
 	Slots, Missing        int
 	StoreBytes, FreeBytes uint64
 	Load                  meter.Load
+	// KeyErrors says what is wrong with its key file, if anything.
+	KeyErrors string
 }
 
 // FetchStatus returns the Status of the node at a mesh address.
@@ -73,12 +91,43 @@ func (s *Steward) Status(ctx context.Context) (*Status, error) {
 		return nil, fault.Unavailable("node %s has not yet reached the log", routes.Self.Name)
 	}
 	status := &Status{Placement: routes.Revision, Regions: make([]RegionStatus, len(routes.Placement.Regions()))}
+	heardAt := make([]time.Time, len(status.Regions))
 	var asking sync.WaitGroup
 	for i, region := range routes.Placement.Regions() {
-		asking.Go(func() { status.Regions[i] = s.regionStatus(ctx, routes, region) })
+		asking.Go(func() {
+			status.Regions[i] = s.regionStatus(ctx, routes, region)
+			heardAt[i] = time.Now()
+		})
 	}
 	asking.Wait()
+	for i, region := range status.Regions {
+		for j := range region.Nodes {
+			region.Nodes[j].Age += time.Since(heardAt[i])
+		}
+	}
+	status.judgeCover(routes.Placement)
 	return status, ctx.Err()
+}
+
+func (s *Status) judgeCover(p *placement.Placement) {
+	lost := ident.AllSlots()
+	for _, region := range s.Regions {
+		lost = lost.Intersect(region.Uncovered)
+	}
+	for _, region := range s.Regions {
+		for i, n := range region.Nodes {
+			m := p.Member(n.Member.Name)
+			if m == nil {
+				continue // It is newer than this node's placement, so it owns nothing yet.
+			}
+			switch owned := p.Region(m.Region).Cell(m.Cell).Current().Slots(m); {
+			case !owned.Intersect(lost).Empty():
+				region.Nodes[i].Cover = Nowhere
+			case !owned.Intersect(region.Uncovered).Empty():
+				region.Nodes[i].Cover = InOtherRegions
+			}
+		}
+	}
 }
 
 func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, region *placement.Region) RegionStatus {
@@ -93,7 +142,7 @@ func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, regi
 			return status
 		}
 	}
-	status := RegionStatus{Name: region.Name}
+	status := RegionStatus{Name: region.Name, Uncovered: ident.AllSlots()}
 	for _, m := range region.Members {
 		status.Nodes = append(status.Nodes, NodeStatus{Member: *m})
 	}
@@ -144,11 +193,10 @@ func (s *Steward) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus
 }
 
 func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) RegionStatus {
-	now := s.replica.Head().Time
 	survey := s.survey(ctx, routes, nil)
 	status := RegionStatus{
 		Name: survey.region.Name, Reachable: true, Placement: survey.placement,
-		Durable: survey.durable(), Retention: survey.retention(),
+		Durable: survey.durable(), Retention: survey.retention(), Uncovered: survey.uncovered(),
 	}
 	for _, m := range survey.region.Members {
 		node := NodeStatus{Member: *m}
@@ -157,9 +205,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
-			}
-			if r.Head != 0 {
-				node.Lag = time.Duration(max(0, now-r.HeadTime)) * time.Microsecond
+				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors,
 			}
 		}
 		status.Nodes = append(status.Nodes, node)

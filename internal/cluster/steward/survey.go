@@ -48,6 +48,10 @@ type report struct {
 	Usage     store.Usage
 	Load      meter.Load
 	Retention replica.Retention
+	KeyErrors string
+
+	// heardAt is when the asker got the report.
+	heardAt time.Time
 }
 
 func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
@@ -85,6 +89,7 @@ func (s *Steward) ask(ctx context.Context, m *placement.Member, a *advice) *repo
 	if err != nil || r == nil || r.Name != m.Name {
 		return nil
 	}
+	r.heardAt = time.Now()
 	return r
 }
 
@@ -153,6 +158,19 @@ func (s *survey) durable() tuple.Revision {
 		}
 	}
 	return slices.Min(best[:])
+}
+
+// uncovered returns the slots that none of their owners in the region can answer for.
+func (s *survey) uncovered() ident.SlotSet {
+	slots := ident.AllSlots()
+	for _, cell := range s.region.Cells {
+		for _, m := range cell.Current().Members() {
+			if r := s.reports[m.Name]; r != nil && r.Fresh {
+				slots = slots.Minus(cell.Current().Slots(m).Intersect(r.Served))
+			}
+		}
+	}
+	return slots
 }
 
 // holds reports whether the table's owners have all of their slots on disk.

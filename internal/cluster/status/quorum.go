@@ -1,0 +1,103 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+)
+
+// quorum is the voters that count towards a majority of the log. Its methods only compute.
+type quorum []*Voter
+
+func (r *Report) quorum() quorum {
+	return slices.DeleteFunc(r.voters(), func(v *Voter) bool { return v.Learner })
+}
+
+func (q quorum) rules() recovery.Survey { return recovery.Survey{Voters: len(q), IsVoter: true} }
+
+func (q quorum) majority() int { return q.rules().Quorum() }
+
+// names returns the names of the voters for which a test holds.
+func (q quorum) names(holds func(*Voter) bool) (names []string) {
+	for _, v := range q {
+		if holds(v) {
+			names = append(names, v.Name)
+		}
+	}
+	return names
+}
+
+func (q quorum) serving() int { return len(q.names(func(v *Voter) bool { return v.Serving })) }
+
+func (q quorum) works() bool { return q.serving() >= q.majority() }
+
+// remedy says what a log that lacks a majority is waiting for.
+func (q quorum) remedy() string {
+	silent := q.names(func(v *Voter) bool { return !v.Reachable })
+	able := q.names(func(v *Voter) bool { return v.Reachable && !v.Unvouched })
+	switch {
+	case len(q)-len(silent) < q.majority():
+		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
+	case len(able) >= q.majority():
+		return "Enough of them answer, so that ends once they have recovered and elected a leader."
+	case len(silent) == 0:
+		return "That does not end by itself: see why each is not voting, and run `pemba voter override` if their data is lost for good."
+	default:
+		return fmt.Sprintf("That does not end by itself: start or reconnect %s, or else run `pemba voter override`.", list(silent))
+	}
+}
+
+// ifStopped returns the harm that stopping a voter would do now, or "" if the log would carry on.
+//
+// It carries on if one of the others can be elected by a majority that is in touch with it and keeps up. Such a
+// majority is also enough to vouch for the stopped voter when it returns.
+func (q quorum) ifStopped(stopped *Voter) string {
+	carriers := q.names(func(v *Voter) bool { return v != stopped && v.Serving && v.LagMillis <= worryingLagMillis })
+	electable := func(candidate *Voter) bool {
+		votes := q.names(func(v *Voter) bool {
+			return slices.Contains(carriers, v.Name) && slices.Contains(candidate.inTouch, v.Name)
+		})
+		return slices.Contains(carriers, candidate.Name) && len(votes) >= q.majority()
+	}
+	const outage = "writes and checks would stop in every region"
+	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.Reachable && !v.Unvouched })
+	switch {
+	case slices.ContainsFunc(q, electable):
+		return ""
+	case !q.works():
+		return "the log lacks a majority already"
+	case len(witnesses) < q.rules().Needed():
+		return outage + ", and even a clean restart would not end that without the missing voters or `pemba voter override`"
+	default:
+		return outage + " until it was back"
+	}
+}
+
+// judgeStops says of each voter whether it can be stopped.
+func (r *Report) judgeStops() {
+	q := r.quorum()
+	for _, v := range r.voters() {
+		v.IfStopped = q.ifStopped(v)
+		v.SafeToStop = v.IfStopped == ""
+	}
+}
+
+// describeStops returns a sentence for each group of running voters whose stop would have the same effect.
+func (r *Report) describeStops() (sentences []string) {
+	var byHarm groups
+	for _, v := range r.voters() {
+		if v.Reachable {
+			byHarm.add(v.IfStopped, v.Name)
+		}
+	}
+	for _, g := range byHarm {
+		if names := strings.Join(g.names, ", "); g.reason == "" {
+			sentences = append(sentences, fmt.Sprintf("Safe to stop now, one at a time: %s.", names))
+		} else {
+			sentences = append(sentences, fmt.Sprintf("Not safe to stop now: %s, since %s.", names, g.reason))
+		}
+	}
+	return sentences
+}

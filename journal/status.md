@@ -1,0 +1,27 @@
+# A status that does not flatter
+
+## Lag
+
+Each region's lag was measured from the head of the node that surveyed it, so a region that was 3 s behind as a whole showed 0 ms.
+
+| Option | Trouble |
+|---|---|
+| The node's wall clock against its newest record | Wrong with any skew. It remains as the metric, where the alert says so |
+| The age of the node's freshness proof | Needs no second party, but a healthy node shows the 250 ms between probes plus a trip to a majority |
+| The surveyor asks the log for its head first | The answer comes over the same slow link as the records, by when they have arrived |
+| Compare with the newest head of any voter or node | Answers are up to 2 s apart when a contact is silent, so the earliest looks behind |
+| The same, less the time by which the other answered later | Chosen. It uses the log's times and the gatherer's clock only |
+
+On an idle log, a tick that has reached one region and not the next would read as 500 ms. Being one record behind therefore counts as
+nothing. The figure errs low for a region that is asked last, by the time that reaching it took.
+
+## Advice
+
+Three sentences were fixed text that was true only of the usual cluster. Each is now computed:
+
+- **Cover** comes from the slots that fresh owners report, for the region and then for all regions. Counting cells would be wrong
+  with a dead node in each.
+- **Whether an outage ends by itself** comes from each voter's own recovery verdict.
+- **Safe to stop** was first a count of working voters. That calls the leader safe to stop when it is the only link between two others, so it
+  now asks whether some other voter is in touch with a majority that keeps up. The test restarts a voter in seven shapes and
+  compares what happens with what was foretold.
