@@ -43,6 +43,9 @@ with different parents. Refusing only those written to the right of a `-` misses
 userset. So signs are carried through the whole schema, from every permission, since any can be asked for. A dead `.all()`
 would widen in a positive position if it were vacuously true. It is false, so it follows the same rule.
 
+The first version asked `Targets` of every arrow. For 3,000 arrows over a relation of 3,000 types that took WriteSchema from 0.04 s to 3.0 s.
+Each distinct arrow is now followed once, from the smaller side.
+
 An arrow whose target exists on only some of the types is left alone: that is how mixed parents are modelled.
 
 The rule is not in `Compile`, which also opens stored schemas. For restores there were three ways: refuse, though a backup's checksum

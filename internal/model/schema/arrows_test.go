@@ -67,3 +67,22 @@ definition doc {
 		}
 	}
 }
+
+func BenchmarkManyArrowsOverManyTypes(b *testing.B) {
+	var types, allowed, permissions []string
+	for i := range 3000 {
+		types = append(types, fmt.Sprintf("definition type%d { relation ban: type0; relation own%d: type0 }", i, i))
+		allowed = append(allowed, fmt.Sprint("type", i))
+		permissions = append(permissions, fmt.Sprintf("permission may%d = parent->own%d - parent->ban", i, i))
+	}
+	s, err := schema.Compile(fmt.Sprintf("%s\ndefinition doc {\nrelation parent: %s\n%s\n}",
+		strings.Join(types, "\n"), strings.Join(allowed, " | "), strings.Join(permissions, "\n")))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		if err := s.CheckArrows(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

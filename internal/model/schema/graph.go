@@ -1,52 +1,30 @@
 package schema
 
-import "iter"
-
 // Member names a relation or permission of a type, such as doc#view.
 type Member struct{ Type, Name string }
 
 // Member returns the named relation or permission, or nil.
 func (s *Schema) Member(m Member) *Relation { return s.Definition(m.Type).Relation(m.Name) }
 
-// members yields every relation and permission, in source order.
-func (s *Schema) members() iter.Seq[Member] {
-	return func(yield func(Member) bool) {
-		for _, d := range s.Definitions {
-			for _, r := range d.Relations {
-				if !yield(Member{d.Name, r.Name}) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // Inputs returns the members whose subjects directly bear on m's: a relation's usersets, or a
 // permission's operands and the targets of its arrows. It may repeat some.
 func (s *Schema) Inputs(m Member) []Member {
 	var inputs []Member
-	s.walkInputs(m, false, func(input Member, _ bool) { inputs = append(inputs, input) })
-	return inputs
-}
-
-// walkInputs visits each of m's Inputs, with its sign as walkSigned gives it.
-func (s *Schema) walkInputs(m Member, negated bool, visit func(input Member, negated bool)) {
 	r := s.Member(m)
 	for _, a := range r.Allowed {
 		if a.Relation != "" {
-			visit(Member{a.Type, a.Relation}, negated)
+			inputs = append(inputs, Member{a.Type, a.Relation})
 		}
 	}
-	r.Expr.walkSigned(negated, func(e *Expr, negated bool) {
+	r.Expr.Walk(func(e *Expr) {
 		switch e.Op {
 		case OpRef:
-			visit(Member{m.Type, e.Name}, negated)
+			inputs = append(inputs, Member{m.Type, e.Name})
 		case OpArrow, OpArrowAll:
-			for _, target := range s.Targets(m.Type, e) {
-				visit(target, negated)
-			}
+			inputs = append(inputs, s.Targets(m.Type, e)...)
 		}
 	})
+	return inputs
 }
 
 // Targets returns the members that an arrow in a permission of the given type can lead to, once each.
