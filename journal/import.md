@@ -1,5 +1,7 @@
 # Large imports
 
+This is about one stream. [import-commit.md](import-commit.md) is about committing many as one.
+
 ## The problem
 
 Every benchmark starts with a load: 20 million relationships into five regions of two cells on one machine, or 200 million

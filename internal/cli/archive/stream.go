@@ -149,6 +149,9 @@ func explain(err error, rows iter.Seq[row]) error {
 	if !fromServer {
 		return err
 	}
+	if s.Code() == codes.Unimplemented {
+		return fmt.Errorf("the node runs an older release than this program; upgrade the cluster first (%s)", s.Message())
+	}
 	var key string
 	for _, detail := range s.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok {

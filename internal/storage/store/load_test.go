@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -13,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 )
 
 // stageViewers stages the same relationships as each of the parts, with the part's number for a caveat.
@@ -70,6 +73,24 @@ func TestASmallLoadIsKnownByItsMetadata(t *testing.T) {
 	check(proto.Unmarshal(load.Metadata(), &seen))
 	if at := must(s.CommittedAt(load)); at != 2 || seen.AsMap()["pemba_import"] != fmt.Sprintf("%x", load) {
 		t.Fatalf("committed at %d; a watcher sees %v", at, &seen)
+	}
+}
+
+func TestTheFirstFormatOfSharesRecordsAndTagsIsRead(t *testing.T) {
+	files := vfs.NewMem()
+	s := newStore(t, files)
+	stageViewers(t, s, 50, 7)
+	check(s.Close())
+	id := append([]byte{7}, make([]byte, 15)...)
+	manifest := slices.Concat([]byte{0, 0, 0, 1}, id, bytes.Repeat([]byte{0xff}, ident.Slots/8), []byte{0, 0, 0, 0, 1, 0, 0, 0}, []byte{0, 0, 0, 1})
+	check(must(disk.CreateChecked(files, "data/shares/0/manifest", manifest)).Close())
+
+	s = openStore(t, files)
+	applyOne(s, change.Body{Kind: change.Import, Data: append([]byte{1}, id...)})
+	check(s.write(pebble.Sync, func(b *batch) { b.set(importTags.key(0), []byte{2}) }))
+	check(s.Close())
+	if got := must(count(t, openStore(t, files))); got != 50 {
+		t.Fatalf("got %d relationships", got)
 	}
 }
 
