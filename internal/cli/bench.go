@@ -211,6 +211,7 @@ func newBenchNoopCommand() *cobra.Command {
 func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rate, "rate", 5_000, "checks a second")
+	flags.Float64Var(&f.flood, "flood", 0, "send this `RATE` of checks during the warm-up, and report how soon p99 recovers")
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
@@ -236,7 +237,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,
-			Failover: f.failover, Retry: f.retry,
+			Flood: f.flood, Failover: f.failover, Retry: f.retry,
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,

@@ -80,6 +80,8 @@ func (c *Config) Check() error {
 		return errors.New("the rate of checks must be from 1 to a billion a second, and that of writes from 0 to 10 million")
 	case c.Seconds < 1 || c.Warmup < 0 || c.Seconds+c.Warmup > maxSeconds:
 		return fmt.Errorf("a run measures at least 1 s, and lasts at most %d s with its warm-up", maxSeconds)
+	case c.Flood != 0 && !(c.Flood > c.Rate && c.Flood <= 1e9 && c.Warmup > 0):
+		return errors.New("a flood is above the rate of checks, up to a billion a second, and needs a warm-up to take place in")
 	case c.Bulk < 0 || c.Bulk > maxBulk:
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
 	case c.Bulk > 0 && c.Client == Stream:
@@ -241,10 +243,11 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		}
 		r.contexts = append(r.contexts, encoded)
 	}
+	checks := c.Rate*float64(c.Seconds) + c.PeakRate()*float64(c.Warmup)
 	// Growing these during the run would hold up the replies that wait for their lock.
-	r.record.Checks = make([]history.Check, 0, int(1.1*min(float64(c.Sample), c.Rate*r.length.Seconds()))/c.Generators)
+	r.record.Checks = make([]history.Check, 0, int(1.1*min(float64(c.Sample), checks))/c.Generators)
 	r.record.Writes = make(history.Writes, 0, int(1.1*(c.WriteRate+300)*r.length.Seconds())/c.Generators)
-	r.sampled = uint64(min(1, float64(c.Sample)/(c.Rate*r.length.Seconds())) * (1 << 63))
+	r.sampled = uint64(min(1, float64(c.Sample)/checks) * (1 << 63))
 	return r, nil
 }
 

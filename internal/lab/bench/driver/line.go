@@ -46,7 +46,7 @@ func (l *line) unblock() bool {
 func (l *line) open(now time.Duration) bool { return l.usable() && l.health.admits(now) }
 
 // senders returns how many goroutines the generator's rate calls for.
-func (c *Config) senders() int { return 1 + int(c.Rate/float64(c.Generators)/checksPerSender) }
+func (c *Config) senders() int { return 1 + int(c.PeakRate()/float64(c.Generators)/checksPerSender) }
 
 // UsualConnections returns four, as the benchmark's rules ask, or for Stream one for each sender: an
 // application shares one such client, and each further one makes all batches smaller.
@@ -72,7 +72,7 @@ func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, er
 	}
 	senders := make([]*sender, count)
 	for i := range senders {
-		senders[i] = newSender(r, i, checks/float64(r.items*count))
+		senders[i] = newSender(r, i, r.PeakRate()/float64(r.Generators*r.items*count))
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)

@@ -63,7 +63,7 @@ func (s *sender) send(ctx context.Context) {
 	defer s.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	due := gap(s.random, s.perSecond)
+	due := s.dueAfter(0)
 	var tend, unblock time.Duration
 	for s.sleepUntil(ctx, 0) {
 		now := s.now()
@@ -118,9 +118,17 @@ func (s *sender) startDue(due, now time.Duration) time.Duration {
 			l, from = s.pick(now)
 		}
 		s.start(s.draw(due, from), l, &l.endpoint)
-		due += gap(s.random, s.perSecond)
+		due = s.dueAfter(due)
 	}
 	return due
+}
+
+// dueAfter returns when the call that follows one is due.
+func (s *sender) dueAfter(last time.Duration) time.Duration {
+	if s.Flood > 0 && last < time.Duration(s.Warmup)*time.Second {
+		return last + gap(s.random, s.perSecond*s.Flood/s.Rate)
+	}
+	return last + gap(s.random, s.perSecond)
 }
 
 // draw returns a new call from one region's clients.

@@ -52,6 +52,10 @@ func (s *standardChannel) Close() {
 }
 
 func (s *standardChannel) Start(c call, deadline time.Duration) {
+	if deadline <= s.now() {
+		s.failed(&c, codes.DeadlineExceeded, s.items)
+		return
+	}
 	select {
 	case s.slots <- struct{}{}:
 	default:

@@ -47,11 +47,16 @@ type Settings struct {
 	// Rate and WriteRate are the checks and ordinary writes offered each second, by all generators.
 	Rate      float64 `json:"offered_checks_per_second"`
 	WriteRate float64 `json:"offered_writes_per_second"`
+	// Flood, if set, replaces Rate during the warm-up, so that the measured seconds show the recovery from it.
+	Flood float64 `json:"flood_checks_per_second,omitempty"`
 	// Seconds are measured, after Warmup seconds that are not.
 	Warmup     int `json:"warmup_seconds"`
 	Seconds    int `json:"seconds"`
 	Generators int `json:"generators"`
 }
+
+// PeakRate returns the most checks that are offered in a second.
+func (s *Settings) PeakRate() float64 { return max(s.Rate, s.Flood) }
 
 // Usage is the CPU time that a process or machine took in the measured seconds.
 type Usage struct {

@@ -54,6 +54,9 @@ func (r *Report) WriteTable(w io.Writer) {
 	}
 	r.writeNodes(w)
 	fmt.Fprintf(w, "generator: %.2f cores, %v ms late at p99; %.0f%% of checks allowed\n", r.CPU.GeneratorCores, r.Lateness.P99, 100*r.AllowedShare)
+	if s.Flood > 0 {
+		fmt.Fprintln(w, r.recovery())
+	}
 	fmt.Fprintln(w, r.verdict())
 	fmt.Fprintln(w, r.verified())
 	if r.Verification != nil {
@@ -97,6 +100,9 @@ func (r *Report) Line() string {
 		line += fmt.Sprintf(", checked nodes %.1f cores, busiest %.2fx", r.CPU.NodeCores, r.CPU.Busiest)
 	}
 	line += fmt.Sprintf("; generator late %v", r.Lateness.P99)
+	if s.Flood > 0 {
+		line += "; " + r.recovery()
+	}
 	if len(r.Nodes) > 1 {
 		line += "; rounds " + r.rounds()
 	}
@@ -112,6 +118,25 @@ func (r *Report) verdict() string {
 		held = "MISSED"
 	}
 	return fmt.Sprintf("%v %s (worst p99: %s, %v)", Target, held, worst.Name, worst.P99)
+}
+
+// recovery describes a flood, and how many seconds after it passed before every later one met the Target.
+func (r *Report) recovery() string {
+	s := r.Settings
+	var answered uint64
+	for _, second := range r.Checks.Series[:s.Warmup] {
+		answered += second.Answered
+	}
+	flood := fmt.Sprintf("of a flood of %.0f/s, %d/s answered", s.Flood, answered/uint64(s.Warmup))
+	after, slow := r.Checks.Series[s.Warmup:], s.Seconds
+	var worst Millis
+	for ; slow > 0 && after[slow-1].P99 <= targetMillis; slow-- {
+		worst = max(worst, after[slow-1].P99)
+	}
+	if slow == s.Seconds {
+		return flood + "; NOT RECOVERED"
+	}
+	return fmt.Sprintf("%s; recovered within %d s, with p99 at most %v in each later second", flood, slow, worst)
 }
 
 func (r *Report) verified() string {
