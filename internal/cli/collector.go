@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -26,17 +27,38 @@ func paceCollector(ctx context.Context, budgetBytes int64) {
 		return
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)
+	defer ticker.Stop()
+	afterEachCollection(ctx, collected)
 	var percent, allocated, wanted int64
-	for ok := true; ok; ok = pause.For(ctx, paceInterval) {
+	for ticked := true; ctx.Err() == nil; {
 		metrics.Read(samples)
 		live, total := max(int64(samples[0].Value.Uint64()), leastHeadroomBytes), int64(samples[1].Value.Uint64())
 		room := min(max(budgetBytes-live, budgetBytes/4), 2<<30)
-		wanted = min(max((total-allocated)*int64(collectionGap/paceInterval), wanted-wanted/8), room)
-		allocated = total
+		if ticked {
+			wanted, allocated = max((total-allocated)*int64(collectionGap/paceInterval), wanted-wanted/8), total
+		}
+		wanted = min(wanted, room)
 		// Setting it stops the world, so small changes are not worth it.
 		if want := 100 * max(wanted, live/8, leastHeadroomBytes) / live; want > percent*4/3 || want < percent*2/3 {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
+		// The setting is a ratio, so when a burst of requests multiplies the live heap it must follow at once.
+		select {
+		case <-ticker.C:
+			ticked = true
+		case <-collected:
+			ticked = false
+		case <-ctx.Done():
+		}
 	}
+}
+
+func afterEachCollection(ctx context.Context, collected chan<- struct{}) {
+	runtime.AddCleanup(new(*byte), func(struct{}) {
+		if pause.Wake(collected); ctx.Err() == nil {
+			afterEachCollection(ctx, collected)
+		}
+	}, struct{}{})
 }
