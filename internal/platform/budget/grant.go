@@ -1,0 +1,184 @@
+package budget
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
+
+// patience is the longest that Await waits. An import takes seconds, and has sent much by the time that it waits.
+func (k Kind) patience() time.Duration {
+	if k == Imports {
+		return 20 * time.Second
+	}
+	return 2 * time.Second
+}
+
+// Grant is the memory that one call holds. It is safe for concurrent use. A nil grant admits everything,
+// for work that no client of this node asked for.
+type Grant struct {
+	budget    *Budget
+	account   *account
+	heldBytes int
+	closed    bool
+}
+
+type waiter struct {
+	grant     *Grant
+	sizeBytes int
+	// settled is closed once err is final.
+	settled chan struct{}
+	err     error
+}
+
+var errClosed = fault.New(codes.Canceled, "", "the call has ended")
+
+type contextKey struct{}
+
+// NewContext returns a call's context, through which its handler finds its grant.
+func NewContext(ctx context.Context, g *Grant) context.Context {
+	return context.WithValue(ctx, contextKey{}, g)
+}
+
+// FromContext returns the call's grant, or nil.
+func FromContext(ctx context.Context) *Grant {
+	g, _ := ctx.Value(contextKey{}).(*Grant)
+	return g
+}
+
+// Sibling returns an empty grant in the same account, for memory that outlives the call.
+func (g *Grant) Sibling() *Grant {
+	if g == nil {
+		return nil
+	}
+	return &Grant{budget: g.budget, account: g.account}
+}
+
+// Take is Await without the wait, for memory that is in use already.
+func (g *Grant) Take(sizeBytes int) error { return g.take(sizeBytes, true) }
+
+// Spare is Take for memory that is shared or optional. It never overdraws.
+func (g *Grant) Spare(sizeBytes int) error { return g.take(sizeBytes, false) }
+
+func (g *Grant) take(sizeBytes int, mayOverdraw bool) error {
+	if g == nil || sizeBytes == 0 {
+		return nil
+	}
+	g.budget.mu.Lock()
+	defer g.budget.mu.Unlock()
+	if settled, err := g.try(sizeBytes, mayOverdraw); settled {
+		return err
+	}
+	return g.refuse()
+}
+
+// Await adds to the grant as soon as there is room, and refuses after a short wait. It always succeeds for a
+// call that is alone, if the call can be served at all.
+func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
+	if g == nil || sizeBytes == 0 {
+		return nil
+	}
+	b, a := g.budget, g.account
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if settled, err := g.try(sizeBytes, true); settled {
+		return err
+	}
+	w := &waiter{grant: g, sizeBytes: sizeBytes, settled: make(chan struct{})}
+	if a.waiters = append(a.waiters, w); !slices.Contains(b.queued, a) {
+		b.queued = append(b.queued, a)
+	}
+	b.mu.Unlock()
+	select {
+	case <-w.settled:
+	case <-ctx.Done():
+	case <-time.After(a.kind.patience()):
+	}
+	b.mu.Lock()
+	select {
+	case <-w.settled:
+		return w.err
+	default:
+	}
+	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == w })
+	b.release(g, 0) // A smaller one may have waited behind it.
+	if ctx.Err() != nil {
+		return fault.From(ctx.Err())
+	}
+	return g.refuse()
+}
+
+// try adds to the grant, and reports false only if waiting might help.
+func (g *Grant) try(sizeBytes int, mayOverdraw bool) (settled bool, err error) {
+	switch {
+	case g.closed:
+		return true, errClosed
+	case g.heldBytes+sizeBytes > maxGrantBytes:
+		g.budget.refusals[g.account.kind]++
+		return true, fault.New(codes.ResourceExhausted, "", "the call needs over %d MiB of memory; ask for less at once", maxGrantBytes>>20)
+	}
+	return g.budget.admit(g, sizeBytes, mayOverdraw), nil
+}
+
+func (w *waiter) settle() (settled bool) {
+	if settled, w.err = w.grant.try(w.sizeBytes, true); settled {
+		close(w.settled)
+	}
+	return settled
+}
+
+func (g *Grant) refuse() error {
+	g.budget.refusals[g.account.kind]++
+	return fault.Unavailable("this node is overloaded: the key's %s have no more room in its %d MiB of memory for requests; "+
+		"have fewer in progress, or try another node", g.account.kind, g.budget.limitBytes>>20)
+}
+
+// Return gives back a part of what was taken.
+func (g *Grant) Return(sizeBytes int) {
+	if g == nil || sizeBytes == 0 {
+		return
+	}
+	g.budget.mu.Lock()
+	defer g.budget.mu.Unlock()
+	if !g.closed {
+		g.budget.release(g, sizeBytes)
+	}
+}
+
+// Close gives back everything. A goroutine that outlives the call can take no more.
+func (g *Grant) Close() {
+	if g == nil {
+		return
+	}
+	g.budget.mu.Lock()
+	defer g.budget.mu.Unlock()
+	g.closed = true
+	g.budget.release(g, g.heldBytes)
+}
+
+// Part is the share of a grant that one thing of changing size holds. It is for one goroutine at a time.
+type Part struct {
+	Grant     *Grant
+	heldBytes int
+}
+
+// Resize awaits or returns the difference. After an error the part is as it was.
+func (p *Part) Resize(ctx context.Context, sizeBytes int) error {
+	if sizeBytes = Excess(sizeBytes); sizeBytes <= p.heldBytes {
+		p.Grant.Return(p.heldBytes - sizeBytes)
+	} else if err := p.Grant.Await(ctx, sizeBytes-p.heldBytes); err != nil {
+		return err
+	}
+	p.heldBytes = sizeBytes
+	return nil
+}
+
+// Release returns all of the part.
+func (p *Part) Release() {
+	p.Grant.Return(p.heldBytes)
+	p.heldBytes = 0
+}
