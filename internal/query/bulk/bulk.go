@@ -29,6 +29,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -40,8 +41,12 @@ const (
 	MaxRelationships = 4_000_000
 	// MaxBytes is the most that their ids and caveat contexts may add up to.
 	MaxBytes = 4 << 30
-	// maxLarge is how many large imports a node coordinates at once. Each takes up to about 100 MB.
-	maxLarge = 16
+	// largeBytes is what a large import holds besides its spool and fingerprints: frames, and the buffers of tables.
+	largeBytes = 2 << 20
+	// tupleBytes is what a row of a small import holds beyond its text.
+	tupleBytes = 256
+	// fingerprintBytes is each row's share of the proposal, with its copies.
+	fingerprintBytes = 16
 )
 
 // Replica is a node's view of the log. *replica.Replica implements it.
@@ -66,12 +71,11 @@ type Config struct {
 // Importer coordinates the imports that clients send to a node, and takes part in those of other nodes.
 type Importer struct {
 	Config
-	large chan struct{}
 }
 
 // New returns an importer that serves other nodes until the endpoint is closed.
 func New(config Config) *Importer {
-	im := &Importer{Config: config, large: make(chan struct{}, maxLarge)}
+	im := &Importer{Config: config}
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	mesh.Handle(im.Endpoint, verifyMethod, im.serveVerify)
 	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
@@ -84,6 +88,8 @@ func New(config Config) *Importer {
 // number and the revision at which they appear.
 func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
 	var first []tuple.Tuple
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
 	for size := 0; len(first) <= loading.SmallRelationships && size <= loading.SmallBytes; {
 		batch, err := next()
 		if errors.Is(err, io.EOF) {
@@ -94,7 +100,11 @@ func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, erro
 			return 0, 0, err
 		}
 		first, size = append(first, batch...), size+sizeOf(batch)
+		if err := held.Resize(ctx, size+len(first)*tupleBytes); err != nil {
+			return 0, 0, err
+		}
 	}
+	held.Release()
 	var revision tuple.Revision
 	count, err := im.withSpool(ctx, first, next, true, func(tx *transaction) (err error) {
 		revision, err = tx.commit(ctx)
@@ -128,12 +138,8 @@ func writeSmall(ctx context.Context, writer *write.Writer, tuples []tuple.Tuple,
 func (im *Importer) withSpool(
 	ctx context.Context, batch []tuple.Tuple, next func() ([]tuple.Tuple, error), fingerprinted bool, finish func(*transaction) error,
 ) (count int, _ error) {
-	select {
-	case im.large <- struct{}{}:
-		defer func() { <-im.large }()
-	default:
-		return 0, fault.Unavailable("this node is already taking %d large imports; try again, or use another node", maxLarge)
-	}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
 	// A current snapshot, so that a refusal by its schema is not stale.
 	snap, err := im.sync(ctx)
 	if err != nil {
@@ -146,6 +152,9 @@ func (im *Importer) withSpool(
 			return 0, fault.New(codes.InvalidArgument, "TOO_MANY_UPDATES_IN_REQUEST",
 				"nothing was imported: one stream may hold at most %d relationships and %d GiB; send several streams, or use pemba import",
 				MaxRelationships, MaxBytes>>30)
+		}
+		if err := held.Resize(ctx, largeBytes+tx.spool.SizeBytes()+len(tx.fingerprints)*fingerprintBytes); err != nil {
+			return 0, err
 		}
 		for i := range batch {
 			if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: batch[i]}); err != nil {

@@ -6,12 +6,14 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
@@ -26,6 +28,8 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// MemoryBytes bounds the lists in memory.
 	MemoryBytes int
+	// Budget pays for the checks that wait.
+	Budget *budget.Budget
 	// ChecksPerSecond returns the rate at which clients ask.
 	ChecksPerSecond func() float64
 	Logger          *slog.Logger
@@ -80,6 +84,8 @@ func New(cfg Config) *Engine {
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	e.cores = runtime.GOMAXPROCS(0)
 	for i := range e.lanes {
+		e.lanes[i].grant = cfg.Budget.Open("lane "+strconv.Itoa(i), budget.Checks)
+		e.lanes[i].held.Use(e.lanes[i].grant)
 		share := max(1, e.cores/2)
 		e.lanes[i].running, e.lanes[i].begun = make(chan struct{}, share), make(chan struct{}, share*passesPerCore)
 	}

@@ -6,21 +6,24 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
 	// Clients are hashed to lanes, each with its own bounds.
 	lanes = 64
-	// maxWaiting bounds a lane's checks that wait for lists or for a long pass. The bound falls to
-	// crowd while none of them has ended within patience: a longer queue would only be slower.
-	maxWaiting = 1 << 14
-	crowd      = 1 << 10
-	patience   = 100 * time.Millisecond
+	// A lane takes no more than crowd checks that wait, for lists or for a long pass, while none of them
+	// has ended within patience: a longer queue would only be slower. Otherwise the budget bounds them.
+	crowd    = 1 << 10
+	patience = 100 * time.Millisecond
 )
 
 // lane counts one client's checks that could not be answered at once.
 type lane struct {
 	waiting atomic.Int32
+	// held counts their memory against grant.
+	held  budget.Tally
+	grant *budget.Grant
 	// prompt is when one of them last ended within patience, by the engine's clock.
 	prompt atomic.Int64
 	// running has room for the long passes that may be on a core at once, and begun for those that take turns there.
@@ -32,7 +35,7 @@ func (e *Engine) laneOf(client string) *lane { return &e.lanes[maphash.String(e.
 func (e *Engine) clock() time.Duration { return time.Since(e.started) }
 
 // Crowded reports whether so many of a client's checks are waiting that Start may refuse more.
-// CheckAll paces itself, and is refused only at the outer bound.
+// CheckAll paces itself, and is refused only for memory.
 func (e *Engine) Crowded(client string) bool { return e.laneOf(client).waiting.Load() > crowd/2 }
 
 // enter counts a check in, and reports whether it must be refused. It must leave in either case.
@@ -41,7 +44,7 @@ func (l *lane) enter(now time.Duration, paced bool) error {
 	if waiting <= crowd/2 && now-time.Duration(l.prompt.Load()) > patience/2 {
 		l.prompt.Store(int64(now)) // A burst on an idle lane gets its chance.
 	}
-	if waiting > maxWaiting || waiting > crowd && !paced && now-time.Duration(l.prompt.Load()) > patience {
+	if waiting > crowd && !paced && now-time.Duration(l.prompt.Load()) > patience {
 		return errOverloaded
 	}
 	return nil

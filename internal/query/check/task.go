@@ -52,9 +52,10 @@ type job struct {
 	// ctx is the receiver's, once the check has taken long enough to ask for it.
 	ctx context.Context
 	// lane and since are set once the check has had to wait.
-	lane  *lane
-	since time.Duration
-	paced bool
+	lane   *lane
+	since  time.Duration
+	paced  bool
+	charge charge
 	// guest is set for a peer's question, which ends at once or not at all.
 	guest bool
 }
@@ -154,7 +155,10 @@ func (t *task) mayWait() error {
 	}
 	if t.lane == nil {
 		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
-		return t.lane.enter(t.since, t.paced)
+		if err := t.lane.enter(t.since, t.paced); err != nil {
+			return err
+		}
+		return t.charge.begin(t.lane, &t.request)
 	}
 	return t.overdue(t.engine.clock())
 }
@@ -205,8 +209,10 @@ func (t *task) Arrived(a *fetch.Arrival) bool {
 	}
 	for i := range a.Readings {
 		// A list that came too late to be brought up to date is simply wanted again.
-		if r, err := t.view.Advance(a.Readings[i]); err == nil {
-			t.fetched.Add(r.Key, r.List)
+		if r, err := t.view.Advance(a.Readings[i]); err == nil && t.roundErr == nil {
+			if t.roundErr = t.charge.add(t.lane, len(r.List)); t.roundErr == nil {
+				t.fetched.Add(r.Key, r.List)
+			}
 		}
 	}
 	return t.countDown()
@@ -227,6 +233,7 @@ func (t *task) finish(o Outcome) {
 	}
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
+		t.charge.end(t.lane)
 	}
 	if t.lane != nil || t.guest {
 		t.fetched.Clear()

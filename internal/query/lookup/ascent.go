@@ -22,8 +22,6 @@ type ascent struct {
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
 	position uint64
-	// charged is the memory that the engine has granted to the walk.
-	charged int
 }
 
 type candidate struct {
@@ -96,11 +94,15 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 		if err != nil {
 			return err
 		}
-		if err := c.charge(&a.charged, a.heldBytes+len(a.distinct.seen)*digestBytes+len(a.pending)*seenBytes); err != nil {
+		if err := c.charge(ctx, a.sizeBytes()); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (a *ascent) sizeBytes() int {
+	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes
 }
 
 // take drops the first n pending candidates.

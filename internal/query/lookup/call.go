@@ -22,9 +22,11 @@ const (
 // only to wait for peers. Long lookups take turns with the other long reads, and short ones with each other.
 type call struct {
 	*Engine
-	snapshot    *replica.Snapshot
-	pages, rows int
-	paced       bool
+	// chargedBytes is what the lookup has taken from its grant.
+	chargedBytes int
+	snapshot     *replica.Snapshot
+	pages, rows  int
+	paced        bool
 }
 
 // page does a bounded amount of work. Pages do not nest.

@@ -29,7 +29,7 @@ type node struct {
 	relation, target string
 }
 
-func (c *call) descend(ctx context.Context, q SubjectsQuery, granted *int) (*descent, error) {
+func (c *call) descend(ctx context.Context, q SubjectsQuery) (*descent, error) {
 	d := &descent{
 		schema: c.snapshot.Schema, wanted: schema.Member{Type: q.SubjectType, Name: q.SubjectRelation},
 		roles: map[node]role{}, leafOf: map[node]*list{},
@@ -39,7 +39,7 @@ func (c *call) descend(ctx context.Context, q SubjectsQuery, granted *int) (*des
 		if err := c.page(ctx, func() error { return d.step(ctx, c, d.read) }); err != nil {
 			return nil, err
 		}
-		if err := c.charge(granted, d.heldBytes); err != nil {
+		if err := c.charge(ctx, d.heldBytes); err != nil {
 			return nil, err
 		}
 	}

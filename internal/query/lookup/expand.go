@@ -17,6 +17,8 @@ const (
 	MaxTreeItems = 500_000
 	// MaxTreeDepth keeps a tree within the 10,000 nested messages that Go's protobuf decoders accept.
 	MaxTreeDepth = 4500
+	// treeStepBytes is how far a tree grows between charges.
+	treeStepBytes = 64 << 10
 	// treeItemBytes estimates an item's memory, as a Tree and then as a message.
 	treeItemBytes = 400
 )
@@ -37,15 +39,14 @@ func (e *Engine) Expand(ctx context.Context, at *replica.Snapshot, set tuple.Sub
 	x := &expansion{
 		call: &call{Engine: e, snapshot: at}, lists: map[tuple.Object][]*list{}, onPath: map[tuple.Subject]bool{},
 	}
-	defer e.release(&x.granted)
 	return x.userset(ctx, set, 0)
 }
 
 type expansion struct {
 	*call
-	lists          map[tuple.Object][]*list
-	onPath         map[tuple.Subject]bool
-	items, granted int
+	lists  map[tuple.Object][]*list
+	onPath map[tuple.Subject]bool
+	items  int
 }
 
 func (x *expansion) userset(ctx context.Context, set tuple.Subject, depth int) (*Tree, error) {
@@ -153,8 +154,8 @@ func (x *expansion) count(ctx context.Context, items int) error {
 	if x.items += items; x.items > MaxTreeItems {
 		return fault.New(codes.ResourceExhausted, "", "the tree has more than %d nodes and subjects; use LookupSubjects, which streams", MaxTreeItems)
 	}
-	if sizeBytes := x.items * treeItemBytes; sizeBytes > x.granted+1<<20 {
-		if err := x.charge(&x.granted, sizeBytes); err != nil {
+	if sizeBytes := x.items * treeItemBytes; sizeBytes > x.chargedBytes+treeStepBytes {
+		if err := x.charge(ctx, sizeBytes); err != nil {
 			return err
 		}
 	}

@@ -39,9 +39,9 @@ type Engine struct {
 	checker Checker
 	pace    Pace
 	// brief bounds how many lookups in their free pages read this node's disk at once.
-	brief  chan struct{}
-	sizes  sizes
-	memory memory
+	brief   chan struct{}
+	sizes   sizes
+	parking parking
 }
 
 // sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
@@ -51,7 +51,7 @@ type sizes struct {
 	laterRows int // in each later read of a list
 	distinct  int // ids remembered in order to drop duplicates
 	chunk     int // reads or checks in flight
-	// memoryBytes bounds what all lookups together hold.
+	// memoryBytes bounds what one lookup holds.
 	memoryBytes int
 }
 

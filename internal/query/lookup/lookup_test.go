@@ -71,9 +71,6 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 			if err := errors.Join(w.verifyResources(t, e, q), w.verifySubjects(t, e, q)); err != nil {
 				t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
 			}
-			if e.memory.usedBytes != 0 {
-				t.Fatalf("%v: %d bytes are still charged", q, e.memory.usedBytes)
-			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
@@ -16,13 +18,11 @@ const (
 	parkFor   = time.Minute
 )
 
-// memory accounts for what lookups hold, and keeps walks between the pages of an answer. Without
-// them each page would replay the reads of all pages before it. They save only time, so they give
-// way to running lookups.
-type memory struct {
-	mu        sync.Mutex // guards the fields below
-	usedBytes int
-	parked    []*parked // oldest first
+// parking keeps walks between the pages of an answer. Without them each page would replay the reads of
+// all pages before it. They save only time, so they give way to running lookups.
+type parking struct {
+	mu     sync.Mutex // guards parked
+	parked []*parked  // oldest first
 }
 
 type walkKey struct {
@@ -32,53 +32,54 @@ type walkKey struct {
 }
 
 type parked struct {
-	key       walkKey
-	walk      *ascent
-	sizeBytes int
-	expiry    *time.Timer
+	key    walkKey
+	walk   *ascent
+	grant  *budget.Grant
+	expiry *time.Timer
 }
 
-// charge makes sizeBytes the memory granted to the lookup whose grant is at *granted.
-func (e *Engine) charge(granted *int, sizeBytes int) error {
-	m, limit := &e.memory, e.sizes.memoryBytes
-	if sizeBytes > limit {
+// charge makes sizeBytes the memory that the lookup holds, until its call ends.
+func (c *call) charge(ctx context.Context, sizeBytes int) error {
+	if limit := c.sizes.memoryBytes; sizeBytes > limit {
 		return fault.New(codes.ResourceExhausted, "",
 			"the lookup passes through more groups and folders than fit in %d MiB; look up a narrower permission", limit>>20)
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for m.usedBytes-*granted+sizeBytes > limit {
-		if len(m.parked) == 0 {
-			return fault.Unavailable("other lookups are using this node's memory for lookups; resume from the last cursor")
-		}
-		m.remove(m.parked[0])
+	// What a walk frees it usually needs again, and a tree is needed until it has been sent.
+	more := budget.Excess(sizeBytes) - c.chargedBytes
+	if more <= 0 {
+		return nil
 	}
-	m.usedBytes += sizeBytes - *granted
-	*granted = sizeBytes
+	grant := budget.FromContext(ctx)
+	for grant.Spare(more) != nil {
+		if !c.parking.removeOldest() {
+			if err := grant.Await(ctx, more); err != nil {
+				return err
+			}
+			break
+		}
+	}
+	c.chargedBytes += more
 	return nil
 }
 
-func (e *Engine) release(granted *int) {
-	e.memory.mu.Lock()
-	defer e.memory.mu.Unlock()
-	e.memory.usedBytes -= *granted
-	*granted = 0
-}
-
-// park keeps a copy of the walk and takes over its grant, unless replaying it would be cheap.
-func (e *Engine) park(key walkKey, a *ascent) {
-	if a.steps <= 3 && a.position <= uint64(e.sizes.firstRows) {
+// park keeps a copy of the walk, unless replaying it would be cheap or there is no room.
+func (c *call) park(ctx context.Context, key walkKey, a *ascent) {
+	if a.steps <= 3 && a.position <= uint64(c.sizes.firstRows) {
 		return
 	}
-	m := &e.memory
+	grant := budget.FromContext(ctx)
+	grant.Return(c.chargedBytes)
+	c.chargedBytes = 0
+	p := &parked{key: key, walk: new(*a), grant: grant.Sibling()}
+	if p.grant.Spare(a.sizeBytes()) != nil {
+		return
+	}
+	m := &c.parking
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.parked) == maxParked {
 		m.remove(m.parked[0])
 	}
-	p := &parked{key: key, sizeBytes: a.charged}
-	a.charged = 0
-	p.walk = new(*a)
 	p.expiry = time.AfterFunc(parkFor, func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -89,7 +90,7 @@ func (e *Engine) park(key walkKey, a *ascent) {
 
 // unpark takes the walk that is nearest before the position, if there is one.
 func (e *Engine) unpark(key walkKey, position uint64) *ascent {
-	m := &e.memory
+	m := &e.parking
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var best *parked
@@ -101,15 +102,24 @@ func (e *Engine) unpark(key walkKey, position uint64) *ascent {
 	if best == nil {
 		return nil
 	}
-	best.walk.charged, best.sizeBytes = best.sizeBytes, 0
 	m.remove(best)
 	return best.walk
 }
 
-func (m *memory) remove(p *parked) {
+func (m *parking) removeOldest() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.parked) == 0 {
+		return false
+	}
+	m.remove(m.parked[0])
+	return true
+}
+
+func (m *parking) remove(p *parked) {
 	if i := slices.Index(m.parked, p); i >= 0 {
 		p.expiry.Stop()
-		m.usedBytes -= p.sizeBytes
+		p.grant.Close()
 		m.parked = slices.Delete(m.parked, i, i+1)
 	}
 }

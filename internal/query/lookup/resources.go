@@ -38,7 +38,9 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	if a == nil {
 		a = c.newAscent(q)
 	}
-	defer e.release(&a.charged)
+	if err := c.charge(ctx, a.sizeBytes()); err != nil {
+		return err
+	}
 	var encoded []byte
 	for emitted := 0; !page.full(emitted); {
 		if err := a.advance(ctx, c); err != nil || len(a.pending) == 0 {
@@ -66,7 +68,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			return err
 		}
 	}
-	e.park(key, a)
+	c.park(ctx, key, a)
 	return nil
 }
 

@@ -38,9 +38,7 @@ var errPageFull = errors.New("the page is full")
 // has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: at}
-	var granted int
-	defer e.release(&granted)
-	d, err := c.descend(ctx, q, &granted)
+	d, err := c.descend(ctx, q)
 	if err != nil {
 		return err
 	}

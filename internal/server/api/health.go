@@ -2,14 +2,17 @@ package api
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/server/front"
 )
 
 // healthPoll is how often a health watcher's status is looked at. Freshness lapses without any event.
@@ -24,13 +27,71 @@ func (s *Server) Serving() bool {
 type health struct {
 	healthpb.UnimplementedHealthServer
 	server *Server
+	poll   *healthPoller
 }
 
-func (h health) status(service string) healthpb.HealthCheckResponse_ServingStatus {
+// healthPoller looks at the status once for all watchers, and only while there are any, so an idle watch costs no time.
+type healthPoller struct {
+	serving func() bool
+
+	mu       sync.Mutex // guards the rest
+	watchers int
+	// status is nil while nothing polls.
+	status *polledStatus
+}
+
+// polledStatus is a status, until outdated is closed.
+type polledStatus struct {
+	serving  bool
+	outdated chan struct{}
+}
+
+// watch keeps the status polled until stop is called.
+func (p *healthPoller) watch() (stop func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.watchers++; p.status == nil {
+		p.status = &polledStatus{p.serving(), make(chan struct{})}
+		time.AfterFunc(healthPoll, p.poll)
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.watchers--
+	}
+}
+
+func (p *healthPoller) poll() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.watchers == 0 {
+		p.status = nil
+		return
+	}
+	p.refresh()
+	time.AfterFunc(healthPoll, p.poll)
+}
+
+func (p *healthPoller) refresh() {
+	if serving := p.serving(); serving != p.status.serving {
+		close(p.status.outdated)
+		p.status = &polledStatus{serving, make(chan struct{})}
+	}
+}
+
+// current returns the status as it is now. Only a watcher may call it.
+func (p *healthPoller) current() *polledStatus {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refresh()
+	return p.status
+}
+
+func statusFor(service string, serving bool) healthpb.HealthCheckResponse_ServingStatus {
 	switch service {
 	case "", v1.PermissionsService_ServiceDesc.ServiceName, v1.SchemaService_ServiceDesc.ServiceName,
 		v1.WatchService_ServiceDesc.ServiceName, v1.ExperimentalService_ServiceDesc.ServiceName:
-		if h.server.Serving() {
+		if serving {
 			return healthpb.HealthCheckResponse_SERVING
 		}
 		return healthpb.HealthCheckResponse_NOT_SERVING
@@ -40,20 +101,39 @@ func (h health) status(service string) healthpb.HealthCheckResponse_ServingStatu
 }
 
 func (h health) Check(_ context.Context, req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
-	status := h.status(req.GetService())
+	status := statusFor(req.GetService(), h.server.Serving())
 	if status == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, fault.New(codes.NotFound, "", "unknown service")
 	}
 	return &healthpb.HealthCheckResponse{Status: status}, nil
 }
 
+// checkInline is Check without a goroutine, so that it needs no memory that others could have used up.
+func (h health) checkInline(call *front.Call, message string) bool {
+	var req healthpb.HealthCheckRequest
+	if proto.Unmarshal([]byte(message), &req) != nil {
+		return false
+	}
+	response, err := h.Check(context.Background(), &req)
+	var reply []byte
+	if err == nil {
+		reply, err = proto.Marshal(response)
+	}
+	if err != nil {
+		call.Fail(statusOf(err))
+	} else {
+		call.Reply(reply)
+	}
+	return true
+}
+
 func (h health) Watch(req *healthpb.HealthCheckRequest, stream grpc.ServerStreamingServer[healthpb.HealthCheckResponse]) error {
-	ticker := time.NewTicker(healthPoll)
-	defer ticker.Stop()
+	defer h.poll.watch()()
 	sent := healthpb.HealthCheckResponse_UNKNOWN
 	for {
 		draining := h.server.draining.Err() != nil
-		if status := h.status(req.GetService()); status != sent {
+		polled := h.poll.current()
+		if status := statusFor(req.GetService(), polled.serving); status != sent {
 			if err := stream.Send(&healthpb.HealthCheckResponse{Status: status}); err != nil {
 				return err
 			}
@@ -63,7 +143,8 @@ func (h health) Watch(req *healthpb.HealthCheckRequest, stream grpc.ServerStream
 			return errStopping()
 		}
 		select {
-		case <-ticker.C:
+		case <-polled.outdated:
+		case <-h.server.draining.Done():
 		case <-stream.Context().Done():
 			return fault.From(stream.Context().Err())
 		}

@@ -10,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -18,6 +19,10 @@ import (
 const (
 	firstScanRows = 1250
 	maxScanRows   = maxExportPage
+	// A page has fewer rows once they are known to be long, to keep it near scanBytes.
+	scanBytes = maxReplyBytes
+	// rowBytes is what a row holds beyond its text: as a tuple, in the store's page, and as a message.
+	rowBytes = 640
 )
 
 // ReadRelationships streams the relationships that match a filter, each with a cursor.
@@ -102,20 +107,54 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 		}
 		return err
 	}
-	tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, replica.Cursor(v.after), cmp.Or(limit, firstScanRows))
+	pages := scanCharge{part: budget.Part{Grant: budget.FromContext(ctx)}}
+	defer pages.part.Release()
+	fetch := func(after replica.Cursor, rows int) ([]tuple.Tuple, replica.Cursor, error) {
+		if err := pages.expect(ctx, rows); err != nil {
+			return nil, "", err
+		}
+		tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, after, rows)
+		if err == nil {
+			err = pages.fetched(ctx, tuples)
+		}
+		return tuples, after, err
+	}
+	tuples, after, err := fetch(replica.Cursor(v.after), cmp.Or(limit, firstScanRows))
 	for seen := len(tuples); err == nil && limit == 0 && after != ""; seen += len(tuples) {
 		err = s.pace.page(ctx, func() error {
 			fetched := tuples
-			var fetch errgroup.Group
-			fetch.Go(func() (err error) {
-				tuples, after, err = s.Replica.Scan(ctx, v.Snapshot, filter, after, min(seen, maxScanRows))
+			var next errgroup.Group
+			next.Go(func() (err error) {
+				tuples, after, err = fetch(after, min(seen, maxScanRows, scanBytes/pages.meanBytes))
 				return err
 			})
-			return cmp.Or(visitAll(fetched), fetch.Wait())
+			return cmp.Or(visitAll(fetched), next.Wait())
 		})
 	}
 	if err != nil {
 		return err
 	}
 	return visitAll(tuples)
+}
+
+// scanCharge pays for the two pages that a scan holds: the one being sent, which an export has also made
+// into a message, and the one being fetched.
+type scanCharge struct {
+	part budget.Part
+	// lastBytes is the cost of the last page fetched, and meanBytes the size of its average row.
+	lastBytes, meanBytes int
+}
+
+func (c *scanCharge) expect(ctx context.Context, rows int) error {
+	return c.part.Resize(ctx, c.lastBytes+rows*(rowBytes+2*c.meanBytes))
+}
+
+func (c *scanCharge) fetched(ctx context.Context, page []tuple.Tuple) error {
+	textBytes := 0
+	for i := range page {
+		textBytes += replyBytes(page[i])
+	}
+	before := c.lastBytes
+	c.lastBytes, c.meanBytes = len(page)*rowBytes+2*textBytes, textBytes/max(1, len(page))
+	return c.part.Resize(ctx, before+c.lastBytes)
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/bulk"
@@ -34,6 +35,8 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	Importer *bulk.Importer
 	Keys     *auth.Keyring
+	// Budget bounds the memory of the calls.
+	Budget *budget.Budget
 	// Meter counts the calls. Nil means one that nobody reads.
 	Meter *meter.Meter
 	// Version is reported to clients that ask.
@@ -78,7 +81,7 @@ func (s *Server) Drain() { s.drain() }
 
 // Register adds every service to a server. Only health answers without a key.
 func (s *Server) Register(registrar grpc.ServiceRegistrar) {
-	grpc_health_v1.RegisterHealthServer(registrar, health{server: s})
+	grpc_health_v1.RegisterHealthServer(registrar, health{server: s, poll: &healthPoller{serving: s.Serving}})
 	guarded := &guard{server: s, registrar: registrar, services: map[string]grpc.ServiceInfo{
 		grpc_health_v1.Health_ServiceDesc.ServiceName: {},
 	}}
@@ -99,6 +102,11 @@ func (s *Server) HTTP() http.Handler {
 		Authenticate: func(header string) error {
 			_, err := s.Keys.Authorize(header, "")
 			return err
+		},
+		Open: func(header, method string) *budget.Grant {
+			client, _ := s.Identify(header)
+			kind, _ := classify(method)
+			return s.Budget.Open(client, kind)
 		},
 		MaxMessageBytes: MaxMessageBytes,
 		IdleTimeout:     idleTimeout,

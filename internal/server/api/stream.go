@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/server/front"
@@ -22,6 +23,8 @@ import (
 const (
 	// maxStreamChecks is how many of a stream's checks may be unanswered before it is no longer read.
 	maxStreamChecks = 4096
+	// openCheckBytes is what the stream holds for each: its query, and then its reply.
+	openCheckBytes = 256
 	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
 	checksPerTurn = 256
 	// replyPatience is the most that a reply waits for the rest of its batch. A packet costs as much as several checks.
@@ -46,6 +49,7 @@ type checkStream struct {
 	stream grpc.ServerStream
 	ctx    context.Context
 	checks *meter.Method
+	grant  *budget.Grant
 	// Only the reader uses these. queries holds the batch being started.
 	takeTurn  func() (end func())
 	sinceTurn int
@@ -71,7 +75,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	defer end(nil)
 	c := &checkStream{Server: s, stream: stream, ctx: ctx, ready: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
-	c.takeTurn = front.Turns(ctx)
+	c.takeTurn, c.grant = front.Turns(ctx), budget.FromContext(ctx)
 	c.overdue = time.AfterFunc(replyPatience, func() { pause.Wake(c.ready) })
 	if err := c.send(); err != nil {
 		return err
@@ -109,7 +113,7 @@ func (c *checkStream) read() (err error) {
 			return err
 		}
 		if err := c.startBatch(message.GetValue()); err != nil {
-			return invalid(err)
+			return err
 		}
 		c.awaitOpenBelow(maxStreamChecks)
 	}
@@ -194,6 +198,7 @@ func (c *checkStream) send() error {
 	c.mu.Lock()
 	c.open -= replies
 	c.mu.Unlock()
+	c.grant.Return(replies * openCheckBytes)
 	pause.Wake(c.sent)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/query/check"
 )
 
@@ -39,6 +40,9 @@ type asked struct {
 func (c *checkStream) startBatch(message []byte) error {
 	c.queries = c.queries[:0]
 	if err := checkstream.ReadQueries(message, func(q *checkstream.Query) { c.queries = append(c.queries, *q) }); err != nil {
+		return invalid(err)
+	}
+	if err := c.grant.Await(c.ctx, len(c.queries)*openCheckBytes); err != nil {
 		return err
 	}
 	if c.sinceTurn += len(c.queries); c.sinceTurn >= checksPerTurn {
@@ -61,6 +65,8 @@ func (c *checkStream) startBatch(message []byte) error {
 		if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
 			request := requestOf(&item, c.client)
 			batch.Start(head, &request, b, i)
+		} else if err := c.grant.Take(slowBytes(q)); err != nil {
+			b.answer(b.asked[i], 0, nil, "", err)
 		} else {
 			go b.checkSlowly(i, *q)
 		}
@@ -77,7 +83,10 @@ func (b *streamBatch) Checked(i int, o check.Outcome) {
 	b.answer(b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err)
 }
 
+func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
+
 func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
+	defer b.grant.Return(slowBytes(&q))
 	var response *v1.CheckPermissionResponse
 	var err error
 	defer func() {

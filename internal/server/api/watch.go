@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -185,6 +186,15 @@ func (w *watcher) sendUpdates(record *change.Record) error {
 }
 
 func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {
+	ctx, sizeBytes := w.stream.Context(), 0
+	for i := range updates {
+		sizeBytes += rowBytes + replyBytes(updates[i].Tuple)
+	}
+	message := budget.Part{Grant: budget.FromContext(ctx)}
+	if err := message.Resize(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer message.Release()
 	messages, err := wire.Updates(updates)
 	if err != nil {
 		return err

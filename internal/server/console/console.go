@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 
 	"quillhouse.example/pemba/internal/cluster/status"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -28,6 +29,7 @@ type Config struct {
 	Keys    *auth.Keyring
 	Status  *status.Gatherer
 	Meter   *meter.Meter
+	Budget  *budget.Budget
 	Replica *replica.Replica
 	Engine  *check.Engine
 	// API is the JSON API, which authenticates for itself and takes every path that the console does not.

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/arena"
 )
@@ -35,6 +36,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectNode(out)
 	c.collectLists(out)
 	c.collectCalls(out)
+	c.collectBudget(out)
 	c.collectLog(out)
 }
 
@@ -87,6 +89,16 @@ func (c collector) collectLists(out samples) {
 	}
 	out.add(prometheus.CounterValue, "questions_total", "Requests to peers that were answered with a yes or no in place of lists.",
 		float64(stats.Answered), nil)
+}
+
+func (c collector) collectBudget(out samples) {
+	usage := c.Budget.Usage()
+	out.gauge("request_budget_bytes", "The node's memory for requests.", float64(usage.LimitBytes))
+	for kind := range budget.Kinds {
+		labels := prometheus.Labels{"kind": kind.String()}
+		out.add(prometheus.GaugeValue, "request_bytes", "Memory that calls in progress are charged for.", float64(usage.HeldBytes[kind]), labels)
+		out.add(prometheus.CounterValue, "request_refusals_total", "Times that memory for a request was refused.", float64(usage.Refusals[kind]), labels)
+	}
 }
 
 func (c collector) collectCalls(out samples) {

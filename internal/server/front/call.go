@@ -1,6 +1,7 @@
 package front
 
 import (
+	"container/list"
 	"encoding/binary"
 	"net/http"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	strangerBytes = 1 << 10
 	// spareBytes bounds the buffer that a call keeps for its next use.
 	spareBytes = 1 << 10
+	// openBytes is a Call and its place in the connection.
+	openBytes = 256
 )
 
 type stage uint8
@@ -28,6 +33,8 @@ const (
 	// gathering calls wait for their whole request, to offer it to an inline handler.
 	gathering stage = iota
 	inlined
+	// replying calls have an inline handler's reply, and wait for room to send it.
+	replying
 	ordinary
 )
 
@@ -45,10 +52,17 @@ type Call struct {
 	readAt   time.Time
 	window   int
 	received []byte
+	// unsent is the rest of the message that is being sent.
+	unsent []byte
+	// heldBytes is the call's share of the connection's tally.
+	heldBytes int
+	// stalled is how long the call has waited for the client.
+	stalled time.Duration
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
 	requestEnded, closed bool
-	stream               *stream // Set in the ordinary stage.
 	context              inlineContext
+	stream               *stream       // Set in the ordinary stage.
+	queued               *list.Element // Set in the replying stage.
 }
 
 // Client returns the name that Identify gave the caller.
@@ -67,70 +81,8 @@ func (call *Call) HasHeader(name string) bool {
 	return false
 }
 
-// Reply ends the call with a message, which it does not keep. It does not block.
-func (call *Call) Reply(message []byte) {
-	c, size := call.conn, prefixBytes+len(message)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case call.closed || c.failed:
-	case size > min(c.window, call.window):
-		call.replyWhenPossible(append(appendPrefix(nil, len(message)), message...))
-		return
-	case size > maxFrameBytes:
-		c.headers(call.id, []byte(okHeaders), false)
-		for rest := append(appendPrefix(nil, len(message)), message...); len(rest) > 0; {
-			rest = call.sendData(rest)
-		}
-		c.headers(call.id, []byte(okTrailers), true)
-	default:
-		c.headers(call.id, []byte(okHeaders), false)
-		c.header(http2.FrameData, 0, call.id, size)
-		c.pending = append(appendPrefix(c.pending, len(message)), message...)
-		c.window -= size
-		c.headers(call.id, []byte(okTrailers), true)
-	}
-	call.release()
-	c.wakeWriterSoon(call.readAt)
-}
-
-var floodRefusal = appendStatus([]byte(okHeaders), status.New(codes.Unavailable, "this node is overloaded; try another"))
-
-// Shed refuses the call with UNAVAILABLE if it has waited behind a flood, and reports whether it did.
-// Only the inline handler may call it, before it returns.
-func (call *Call) Shed() bool {
-	c := call.conn
-	if !c.backlog.late {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	call.refuse(floodRefusal)
-	return true
-}
-
-// Fail ends the call with an error. It does not block.
-func (call *Call) Fail(s *status.Status) {
-	c := call.conn
-	block := appendStatus([]byte(okHeaders), s)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	call.end(block)
-	call.release()
-}
-
 func appendPrefix(b []byte, length int) []byte {
 	return binary.BigEndian.AppendUint32(append(b, 0), uint32(length))
-}
-
-// sendData appends one frame of what the windows allow, and returns the rest.
-func (call *Call) sendData(data []byte) []byte {
-	c := call.conn
-	n := min(len(data), maxFrameBytes, c.window, call.window)
-	c.header(http2.FrameData, 0, call.id, n)
-	c.pending = append(c.pending, data[:n]...)
-	c.window, call.window = c.window-n, call.window-n
-	return data[n:]
 }
 
 // end sends the call's last header block.
@@ -151,9 +103,22 @@ func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
 	call.leaveInline()
-	if call.stage != ordinary && cap(call.received) <= spareBytes {
+	c.held.Return(call.heldBytes)
+	if call.queued != nil {
+		c.replies.Remove(call.queued)
+	}
+	if call.stage <= inlined && cap(call.received) <= spareBytes && call.keptBytes <= spareBytes && len(c.spare) < maxStreams/4 {
 		c.spare = append(c.spare, call)
 	}
+}
+
+// hold charges the connection for memory that the call has until it is released.
+func (call *Call) hold(sizeBytes int) error {
+	err := call.conn.held.Take(sizeBytes)
+	if err == nil {
+		call.heldBytes += sizeBytes
+	}
+	return err
 }
 
 func (call *Call) leaveInline() {
@@ -167,7 +132,7 @@ func (call *Call) leaveInline() {
 func (call *Call) cancel() {
 	call.closed = true
 	switch call.stage {
-	case gathering:
+	case gathering, replying:
 		call.release()
 	case ordinary:
 		call.stream.cancel()
@@ -190,10 +155,15 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	}
 	client, identified := c.server.config.Identify(o.authorization)
 	c.client = client
+	c.socket.visit.requested(identified)
+	if identified && !c.keyed {
+		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
+	}
 	c.backlog.calls++
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.keyed = c.keyed || identified
 	if o.stream%2 == 0 || o.stream <= c.lastStream {
 		return http2.ConnectionError(http2.ErrCodeProtocol) // gRPC clients send no trailers.
 	}
@@ -204,13 +174,22 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	call.client, call.identified = client, identified
 	switch {
 	case o.bytes > maxHeaderBytes:
-		call.refuse(appendStatus([]byte(okHeaders), status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)))
+		call.refuse(statusBlock(status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)))
 	case !o.grpc:
 		call.refuse(appendField(nil, ":status", strconv.Itoa(http.StatusUnsupportedMediaType)))
 	case call.method == nil:
-		call.refuse(appendStatus([]byte(okHeaders), status.Newf(codes.Unimplemented, "unknown method %q", o.path)))
-	case call.method.inline == nil || !identified || o.ended:
+		call.refuse(statusBlock(status.Newf(codes.Unimplemented, "unknown method %q", o.path)))
+	case !identified && !call.method.public:
+		call.refuse(statusBlock(c.server.config.Refuse(o.path, o.authorization)))
+	case call.method.inline == nil || o.ended:
 		call.startHandler()
+	default:
+		if err := call.hold(openBytes + call.keptBytes); err != nil {
+			call.refuse(statusBlock(status.Convert(err)))
+		}
+	}
+	if o.keptBytes > spareBytes {
+		o.extra = nil
 	}
 	return nil
 }
@@ -228,6 +207,7 @@ func (c *conn) open(o *opening) *Call {
 		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
 	}
 	call.extra, c.calls[call.id] = extra, call
+	c.sweepSoon()
 	return call
 }
 
@@ -251,9 +231,17 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	if padding := length - len(data); padding > 0 {
 		_ = c.framer.WriteWindowUpdate(id, uint32(padding))
 	}
-	call.requestEnded = ended
+	if call.requestEnded = ended; len(data) > 0 {
+		call.stalled = 0
+	}
 	if call.stage == ordinary {
 		call.stream.receive(data)
+		c.mu.Unlock()
+		return
+	}
+	// An inline handler holds the message, and what it has made of it.
+	if err := call.hold(2 * len(data)); err != nil {
+		call.refuse(statusBlock(status.Convert(err)))
 		c.mu.Unlock()
 		return
 	}
@@ -261,7 +249,8 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 		call.received = append(call.received, data...)
 		data = call.received
 	}
-	whole := ended && len(data) >= prefixBytes && data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
+	whole := ended && len(data) >= prefixBytes && (call.identified || len(data) <= strangerBytes) &&
+		data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
 	if whole {
 		call.stage, call.readAt = inlined, c.readAt
 		c.inlined++

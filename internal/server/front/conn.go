@@ -2,6 +2,7 @@ package front
 
 import (
 	"bufio"
+	"container/list"
 	"context"
 	"errors"
 	"math"
@@ -11,6 +12,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
@@ -33,10 +36,15 @@ const (
 
 var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
 
-// conn is one HTTP/2 connection. One goroutine reads it, and runs its inline handlers.
+// conn is one HTTP/2 connection. One goroutine reads it, and runs its inline handlers. It never waits
+// for the client to read: see socket.
 type conn struct {
-	server   *Server
-	socket   net.Conn
+	server *Server
+	socket *socket
+	// wire is the socket, or TLS over it.
+	wire net.Conn
+	// held counts the calls that have no grant of their own, and the output that the client has not read.
+	held     budget.Tally
 	ctx      context.Context
 	handlers sync.WaitGroup
 
@@ -57,6 +65,14 @@ type conn struct {
 	calls      map[uint32]*Call
 	spare      []*Call
 	lastStream uint32
+	// replies holds the calls in the replying stage, oldest first.
+	replies list.List
+	// keyed is set once a call has had a key, whose budget then pays for held.
+	keyed bool
+	// unreadBytes is the output's share of held.
+	unreadBytes int
+	sweeper     *time.Timer
+	sweeping    bool
 	// inlined counts the calls that inline handlers have yet to end.
 	inlined int
 	// finalStream is the last stream that will be served, once the client has been told.
@@ -65,9 +81,11 @@ type conn struct {
 	window, newWindow int
 }
 
-func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket, batch: s.config.NewBatch(), calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
+func newConn(s *Server, socket *socket, wire net.Conn) *conn {
+	c := &conn{server: s, socket: socket, wire: wire, batch: s.config.NewBatch(), calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
 	c.init(&c.mu)
+	socket.neverWait(c.wake)
+	c.sweeper = time.AfterFunc(sweepEvery, c.sweep)
 	c.in = bufio.NewReaderSize(c, readBytes)
 	c.framer = http2.NewFramer(&c.output, c.in)
 	c.framer.SetReuseFrames()
@@ -93,16 +111,30 @@ func (c *conn) serve() {
 	}
 	c.batch.Flush()
 	c.endTurn()
+	if c.socket.visit.dismissed() {
+		err = http2.ConnectionError(http2.ErrCodeNo)
+	}
 	c.mu.Lock()
-	if code, ok := errors.AsType[http2.ConnectionError](err); ok && c.socket.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
-		_ = c.framer.WriteGoAway(c.lastStream, http2.ErrCode(code), nil)
-		c.flush()
+	if code, ok := errors.AsType[http2.ConnectionError](err); ok {
+		c.sayGoodbye(http2.ErrCode(code))
 	}
 	c.fail()
+	c.sweeper.Stop()
 	c.mu.Unlock()
 	cancel()
-	abort(c.socket)
+	c.socket.abort()
 	c.handlers.Wait()
+	c.held.Close()
+}
+
+// sayGoodbye gives the client a second to read why the connection ends.
+func (c *conn) sayGoodbye(code http2.ErrCode) {
+	defer time.AfterFunc(time.Second, c.socket.abort).Stop()
+	c.readerWillFlush = false
+	_ = c.framer.WriteGoAway(min(c.lastStream, c.finalStream), code, nil)
+	for c.flush(); !c.failed && (c.flushing || len(c.pending) > 0 || c.socket.queuedBytes.Load() > 0); {
+		c.changed.Wait()
+	}
 }
 
 // Read is called once all that was read before has been handled, so it first sends the replies.
@@ -112,13 +144,14 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	c.readerWillFlush = false
 	c.flush()
-	for len(c.pending) > maxPendingBytes && !c.failed {
-		c.changed.Wait()
-	}
+	err := c.chargeUnread()
 	c.mu.Unlock()
+	if err != nil {
+		return 0, err
+	}
 
 	before := time.Now()
-	n, err := c.socket.Read(p)
+	n, err := c.wire.Read(p)
 	waited := time.Since(before)
 	busy := false
 	switch {
@@ -194,7 +227,7 @@ func (c *conn) handle(frame http2.Frame) error {
 		} else if call := c.calls[f.StreamID]; call != nil {
 			call.window += int(f.Increment)
 		}
-		c.changed.Broadcast()
+		c.resume()
 	case *http2.SettingsFrame:
 		return c.applySettings(f)
 	case *http2.PingFrame:
@@ -226,7 +259,7 @@ func (c *conn) applySettings(f *http2.SettingsFrame) error {
 			call.window += int(size) - c.newWindow
 		}
 		c.newWindow = int(size)
-		c.changed.Broadcast()
+		c.resume()
 	}
 	if _, ok := f.Value(http2.SettingHeaderTableSize); ok {
 		c.tableResized = true

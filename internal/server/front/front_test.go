@@ -21,12 +21,15 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
-	echoMethod = "/test/Echo"
-	chatMethod = "/test/Chat"
-	maxMessage = 3 << 20
+	echoMethod   = "/test/Echo"
+	publicMethod = "/test/Public"
+	chatMethod   = "/test/Chat"
+	maxMessage   = 3 << 20
 )
 
 type text = wrapperspb.StringValue
@@ -50,13 +53,16 @@ type echoServer struct {
 func newEchoServer() *echoServer {
 	s := &echoServer{entered: make(chan struct{}, 1), release: make(chan struct{}), Server: New(Config{
 		Identify:        func(authorization string) (string, bool) { return authorization, authorization != "" },
+		Describe:        func(method string) (budget.Kind, bool) { return budget.Checks, method == publicMethod },
+		Refuse:          func(string, string) *status.Status { return status.New(codes.Unauthenticated, "no key") },
+		Budget:          budget.New(1 << 30),
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }),
 	})}
 	s.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "test",
-		Methods:     []grpc.MethodDesc{{MethodName: "Echo", Handler: s.echo}},
+		Methods:     []grpc.MethodDesc{{MethodName: "Echo", Handler: s.echo}, {MethodName: "Public", Handler: s.echo}},
 		Streams:     []grpc.StreamDesc{{StreamName: "Chat", Handler: chat}},
 	}, nil)
 	s.RegisterInline(echoMethod, func(call *Call, message string) bool {
@@ -193,8 +199,9 @@ func TestErrorsAndMetadata(t *testing.T) {
 		"an unknown method":             {call(ctx, "/test/Other", ""), codes.Unimplemented},
 		"a large message":               {call(ctx, echoMethod, strings.Repeat("x", maxMessage)), codes.ResourceExhausted},
 		"a large message, compressed":   {call(ctx, echoMethod, strings.Repeat("x", maxMessage), grpc.UseCompressor(gzip.Name)), codes.ResourceExhausted},
-		"a stranger's inline failure":   {call(t.Context(), echoMethod, "fail"), codes.OK},
-		"a stranger's middling message": {call(t.Context(), echoMethod, strings.Repeat("x", 2000)), codes.ResourceExhausted},
+		"a stranger's inline failure":   {call(t.Context(), echoMethod, "fail"), codes.Unauthenticated},
+		"a stranger's public call":      {call(t.Context(), publicMethod, ""), codes.OK},
+		"a stranger's middling message": {call(t.Context(), publicMethod, strings.Repeat("x", 2000)), codes.ResourceExhausted},
 	} {
 		if c.got.Code() != c.want {
 			t.Errorf("%s: got %v, want %v", name, c.got, c.want)
@@ -284,7 +291,7 @@ func FuzzConnection(f *testing.F) {
 		s := newEchoServer()
 		defer s.stopNow()
 		client, server := net.Pipe()
-		s.running.Go(func() { s.greet(server) })
+		s.running.Go(func() { s.greet(s.strangers.arrive(server, false)) })
 		go func() {
 			_, _ = client.Write(append([]byte(http2.ClientPreface), sent...))
 			_ = client.Close()

@@ -42,6 +42,7 @@ func (g *gate) Addr() net.Addr { return g.addr }
 // greeted is a connection whose first bytes have been read already.
 type greeted struct {
 	net.Conn
+	visit *visit
 	first []byte
 }
 

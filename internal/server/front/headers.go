@@ -32,6 +32,8 @@ type request struct {
 	authorization, timeout, encoding string
 	// extra holds the application's own headers.
 	extra []hpack.HeaderField
+	// keptBytes is the size of all these.
+	keptBytes int
 }
 
 func (o *opening) begin(stream uint32, ended bool) {
@@ -44,10 +46,13 @@ func (o *opening) add(f hpack.HeaderField) {
 	}
 	switch f.Name {
 	case ":method", ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding", "accept-encoding":
+		return
 	case ":path":
 		o.path = f.Value
+		return
 	case "content-type":
 		o.grpc = strings.HasPrefix(f.Value, "application/grpc")
+		return
 	case "authorization":
 		o.authorization = f.Value
 	case "grpc-timeout":
@@ -57,6 +62,7 @@ func (o *opening) add(f hpack.HeaderField) {
 	default:
 		o.extra = append(o.extra, f)
 	}
+	o.keptBytes += int(f.Size())
 }
 
 func (r *request) metadata() metadata.MD {

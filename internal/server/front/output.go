@@ -10,7 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// Past maxPendingBytes, streams and the reader wait for the client to read.
+// Past maxPendingBytes, streams and large replies wait for the client to read.
 const maxPendingBytes = 256 << 10
 
 // A reply waits for others only while lingerCalls are still open, for lingerTime, and until its call is lingerAge old.
@@ -101,34 +101,40 @@ func (o *output) fail() {
 	o.changed.Broadcast()
 }
 
-// flush writes what is pending, unless another goroutine is doing so. It releases c.mu meanwhile.
-// What gathers during the write is left to the writer, so that a reader gets back to reading.
+// flush hands what is pending to the socket, unless another goroutine is doing so or the socket has a queue
+// to drain first. It releases c.mu meanwhile, but does not wait for the client. What gathers during the
+// write is left to the writer, so that a reader gets back to reading.
 func (c *conn) flush() {
 	// This comes first, since a cancelled call lingers with nothing to send.
 	if c.lingering {
 		c.lingering = false
 		c.linger.Stop()
 	}
-	if c.flushing || c.failed || len(c.pending) == 0 {
+	if c.flushing || c.failed || len(c.pending) == 0 || c.socket.queuedBytes.Load() > 0 {
 		return
 	}
 	c.flushing, c.written, c.pending = true, c.pending, c.written[:0]
 	c.mu.Unlock()
-	_, err := c.socket.Write(c.written)
-	if err != nil {
-		abort(c.socket)
-	}
+	_, err := c.wire.Write(c.written)
 	c.mu.Lock()
-	if c.flushing = false; err != nil {
-		c.fail()
+	if c.flushing = false; cap(c.written) > freeUnreadBytes {
+		c.written = nil
 	}
-	c.changed.Broadcast()
+	c.wrote(err)
 	if len(c.pending) > 0 {
 		c.wakeWriter()
 	}
 }
 
-// writeLoop sends what other goroutines append while the reader is waiting.
+func (c *conn) wrote(err error) {
+	if err != nil {
+		c.socket.abort()
+		c.fail()
+	}
+	c.resume()
+}
+
+// writeLoop sends what other goroutines append while the reader is waiting. It alone waits for the client.
 func (c *conn) writeLoop() {
 	for {
 		select {
@@ -136,8 +142,12 @@ func (c *conn) writeLoop() {
 		case <-c.ctx.Done():
 			return
 		}
-		c.mu.Lock()
+		drained, err := c.socket.drain()
+		if c.mu.Lock(); drained {
+			c.wrote(err)
+		}
 		c.flush()
+		_ = c.chargeUnread() // The reader ends a connection that has too much.
 		c.mu.Unlock()
 	}
 }

@@ -12,20 +12,31 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	largeMessageBytes = 64 << 10
+	// gzipBytes is a decompressor's window and tables.
+	gzipBytes = 48 << 10
 )
 
 // receive queues data for the handler. The caller holds the connection's lock.
 func (s *stream) receive(data []byte) {
 	call := s.call
 	switch size := len(call.received) + len(data); {
-	case s.overran || !call.identified && size > strangerBytes:
-		s.overran = true
+	case s.overrun != nil:
+	case !call.identified && size > strangerBytes:
+		s.overrun = status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
 	case size+s.unacked > streamWindow:
 		_ = call.conn.framer.WriteRSTStream(call.id, http2.ErrCodeFlowControl)
 		call.cancel()
 	default:
-		call.received = append(call.received, data...)
+		more := max(0, budget.Excess(size)-s.bufferBytes)
+		if s.overrun = s.grant.Take(more); s.overrun == nil {
+			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
+		}
 	}
 	pause.Wake(s.arrived)
 }
@@ -37,7 +48,11 @@ func (s *stream) read(b []byte, n int) ([]byte, error) {
 		c.mu.Lock()
 		taken := min(n, len(call.received))
 		b, call.received, n = append(b, call.received[:taken]...), call.received[taken:], n-taken
-		ended, overran := call.requestEnded, s.overran
+		ended, overrun := call.requestEnded, s.overrun
+		if len(call.received) == 0 && !s.reserved {
+			s.grant.Return(s.bufferBytes)
+			call.received, s.bufferBytes = nil, 0
+		}
 		if s.unacked += taken; s.unacked >= streamWindow/4 && !ended && !call.closed {
 			_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
 			s.unacked = 0
@@ -45,8 +60,8 @@ func (s *stream) read(b []byte, n int) ([]byte, error) {
 		}
 		c.mu.Unlock()
 		switch {
-		case overran:
-			return nil, status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
+		case overrun != nil:
+			return nil, overrun
 		case n == 0:
 			return b, nil
 		case ended:
@@ -65,6 +80,7 @@ func (s *stream) RecvMsg(m any) error {
 	if !s.call.identified {
 		limit = strangerBytes
 	}
+	s.request.Release()
 	prefix, err := s.read(nil, prefixBytes)
 	var message []byte
 	if err == nil {
@@ -72,7 +88,9 @@ func (s *stream) RecvMsg(m any) error {
 		if size > limit {
 			return tooLarge(limit)
 		}
-		message, err = s.read(make([]byte, 0, min(size, streamWindow)), size)
+		if err = s.makeRoom(size); err == nil {
+			message, err = s.read(make([]byte, 0, size), size)
+		}
 	}
 	switch {
 	case errors.Is(err, io.EOF) && len(prefix) > 0:
@@ -84,9 +102,36 @@ func (s *stream) RecvMsg(m any) error {
 			return err
 		}
 	}
-	if err := proto.Unmarshal(message, m.(proto.Message)); err != nil {
+	into := m.(proto.Message)
+	if err := s.request.Resize(s.ctx, budget.Copies*len(message)+budget.ValueBytes(message, into.ProtoReflect().Descriptor())); err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(message, into); err != nil {
 		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
 	}
+	return nil
+}
+
+// makeRoom waits for the memory of a message that has begun to arrive, while flow control holds the rest of it
+// back. A stream of large messages also gets a whole window, so that it is not refused for running ahead.
+func (s *stream) makeRoom(sizeBytes int) error {
+	if err := s.request.Resize(s.ctx, budget.Copies*sizeBytes); err != nil || sizeBytes < largeMessageBytes || s.reserved {
+		return err
+	}
+	c := s.call.conn
+	c.mu.Lock()
+	whole := s.call.requestEnded
+	c.mu.Unlock()
+	if whole {
+		return nil
+	}
+	if err := s.grant.Await(s.ctx, streamWindow); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.grant.Return(s.bufferBytes)
+	s.bufferBytes, s.reserved = streamWindow, true
 	return nil
 }
 
@@ -99,14 +144,19 @@ func (s *stream) decompress(message []byte, limit int) ([]byte, error) {
 		return nil, status.Errorf(codes.Unimplemented, "messages compressed with %q are not supported; use gzip", s.call.encoding)
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(message))
-	if err == nil {
-		message, err = io.ReadAll(io.LimitReader(reader, int64(limit)+1))
+	var plain bytes.Buffer
+	// Its size is not known, so it is charged in steps that double.
+	for step := min(limit+1, max(len(message), 4<<10)); err == nil; step = min(limit+1-plain.Len(), plain.Len()) {
+		if plain.Len() > limit {
+			return nil, tooLarge(limit)
+		}
+		if err := s.request.Resize(s.ctx, gzipBytes+budget.Copies*(plain.Len()+step)); err != nil {
+			return nil, err
+		}
+		_, err = io.CopyN(&plain, reader, int64(step))
 	}
-	switch {
-	case err != nil:
+	if reader == nil || !errors.Is(err, io.EOF) {
 		return nil, status.Errorf(codes.InvalidArgument, "the request is not valid gzip: %v", err)
-	case len(message) > limit:
-		return nil, tooLarge(limit)
 	}
-	return message, nil
+	return plain.Bytes(), nil
 }

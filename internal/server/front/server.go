@@ -8,6 +8,7 @@ package front
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"maps"
 	"net"
@@ -18,6 +19,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // greetingTimeout bounds the wait for a new connection's TLS handshake and first bytes.
@@ -26,8 +30,15 @@ const greetingTimeout = 10 * time.Second
 // Config describes a server.
 type Config struct {
 	// Identify names the client that sent an authorization header, or reports that it is a stranger.
-	// Strangers get no inline handler and little memory; it is the handlers that refuse them.
 	Identify func(authorization string) (client string, ok bool)
+	// Describe says how a method's memory is counted, and whether strangers may call it.
+	Describe func(method string) (kind budget.Kind, public bool)
+	// Refuse returns the answer to a stranger's call of any other method, for which no handler runs.
+	Refuse func(method, authorization string) *status.Status
+	// Budget pays for the calls of clients with keys.
+	Budget *budget.Budget
+	// TLS, if set, secures every connection.
+	TLS *tls.Config
 	// NewBatch returns what a connection's inline handlers may gather their work in.
 	NewBatch func() Batch
 	// MaxMessageBytes is the size of the largest request message.
@@ -45,6 +56,8 @@ type InlineHandler func(call *Call, message string) bool
 
 type method struct {
 	name    string
+	kind    budget.Kind
+	public  bool
 	service any
 	unary   grpc.MethodHandler
 	stream  grpc.StreamHandler
@@ -53,32 +66,53 @@ type method struct {
 
 // Server is a grpc.ServiceRegistrar. Register everything before Serve.
 type Server struct {
-	config  Config
-	methods map[string]*method
-	web     *http.Server
-	webGate *gate
-	turns   turns
-	running sync.WaitGroup
+	config    Config
+	methods   map[string]*method
+	web       *http.Server
+	webGate   *gate
+	turns     turns
+	strangers *strangers
+	running   sync.WaitGroup
 
 	mu       sync.Mutex // Guards the rest.
 	listener net.Listener
 	// conns holds every open connection but those of HTTP/1.1. One that is still greeting has no state.
-	conns    map[net.Conn]*conn
+	conns    map[*socket]*conn
 	stopping bool
 }
 
 // New returns a server with no methods.
 func New(config Config) *Server {
-	return &Server{
-		config: config, methods: map[string]*method{}, conns: map[net.Conn]*conn{}, webGate: newGate(),
-		web: &http.Server{Handler: config.HTTP, ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute},
+	s := &Server{config: config, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), strangers: newStrangers()}
+	s.web = &http.Server{
+		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, visitKey{}, c.(*greeted).visit)
+		},
 	}
+	return s
+}
+
+type visitKey struct{}
+
+// serveHTTP notes whether the connection has shown a key, which a browser sends as a password.
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	if v := r.Context().Value(visitKey{}).(*visit); !v.known.Load() {
+		authorization := r.Header.Get("Authorization")
+		if _, password, ok := r.BasicAuth(); ok {
+			authorization = "Bearer " + password
+		}
+		_, identified := s.config.Identify(authorization)
+		v.requested(identified)
+	}
+	s.config.HTTP.ServeHTTP(w, r)
 }
 
 // RegisterService adds the methods of a generated service.
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m *method) {
 		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
+		m.kind, m.public = s.config.Describe(m.name)
 		s.methods[m.name] = m
 	}
 	for _, m := range desc.Methods {
@@ -105,17 +139,18 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.running.Go(func() { _ = s.web.Serve(s.webGate) }) // It fails only by being stopped.
 	s.mu.Unlock()
 	for {
-		socket, err := listener.Accept()
+		accepted, err := listener.Accept()
 		s.mu.Lock()
 		stopping := s.stopping
 		if err == nil && !stopping {
+			socket := s.strangers.arrive(accepted, s.config.TLS != nil)
 			s.conns[socket] = nil
 			s.running.Go(func() { s.greet(socket) })
 		}
 		s.mu.Unlock()
 		switch {
 		case stopping && err == nil:
-			return socket.Close()
+			return accepted.Close()
 		case stopping:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -127,17 +162,21 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 // greet reads as much as it takes to tell the protocol.
-func (s *Server) greet(socket net.Conn) {
+func (s *Server) greet(socket *socket) {
 	defer func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, socket)
 	}()
+	var wire net.Conn = socket
+	if s.config.TLS != nil {
+		wire = tls.Server(socket, s.config.TLS)
+	}
 	first, n := make([]byte, len(http2.ClientPreface)), 0
 	err := socket.SetDeadline(time.Now().Add(greetingTimeout))
 	for err == nil && n < len(first) && string(first[:n]) == http2.ClientPreface[:n] {
 		var more int
-		more, err = socket.Read(first[n:])
+		more, err = wire.Read(first[n:])
 		n += more
 	}
 	if err != nil || socket.SetDeadline(time.Time{}) != nil {
@@ -145,10 +184,10 @@ func (s *Server) greet(socket net.Conn) {
 		return
 	}
 	if string(first) != http2.ClientPreface {
-		s.webGate.admit(&greeted{Conn: socket, first: first[:n]})
+		s.webGate.admit(&greeted{Conn: wire, visit: socket.visit, first: first[:n]})
 		return
 	}
-	c := newConn(s, socket)
+	c := newConn(s, socket, wire)
 	s.mu.Lock()
 	if s.conns[socket] = c; s.stopping {
 		c.drain()
@@ -177,7 +216,7 @@ func (s *Server) Stop(ctx context.Context) {
 		sockets := slices.Collect(maps.Keys(s.conns))
 		s.mu.Unlock()
 		for _, socket := range sockets {
-			abort(socket)
+			socket.abort()
 		}
 	})()
 	if s.web.Shutdown(ctx) != nil {
@@ -186,10 +225,4 @@ func (s *Server) Stop(ctx context.Context) {
 	_ = s.webGate.Close()
 	s.running.Wait()
 	s.turns.close()
-}
-
-// abort closes a socket without waiting for a peer that has stopped reading.
-func abort(socket net.Conn) {
-	_ = socket.SetDeadline(time.Unix(1, 0))
-	_ = socket.Close()
 }

@@ -10,6 +10,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 var errHeadersSent = errors.New("the response's headers have been sent")
@@ -20,39 +22,57 @@ type stream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	arrived chan struct{}
+	// grant is nil for a stranger, whose call is counted with its connection.
+	grant *budget.Grant
+	// request is the last message that the handler received. Only RecvMsg uses it.
+	request budget.Part
 
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD
 	headerSent      bool
-	// unsent is the rest of the message that is being sent.
-	unsent []byte
+	// watching says that the stream is counted in its visit's watches.
+	watching bool
 	// finished is set once the handler has returned, though another of its goroutines may still be sending.
 	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
 	unacked int
-	// overran is set once a stranger has sent more than is kept.
-	overran bool
+	// bufferBytes is the grant's share for data that the handler has yet to take. It is kept if reserved.
+	bufferBytes int
+	reserved    bool
+	// overrun is set once the client has sent more than is kept.
+	overrun error
 }
 
-func (call *Call) makeOrdinary() *stream {
-	call.leaveInline()
-	s := &stream{call: call, arrived: make(chan struct{}, 1)}
-	s.ctx, s.cancel = context.WithCancel(call.conn.ctx)
-	call.stage, call.stream = ordinary, s
-	return s
-}
-
-// startHandler runs the method's ordinary handler. The caller holds the connection's lock.
+// startHandler runs the method's ordinary handler, if there is memory for it. The caller holds the connection's lock.
 func (call *Call) startHandler() {
-	s := call.makeOrdinary()
-	call.conn.handlers.Go(func() { s.finish(s.handle()) })
+	c, s := call.conn, &stream{call: call, arrived: make(chan struct{}, 1)}
+	if err := s.admit(); err != nil {
+		call.refuse(statusBlock(status.Convert(err)))
+		return
+	}
+	s.ctx, s.cancel = context.WithCancel(c.ctx)
+	call.leaveInline()
+	call.stage, call.stream = ordinary, s
+	c.handlers.Go(func() {
+		defer s.grant.Close()
+		s.finish(s.handle())
+	})
 }
 
-// replyWhenPossible sends an inline handler's reply once the client has room for it. The goroutine
-// ends with the connection, and runs no handler that a stop must wait for.
-func (call *Call) replyWhenPossible(data []byte) {
-	s := call.makeOrdinary()
-	go func() { s.finish(s.send(data, false)) }()
+func (s *stream) admit() error {
+	call, c := s.call, s.call.conn
+	sizeBytes := budget.CallBytes + 2*call.keptBytes
+	if !call.identified {
+		return call.hold(sizeBytes)
+	}
+	if call.method.stream != nil {
+		sizeBytes += budget.StreamBytes
+	}
+	c.held.Return(call.heldBytes)
+	call.heldBytes, s.bufferBytes = 0, budget.Excess(len(call.received))
+	s.grant = c.server.config.Budget.Open(call.client, call.method.kind)
+	s.request.Grant = s.grant
+	return s.grant.Take(sizeBytes + s.bufferBytes)
 }
 
 func (s *stream) handle() error {
@@ -65,6 +85,7 @@ func (s *stream) handle() error {
 		s.ctx, cancel = context.WithTimeout(s.ctx, timeout)
 		defer cancel()
 	}
+	s.ctx = budget.NewContext(s.ctx, s.grant)
 	s.ctx = grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(s.ctx, s.call.metadata()), transport{s})
 	m := s.call.method
 	if m.stream != nil {
@@ -76,7 +97,7 @@ func (s *stream) handle() error {
 	} else if err != nil {
 		return err
 	}
-	return s.sendMessage(response, false)
+	return s.sendMessage(response, true)
 }
 
 func (s *stream) finish(err error) {
@@ -87,7 +108,7 @@ func (s *stream) finish(err error) {
 	call, c := s.call, s.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.finished = true; len(s.unsent) > 0 {
+	if s.finished = true; len(call.unsent) > 0 {
 		// The sender is let go now, but a client reads the status only after a whole message.
 		s.cancel()
 		c.changed.Broadcast()
@@ -100,12 +121,14 @@ func (s *stream) finish(err error) {
 		block = []byte(okHeaders)
 	}
 	call.end(appendMetadata(appendStatus(block, st), s.trailer))
-	call.release()
+	if call.release(); s.watching {
+		c.socket.visit.watches.Add(-1)
+	}
 	s.cancel()
 	c.changed.Broadcast()
 }
 
-func (s *stream) SendMsg(m any) error { return s.sendMessage(m, true) }
+func (s *stream) SendMsg(m any) error { return s.sendMessage(m, false) }
 
 // generated is a message with vtprotobuf's marshalling, as all of authzed-go's are.
 type generated interface {
@@ -113,19 +136,38 @@ type generated interface {
 	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
-func (s *stream) sendMessage(m any, wake bool) (err error) {
-	var data []byte
-	if fast, ok := m.(generated); ok {
-		data = make([]byte, prefixBytes+fast.SizeVT())
+// sendMessage charges for the encoded message until it is sent. A stream's handler has charged for making it,
+// and can wait for that. A unary call's response is dropped at once if it does not fit.
+func (s *stream) sendMessage(m any, unary bool) (err error) {
+	fast, isFast := m.(generated)
+	var size int
+	if isFast {
+		size = fast.SizeVT()
+	} else {
+		size = proto.Size(m.(proto.Message))
+	}
+	if unary {
+		err = s.grant.Take(budget.Excess(size))
+	} else {
+		err = s.grant.Await(s.ctx, budget.Excess(size))
+	}
+	if err != nil {
+		return err
+	}
+	data := make([]byte, prefixBytes+size)
+	if isFast {
 		_, err = fast.MarshalToSizedBufferVT(data[prefixBytes:])
 	} else {
-		data, err = proto.MarshalOptions{}.MarshalAppend(make([]byte, prefixBytes), m.(proto.Message))
+		data, err = proto.MarshalOptions{}.MarshalAppend(data[:prefixBytes], m.(proto.Message))
 	}
 	if err != nil {
 		return status.Errorf(codes.Internal, "the response cannot be encoded: %v", err)
 	}
 	appendPrefix(data[:0], len(data)-prefixBytes)
-	return s.send(data, wake)
+	if err = s.send(data, !unary); err == nil {
+		s.grant.Return(budget.Excess(size))
+	}
+	return err
 }
 
 // send waits for room as needed. Without wake, the last frame is left for the trailers to send.
@@ -135,7 +177,7 @@ func (s *stream) send(data []byte, wake bool) error {
 	defer c.mu.Unlock()
 	if !s.finished {
 		s.sendHeader()
-		s.unsent = data
+		s.call.unsent = data
 	}
 	if s.finished || !s.sendRest(func() bool { return s.finished }) {
 		return status.Error(codes.Canceled, "the call has ended")
@@ -151,13 +193,11 @@ func (s *stream) sendRest(giveUp func() bool) bool {
 	call, c := s.call, s.call.conn
 	for !giveUp() {
 		switch {
-		case len(s.unsent) == 0:
+		case len(call.unsent) == 0:
 			return true
 		case call.closed || c.failed:
 			return false
-		case c.window > 0 && call.window > 0 && len(c.pending) < maxPendingBytes/2:
-			s.unsent = call.sendData(s.unsent)
-		default:
+		case !call.sendData():
 			c.wakeWriter()
 			c.changed.Wait()
 		}
@@ -168,6 +208,10 @@ func (s *stream) sendRest(giveUp func() bool) bool {
 func (s *stream) sendHeader() {
 	if c := s.call.conn; !s.headerSent && !s.call.closed && !c.failed {
 		c.headers(s.call.id, appendMetadata([]byte(okHeaders), s.header), false)
+	}
+	if !s.headerSent && !s.finished {
+		s.watching = true
+		s.call.conn.socket.visit.watches.Add(1)
 	}
 	s.headerSent = true
 }

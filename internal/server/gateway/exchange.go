@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // writeBytes is how much of a response gathers before it is written.
@@ -21,6 +23,15 @@ type exchange struct {
 	control *http.ResponseController
 	body    io.Reader
 	cfg     *Config
+	ctx     context.Context
+
+	// grant is nil for a health check. refusal is set if the request did not fit it.
+	grant   *budget.Grant
+	refusal error
+	// message is the grant's share for the message that is being read, which has valueBytes so far and
+	// promisedBytes in all if that is known.
+	message                   budget.Part
+	valueBytes, promisedBytes int
 
 	// messageBytes counts what was read since the last whole message.
 	messageBytes int64
@@ -32,7 +43,46 @@ type exchangeKey struct{}
 
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
+// open charges for the call, with its connection's buffers.
+func (x *exchange) open(grant *budget.Grant, r *http.Request) {
+	x.grant, x.message.Grant = grant, grant
+	sizeBytes := budget.CallBytes + budget.StreamBytes
+	for name, values := range r.Header {
+		for _, value := range values {
+			sizeBytes += 2 * (len(name) + len(value))
+		}
+	}
+	x.refusal = grant.Take(sizeBytes)
+	// Taking it all at once keeps several large bodies from each holding a part and waiting for the rest.
+	if r.ContentLength <= x.cfg.MaxMessageBytes {
+		x.promisedBytes = int(r.ContentLength)
+	}
+}
+
+// nextMessage hands over the charge for the message that has been read.
+func (x *exchange) nextMessage() (last budget.Part) {
+	last, x.message = x.message, budget.Part{Grant: x.grant}
+	x.messageBytes, x.valueBytes, x.promisedBytes = 0, 0, 0
+	return last
+}
+
+func (x *exchange) charge() error {
+	if x.refusal == nil {
+		x.refusal = x.message.Resize(x.ctx, budget.Copies*max(x.promisedBytes, int(x.messageBytes))+x.valueBytes)
+	}
+	return x.refusal
+}
+
+// discardBody reads past a refused message, since many clients look at no response until they have sent it all.
+func (x *exchange) discardBody() {
+	_ = x.control.SetReadDeadline(time.Now().Add(x.cfg.IdleTimeout))
+	_, _ = io.CopyN(io.Discard, x.body, x.cfg.MaxMessageBytes) // The refusal stands however that ends.
+}
+
 func (x *exchange) Read(p []byte) (int, error) {
+	if err := x.charge(); err != nil {
+		return 0, err
+	}
 	if x.messageBytes > x.cfg.MaxMessageBytes {
 		return 0, fmt.Errorf("a message is larger than the limit of %d bytes", x.cfg.MaxMessageBytes)
 	}
@@ -42,7 +92,10 @@ func (x *exchange) Read(p []byte) (int, error) {
 	if err == nil || errors.Is(err, io.EOF) {
 		_ = x.control.SetReadDeadline(time.Time{})
 	}
-	x.messageBytes += int64(n)
+	x.messageBytes, x.valueBytes = x.messageBytes+int64(n), x.valueBytes+budget.JSONValueBytes(p[:n])
+	if err := x.charge(); err != nil {
+		return 0, err
+	}
 	return n, err
 }
 
@@ -56,7 +109,9 @@ func (x *exchange) Write(p []byte) (int, error) {
 func (x *exchange) drain() error {
 	_ = x.control.SetWriteDeadline(time.Now().Add(x.cfg.IdleTimeout))
 	_, err := x.ResponseWriter.Write(x.unwritten)
-	x.unwritten = x.unwritten[:0]
+	if x.unwritten = x.unwritten[:0]; cap(x.unwritten) > 2*writeBytes {
+		x.unwritten = nil // Only the message that needed it was charged for it.
+	}
 	return err
 }
 
@@ -72,6 +127,14 @@ func (x *exchange) pause() error {
 	err := errors.Join(x.drain(), x.control.Flush())
 	_ = x.control.SetWriteDeadline(time.Time{})
 	return err
+}
+
+// replyCost is what a reply holds until it is written: as a message, encoded, and as JSON twice over.
+func replyCost(m any) int {
+	if sized, ok := m.(interface{ SizeVT() int }); ok {
+		return 2 * budget.Copies * sized.SizeVT()
+	}
+	return 0
 }
 
 // withoutBOM drops the byte order mark that some editors put at the start of a JSON file.

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const healthPath = "/healthz"
@@ -28,6 +30,8 @@ type Config struct {
 	Register func(grpc.ServiceRegistrar)
 	// Authenticate vets an Authorization header, so that no body is read for a stranger.
 	Authenticate func(header string) error
+	// Open returns the grant that a call is charged to.
+	Open func(header, method string) *budget.Grant
 	// MaxMessageBytes bounds the JSON of each message of a request.
 	MaxMessageBytes int64
 	// IdleTimeout bounds each wait for the client to send or to read.
@@ -43,6 +47,8 @@ func New(cfg Config) http.Handler {
 		runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)),
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec),
 		runtime.WithMetadata(idempotencyKey),
+		runtime.WithMetadata(routed),
+		runtime.WithErrorHandler(reportRefusal),
 		runtime.WithForwardResponseOption(trailersAsHeaders),
 	)
 	ctx := context.Background() // Registering uses no context, and cannot fail for a client.
@@ -58,12 +64,31 @@ func New(cfg Config) http.Handler {
 				return
 			}
 		}
-		x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg}
+		x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
+		defer func() { x.grant.Close() }()
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 		r.Body = io.NopCloser(withoutBOM(x))
 		mux.ServeHTTP(x, r)
 		_ = x.drain() // Nobody is left to tell.
 	})
+}
+
+// routed opens the call's grant. This is the one hook that knows the method before the body is read.
+func routed(ctx context.Context, r *http.Request) metadata.MD {
+	if method, _ := runtime.RPCMethod(ctx); r.URL.Path != healthPath {
+		x := exchangeOf(ctx)
+		x.open(x.cfg.Open(r.Header.Get("Authorization"), method), r)
+	}
+	return nil
+}
+
+// reportRefusal gives a body that did not fit its own code, where grpc-gateway would call it invalid.
+func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.refusal != nil {
+		err = x.refusal
+		x.discardBody()
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
 }
 
 // idempotencyKey hands that header to the handler as it came. A header matcher would drop a value

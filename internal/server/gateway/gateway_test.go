@@ -12,6 +12,8 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // deleter notes the metadata of the last deletion.
@@ -28,6 +30,7 @@ func (d *deleter) DeleteRelationships(ctx context.Context, _ *v1.DeleteRelations
 func gatewayOf(server v1.PermissionsServiceServer) http.Handler {
 	return New(Config{
 		Register:     func(r grpc.ServiceRegistrar) { v1.RegisterPermissionsServiceServer(r, server) },
+		Open:         func(string, string) *budget.Grant { return nil },
 		Authenticate: func(string) error { return nil }, MaxMessageBytes: 1 << 20, IdleTimeout: time.Minute,
 	})
 }

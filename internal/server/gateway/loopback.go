@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // loopback is both a gRPC server and a connection to it.
@@ -49,6 +51,9 @@ func (l *loopback) Invoke(ctx context.Context, method string, req, reply any, op
 		case grpc.TrailerCallOption:
 			_, *o.TrailerAddr = c.metadata()
 		}
+	}
+	if err == nil {
+		err = exchangeOf(ctx).grant.Take(budget.Excess(replyCost(resp)))
 	}
 	if err != nil {
 		return err
@@ -96,6 +101,7 @@ type call struct {
 // incoming turns a caller's context into its handler's.
 func (c *call) incoming(ctx context.Context) context.Context {
 	md, _ := metadata.FromOutgoingContext(ctx)
+	ctx = budget.NewContext(ctx, exchangeOf(ctx).grant)
 	return grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(ctx, md), c)
 }
 

@@ -10,23 +10,39 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // queueLength is how many replies a method's handler may run ahead of the JSON encoder.
 func queueLength(method string) int {
 	if strings.Contains(method, "Export") || strings.Contains(method, "Watch") {
-		return 16 // Each may be a few megabytes.
+		return 1 // Each may be a few megabytes.
 	}
 	return 256
+}
+
+// charged is a message on its way, with its share of the call's grant.
+type charged struct {
+	message any
+	part    budget.Part
+}
+
+// deliver gives a message and its charge to the receiver.
+func (c charged) deliver(into any, held *budget.Part) error {
+	*held = c.part
+	return transfer(into, c.message)
 }
 
 // stream is one streaming call, whose handler runs on its own goroutine until it returns or the HTTP request ends.
 type stream struct {
 	*call
 	exchange      *exchange
-	requests      chan any
+	requests      chan charged
 	closeRequests func()
-	replies       chan any
+	replies       chan charged
+	// request and reply are the charges for the messages that the handler and the encoder last took.
+	request, reply budget.Part
 	// begun is closed once the header is final: it was sent, or a reply was, or the handler returned.
 	begun chan struct{}
 	begin func()
@@ -39,7 +55,7 @@ type stream struct {
 func startStream(ctx context.Context, method string, handler func(grpc.ServerStream) error) clientEnd {
 	s := &stream{
 		call: &call{method: method}, exchange: exchangeOf(ctx),
-		requests: make(chan any, 1), replies: make(chan any, queueLength(method)), begun: make(chan struct{}),
+		requests: make(chan charged, 1), replies: make(chan charged, queueLength(method)), begun: make(chan struct{}),
 	}
 	s.closeRequests = sync.OnceFunc(func() { close(s.requests) })
 	s.begin = sync.OnceFunc(func() { close(s.begun) })
@@ -69,9 +85,13 @@ func (s serverEnd) SendHeader(md metadata.MD) error {
 func (s serverEnd) SetTrailer(md metadata.MD) { _ = s.call.SetTrailer(md) }
 
 func (s serverEnd) SendMsg(m any) error {
+	reply := charged{m, budget.Part{Grant: s.exchange.grant}}
+	if err := reply.part.Resize(s.ctx, replyCost(m)); err != nil {
+		return err
+	}
 	s.begin()
 	select {
-	case s.replies <- m:
+	case s.replies <- reply:
 		return nil
 	case <-s.ctx.Done():
 		return status.FromContextError(s.ctx.Err()).Err()
@@ -79,12 +99,13 @@ func (s serverEnd) SendMsg(m any) error {
 }
 
 func (s serverEnd) RecvMsg(into any) error {
+	s.request.Release()
 	select {
 	case m, open := <-s.requests:
 		if !open {
 			return io.EOF
 		}
-		return transfer(into, m)
+		return m.deliver(into, &s.request)
 	case <-s.ctx.Done():
 		return status.FromContextError(s.ctx.Err()).Err()
 	}
@@ -103,8 +124,8 @@ func (c clientEnd) Trailer() metadata.MD {
 	return trailer
 }
 
-func (c clientEnd) SendMsg(m any) error {
-	c.exchange.messageBytes = 0
+func (c clientEnd) SendMsg(message any) error {
+	m := charged{message, c.exchange.nextMessage()}
 	if len(c.requests) == 0 {
 		c.requests <- m // A call's only request must not fail, or its error would be lost.
 		return nil
@@ -123,6 +144,7 @@ func (c clientEnd) CloseSend() error {
 }
 
 func (c clientEnd) RecvMsg(into any) error {
+	c.reply.Release()
 	if len(c.replies) == 0 && c.ctx.Err() == nil {
 		if c.announced.Swap(false) {
 			c.exchange.Header().Set("Content-Type", "application/json")
@@ -134,10 +156,10 @@ func (c clientEnd) RecvMsg(into any) error {
 	}
 	select {
 	case m := <-c.replies:
-		return transfer(into, m)
+		return m.deliver(into, &c.reply)
 	case <-c.ctx.Done():
 		if len(c.replies) > 0 {
-			return transfer(into, <-c.replies)
+			return (<-c.replies).deliver(into, &c.reply)
 		}
 		return context.Cause(c.ctx)
 	}

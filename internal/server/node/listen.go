@@ -40,20 +40,22 @@ func listenTLS(address string, c *certificate) (net.Listener, error) {
 	if err := c.read(); err != nil {
 		return nil, err
 	}
-	// gRPC clients offer only h2. Browsers and curl offer both, and need HTTP/1.1 here.
-	listener, err := tls.Listen("tcp", address, &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", "h2"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
-	})
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, c}, nil
+	// gRPC clients offer only h2. Browsers and curl offer both, and need HTTP/1.1 here.
+	return tlsListener{listener, c, &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", "h2"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
+	}}, nil
 }
 
+// tlsListener accepts connections that the client port is to secure. It does so itself, since it paces handshakes.
 type tlsListener struct {
 	net.Listener
 	certificate *certificate
+	config      *tls.Config
 }
 
 // Expires returns when the certificate in use stops being valid.

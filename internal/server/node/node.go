@@ -6,6 +6,7 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/bulk"
@@ -40,7 +42,7 @@ type Config struct {
 	// Listener accepts clients. The node closes it, even if it fails to start.
 	Listener net.Listener
 	Keys     *auth.Keyring
-	// MemoryBytes bounds the caches of the store and the engine together.
+	// MemoryBytes bounds the caches of the store and the engine together. The budget for requests is derived from it.
 	MemoryBytes int64
 	// ColumnBlocks is the store's.
 	ColumnBlocks bool
@@ -57,6 +59,7 @@ type Node struct {
 	Replica *replica.Replica
 	Steward *steward.Steward
 	Meter   *meter.Meter
+	Budget  *budget.Budget
 	Engine  *check.Engine
 	API     *api.Server
 	Status  *status.Gatherer
@@ -93,6 +96,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Meter = new(meter.Meter)
 	n.Meter.Sample()
+	n.Budget = budget.New(c.MemoryBytes)
 	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
 	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
 	n.Replica, err = replica.Open(replica.Config{
@@ -106,7 +110,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds,
-		ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
+		Budget: n.Budget, ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
@@ -115,7 +119,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
-		Keys: c.Keys, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
+		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
 	})
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
@@ -124,7 +128,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
 	n.HTTP = console.New(console.Config{
-		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Replica: n.Replica, Engine: n.Engine,
+		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
 	})
 	n.run(n.Replica.Run)
@@ -171,12 +175,11 @@ func (c Config) expiries() console.Expiries {
 }
 
 func (n *Node) serve(listener net.Listener) {
-	n.server = front.New(front.Config{
-		Identify: n.API.Identify, NewBatch: func() front.Batch { return n.Engine.NewBatch() },
-		MaxMessageBytes: api.MaxMessageBytes, HTTP: n.HTTP,
-	})
-	n.API.Register(n.server)
-	n.API.RegisterInline(n.server)
+	var secure *tls.Config
+	if l, ok := listener.(tlsListener); ok {
+		secure = l.config
+	}
+	n.server = n.API.Port(n.HTTP, secure)
 	n.run(func(context.Context) error { return n.server.Serve(listener) })
 	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
 }

@@ -55,8 +55,8 @@ func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
 
 // Add adds both copies of a relationship.
 func (p *Spool) Add(t *tuple.Tuple) error {
-	if p.rows == nil {
-		p.rows = make([]byte, 0, p.limit+p.limit/16)
+	if len(p.rows) >= cap(p.rows)-cap(p.rows)/32 && cap(p.rows) <= p.limit { // Doubling copies far less than append does.
+		p.rows = append(make([]byte, 0, min(max(2*cap(p.rows), 1<<20), p.limit+p.limit/16)), p.rows...)
 	}
 	for _, side := range sides {
 		anchor, _ := side.ends(&t.Key)
@@ -76,6 +76,9 @@ func (p *Spool) Add(t *tuple.Tuple) error {
 	}
 	return p.spill()
 }
+
+// SizeBytes estimates the memory that the rows and their index take.
+func (p *Spool) SizeBytes() int { return cap(p.rows) + cap(p.rows)/4 }
 
 func (p *Spool) spill() error {
 	for _, anchorType := range slices.Sorted(maps.Keys(p.byType)) {

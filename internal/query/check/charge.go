@@ -1,0 +1,70 @@
+package check
+
+import "quillhouse.example/pemba/internal/platform/budget"
+
+const (
+	// waitingBytes is a task that waits, with its places in queues or its goroutine, and a few short lists.
+	waitingBytes = 4 << 10
+	// entryBytes is what a fetched list, or a value in a context, takes beyond its own bytes.
+	entryBytes = 64
+	// A check whose lists take over sharedBytes gets a grant of its own, with which it fits if it is alone.
+	sharedBytes = 64 << 10
+)
+
+// charge is what a waiting check has taken from the budget.
+type charge struct {
+	// talliedBytes is its share of the lane's tally, and ownBytes what own holds. They leave spareBytes for more lists.
+	talliedBytes, ownBytes, spareBytes int
+	own                                *budget.Grant
+}
+
+func (c *charge) begin(l *lane, r *Request) error {
+	sizeBytes := waitingBytes + len(r.Resource.ID) + len(r.Subject.ID) + valueBytes(r.Context)
+	err := l.held.Take(sizeBytes)
+	if err == nil {
+		c.talliedBytes, c.spareBytes = sizeBytes, waitingBytes/2
+	}
+	return err
+}
+
+// add charges for a list, and for an eighth more than the check holds, so that it seldom has to.
+func (c *charge) add(l *lane, listBytes int) (err error) {
+	if c.spareBytes -= entryBytes + listBytes; c.spareBytes >= 0 {
+		return nil
+	}
+	more := -c.spareBytes + (c.talliedBytes+c.ownBytes)/8
+	if c.own == nil && c.talliedBytes+more <= sharedBytes {
+		if err = l.held.Take(more); err == nil {
+			c.talliedBytes += more
+		}
+	} else {
+		if c.own == nil {
+			c.own = l.grant.Sibling()
+		}
+		err, c.ownBytes = c.own.Take(more), c.ownBytes+more
+	}
+	c.spareBytes += more
+	return err
+}
+
+func (c *charge) end(l *lane) {
+	l.held.Return(c.talliedBytes)
+	c.own.Close()
+}
+
+// valueBytes estimates the memory of a decoded context, or a part of one.
+func valueBytes(value any) (sizeBytes int) {
+	switch v := value.(type) {
+	case string:
+		return len(v)
+	case []any:
+		for _, item := range v {
+			sizeBytes += entryBytes + valueBytes(item)
+		}
+	case map[string]any:
+		for name, item := range v {
+			sizeBytes += entryBytes + len(name) + valueBytes(item)
+		}
+	}
+	return sizeBytes
+}

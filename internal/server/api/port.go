@@ -1,0 +1,63 @@
+package api
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net/http"
+	"strings"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/checkstream"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/server/front"
+)
+
+// Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
+func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
+	port := front.New(front.Config{
+		Identify: s.Identify, Describe: classify, Refuse: s.refuseStranger, Budget: s.Budget,
+		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
+	})
+	s.Register(port)
+	s.RegisterInline(port)
+	port.RegisterInline(healthpb.Health_Check_FullMethodName, health{server: s}.checkInline)
+	return port
+}
+
+// classify returns the account that a method's memory is charged to, and whether it needs no key.
+func classify(method string) (kind budget.Kind, public bool) {
+	if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/") {
+		return budget.Connections, true
+	}
+	switch method {
+	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
+		v1.ExperimentalService_BulkCheckPermission_FullMethodName, checkstream.Method:
+		return budget.Checks, false
+	case v1.PermissionsService_WriteRelationships_FullMethodName, v1.PermissionsService_DeleteRelationships_FullMethodName,
+		v1.SchemaService_WriteSchema_FullMethodName:
+		return budget.Writes, false
+	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
+		loading.StageMethod, loading.KeepMethod, loading.CommitMethod:
+		return budget.Imports, false
+	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
+		v1.PermissionsService_ExpandPermissionTree_FullMethodName:
+		return budget.Lookups, false
+	case v1.WatchService_Watch_FullMethodName:
+		return budget.Watches, false
+	default:
+		return budget.Reads, false
+	}
+}
+
+// refuseStranger is the guard's refusal, for a port that starts no handler for a call without a key.
+func (s *Server) refuseStranger(method, authorization string) *status.Status {
+	_, err := s.Keys.Authorize(authorization, method)
+	refusal := statusOf(cmp.Or[error](err, fault.Unavailable("the key was added as the call arrived; try again")))
+	s.Meter.Method(method).Observe(refusal.Code(), 0)
+	return refusal
+}
