@@ -58,6 +58,7 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 	simulate(t, sharded, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 		grants := append(numbered("doc:d%d#viewer@user:ana", 3), numbered("doc:plan#viewer@user:u%d", 3)...)
 		older, shared := c.MustWrite(testcluster.Touch(grants[0])), c.MustWrite(testcluster.Touch(grants...))
+		c.MustAllow(wire.AtLeast(shared), anaMayView) // Without a token, a first page may rightly precede the write.
 		spicedb := &v1.ZedToken{Token: "GgQKAmFi"}
 		fastest := &v1.Consistency{Requirement: &v1.Consistency_MinimizeLatency{MinimizeLatency: true}}
 		cases := []struct {
