@@ -54,6 +54,8 @@ type Config struct {
 	Load func() meter.Load
 	// Cold returns the slots that it has on disk and has yet to read into memory.
 	Cold func() ident.SlotSet
+	// KeyErrors says what is wrong with its key file, if anything, for Status.
+	KeyErrors func() string
 	// DeadAfter and LogTail take their defaults when zero.
 	DeadAfter time.Duration
 	LogTail   time.Duration

@@ -71,7 +71,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
-		Cold: s.config.Cold(),
+		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(),
 	}, err
 }
 

@@ -123,7 +123,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
-		Cold:      n.Engine.Cold,
+		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
