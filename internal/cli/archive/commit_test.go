@@ -302,7 +302,11 @@ func TestSteadyWritesToTheSameRelationDoNotStarveACommit(t *testing.T) {
 					}
 				})
 			}
-			return <-committed
+			err := <-committed
+			if err != nil {
+				f.Errorf("under writes, the commit gave %v", err)
+			}
+			return err
 		})
 		f.mustLoad(viewers(200))
 	})
