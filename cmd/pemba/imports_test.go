@@ -20,7 +20,7 @@ var bans = []struct{ from, to, reason string }{
 	{"cmd", "github.com/authzed/spicedb", "it links dozens of modules, for a parser that we have"},
 }
 
-// shorten returns query/plan for our internal/query/plan, and any other module's path as it is.
+// shorten returns query/plan for our internal/model/plan, and any other module's path as it is.
 func shorten(path string) (short string, ours bool) {
 	if path, ours = strings.CutPrefix(path, module); ours {
 		path = strings.TrimPrefix(path, "internal/")

@@ -429,19 +429,4 @@ func TestPartsLastAsLongAsTheirImportAndNoLonger(t *testing.T) {
 	})
 }
 
-func sharesOn(p *testcluster.Process) (shares int) {
-	var walk func(dir string)
-	walk = func(dir string) {
-		names, _ := p.Disk.List(dir) // A file has none.
-		for _, name := range names {
-			if filepath.Base(dir) == "shares" {
-				shares++
-			}
-			if info, err := p.Disk.Stat(filepath.Join(dir, name)); err == nil && info.IsDir() {
-				walk(filepath.Join(dir, name))
-			}
-		}
-	}
-	walk("/")
-	return shares
-}
+func sharesOn(p *testcluster.Process) int { return p.Node.Replica.Store().Staged() }

@@ -17,7 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// A record is: key 16 | from u64 | older position 40 bits, weight 23, kept 1 | length u32 | value.
+// A record is: key 16 | from u64 | older position 40 bits, weight 22, stale 1, kept 1 | length u32 | value.
 // A position is a chunk's number and an offset in units of four bytes. Zero is none.
 // Chunk numbers wrap, so older never points into the other queue: a record is reclaimed before its
 // own queue can use a number again, but the other may go round any number of times meanwhile.
@@ -29,7 +29,8 @@ const (
 	maxChunkBytes = alignBytes << offsetBits
 	chunkNumbers  = 1 << (positionBits - offsetBits)
 	positionMask  = 1<<positionBits - 1
-	maxWeight     = 1<<23 - 1
+	maxWeight     = 1<<22 - 1
+	staleFlag     = 1 << 62
 	keptFlag      = 1 << 63
 )
 
@@ -41,10 +42,12 @@ var le = binary.LittleEndian
 type Version struct {
 	From  tuple.Revision
 	Value []byte
-	// Weight is the value's share of the table's weight limit.
+	// Weight is added up in Usage.
 	Weight int
 	// Kept values are evicted last.
 	Kept bool
+	// Stale is set if the key has had other values since From, which the table was not given.
+	Stale bool
 }
 
 type chunk struct {
@@ -61,11 +64,12 @@ type record []byte
 func (r record) key() ident.ID        { return ident.ID{Hi: le.Uint64(r), Lo: le.Uint64(r[8:])} }
 func (r record) from() tuple.Revision { return tuple.Revision(le.Uint64(r[16:])) }
 func (r record) older() uint64        { return le.Uint64(r[24:]) & positionMask }
+func (r record) stale() bool          { return le.Uint64(r[24:])&staleFlag != 0 }
 func (r record) value() []byte        { return r[headerBytes:][:le.Uint32(r[32:])] }
 
 func (r record) version() Version {
 	word := le.Uint64(r[24:])
-	return Version{From: r.from(), Value: r.value(), Weight: int(word >> positionBits & maxWeight), Kept: word&keptFlag != 0}
+	return Version{From: r.from(), Value: r.value(), Weight: int(word >> positionBits & maxWeight), Kept: word&keptFlag != 0, Stale: r.stale()}
 }
 
 func recordBytes(value []byte) int {
@@ -77,12 +81,10 @@ func recordBytes(value []byte) int {
 type Table struct {
 	shards [shardCount]shard
 	ring   []atomic.Pointer[chunk]
-	// lossy is set before the first eviction.
-	lossy atomic.Bool
 	// Readers' fields end here, and the padding keeps the writer's out of their cache line.
 	_ [cacheLineBytes]byte
 
-	maxBytes, maxWeight int
+	maxBytes int
 	// stride is how much is written between calls of tidy, and how much it sifts at a time.
 	stride, written int
 	// ordinary has the even chunk numbers, and kept the odd ones.
@@ -101,13 +103,13 @@ type queue struct {
 // Usage is what a table holds.
 type Usage struct {
 	// Bytes counts chunks and index.
-	Bytes              int
-	Weight, KeptWeight int
+	Bytes  int
+	Weight int
 }
 
-// New returns a table that stays near maxBytes, and has no limit on weight.
+// New returns a table that stays near maxBytes.
 func New(maxBytes int) *Table {
-	t := &Table{maxBytes: maxBytes, maxWeight: int(^uint(0) >> 1), ordinary: queue{oldest: 2}, kept: queue{oldest: 3, newest: 1}}
+	t := &Table{maxBytes: maxBytes, ordinary: queue{oldest: 2}, kept: queue{oldest: 3, newest: 1}}
 	t.stride = min(max(maxBytes/64, 512), 64<<10)
 	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(4*maxBytes/maxChunkBytes+1024)))
 	t.addChunk(&t.ordinary, 0)
@@ -121,74 +123,53 @@ func (t *Table) Usage() Usage { return t.usage }
 // LimitBytes sets the size that the table stays near. It must not be more than New was given.
 func (t *Table) LimitBytes(limit int) { t.maxBytes = limit }
 
-// LimitWeight sets the weight above which values are evicted.
-func (t *Table) LimitWeight(limit int) { t.maxWeight = limit }
+// CanKeep reports whether there is room for more Kept values. With their old versions they may take three quarters of the table.
+func (t *Table) CanKeep() bool { return t.kept.liveBytes < t.maxBytes/2 }
 
-// Full reports whether more values would soon push others out.
-func (t *Table) Full() bool { return t.usage.Bytes > t.maxBytes/10*9 }
-
-// CanKeep reports whether there is room for more Kept values, which may take three quarters of the table.
-func (t *Table) CanKeep() bool {
-	return t.usage.KeptWeight < min(t.maxWeight, t.maxBytes/bytesPerWeight)/4*3
+// Get returns the key's value at the given revision and the revision that it is from, and notes the use.
+func (t *Table) Get(key ident.ID, at tuple.Revision) (_ []byte, from tuple.Revision, ok bool) {
+	r := t.at(key, at)
+	if r == nil || r.stale() {
+		return nil, 0, false
+	}
+	return r.value(), r.from(), true
 }
 
-// bytesPerWeight is a generous guess, which makes the limit on bytes a limit on Kept values too.
-const bytesPerWeight = 64
-
-// Presence is what a table knows of a key.
-type Presence uint8
-
-const (
-	// Missing says nothing: the version may have been evicted, or be on the move.
-	Missing Presence = iota
-	// Found comes with a version.
-	Found
-	// NeverPut means that the table was given no version of the key, and no Mark.
-	NeverPut
-)
-
-// unknown is the From of a mark, which no revision reaches.
-const unknown = ^tuple.Revision(0)
-
-// Get returns the key's version at the given revision, and notes the use.
-func (t *Table) Get(key ident.ID, at tuple.Revision) ([]byte, tuple.Revision, Presence) {
-	cell, word, r := t.find(key)
-	if r == nil {
-		return nil, 0, t.absence(word)
-	}
-	if word&usedFlag == 0 {
-		cell.CompareAndSwap(word, word|usedFlag)
-	}
-	for r.from() > at {
-		if r, _ = t.record(r.older()); r == nil || r.key() != key {
-			return nil, 0, Missing
+// Outdated returns, if the key's version at the given revision is Stale, the value before it and the range that it held for.
+func (t *Table) Outdated(key ident.ID, at tuple.Revision) (_ []byte, from, through tuple.Revision, ok bool) {
+	if r := t.at(key, at); r != nil && r.stale() {
+		if older := t.before(r, key); older != nil && !older.stale() {
+			return older.value(), older.from(), r.from() - 1, true
 		}
 	}
-	return r.value(), r.from(), Found
+	return nil, 0, 0, false
+}
+
+func (t *Table) at(key ident.ID, revision tuple.Revision) record {
+	cell, word, r := t.find(key)
+	if r != nil && word&usedFlag == 0 {
+		cell.CompareAndSwap(word, word|usedFlag)
+	}
+	for r != nil && r.from() > revision {
+		r = t.before(r, key)
+	}
+	return r
+}
+
+func (t *Table) before(r record, key ident.ID) record {
+	if older, _ := t.record(r.older()); older != nil && older.key() == key {
+		return older
+	}
+	return nil
 }
 
 // Newest returns the key's current version.
-func (t *Table) Newest(key ident.ID) (Version, Presence) {
-	switch _, word, r := t.find(key); {
-	case r == nil:
-		return Version{}, t.absence(word)
-	case r.from() == unknown:
-		return Version{}, Missing
-	default:
-		return r.version(), Found
+func (t *Table) Newest(key ident.ID) (Version, bool) {
+	if _, _, r := t.find(key); r != nil {
+		return r.version(), true
 	}
+	return Version{}, false
 }
-
-// absence judges a search that has found no record. An eviction that disturbed it set lossy first.
-func (t *Table) absence(moved uint64) Presence {
-	if moved != 0 || t.lossy.Load() {
-		return Missing
-	}
-	return NeverPut
-}
-
-// Mark notes that a key which was NeverPut has a value, without saying which. It is then Missing.
-func (t *Table) Mark(key ident.ID) { t.Put(key, Version{From: unknown}) }
 
 // Put copies in a version that directly follows the key's current one, if it has one.
 // A change of Kept forgets the earlier versions.
@@ -219,9 +200,6 @@ func (t *Table) queueOf(v Version) *queue {
 func (t *Table) count(v Version, sign int) {
 	t.queueOf(v).liveBytes += sign * recordBytes(v.Value)
 	t.usage.Weight += sign * v.Weight
-	if v.Kept {
-		t.usage.KeptWeight += sign * v.Weight
-	}
 }
 
 func (t *Table) place(number uint32) *atomic.Pointer[chunk] {
@@ -260,6 +238,9 @@ func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
 	word := older | uint64(v.Weight)<<positionBits
 	if v.Kept {
 		word |= keptFlag
+	}
+	if v.Stale {
+		word |= staleFlag
 	}
 	b := c.bytes[c.used:c.used]
 	for _, field := range [...]uint64{key.Hi, key.Lo, uint64(v.From), word} {

@@ -36,11 +36,7 @@ func TestReadersSeeTheRightVersionOrNone(t *testing.T) {
 			table := New(maxBytes)
 			var published, hits atomic.Uint64
 			read := func(n int, at tuple.Revision) bool {
-				value, from, presence := table.Get(keyOf(n), at)
-				if presence == NeverPut {
-					t.Errorf("key %d at %d is said never to have been put", n, at)
-				}
-				ok := presence == Found
+				value, from, ok := table.Get(keyOf(n), at)
 				if want := at - (at-tuple.Revision(n))%keys; ok && (from != want || !bytes.Equal(value, valueOf(n, want))) {
 					t.Errorf("key %d at %d: got the version from %d, want that from %d", n, at, from, want)
 				}
@@ -80,7 +76,6 @@ func TestReadersSeeTheRightVersionOrNone(t *testing.T) {
 
 func TestUsedAndKeptValuesOutliveOthers(t *testing.T) {
 	table := New(1 << 20)
-	table.LimitWeight(2000)
 	used, kept, neither := keyOf(0), keyOf(1), keyOf(2)
 	table.Put(used, Version{Weight: 1})
 	table.Put(kept, Version{Weight: 1, Kept: true})
@@ -90,37 +85,10 @@ func TestUsedAndKeptValuesOutliveOthers(t *testing.T) {
 		table.Get(used, 1)
 	}
 	for key, want := range map[ident.ID]bool{used: true, kept: true, neither: false} {
-		if _, got := table.Newest(key); (got == Found) != want {
+		if _, got := table.Newest(key); got != want {
 			t.Errorf("%v: present is %v, want %v", key, got, want)
 		}
 	}
-	if weight := table.Usage().Weight; weight > 2500 {
-		t.Errorf("the weight is %d, far over the limit of 2000", weight)
-	}
-}
-
-func TestAbsenceMeansSomethingOnlyUntilTheFirstEviction(t *testing.T) {
-	table := New(1 << 20)
-	absent, marked := keyOf(0), keyOf(1)
-	expect := func(key ident.ID, want Presence) {
-		t.Helper()
-		_, _, got := table.Get(key, 5)
-		if _, newest := table.Newest(key); got != want || newest != want {
-			t.Errorf("Get says %v and Newest %v, want %v", got, newest, want)
-		}
-	}
-	table.Mark(marked)
-	expect(absent, NeverPut)
-	expect(marked, Missing)
-	table.Put(marked, Version{From: 5})
-	expect(marked, Found)
-	if _, _, got := table.Get(marked, 4); got != Missing {
-		t.Errorf("before its first version a marked key is %v, want Missing", got)
-	}
-	for n := 2; n < 50_000; n++ {
-		table.Put(keyOf(n), Version{Value: make([]byte, 100)})
-	}
-	expect(absent, Missing)
 }
 
 func spreadKey(n int) ident.ID {
@@ -157,12 +125,12 @@ func TestALargeTableUsesPreparedBlocksAndLosesNothing(t *testing.T) {
 		table.Put(key(n), Version{Value: value})
 	}
 	for n := range keys {
-		if v, presence := table.Newest(key(n)); presence != Found || le.Uint64(v.Value[valueBytes-8:]) != uint64(n) {
-			t.Fatalf("key %d is %v, or has another's value", n, presence)
+		if v, found := table.Newest(key(n)); !found || le.Uint64(v.Value[valueBytes-8:]) != uint64(n) {
+			t.Fatalf("key %d is %v, or has another's value", n, found)
 		}
 	}
-	if _, presence := table.Newest(key(keys)); presence != NeverPut || table.Usage().Bytes > keys*valueBytes*5/4 || table.pages.slab == nil {
-		t.Errorf("an absent key is %v, in a table of %d bytes", presence, table.Usage().Bytes)
+	if _, found := table.Newest(key(keys)); found || table.Usage().Bytes > keys*valueBytes*5/4 || table.pages.slab == nil {
+		t.Errorf("an absent key is %v, in a table of %d bytes", found, table.Usage().Bytes)
 	}
 }
 
@@ -174,7 +142,7 @@ func TestAPromotedValueLeadsToNoOtherOnceChunkNumbersWrap(t *testing.T) {
 	chunkful := make([]byte, table.stride-headerBytes)
 	for range chunkNumbers {
 		table.Put(other, Version{From: 1, Value: chunkful})
-		if value, from, presence := table.Get(promoted, 5); presence != Missing {
+		if value, from, found := table.Get(promoted, 5); found {
 			t.Fatalf("before its first version, the key has %d bytes from revision %d", len(value), from)
 		}
 	}

@@ -35,24 +35,22 @@ func cellOf(key ident.ID, v Version, position uint64) uint64 {
 	return word
 }
 
-// find returns the key's cell, what it held, and the record there; or a nil record. Then the word is
-// zero, unless the search passed a cell that may be the key's, whose record had just been moved.
+// find returns the key's cell, what it held, and the record there; or a nil record. A reader may
+// miss a key whose record is being moved.
 func (t *Table) find(key ident.ID) (*atomic.Uint64, uint64, record) {
 	loaded := t.shard(key).cells.Load()
 	if loaded == nil {
 		return nil, 0, nil
 	}
-	cells, hash, moved := *loaded, key.Lo&hashMask, uint64(0)
+	cells, hash := *loaded, key.Lo&hashMask
 	for i := hash; ; i++ {
 		cell := &cells[i&uint64(len(cells)-1)]
 		word := cell.Load()
 		if word == 0 {
-			return nil, moved, nil
+			return nil, 0, nil
 		}
 		if hashOf(word) == hash {
-			if r, _ := t.record(word & positionMask); r == nil {
-				moved = word
-			} else if r.key() == key {
+			if r, _ := t.record(word & positionMask); r != nil && r.key() == key {
 				return cell, word, r
 			}
 		}

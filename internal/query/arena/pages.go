@@ -3,6 +3,8 @@ package arena
 import (
 	"sync/atomic"
 	"unsafe"
+
+	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
 const pageBytes = 4 << 10
@@ -30,8 +32,7 @@ func (p *pages) take(size int) []byte {
 }
 
 func (p *pages) prepare() {
-	block := make([]byte, maxChunkBytes)
-	useHugePages(block)
+	block := hugepage.Make[byte](maxChunkBytes)
 	for i := 0; i < len(block); i += pageBytes {
 		block[i] = 0
 	}

@@ -32,9 +32,15 @@ func (p *Prefetcher) Add(t *Table, key ident.ID) {
 	}
 }
 
+// Sink takes the result of other loads that were made only for their effect on the cache.
+func (p *Prefetcher) Sink(loaded uint64) { p.sink = loaded }
+
 // Flush loads what is queued. The loops that load do nothing else, so that many fit in the
 // processor's window at once.
 func (p *Prefetcher) Flush() {
+	if p.count == 0 {
+		return
+	}
 	var cells [prefetchBatch]*atomic.Uint64
 	var lines [prefetchBatch * prefetchLines]*byte
 	var sink uint64

@@ -40,7 +40,7 @@ func (t *Table) mostPressed() (*queue, pressure) {
 	switch q := &t.ordinary; {
 	case wasteful(&t.kept):
 		return &t.kept, dropNone
-	case q.oldest != q.newest && (u.Bytes > t.maxBytes || u.Weight > t.maxWeight):
+	case q.oldest != q.newest && u.Bytes > t.maxBytes:
 		return q, dropUnused
 	case wasteful(q):
 		return q, dropNone
@@ -62,9 +62,6 @@ func (t *Table) reclaim(q *queue, p pressure) {
 			case p == dropUnused && word&usedFlag != 0:
 				cells[i].Store(word&^(positionMask|usedFlag) | t.write(key, v, 0))
 			default:
-				if !t.lossy.Load() {
-					t.lossy.Store(true)
-				}
 				t.evict(key, cells, i)
 				t.count(v, -1)
 			}

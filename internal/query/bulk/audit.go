@@ -21,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -181,9 +182,9 @@ func (a *auditor) current(ctx context.Context) (*replica.Snapshot, error) {
 
 // read checks a shard's rows against the schema and one another, and indexes them.
 func (a *auditor) read(ctx context.Context, s *shard, current *schema.Schema) error {
-	var previous store.Position
+	var previous row.Position
 	relations := map[schema.Member]bool{}
-	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position store.Position, t *tuple.Tuple) error {
+	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
 		if err := current.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
 			return refusalError{fault.From(err).With("relationship", t.Key.String())}
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sort"
 
+	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -26,7 +27,7 @@ type index struct {
 	}
 	remove func() error
 	seed   maphash.Seed
-	firsts []store.Position
+	firsts []row.Position
 	// page is the one being filled, and afterwards the one last read.
 	page []byte
 }
@@ -40,7 +41,7 @@ func newIndex(s *store.Store) (*index, error) {
 }
 
 // add takes the positions in order.
-func (x *index) add(position store.Position) error {
+func (x *index) add(position row.Position) error {
 	if len(x.page) == 0 {
 		x.firsts = append(x.firsts, bytes.Clone(position))
 	}
@@ -63,7 +64,7 @@ func (x *index) flush() error {
 	return err
 }
 
-func (x *index) has(position store.Position) (bool, error) {
+func (x *index) has(position row.Position) (bool, error) {
 	n := sort.Search(len(x.firsts), func(i int) bool { return bytes.Compare(x.firsts[i], position) > 0 }) - 1
 	if n < 0 {
 		return false, nil

@@ -49,13 +49,14 @@ func (e *Engine) runAll(tasks []fetch.Waiter) {
 	}
 	scout, view := e.scouts.Get().(*resident.Scout), *tasks[0].View()
 	for _, waiter := range tasks {
-		t := waiter.(*task)
-		t.fetched.Announce(scout, &t.query, t.view.Plan)
+		if t := waiter.(*task); t.view.Plan == view.Plan {
+			t.announce(scout)
+		}
 	}
 	scout.Run(&view, false)
 	open, spare := tasks[:0], spareWork
 	for _, t := range tasks {
-		if !t.(*task).glance(scout, &spare) {
+		if t.View().Plan != view.Plan || !t.(*task).glance(scout, &spare) {
 			open = append(open, t)
 		}
 	}

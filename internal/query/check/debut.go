@@ -35,7 +35,7 @@ func (e *Engine) Starting() bool { return !e.fetcher.Debuted() }
 // quiet, or nearly all its nodes are new too, waiting would gain nothing.
 func (e *Engine) debut() {
 	select {
-	case <-e.fetcher.Started():
+	case <-e.Replica.Store().Loaded():
 	case <-e.ctx.Done():
 		return
 	}
@@ -50,7 +50,7 @@ func (e *Engine) debut() {
 		if e.Starting() {
 			cover = e.findCover()
 		}
-		if e.hasReadItsSlots() {
+		if e.hasItsSlots() {
 			e.rehearse(cover)
 			e.warmed.Store(true)
 			e.fetcher.Debut()
@@ -70,13 +70,12 @@ func (e *Engine) debut() {
 	}
 }
 
-func (e *Engine) hasReadItsSlots() bool {
+func (e *Engine) hasItsSlots() bool {
 	routes := e.Replica.Routes()
-	return routes.Placement.Slots(routes.Self.Name).Minus(e.warmth().Read).Empty()
+	return routes.Placement.Slots(routes.Self.Name).Minus(routes.Served()).Empty()
 }
 
-// findCover returns some nodes that carry the region's load, or nil if too few do. Once this node has its slots on
-// disk, one that is reading them again is no better off, and does not count: imports might keep both so for hours.
+// findCover returns some nodes that carry the region's load, or nil if too few do.
 func (e *Engine) findCover() []*placement.Member {
 	routes := e.Replica.Routes()
 	peers := slices.DeleteFunc(slices.Clone(routes.Region()), func(m *placement.Member) bool {
@@ -84,11 +83,11 @@ func (e *Engine) findCover() []*placement.Member {
 	})
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), coverAsked)]
-	asked, copying := len(peers), !routes.Placement.Slots(routes.Self.Name).Minus(routes.Served()).Empty()
+	asked := len(peers)
 	var asking sync.WaitGroup
 	for i := range peers {
 		asking.Go(func() {
-			if s := e.sampleFrom(e.ctx, peers[i], 0); !s.Covers || s.Cold && !copying {
+			if !e.sampleFrom(e.ctx, peers[i], 0).Covers {
 				peers[i] = nil
 			}
 		})

@@ -15,18 +15,20 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // Config names the parts of a node that the engine uses.
 type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
-	// MemoryBytes bounds the lists in memory.
+	// MemoryBytes bounds the lists in memory. Copies get what the store's own leave.
 	MemoryBytes int
 	// Budget pays for the checks that wait.
 	Budget *budget.Budget
@@ -90,7 +92,7 @@ func New(cfg Config) *Engine {
 		e.lanes[i].running, e.lanes[i].begun = make(chan struct{}, share), make(chan struct{}, share*passesPerCore)
 	}
 	e.tasks.New = func() any { return &task{engine: e} }
-	e.passes.New = func() any { return &eval.Pass{NestSteps: t.NestSteps} }
+	e.passes.New = func() any { return &pass{Pass: eval.Pass{NestSteps: t.NestSteps}} }
 	e.scouts.New = func() any { return new(resident.Scout) }
 	e.cache.AdmitsNothing = t.AlwaysAsk
 	e.cache.Reset(cfg.Replica.Head())
@@ -161,19 +163,16 @@ func (g *gathering) Checked(tag int, o Outcome) {
 
 // Stats describes an engine's memory and traffic.
 type Stats struct {
-	resident.Usage
+	// Own is what the store holds, and Copies what is held beside it.
+	Own    store.Memory
+	Copies arena.Usage
 	fetch.Counts
 	// Warming is set while the node is reading its lists into memory.
 	Warming bool
 }
 
 // Cold returns the slots that the node has on disk, and has yet to read into memory with the nesting above them.
-func (e *Engine) Cold() ident.SlotSet { return e.Replica.Routes().Served().Minus(e.warmth().Warm) }
-
-func (e *Engine) warmth() resident.Warmth {
-	head := e.cache.View(e.Replica.Head())
-	return head.Warmth()
-}
+func (e *Engine) Cold() ident.SlotSet { return e.Replica.Routes().Served().Minus(e.fetcher.Warm()) }
 
 // Trusts reports whether a peer has lately been neither slow nor down.
 func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(peer) }
@@ -181,5 +180,6 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	view := e.cache.View(e.Replica.Head())
-	return Stats{Usage: view.Usage(), Counts: e.fetcher.Counts(), Warming: !e.Cold().Empty()}
+	copies, _ := view.Usage()
+	return Stats{Own: e.Replica.Store().Layers().Memory(), Copies: copies, Counts: e.fetcher.Counts(), Warming: !e.Cold().Empty()}
 }

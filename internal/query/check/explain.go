@@ -7,9 +7,9 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
-	"quillhouse.example/pemba/internal/query/plan"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 

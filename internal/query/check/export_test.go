@@ -1,6 +1,6 @@
 package check
 
-import "quillhouse.example/pemba/internal/query/plan"
+import "quillhouse.example/pemba/internal/model/plan"
 
 // Plan returns the plan at the node's head.
 func (e *Engine) Plan() *plan.Plan { return e.cache.View(e.Replica.Head()).Plan }

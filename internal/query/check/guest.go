@@ -6,8 +6,8 @@ import (
 
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 var errGuest = errors.New("a peer's question may not wait")

@@ -11,9 +11,9 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
-	"quillhouse.example/pemba/internal/query/plan"
 )
 
 // planOtherwise has a node seek bans under another tag, as a different release might.

@@ -21,8 +21,6 @@ const (
 type sample struct {
 	// Covers says that the node has been warm, and is busy. If not, there are no Checks.
 	Covers bool
-	// Cold says that it is reading its own slots again, as all nodes do after an import.
-	Cold   bool
 	Checks []Request
 }
 
@@ -52,8 +50,6 @@ func (e *Engine) sample(ctx context.Context, n int) (sample, error) {
 	if !s.Covers {
 		return s, nil
 	}
-	routes := e.Replica.Routes()
-	s.Cold = !routes.Placement.CurrentSlots(routes.Self.Name).Minus(e.warmth().Read).Empty()
 	ctx, cancel := context.WithTimeout(ctx, sampleTime)
 	defer cancel()
 	e.tap.listeners.Add(1)

@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -79,6 +80,28 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 	return t, nil
 }
 
+// announce tells a scout what the next pass will read, unless most of that has been fetched.
+func (t *task) announce(scout *resident.Scout) {
+	if !t.fetched.Few() {
+		return
+	}
+	subject := list.RefOf(list.Subject, t.query.SubjectType, t.query.Subject)
+	if _, ok := t.fetched.Get(subject.Key()); !ok {
+		scout.Read(subject)
+	}
+	if l, ok := t.fetched.Get(t.query.Resource); ok {
+		scout.WalkFrom(l, t.view.Plan, false)
+	} else {
+		scout.Walk(list.RefOf(list.Resource, t.query.Permission.Type, t.query.Resource))
+	}
+}
+
+// pass is the working memory of one pass.
+type pass struct {
+	eval.Pass
+	lists resident.Source
+}
+
 // glance makes a shallow pass, and reports whether that ended the check or started a round. If not,
 // it tells the scout where the check goes next.
 func (t *task) glance(scout *resident.Scout, spare *condition.Work) bool {
@@ -103,13 +126,13 @@ func (t *task) run(spare *condition.Work) {
 
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
 func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
-	p := t.engine.passes.Get().(*eval.Pass)
+	p := t.engine.passes.Get().(*pass)
 	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {
 	case effort.Pause == nil && (tooLong || out.Visits != nil || out.Unread != nil):
-		for _, key := range out.Unread {
-			scout.Walk(key)
+		for _, ref := range out.Unread {
+			scout.Walk(ref)
 		}
 		t.engine.passes.Put(p)
 		return false
@@ -133,15 +156,17 @@ func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
 
 // evaluate turns a panic into an error, because a client would otherwise retry the check on each
 // node until it had stopped them all.
-func (t *task) evaluate(p *eval.Pass, effort eval.Effort) (out eval.Outcome) {
+func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
-			*p = eval.Pass{NestSteps: p.NestSteps}
+			*p = pass{Pass: eval.Pass{NestSteps: p.NestSteps}}
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
 		}
 	}()
-	return p.Run(&t.query, &t.view, &t.fetched, effort)
+	v := &t.view
+	p.lists.Reset(v)
+	return p.Run(&t.query, eval.Graph{Lists: &p.lists, Schema: v.Schema, Revision: v.Revision, Time: v.Time, Nests: v.Nests}, &t.fetched, effort)
 }
 
 func answerOf(v eval.Verdict) Answer {
@@ -184,7 +209,7 @@ func (t *task) context() context.Context {
 }
 
 // fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
-func (t *task) fetch(p *eval.Pass, out eval.Outcome, spare *condition.Work) {
+func (t *task) fetch(p *pass, out eval.Outcome, spare *condition.Work) {
 	wants := out.Wants[:min(len(out.Wants), maxWants)]
 	t.awaited, t.remote = len(wants)+1, false
 	for i := range wants {

@@ -2,9 +2,8 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
-	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
@@ -80,21 +79,8 @@ func (f *Fetched) answer(id ident.ID, r *plan.Relation) (value, bool) {
 	return no, false
 }
 
-// Announce tells a scout what the next pass will read, unless most of that has been fetched.
-func (f *Fetched) Announce(scout *resident.Scout, q *Query, p *plan.Plan) {
-	if len(f.entries) > 2 || len(f.answers) > 0 {
-		return
-	}
-	subject := list.SubjectKey(q.Subject)
-	if _, ok := f.get(subject); !ok {
-		scout.Read(subject)
-	}
-	if l, ok := f.get(q.Resource); ok {
-		scout.WalkFrom(l, p, false)
-	} else {
-		scout.Walk(q.Resource)
-	}
-}
+// Few reports whether the next pass will read mostly lists that have not been fetched.
+func (f *Fetched) Few() bool { return len(f.entries) <= 2 && len(f.answers) == 0 }
 
 // Clear forgets every list.
 func (f *Fetched) Clear() {
@@ -105,7 +91,8 @@ func (f *Fetched) Clear() {
 	}
 }
 
-func (f *Fetched) get(key list.Key) (list.List, bool) {
+// Get returns a list that has been added.
+func (f *Fetched) Get(key list.Key) (list.List, bool) {
 	if len(f.entries) > 0 {
 		if c := *f.cell(key); c != 0 {
 			return f.entries[c-1].list, true

@@ -2,10 +2,9 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/nest"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
@@ -28,15 +27,14 @@ type heat struct {
 // It gives up on anything else that it meets, and the general walk takes over.
 type flatWalk struct {
 	usable, shallow bool
-	unread          []ident.ID
-	// ids and relations are the queue of sets.
-	ids       []ident.ID
+	unread          []list.Ref
+	// sets and relations are the queue: each set's list, and its relation.
+	sets      []list.Ref
 	relations []*plan.Relation
 	// filter has a bit for each object in the subject's list, once filtered is set.
-	filter     [filterWords]uint64
-	filtered   bool
-	heat       [128]heat
-	prefetcher arena.Prefetcher
+	filter   [filterWords]uint64
+	filtered bool
+	heat     [128]heat
 }
 
 func (f *flatWalk) bit(id ident.ID) (*uint64, uint64) {
@@ -69,7 +67,7 @@ func (p *Pass) enqueue(l list.List, r *plan.Relation) {
 		run := l.Find(kind.Tag)
 		f.usable = f.usable && !run.HasPayloads()
 		for i := range min(run.Len(), p.NestSteps+1) {
-			f.ids, f.relations = append(f.ids, run.ID(i)), append(f.relations, kind.Userset)
+			f.sets, f.relations = append(f.sets, list.RefOf(list.Resource, kind.Subject, run.ID(i))), append(f.relations, kind.Userset)
 		}
 	}
 }
@@ -80,8 +78,8 @@ func (p *Pass) below(o *object, r *plan.Relation) (value, bool) {
 	if _, ok := p.resourceRun(o, r.Usersets[0]); !ok {
 		return wanted, true
 	}
-	f.ids, f.relations = f.ids[:0], f.relations[:0]
-	if p.enqueue(o.list, r); len(f.ids) == 0 {
+	f.sets, f.relations = f.sets[:0], f.relations[:0]
+	if p.enqueue(o.list, r); len(f.sets) == 0 {
 		return no, true
 	}
 	held, ok := p.subjectList()
@@ -103,14 +101,14 @@ func (p *Pass) below(o *object, r *plan.Relation) (value, bool) {
 			return no, true
 		}
 	}
-	wide := len(f.ids) > p.NestSteps
+	wide := len(f.sets) > p.NestSteps
 	v, ended := p.search(held)
-	p.steps += len(f.ids)
+	p.steps += len(f.sets)
 	switch {
 	case !f.usable:
 		return no, false
 	case ended:
-		if nests != nil && v != wanted && len(f.ids) > p.NestSteps/hotShare && f.isHot(root, p.NestSteps*hotWork) {
+		if nests != nil && v != wanted && len(f.sets) > p.NestSteps/hotShare && f.isHot(root, p.NestSteps*hotWork) {
 			nests.Learn(root)
 		}
 		return v, true
@@ -133,7 +131,7 @@ func (f *flatWalk) isHot(root nest.Set, work int) bool {
 	if h.id != root.ID || h.work > work {
 		*h = heat{id: root.ID}
 	}
-	h.work += len(f.ids)
+	h.work += len(f.sets)
 	return h.work > work
 }
 
@@ -148,22 +146,22 @@ func (p *Pass) closure(root nest.Set, held list.List) value {
 // search empties the queue, and reports false if it grew too long first.
 func (p *Pass) search(held list.List) (value, bool) {
 	f, v := &p.flat, no
-	for next := 0; next < len(f.ids) && f.usable; {
-		level := len(f.ids)
+	for next := 0; next < len(f.sets) && f.usable; {
+		level := len(f.sets)
 		if level > p.NestSteps {
 			return no, false
 		}
 		for i := next; i < level; i++ {
-			if word, bit := f.bit(f.ids[i]); *word&bit != 0 && p.isHeld(held, f.ids[i], f.relations[i]) {
+			if word, bit := f.bit(f.sets[i].ID); *word&bit != 0 && p.isHeld(held, f.sets[i].ID, f.relations[i]) {
 				return yes, true
 			}
 		}
 		if f.shallow {
-			f.unread = append(f.unread, f.ids...)
+			f.unread = append(f.unread, f.sets...)
 			return wanted, true
 		}
-		for p.view.Prefetch(&f.prefetcher, f.ids[next:level]); next < level && len(f.ids) <= p.NestSteps; next++ {
-			switch p.expand(nest.Set{ID: f.ids[next], Relation: f.relations[next]}, held) {
+		for p.view.Prefetch(f.sets[next:level]); next < level && len(f.sets) <= p.NestSteps; next++ {
+			switch p.expand(nest.Set{ID: f.sets[next].ID, Relation: f.relations[next]}, held) {
 			case yes:
 				return yes, true
 			case wanted:

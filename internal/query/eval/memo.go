@@ -2,7 +2,7 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/model/plan"
 )
 
 // memo finds a pass's earlier visits. It is emptied in constant time, which a map is not.

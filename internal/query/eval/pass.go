@@ -14,9 +14,11 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
-	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/nest"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // MaxDepth is the longest chain of relationships that a check follows.
@@ -29,6 +31,27 @@ const maxNesting = 256
 type postponed struct {
 	visit int32
 	depth int
+}
+
+// Lists is all that a pass knows of storage. What it gives must stay valid until the pass's outcome has been used.
+type Lists interface {
+	// Get and Probe return a list as it is at the pass's snapshot, if it is at hand.
+	Get(list.Ref) (list.List, bool)
+	Probe(list.Name) (list.List, bool)
+	// Prefetch is told of lists that may soon be wanted.
+	Prefetch([]list.Ref)
+	// Owns reports whether an object's lists can be had without asking another node.
+	Owns(ident.ID) bool
+}
+
+// Graph is the relationships at one snapshot.
+type Graph struct {
+	Lists
+	Schema   *schema.Schema
+	Revision tuple.Revision
+	Time     tuple.Time
+	// Nests may be nil.
+	Nests *nest.Graph
 }
 
 // Query is a check, with its names resolved.
@@ -64,7 +87,7 @@ type Outcome struct {
 	Verdict Verdict
 	// An Open verdict has one of these causes, which are given in order of precedence.
 	// Unread holds groups that a shallow pass left out.
-	Unread []list.Key
+	Unread []list.Ref
 	Wants  []list.Name
 	Err    error
 	// Missing names the context that conditions lacked.
@@ -96,7 +119,7 @@ type Pass struct {
 	NestSteps int
 
 	query   *Query
-	view    *resident.View
+	view    Graph
 	fetched *Fetched
 
 	circuit
@@ -115,7 +138,7 @@ type Pass struct {
 }
 
 // Run evaluates the query.
-func (p *Pass) Run(q *Query, view *resident.View, fetched *Fetched, effort Effort) Outcome {
+func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	p.query, p.view, p.fetched = q, view, fetched
 	p.begin(effort)
 	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (

@@ -2,9 +2,9 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // lazyList is a list that is looked up when it is first needed.
@@ -21,18 +21,18 @@ type object struct {
 	tags uint64
 }
 
-func (p *Pass) lookUp(key list.Key) lazyList {
-	if l, ok := p.fetched.get(key); ok {
-		return lazyList{list: l, looked: true, found: true}
+func (p *Pass) lookUp(ref list.Ref) lazyList {
+	l, ok := p.fetched.Get(ref.Key())
+	if !ok {
+		l, ok = p.view.Get(ref)
 	}
-	r, ok := p.view.Get(key)
-	return lazyList{list: r.List, looked: true, found: ok}
+	return lazyList{list: l, looked: true, found: ok}
 }
 
 // resourceRun returns the object's relationships of one kind, or false if its list is wanted.
 func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 	if !o.looked {
-		if o.lazyList = p.lookUp(o.id); !o.found {
+		if o.lazyList = p.lookUp(list.RefOf(list.Resource, kind.Relation.Type, o.id)); !o.found {
 			p.wants = append(p.wants, list.Name{Side: list.Resource, Type: kind.Relation.Type, ID: o.id})
 		}
 		for rest := o.list; len(rest) > 0; {
@@ -42,14 +42,14 @@ func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 		}
 	}
 	if o.tags&(1<<(kind.Tag%64)) == 0 {
-		return nil, o.found
+		return list.Run{}, o.found
 	}
 	return o.list.Find(kind.Tag), true
 }
 
 func (p *Pass) subjectList() (list.List, bool) {
 	if !p.held.looked {
-		if p.held = p.lookUp(list.SubjectKey(p.query.Subject)); !p.held.found {
+		if p.held = p.lookUp(list.RefOf(list.Subject, p.query.SubjectType, p.query.Subject)); !p.held.found {
 			p.wants = append(p.wants, list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject})
 		}
 	}
@@ -275,7 +275,7 @@ func (p *Pass) names(o *object, kind *plan.Kind) value {
 	switch {
 	case !ok:
 		return wanted
-	case len(run) == 0:
+	case run.Len() == 0:
 		return no
 	case kind.Wildcard:
 		return p.guard(run, 0)
@@ -291,14 +291,14 @@ func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
 		Side: list.Probe, Type: kind.Relation.Type, ID: o.id,
 		Kind: kind, SubjectID: p.query.Subject, SubjectName: p.query.SubjectName,
 	}
-	if l, ok := p.fetched.get(name.Key()); ok {
+	if l, ok := p.fetched.Get(name.Key()); ok {
 		return l.Find(kind.Tag), true
 	}
-	r, ok := p.view.Find(&name)
+	l, ok := p.view.Probe(name)
 	if !ok {
 		p.wants = append(p.wants, name)
 	}
-	return r.List.Find(kind.Tag), ok
+	return l.Find(kind.Tag), ok
 }
 
 // usersets evaluates whether the subject is in a userset that the relation names.

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -64,10 +64,8 @@ type Fetcher struct {
 	diskJobs chan diskJob
 	active   chan struct{}
 	debuted  atomic.Bool
-	// started is closed by markStarted.
-	started     chan struct{}
-	markStarted func()
-	usual       usualWait
+	warm     atomic.Pointer[ident.SlotSet]
+	usual    usualWait
 	// links maps addresses to their *link. Dialing is held to start one, and to stop the fetcher.
 	links     sync.Map
 	dialing   sync.Mutex
@@ -91,9 +89,8 @@ func New(r *replica.Replica, endpoint *mesh.Endpoint, cache *resident.Cache, res
 	f := &Fetcher{
 		replica: r, endpoint: endpoint, cache: cache, resume: resume, decide: decide,
 		diskJobs: make(chan diskJob, diskQueue), active: make(chan struct{}, 1), flights: map[list.Key]*flight{},
-		started: make(chan struct{}),
 	}
-	f.markStarted = sync.OnceFunc(func() { close(f.started) })
+	f.warm.Store(new(ident.SlotSet))
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	for range diskReaders {
 		f.tasks.Go(f.readDisk)
@@ -128,7 +125,7 @@ func (f *Fetcher) Counts() Counts {
 // Fetch gets a list for a waiter, or the answer to the question that would do instead. Flush must follow.
 func (f *Fetcher) Fetch(name *list.Name, w Waiter) {
 	use := once
-	if key := name.Key(); w.View().Owns(key) || f.cache.Admits(key) {
+	if f.cache.Admits(name.Key()) {
 		use = copied
 	}
 	f.start(name, w.View(), use, w)

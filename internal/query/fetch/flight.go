@@ -2,13 +2,14 @@ package fetch
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/placement"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
@@ -66,6 +67,7 @@ func (f *Fetcher) start(name *list.Name, view *resident.View, use use, w Waiter)
 	fl := &flight{name: *name, key: name.Key(), view: *view, use: use, started: time.Now(), awaited: use != kept}
 	if fl.name.Instead = nil; use == once && name.Instead != nil {
 		fl.name.Instead = new(*name.Instead)
+		fl.name.Instead.Held = slices.Clone(name.Instead.Held) // It lies in the memory of a pass.
 	}
 	if fl.waiters = fl.first[:0]; w != nil {
 		fl.waiters = append(fl.waiters, w)
@@ -127,7 +129,7 @@ func (f *Fetcher) abandon(fl *flight) {
 func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 	routes, slot := f.replica.Routes(), fl.key.Slot()
 	reachable := routes.Serves(slot)
-	if reachable && fl.asked&1 == 0 {
+	if fl.asked&1 == 0 && (reachable || fl.isOutdated()) {
 		fl.asked |= 1
 		if f.queueDisk(diskJob{flight: fl}) {
 			if fl.open++; fl.overdue == nil {
@@ -170,6 +172,15 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 	return try(near, 1, good, len(near)) || try(far, 1+len(near), good, len(far)) || fl.open == 0 && try(far, 1+len(near), slow, len(far))
 }
 
+// isOutdated reports whether the node has a copy that only needs bringing up to date.
+func (fl *flight) isOutdated() bool {
+	if fl.use == once {
+		return false
+	}
+	_, outdated := fl.view.Outdated(fl.key)
+	return outdated
+}
+
 // hedge asks a second source, because an open one is slow. A list that is only wanted for keeping can wait.
 func (f *Fetcher) hedge(fl *flight, now time.Time) {
 	fl.mu.Lock()
@@ -200,7 +211,7 @@ func (f *Fetcher) landed(ready []Waiter, fl *flight, a *Arrival) []Waiter {
 			f.missed(fl, err)
 			return ready
 		}
-		if a.Remote && fl.use != once {
+		if fl.use != once {
 			fl.view.Adopt(fl.use == kept, a.Readings...)
 		}
 	}

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -20,7 +20,7 @@ func connectedLink(f *Fetcher) *link {
 
 func sendQuestion(l *link, heldBytes int) bool {
 	question := &list.Question{Relation: new(plan.Relation), SubjectType: new(plan.Type), Held: make(list.List, heldBytes)}
-	return l.send(&flight{name: list.Name{Instead: question}, view: resident.View{Snapshot: new(replica.Snapshot), Plan: new(plan.Plan)}}, time.Now())
+	return l.send(&flight{name: list.Name{Instead: question}, view: resident.View{Snapshot: &replica.Snapshot{Plan: new(plan.Plan)}}}, time.Now())
 }
 
 // written does what the writer would, and returns how many requests it sent.

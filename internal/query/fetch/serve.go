@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const (
@@ -92,11 +93,12 @@ type responder struct {
 	// posed holds a batch's questions, and posedBy their requests.
 	posed   []Posed
 	posedBy []*asking
-	// keys, types and wantedAt name and place the lists that the response should have.
+	// refs, types and wantedAt name and place the lists that the response should have.
 	wantedAt   []uint64
-	keys       []list.Key
+	refs       []list.Ref
 	types      []*plan.Type
 	prefetcher arena.Prefetcher
+	scratch    store.Scratch
 }
 
 // answerAll answers the questions that it can, and gives lists for all other requests.
@@ -165,7 +167,8 @@ func (out *responder) give(a *asking, head *replica.Snapshot) {
 	f := out.fetcher
 	if view, ok := out.viewFor(a, head); ok {
 		if name, ok := f.resolve(a, view.Plan); ok {
-			if r, ok := view.Find(&name); ok {
+			out.scratch.Reset()
+			if r, ok := view.Find(&name, &out.scratch); ok {
 				out.respond(a, &view, &name, r)
 				return
 			}
@@ -178,14 +181,13 @@ func (out *responder) give(a *asking, head *replica.Snapshot) {
 
 // announce tells a scout what giving a list will read. It need not be right.
 func (a *asking) announce(scout *resident.Scout, p *plan.Plan) {
-	switch {
-	case a.form == byte(list.Subject):
-		scout.Read(list.SubjectKey(a.object))
-	case a.form != byte(list.Resource):
-	case a.index < uint64(len(p.Types)) && p.Types[a.index].Inner:
-		scout.Walk(a.object)
-	default:
-		scout.Read(a.object)
+	if a.form >= byte(list.Probe) || a.index >= uint64(len(p.Types)) {
+		return
+	}
+	if ref := list.RefOf(list.Side(a.form), p.Types[a.index], a.object); ref.Side() == list.Resource && p.Types[a.index].Inner {
+		scout.Walk(ref)
+	} else {
+		scout.Read(ref)
 	}
 }
 
@@ -219,7 +221,7 @@ func (out *responder) respond(a *asking, view *resident.View, name *list.Name, r
 	out.lag = a.revision - r.Through
 	out.add(r.List, r.Through-r.From, 0)
 	if name.Side == list.Resource && name.Type.Inner {
-		out.extend(view, r.Key)
+		out.extend(view, name.Ref())
 	}
 	if out.frame.add(&out.response); len(out.frame.bytes) >= fullFrameBytes {
 		out.flush()
@@ -228,28 +230,28 @@ func (out *responder) respond(a *asking, view *resident.View, name *list.Name, r
 
 // extend adds the lists that the first leads to, level by level, so that depth costs the asker no
 // further round. One that is not at hand is fetched and kept for next time.
-func (out *responder) extend(view *resident.View, first list.Key) {
+func (out *responder) extend(view *resident.View, first list.Ref) {
 	var filter [16]uint64
 	var place uint64
 	out.wantedAt = append(out.wantedAt[:0], 0)
-	out.keys, out.types = append(out.keys[:0], first), append(out.types[:0], nil)
+	out.refs, out.types = append(out.refs[:0], first), append(out.types[:0], nil)
 	for read, expanded, bytes := 1, 0, 0; expanded < len(out.readings); {
 		for ; expanded < len(out.readings); expanded++ {
 			for next, id := range out.readings[expanded].List.Onward(view.Plan) {
-				if place++; len(out.keys) == bundleLists {
+				if place++; len(out.refs) == bundleLists {
 					break
 				}
 				word, bit := &filter[id.Lo/64%16], uint64(1)<<(id.Lo%64)
-				if *word&bit == 0 || !slices.Contains(out.keys, id) {
+				if ref := list.RefOf(list.Resource, next.Subject, id); *word&bit == 0 || !slices.Contains(out.refs, ref) {
 					*word |= bit
-					out.keys, out.types = append(out.keys, id), append(out.types, next.Subject)
+					out.refs, out.types = append(out.refs, ref), append(out.types, next.Subject)
 					out.wantedAt = append(out.wantedAt, place)
 				}
 			}
 		}
-		for view.Prefetch(&out.prefetcher, out.keys[read:]); read < len(out.keys); read++ {
-			if r, ok := view.Get(out.keys[read]); !ok {
-				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.keys[read]}, view)
+		for view.Prefetch(&out.prefetcher, out.refs[read:]); read < len(out.refs); read++ {
+			if r, ok := view.Get(out.refs[read], &out.scratch); !ok {
+				out.fetcher.keep(&list.Name{Type: out.types[read], ID: out.refs[read].ID}, view)
 			} else if bytes+len(r.List) <= bundleBytes {
 				bytes += len(r.List)
 				out.add(r.List, r.Through-r.From, out.wantedAt[read])
@@ -262,7 +264,10 @@ func (out *responder) extend(view *resident.View, first list.Key) {
 // At an older view a list may be missing for ever, and the owners of a cycle would ask each other for it without end.
 func (f *Fetcher) keep(name *list.Name, asked *resident.View) {
 	head := f.cache.View(f.replica.Head())
-	if _, held := head.Get(name.Key()); !held && head.Plan == asked.Plan && head.Usage().CanKeep {
+	if head.Plan != asked.Plan {
+		return
+	}
+	if _, held := head.Get(name.Ref(), new(store.Scratch)); !held && head.CanKeep() {
 		f.start(name, &head, kept, nil)
 		f.Flush()
 	}
@@ -285,7 +290,9 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 		answer.view = f.cache.View(at)
 		if name, ok := f.resolve(a, answer.view.Plan); ok && answer.view.Plan.Fingerprint == a.fingerprint {
 			if answer.reading, err = d.read(&answer.view, &name); err == nil {
-				answer.name = name
+				if answer.name = name; f.cache.Admits(name.Key()) {
+					answer.view.Adopt(false, answer.reading)
+				}
 			}
 		}
 	}
@@ -314,6 +321,7 @@ func (s *session) writeLate(ctx context.Context) {
 			if a := &answers[i]; a.name.Type == nil {
 				out.say(a.asking, refused)
 			} else {
+				out.scratch.Reset()
 				out.respond(a.asking, &a.view, &a.name, a.reading)
 			}
 		}

@@ -4,9 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -56,6 +56,7 @@ func encode(a *asking) []byte {
 	}
 	var frame requestFrame
 	snapshot := &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time}
-	frame.add(&name, &resident.View{Snapshot: snapshot, Plan: &plan.Plan{Fingerprint: a.fingerprint}})
+	snapshot.Plan = &plan.Plan{Fingerprint: a.fingerprint}
+	frame.add(&name, &resident.View{Snapshot: snapshot})
 	return frame.bytes
 }

@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // Past either bound the graph forgets, and learns again what is still in use.

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const groups = 14

@@ -2,18 +2,23 @@ package resident
 
 import (
 	"errors"
+	"math"
 	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/nest"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const groupsSchema = `
@@ -27,17 +32,22 @@ type follower struct {
 	*Cache
 	t       *testing.T
 	cluster ident.Cluster
-	routes  replica.Routes
+	store   *store.Store
 	head    replica.Snapshot
 }
 
 func (f *follower) Cluster() *ident.Cluster { return &f.cluster }
-func (f *follower) Routes() *replica.Routes { return &f.routes }
+func (f *follower) Store() *store.Store     { return f.store }
 
 func follow(t *testing.T) *follower {
-	f := &follower{t: t}
+	s, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	f := &follower{t: t, store: s}
 	f.Cache = New(f, 1<<20, list.DefaultLimits)
-	f.Reset(&replica.Snapshot{})
+	f.Reset(&replica.Snapshot{Plan: plan.Compile(nil)})
 	f.setSchema(groupsSchema)
 	return f
 }
@@ -55,7 +65,7 @@ func (f *follower) setSchema(text string) *View {
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.head.Schema, f.head.SchemaRevision = s, f.head.Revision+1
+	f.head.Schema, f.head.Plan, f.head.SchemaRevision = s, plan.Compile(s), f.head.Revision+1
 	return f.commit(change.Body{Kind: change.Schema})
 }
 
@@ -73,7 +83,7 @@ func empty(key list.Key, at *View) Reading {
 
 // count returns the size of a list, or -1 if it is not in memory.
 func count(v *View, key list.Key) int {
-	if r, ok := v.Get(key); ok {
+	if r, ok := v.Get(list.Ref{ID: key}, nil); ok {
 		return r.List.Count()
 	}
 	return -1
@@ -125,7 +135,11 @@ func TestWhatEndsEveryRange(t *testing.T) {
 	}{
 		"an import":      {func(f *follower) *View { return f.commit(change.Body{Kind: change.Import}) }, -1},
 		"a new type":     {func(f *follower) *View { return f.setSchema(groupsSchema + "definition tag { relation owner: user }") }, 0},
-		"a dropped kind": {func(f *follower) *View { return f.setSchema("definition doc {}") }, -1},
+		"a dropped kind": {func(f *follower) *View { return f.setSchema("definition doc {}") }, 0},
+		"a kind that returns": {func(f *follower) *View {
+			f.setSchema("definition doc {}")
+			return f.setSchema(groupsSchema)
+		}, -1},
 		"a change of home": {func(f *follower) *View {
 			return f.setSchema(groupsSchema + "definition tag { relation via: doc#banned }")
 		}, -1},
@@ -150,7 +164,7 @@ func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	start.Nests.Learn(top)
 	expect := func(v *View, wantHolds, wantSure bool) {
 		t.Helper()
-		held, _ := v.Get(ana)
+		held, _ := v.Get(list.Ref{ID: ana}, nil)
 		if holds, sure := v.Nests.Holds(top, held.List, v.Revision, 0); holds != wantHolds || sure != wantSure {
 			t.Errorf("at %d: holds %v, sure %v", v.Revision, holds, sure)
 		}
@@ -172,88 +186,23 @@ func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
 	expect(now, false, true)
 }
 
-func (f *follower) ownEverything() {
-	s := *f.state.Load()
-	s.own = ident.AllSlots()
-	s.setOwn(s.own)
-	f.state.Store(&s)
-}
-
-func TestAListThatWasReadTooLongAgoIsNotTakenForEmpty(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := follow(t)
-		f.ownEverything()
-		plan := f.id("doc", "plan")
-		// Its key shares a hash with another that is edited, so the cache cannot tell that it is unchanged.
-		plan.Lo = f.id("doc", "other").Lo
-		read := empty(plan, f.tick())
-		now := f.write("doc:other#banned@user:ana", false)
-		for range 3 {
-			time.Sleep(spanTime)
-			now = f.tick()
-		}
-		now.Adopt(false, read)
-		now.Complete(ident.AllSlots())
-		if got := count(now, plan); got != -1 {
-			t.Errorf("the count is %d, want a miss", got)
-		}
-	})
-}
-
-func TestAnAbsentListIsEmptyOnlyInCompleteSlots(t *testing.T) {
+func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 	f := follow(t)
-	f.ownEverything()
-	unread, unknown, made := f.id("doc", "unread"), f.id("doc", "unknown"), f.id("doc", "made")
-
-	// The disk is read before this write, so it shows neither list.
-	before := f.write("doc:unread#banned@user:ana", false)
-	if got := count(before, unknown); got != -1 {
-		t.Errorf("before its slot is complete, an absent list has %d bans, want a miss", got)
+	start, top := f.tick(), f.id("group", "top")
+	kind, builder := start.Plan.Type("group").Relation("member").Usersets[0], list.Builder{}
+	for i := range longBytes {
+		builder.Add(list.Entry{Tag: kind.Tag, ID: f.id("group", strconv.Itoa(i)), Limit: math.MaxInt})
 	}
-	f.tick().Complete(ident.AllSlots())
-	after := f.write("doc:made#banned@user:ana", false)
-	for name, c := range map[string]struct{ got, want int }{
-		"an object that was never written":     {count(after, unknown), 0},
-		"the same, at an earlier snapshot":     {count(before, unknown), -1},
-		"a list that began during the reading": {count(after, unread), -1},
-		"a list that began after the reading":  {count(after, made), 1},
-		"the first, once it has changed again": {count(f.write("doc:unread#banned@user:bob", false), unread), -1},
-	} {
-		if c.got != c.want {
-			t.Errorf("%s: the count is %d, want %d", name, c.got, c.want)
-		}
+	start.Adopt(false, Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
+	f.write("group:top#member@group:new#member", false)
+	f.write("group:top#member@group:0#member", true)
+	now := f.write("group:top#member@group:1#member", true)
+	if count(start, top) != longBytes || count(now, top) != -1 {
+		t.Fatalf("it had %d and has %d, want %d and a miss", count(start, top), count(now, top), longBytes)
 	}
-	kind := after.Plan.Type("group").Relation("member").Direct[0]
-	if _, ok := after.Find(&list.Name{Side: list.Probe, ID: f.id("group", "a"), Kind: kind, SubjectID: f.id("user", "ana")}); ok {
-		t.Error("a probe that was never read is taken for empty")
-	}
-}
-
-func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {
-	const maxBytes = 1 << 20
-	var cluster ident.Cluster
-	var own ident.SlotSet
-	for slot := range ident.Slot(ident.Slots / 2) {
-		own.Add(slot)
-	}
-	g := newGeneration(0, maxBytes)
-	g.setOwn(own)
-	view, next := View{state: &state{generation: g}}, 0
-	// fill adopts twice as many lists as the whole cache could hold.
-	fill := func(owned bool) Usage {
-		for added := 0; added < maxBytes/16; next++ {
-			if key := ident.Of(&cluster, "doc", strconv.Itoa(next)); own.Has(key.Slot()) == owned {
-				view.Adopt(false, Reading{Key: key})
-				added++
-			}
-		}
-		return view.Usage()
-	}
-	if u := fill(false); u.Copies.Bytes < maxBytes*3/4 {
-		t.Errorf("beside no lists of its own, a cache of %d bytes holds %d of copies", maxBytes, u.Copies.Bytes)
-	}
-	fill(true)
-	if u := fill(false); u.Owned.Bytes < maxBytes/2 || u.Owned.Bytes+u.Copies.Bytes > maxBytes+maxBytes/4 {
-		t.Errorf("a full cache of %d bytes holds %d of its own and %d of copies", maxBytes, u.Owned.Bytes, u.Copies.Bytes)
+	outdated, ok := now.Outdated(top)
+	current, err := now.Advance(outdated)
+	if now.Adopt(false, current); !ok || err != nil || count(now, top) != longBytes-1 {
+		t.Errorf("after %v, %v it has %d, want %d", ok, err, count(now, top), longBytes-1)
 	}
 }

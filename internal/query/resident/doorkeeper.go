@@ -3,7 +3,7 @@ package resident
 import (
 	"sync/atomic"
 
-	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // doorkeeper remembers, roughly, the last few hundred thousand keys that it was shown. Most lists

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/list"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // A span closes at either bound. Two are kept, so edits are remembered for at least spanTime

@@ -1,9 +1,8 @@
 package resident
 
 import (
-	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/list"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
@@ -18,8 +17,8 @@ const (
 // processor's cache. One check is a chain of loads that each wait for the last, but the chains of
 // many checks can advance in step. It affects nothing but speed. The zero value is ready for use.
 type Scout struct {
-	read, walk []list.Key
-	prefetcher arena.Prefetcher
+	read, walk []list.Ref
+	source     Source
 	// seen has a few bits of the keys that were scouted lately. Their lists, and those beyond them,
 	// are probably still in the cache.
 	seen [1 << 12]uint16
@@ -35,12 +34,12 @@ func (s *Scout) isNew(key list.Key) bool {
 }
 
 // Read queues one list.
-func (s *Scout) Read(key list.Key) { s.read = append(s.read, key) }
+func (s *Scout) Read(ref list.Ref) { s.read = append(s.read, ref) }
 
 // Walk queues a resource's list, and those that it leads to.
-func (s *Scout) Walk(key list.Key) {
-	if s.isNew(key) {
-		s.walk = append(s.walk, key)
+func (s *Scout) Walk(ref list.Ref) {
+	if s.isNew(ref.ID) {
+		s.walk = append(s.walk, ref)
 	}
 }
 
@@ -52,24 +51,26 @@ func (s *Scout) WalkFrom(l list.List, p *plan.Plan, groups bool) {
 			return
 		}
 		if groups || kind.Userset == nil || !kind.Relation.Nests {
-			s.Walk(id)
+			s.Walk(list.RefOf(list.Resource, kind.Subject, id))
 		}
 	}
 }
 
-// Run empties the queues. Without groups, it keeps out of the usersets of relations that Nest.
+// Run empties the queues, whose lists must have been named under the view's plan. Without groups, it keeps out of the usersets of relations that Nest.
 func (s *Scout) Run(v *View, groups bool) {
-	v.Prefetch(&s.prefetcher, s.read)
+	s.source.Reset(v)
+	defer s.source.Reset(nil)
+	s.source.Prefetch(s.read)
 	limit := scoutLists * len(s.walk)
 	for next := 0; len(s.walk)-next > 1 && next < limit; {
 		level := s.walk[next:]
-		v.Prefetch(&s.prefetcher, level)
-		for _, key := range level {
-			if groups && v.Nests != nil && v.Nests.MayKnow(key) {
+		s.source.Prefetch(level)
+		for _, ref := range level {
+			if groups && v.Nests != nil && v.Nests.MayKnow(ref.ID) {
 				continue // A closure answers for what is below it, which would use up the whole limit.
 			}
-			r, _ := v.Get(key)
-			s.WalkFrom(r.List, v.Plan, groups)
+			l, _ := s.source.Get(ref)
+			s.WalkFrom(l, v.Plan, groups)
 		}
 		next += len(level)
 	}

@@ -4,18 +4,19 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/query/nest"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// View is the cache at one snapshot. It stays exact however far the log moves on.
+// View is the lists in memory at one snapshot. It stays exact however far the log moves on.
 type View struct {
 	*replica.Snapshot
-	Plan *plan.Plan
 	// Nests is nil for a snapshot from before the current schema or generation.
 	Nests *nest.Graph
+	// Layers is nil for a snapshot from before the current schema.
+	Layers *store.Layers
 
 	state *state // Nil for a snapshot from before the current generation.
 }
@@ -30,49 +31,63 @@ type Reading struct {
 // View returns the cache at a snapshot that the node has applied.
 func (c *Cache) View(snapshot *replica.Snapshot) View {
 	s := c.state.Load()
-	v := View{Snapshot: snapshot, Plan: s.plan}
+	v := View{Snapshot: snapshot, Layers: c.layersOf(snapshot.SchemaRevision)}
 	if snapshot.Revision >= s.since {
 		v.state, v.Nests = s, s.nests
 	}
-	if snapshot.SchemaRevision != s.schemaRevision {
-		v.Plan, v.Nests = c.oldPlan(snapshot), nil
+	if snapshot.Plan != s.plan {
+		v.Nests = nil
 	}
 	return v
 }
 
-// Get returns the list of a resource or a subject, if it is in memory or known to be empty.
-func (v *View) Get(key list.Key) (Reading, bool) {
-	s := v.state
-	if s == nil {
-		return Reading{}, false
+func (v *View) generation() *generation {
+	if v.state == nil {
+		return nil
 	}
-	table, whole := s.table(&s.own, key), s.whole.Load()
-	value, from, presence := table.Get(key, v.Revision)
-	if presence == arena.NeverPut && table == s.owned && whole.slots.Has(key.Slot()) && whole.since <= v.Revision {
-		from, presence = whole.since, arena.Found
-	}
-	return Reading{Key: key, List: value, From: from, Through: v.Revision}, presence == arena.Found
+	return v.state.generation
+}
+
+// Get returns the list of a resource or a subject, if it is in memory. It may lie in the scratch.
+func (v *View) Get(ref list.Ref, scratch *store.Scratch) (Reading, bool) {
+	return v.generation().get(ref, v.Revision, v.Layers, scratch)
 }
 
 // Find is Get for a list of any side.
-func (v *View) Find(name *list.Name) (Reading, bool) {
-	key := name.Key()
-	if name.Side != list.Probe || v.state == nil {
-		return v.Get(key)
+func (v *View) Find(name *list.Name, scratch *store.Scratch) (r Reading, ok bool) {
+	if name.Side != list.Probe {
+		return v.Get(name.Ref(), scratch)
 	}
-	value, from, presence := v.state.table(&v.state.own, key).Get(key, v.Revision)
-	return Reading{Key: key, List: value, From: from, Through: v.Revision}, presence == arena.Found
+	if r.Key, r.Through = name.Key(), v.Revision; v.state != nil {
+		r.List, r.From, ok = v.state.copies.Get(r.Key, v.Revision)
+	}
+	return r, ok
 }
 
-// Prefetch makes Get of each of the keys quicker, if it follows soon.
-func (v *View) Prefetch(p *arena.Prefetcher, keys []list.Key) {
-	if v.state == nil || len(keys) < 2 {
+// Outdated returns a long copy as it was before the log last left it behind, if Advance can bring it up to date.
+func (v *View) Outdated(key list.Key) (r Reading, ok bool) {
+	if r.Key = key; v.state != nil {
+		r.List, r.From, r.Through, ok = v.state.copies.Outdated(key, v.Revision)
+	}
+	return r, ok && v.Reaches(r.Through)
+}
+
+// Prefetch makes Get of each of the lists quicker, if it follows soon.
+func (v *View) Prefetch(p *arena.Prefetcher, refs []list.Ref) {
+	if len(refs) < 2 {
 		return
 	}
-	for _, key := range keys {
-		p.Add(v.state.table(&v.state.own, key), key)
+	if v.Layers != nil {
+		p.Sink(v.Layers.Prefetch(refs))
 	}
-	p.Flush()
+	if v.state != nil {
+		for _, ref := range refs {
+			if !v.Owns(ref.ID) {
+				p.Add(v.state.copies, ref.Key())
+			}
+		}
+		p.Flush()
+	}
 }
 
 // Reaches reports whether Advance can bring a list read at the given revision up to the view's.
@@ -93,65 +108,14 @@ func (v *View) BeforeSchema() (View, bool) {
 	}
 	for _, old := range v.state.replaced {
 		if old.by == v.Plan && v.Reaches(old.last.Revision) {
-			return View{Snapshot: old.last, Plan: old.plan, state: v.state}, true
+			return View{Snapshot: old.last, state: v.state}, true
 		}
 	}
 	return View{}, false
 }
 
-// Owned returns the slots whose lists the view keeps as the node's own.
-func (v *View) Owned() ident.SlotSet {
-	if v.state == nil {
-		return ident.SlotSet{}
-	}
-	return v.state.own
-}
-
-// Owns reports whether a list lies in one of the Owned slots.
-func (v *View) Owns(key list.Key) bool { return v.state != nil && v.state.own.Has(key.Slot()) }
-
-// OwnedSince returns a revision after which every edit in the Owned slots was applied to the node's own lists.
-func (v *View) OwnedSince() tuple.Revision {
-	if v.state == nil {
-		return 0
-	}
-	return v.state.ownSince
-}
-
-// Complete notes that every list in some of the Owned slots has been adopted, unless it was empty.
-// Each must have been read at OwnedSince or later.
-func (v *View) Complete(slots ident.SlotSet) {
-	if v.state == nil || slots.Empty() {
-		return
-	}
-	g := v.state.generation
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.whole.Store(&whole{slots: g.whole.Load().slots.Union(slots), since: g.applied})
-	g.gaining = g.gaining && v.state.own != g.own
-}
-
-// Warmth is how far the reading of the node's slots into memory has come. Either step may have
-// stopped because memory was full.
-type Warmth struct {
-	// Read holds the slots whose lists have been adopted, and Warm those whose nesting above them has been too.
-	Read, Warm ident.SlotSet
-}
-
-// Warmth returns what was last set for the view's generation.
-func (v *View) Warmth() Warmth {
-	if v.state == nil {
-		return Warmth{}
-	}
-	return *v.state.warmth.Load()
-}
-
-// SetWarmth records it, until the cache starts afresh.
-func (v *View) SetWarmth(w Warmth) {
-	if v.state != nil {
-		v.state.warmth.Store(&w)
-	}
-}
+// Owns reports whether an object's lists are in this node's store.
+func (v *View) Owns(id ident.ID) bool { return v.Layers != nil && v.Layers.Holds(id.Slot()) }
 
 // Follows reports whether lists that were read for the other view can be advanced to this one.
 func (v *View) Follows(other *View) bool {
@@ -163,46 +127,66 @@ func (v *View) Follows(other *View) bool {
 
 // Advance returns, as it is at the view's revision, a list that was read at or before it.
 func (v *View) Advance(r Reading) (Reading, error) {
-	switch {
-	case r.Through == v.Revision:
-		return r, nil
-	case v.state == nil:
-		return r, ErrBehind
-	case v.state.unchanged(&r):
-		r.Through = v.Revision
-		return r, nil
+	if v.state != nil {
+		return v.state.advance(r, v.Revision)
 	}
-	v.state.mu.Lock()
-	defer v.state.mu.Unlock()
-	return v.state.advance(r, v.Revision)
+	if r.Through != v.Revision {
+		return r, ErrBehind
+	}
+	return r, nil
 }
 
 // Adopt copies into memory lists that were read at or before the view's revision, unless they
 // are too old. Copies that it is told to keep are evicted last.
 func (v *View) Adopt(keep bool, readings ...Reading) {
+	if v.state != nil {
+		v.state.adoptAll(readings, keep)
+	}
+}
+
+// Usage returns what the copies take, and whether more can be kept. A weight is a number of relationships.
+func (v *View) Usage() (_ arena.Usage, canKeep bool) {
 	if v.state == nil {
-		return
+		return arena.Usage{}, false
 	}
 	v.state.mu.Lock()
 	defer v.state.mu.Unlock()
-	v.state.adoptAll(readings, keep)
-	v.state.limitCopies()
+	return v.state.copies.Usage(), v.state.copies.CanKeep()
 }
 
-// Usage is what the cache holds. A weight is a number of relationships.
-type Usage struct {
-	Owned, Copies arena.Usage
-	// Full is set if more owned lists would push others out, and CanKeep if more copies can be kept.
-	Full, CanKeep bool
+// CanKeep reports whether there is room for more copies that are evicted last.
+func (v *View) CanKeep() bool {
+	_, can := v.Usage()
+	return can
 }
 
-// Usage returns what the view's generation holds now.
-func (v *View) Usage() Usage {
-	if v.state == nil {
-		return Usage{Full: true}
-	}
-	g := v.state.generation
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return Usage{Owned: g.owned.Usage(), Copies: g.copies.Usage(), Full: g.owned.Full(), CanKeep: g.copies.CanKeep()}
+// Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
+type Source struct {
+	view       *View
+	scratch    store.Scratch
+	prefetcher arena.Prefetcher
 }
+
+// Reset points the source at a view, and ends the life of the lists that it has given.
+func (s *Source) Reset(v *View) {
+	s.view = v
+	s.scratch.Reset()
+}
+
+// Get returns a list, if it is in memory.
+func (s *Source) Get(ref list.Ref) (list.List, bool) {
+	r, ok := s.view.Get(ref, &s.scratch)
+	return r.List, ok
+}
+
+// Probe returns a probe's list, if it is in memory.
+func (s *Source) Probe(name list.Name) (list.List, bool) {
+	r, ok := s.view.Find(&name, &s.scratch)
+	return r.List, ok
+}
+
+// Prefetch makes Get of each of the lists quicker.
+func (s *Source) Prefetch(refs []list.Ref) { s.view.Prefetch(&s.prefetcher, refs) }
+
+// Owns reports whether an object's lists are in this node's store.
+func (s *Source) Owns(id ident.ID) bool { return s.view.Owns(id) }

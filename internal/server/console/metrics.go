@@ -78,11 +78,15 @@ func (c collector) collectNode(out samples) {
 func (c collector) collectLists(out samples) {
 	stats := c.Engine.Stats()
 	out.gauge("warming", "1 while the node is reading its relationships into memory.", oneIf(stats.Warming))
-	for kind, usage := range map[string]arena.Usage{"owned": stats.Owned, "copies": stats.Copies} {
+	own := arena.Usage{Bytes: stats.Own.ResidentBytes, Weight: stats.Own.ResidentEntries}
+	for kind, usage := range map[string]arena.Usage{"owned": own, "copies": stats.Copies} {
 		labels := prometheus.Labels{"kind": kind}
 		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
 		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
 	}
+	out.gauge("list_bytes", "Memory that the node's own lists would take if all were in it.", float64(stats.Own.ListBytes))
+	out.gauge("delta_bytes", "Memory that edits take until they are merged.", float64(stats.Own.DeltaBytes))
+	out.gauge("layers", "The most layers that one of the node's slots has.", float64(stats.Own.Depth))
 	for source, n := range map[string]uint64{"disk": stats.Disk, "peer": stats.Remote, "second_peer": stats.Hedged} {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
 			float64(n), prometheus.Labels{"source": source})

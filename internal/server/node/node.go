@@ -30,6 +30,7 @@ import (
 	"quillhouse.example/pemba/internal/server/console"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // Config is what a node is made from.
@@ -44,8 +45,9 @@ type Config struct {
 	Keys     *auth.Keyring
 	// MemoryBytes bounds the caches of the store and the engine together. The budget for requests is derived from it.
 	MemoryBytes int64
-	// ColumnBlocks is the store's.
+	// ColumnBlocks and MergeRows are the store's.
 	ColumnBlocks bool
+	MergeRows    int
 	Thresholds   check.Thresholds
 	Version      string
 	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
@@ -97,10 +99,9 @@ func (n *Node) assemble(c Config) error {
 	n.Meter = new(meter.Meter)
 	n.Meter.Sample()
 	n.Budget = budget.New(c.MemoryBytes)
-	// The engine caches what checks read. Beyond its index and filters, the store has the page cache.
-	storeBytes := min(c.MemoryBytes/4, max(c.MemoryBytes/32, 256<<20))
+	sizes, listBytes := c.divideMemory()
 	n.Replica, err = replica.Open(replica.Config{
-		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, MemoryBytes: storeBytes, ColumnBlocks: c.ColumnBlocks,
+		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, Store: sizes,
 		History: c.History, Endpoint: endpoint, Log: n.Feed, Busy: n.isBusy, Logger: c.Logger,
 	})
 	if err != nil {
@@ -109,7 +110,7 @@ func (n *Node) assemble(c Config) error {
 	n.own(n.Replica.Close)
 
 	n.Engine = check.New(check.Config{
-		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: int(c.MemoryBytes - storeBytes), Thresholds: c.Thresholds,
+		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
 		Budget: n.Budget, ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
@@ -137,6 +138,15 @@ func (n *Node) assemble(c Config) error {
 	n.parts.Go(func() { n.tend(c.Logger) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
+}
+
+// divideMemory returns the store's sizes, and what its lists and the engine's copies share.
+func (c Config) divideMemory() (_ store.Config, listBytes int) {
+	sizes := store.Config{Limits: c.Thresholds.Limits, ColumnBlocks: c.ColumnBlocks, MergeRows: c.MergeRows}
+	sizes.CacheBytes, sizes.DeltaBytes = int(min(c.MemoryBytes/8, 256<<20)), int(c.MemoryBytes/16)
+	listBytes = int(c.MemoryBytes) - sizes.CacheBytes - sizes.DeltaBytes
+	sizes.ListBytes = listBytes - listBytes/8
+	return sizes, listBytes
 }
 
 // busyChecksPerSecond is the load above which compactions and copies of slots give way to checks.

@@ -22,7 +22,8 @@ func (r *Replica) path(name string) string { return r.config.FS.PathJoin(r.confi
 // openStore opens the store or, if it is corrupt, sets it aside and starts an empty one.
 func (r *Replica) openStore() (*store.Store, error) {
 	fs := r.config.FS
-	config := store.Config{FS: fs, Dir: r.path(storeDir), MemoryBytes: r.config.MemoryBytes, ColumnBlocks: r.config.ColumnBlocks, Logger: r.logger}
+	config := r.config.Store
+	config.FS, config.Dir, config.Logger, config.Compile = fs, r.path(storeDir), r.logger, r.schemas.compile
 	if _, err := fs.Stat(r.path(corruptMarker)); err != nil {
 		s, err := store.Open(config)
 		if !store.IsCorrupt(err) {

@@ -129,7 +129,7 @@ func (d *disk) run(ctx context.Context) error {
 
 func (d *disk) apply(records []change.Record) error {
 	for {
-		err := d.store.Apply(records, d.held.Whole.Union(d.filling))
+		err := d.store.Apply(records)
 		missing, ok := errors.AsType[*store.MissingShareError](err)
 		if !ok {
 			return err

@@ -47,7 +47,7 @@ type follower struct {
 }
 
 func (r *Replica) follow(ctx context.Context) error {
-	f := &follower{Replica: r}
+	f := &follower{Replica: r, at: *r.Head()}
 	if err := f.resume(ctx); err != nil {
 		return err
 	}
@@ -151,8 +151,8 @@ func (f *follower) startOver(ctx context.Context) error {
 
 // jump moves to a checkpoint without the records that led to it.
 func (f *follower) jump(to change.Checkpoint) error {
-	compiled, err := f.schemas.compile(to.SchemaRevision, to.SchemaText)
-	if err != nil {
+	at := Snapshot{Revision: to.Revision, Time: to.Time}
+	if err := f.schemas.set(&at, to.SchemaRevision, to.SchemaText); err != nil {
 		return err
 	}
 	if to.PlacementRevision != 0 {
@@ -160,7 +160,7 @@ func (f *follower) jump(to change.Checkpoint) error {
 			return err
 		}
 	}
-	f.at = Snapshot{Revision: to.Revision, Time: to.Time, Schema: compiled, SchemaRevision: to.SchemaRevision}
+	f.at = at
 	f.publish(nil)
 	return nil
 }
@@ -176,8 +176,7 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		var err error
 		switch record.Kind {
 		case change.Schema:
-			f.at.SchemaRevision = record.Revision
-			f.at.Schema, err = f.schemas.compile(record.Revision, record.Text)
+			err = f.schemas.set(&f.at, record.Revision, record.Text)
 		case change.Placement:
 			first := f.Routes().Placement == nil
 			if err = f.place(record.Revision, record.Data); err == nil && first {
@@ -194,6 +193,9 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		}
 		batch := records[start : i+1]
 		start = i + 1
+		if err := f.store.Advance(batch); err != nil {
+			return err
+		}
 		f.publish(batch)
 		if err := f.disk.enqueue(ctx, batch); err != nil {
 			return err

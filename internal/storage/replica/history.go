@@ -23,7 +23,7 @@ const (
 	notice = time.Minute
 	// holdLapse is how long word of a read on another node is believed without being repeated.
 	holdLapse = 10 * time.Minute
-	// sweepSpacing is the least time between two sweeps, each of which reads the whole store.
+	// sweepSpacing is the least time between two sweeps, each of which reads the whole history.
 	sweepSpacing = 5 * time.Minute
 )
 
@@ -163,7 +163,7 @@ func (r *Replica) sweep(ctx context.Context, routes *Routes, below tuple.Revisio
 		defer cancel()
 		_, _ = r.AwaitRoutes(ctx, routes) // Either way the sweep is over.
 	})
-	if err := r.store.CollectGarbage(ctx, below, routes.served); ctx.Err() == nil {
+	if err := r.store.CollectGarbage(ctx, below); ctx.Err() == nil {
 		return err
 	}
 	return nil

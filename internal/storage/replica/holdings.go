@@ -54,7 +54,10 @@ func (d *disk) save() error {
 	return nil
 }
 
-func (d *disk) announce() { d.router.serve(d.held.Whole) }
+func (d *disk) announce() {
+	d.store.Hold(d.held.Whole, d.filling)
+	d.router.serve(d.held.Whole)
+}
 
 // withdraw stops serving or filling the slots. The caller has the turn.
 func (d *disk) withdraw(slots ident.SlotSet) error {

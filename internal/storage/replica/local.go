@@ -1,27 +1,28 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // ErrNotServed reports a read of a slot that is not whole on this node's disk.
 var ErrNotServed = fault.Unavailable("this node does not hold a slot that the read needs, or is still copying it")
 
-// Edges is store.Edges, for a served slot. After an error, what was visited must be discarded.
-func (r *Replica) Edges(side store.Side, anchorType string, anchor ident.ID, at tuple.Revision, visit func(*store.Edge) store.Step) error {
+// BuildList is store.BuildList, for a served slot.
+func (r *Replica) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (list.List, error) {
 	routes := r.Routes()
-	if !routes.Serves(anchor.Slot()) {
-		return ErrNotServed
+	if !routes.Serves(name.ID.Slot()) {
+		return nil, ErrNotServed
 	}
-	err := r.store.Edges(side, anchorType, anchor, at, visit)
-	return outcome(err, at, r.router.kept(routes, anchor.Slot()))
+	l, err := r.store.BuildList(p, name, at)
+	return l, outcome(err, at, r.router.kept(routes, name.ID.Slot()))
 }
 
 // Lookup is store.Lookup, for a served slot.
@@ -32,22 +33,6 @@ func (r *Replica) Lookup(resourceType string, resource ident.ID, relation string
 		return tuple.Payload{}, false, err
 	}
 	return payload, found, nil
-}
-
-// Anchors is store.Anchors, for served slots. It visits only whole slots, so after an error no more than the
-// last anchor visited is incomplete.
-func (r *Replica) Anchors(side store.Side, anchorType string, slots ident.SlotSet, at tuple.Revision, visit func(ident.ID, *store.Edge) store.Step) error {
-	routes := r.Routes()
-	return r.readSlots(slots, at, func() (broken error) {
-		err := r.store.Anchors(side, anchorType, slots, at, func(anchor ident.ID, e *store.Edge) store.Step {
-			if !r.router.kept(routes, anchor.Slot()) {
-				broken = ErrNotServed
-				return store.Stop
-			}
-			return visit(anchor, e)
-		})
-		return cmp.Or(broken, err)
-	})
 }
 
 // readSlots runs a read of the store, and fails it unless the slots were served throughout.

@@ -22,8 +22,7 @@ const (
 	// lingering is how long a node goes on serving slots that have moved, for nodes that have not yet heard.
 	lingering = 15 * time.Second
 	// A transfer is of no use until it is whole, and a fill is planned again only between transfers. So each
-	// carries as many slots as should take transferTime, judging by the one before. Each also forces a
-	// flush, so shorter ones would pile up layers of tables until compactions stopped giving way to checks.
+	// carries as many slots as should take transferTime, judging by the one before.
 	transferTime             = 15 * time.Second
 	firstBatch, largestBatch = 4, 256
 	// maintenancePause is the longest that a node with nothing to do goes without looking again.
@@ -144,7 +143,6 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
 	slots := slices.Collect(s.slots.All())
 	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
-		f.awaitCompactions(ctx)
 		batch, started := slots[:min(size, len(slots))], time.Now()
 		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
 		for _, slot := range batch {
@@ -163,14 +161,6 @@ func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
 		}
 		slots = slots[len(batch):]
 		size = int(min(1+time.Duration(len(batch))*transferTime/(1+time.Since(started)), largestBatch))
-	}
-}
-
-// awaitCompactions lets a busy node merge what it has copied at a gentle pace, but never stops the fill for long.
-func (r *Replica) awaitCompactions(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, transferTime)
-	defer cancel()
-	for r.config.Busy() && r.store.Backlogged() && pause.For(ctx, retryPause) {
 	}
 }
 

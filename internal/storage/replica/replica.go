@@ -1,8 +1,8 @@
 // Package replica keeps one node's copy of the graph: it follows the log, stores the node's slots, copies
 // those that it lacks from other nodes, and reads across the cell.
 //
-// Four loops do the work, each in its own file. follow.go takes records from the log, shows them to
-// observers and publishes the head. disk.go writes them to the store from a bounded queue, so that a slow
+// Four loops do the work, each in its own file. follow.go takes records from the log, shows them to the
+// store's readers and to observers, and publishes the head. disk.go writes them to the store from a bounded queue, so that a slow
 // disk does not delay the head. refill.go makes the slots on disk match the placement, and history.go
 // gives up old snapshots.
 //
@@ -48,9 +48,8 @@ type Config struct {
 	Initial []placement.Member
 	FS      vfs.FS
 	Dir     string
-	// MemoryBytes and ColumnBlocks are the store's.
-	MemoryBytes  int64
-	ColumnBlocks bool
+	// Store holds the store's sizes. The replica sets the rest.
+	Store store.Config
 	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.
 	History  time.Duration
 	Endpoint *mesh.Endpoint
@@ -93,7 +92,7 @@ func Open(config Config) (*Replica, error) {
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		exportLimits: newExportLimits(),
 	}
-	r.head.Store(&Snapshot{})
+	r.head.Store(&Snapshot{Plan: noPlan})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))
 	var err error
 	if r.store, err = r.openStore(); err != nil {
@@ -112,7 +111,7 @@ func Open(config Config) (*Replica, error) {
 // the node to stop, such as a failed disk.
 func (r *Replica) Run(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.maintain, r.proposeInitial} {
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.store.Run, r.maintain, r.proposeInitial} {
 		group.Go(func() error { return loop(running) })
 	}
 	err := group.Wait()
@@ -134,7 +133,7 @@ func (r *Replica) Close() error {
 	return nil
 }
 
-// Store returns the node's disk, for staging imports.
+// Store returns the node's disk.
 func (r *Replica) Store() *store.Store { return r.store }
 
 // Cluster returns the cluster's identity. It is nil until the head has left revision 0.

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -74,8 +75,8 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 		}
 		least := slices.MinFunc(sources, func(a, b *source) int { return bytes.Compare(a.rows[0].position, b.rows[0].position) })
 		// After a failover two sources may hold the same row.
-		if row := &least.rows[0]; bytes.Compare(row.position, last) > 0 {
-			tuples, last = append(tuples, row.tuple), row.position
+		if first := &least.rows[0]; bytes.Compare(first.position, last) > 0 {
+			tuples, last = append(tuples, first.tuple), first.position
 		}
 		if least.rows = least.rows[1:]; least.exhausted() {
 			sources = slices.DeleteFunc(sources, (*source).exhausted)
@@ -89,12 +90,12 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 
 // source is what a scan has in hand from some slots, and how to ask for what follows, if anything may.
 type source struct {
-	rows []row
+	rows []scanned
 	next *scanRequest
 }
 
-type row struct {
-	position store.Position
+type scanned struct {
+	position row.Position
 	tuple    tuple.Tuple
 }
 
@@ -134,7 +135,7 @@ type scanRequest struct {
 	Now    tuple.Time
 	Filter tuple.Filter
 	Slots  ident.SlotSet
-	After  store.Position
+	After  row.Position
 	Limit  int
 }
 
@@ -143,22 +144,22 @@ type scanPage struct {
 	Count int
 	More  bool // never set on an empty page
 	// local takes the place of Rows in a page from this node's own disk.
-	local []row
+	local []scanned
 }
 
-func (p *scanPage) rows() ([]row, error) {
+func (p *scanPage) rows() ([]scanned, error) {
 	rows := slices.Grow(p.local, p.Count)
 	decoder := tuple.NewDecoder(string(p.Rows))
 	for decoder.Len() > 0 {
-		rows = append(rows, row{position: store.Position(decoder.Text()), tuple: decoder.Tuple()})
+		rows = append(rows, scanned{position: row.Position(decoder.Text()), tuple: decoder.Tuple()})
 	}
 	return rows, decoder.Finish()
 }
 
 func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage, error) {
 	page, err := r.scanLocal(ctx, request)
-	for _, row := range page.local {
-		page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, row.position), row.tuple)
+	for _, s := range page.local {
+		page.Rows = tuple.AppendTuple(tuple.AppendString(page.Rows, s.position), s.tuple)
 	}
 	return scanPage{Rows: page.Rows, Count: len(page.local), More: page.More}, err
 }
@@ -168,7 +169,7 @@ func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage,
 	var positions []byte
 	sizeBytes := 0
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
-		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position store.Position, t tuple.Tuple) bool {
+		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position row.Position, t tuple.Tuple) bool {
 			if t.ExpiredAt(request.Now) {
 				return true
 			}
@@ -177,7 +178,7 @@ func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage,
 				page.local, positions = slices.Grow(page.local, rest), make([]byte, 0, rest*len(position))
 			}
 			positions = append(positions, position...)
-			page.local = append(page.local, row{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
+			page.local = append(page.local, scanned{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
 			sizeBytes += len(position) + t.SizeBytes() + len(t.Context)
 			page.More = len(page.local) >= request.Limit || sizeBytes >= maxPageBytes
 			return !page.More

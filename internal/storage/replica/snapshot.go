@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -26,6 +27,7 @@ type Snapshot struct {
 	// Schema is nil before the first one is written.
 	Schema         *schema.Schema
 	SchemaRevision tuple.Revision
+	Plan           *plan.Plan
 }
 
 // Head returns the newest snapshot that this node has applied: revision 0 until it has reached the log.
@@ -89,12 +91,12 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 	if err := r.AwaitDisk(ctx, revision); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision}
+	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan}
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
 		var text string
 		if snapshot.SchemaRevision, text, err = r.store.SchemaAt(revision); err == nil {
-			snapshot.Schema, err = r.schemas.compile(snapshot.SchemaRevision, text)
+			err = r.schemas.set(snapshot, snapshot.SchemaRevision, text)
 		}
 	}
 	switch {
@@ -117,7 +119,7 @@ func errTooOld(revision tuple.Revision) error {
 
 func before(t tuple.Time, d time.Duration) tuple.Time { return t - tuple.Time(d.Microseconds()) }
 
-// schemaCache keeps the last few schemas used, so that one revision's schema is usually one pointer.
+// schemaCache keeps the last few schemas used, compiled, so that one revision's plan is usually one pointer.
 type schemaCache struct {
 	mu     sync.Mutex // guards recent
 	recent []cachedSchema
@@ -125,21 +127,32 @@ type schemaCache struct {
 
 type cachedSchema struct {
 	revision tuple.Revision
-	schema   *schema.Schema
+	plan     *plan.Plan
 }
 
 const cachedSchemas = 8
 
-// compile returns the schema that the revision set, or nil for revision 0.
-func (c *schemaCache) compile(revision tuple.Revision, text string) (*schema.Schema, error) {
+// noPlan is that of revision 0.
+var noPlan = plan.Compile(nil)
+
+// set gives a snapshot the schema that the revision set.
+func (c *schemaCache) set(s *Snapshot, revision tuple.Revision, text string) error {
+	p, err := c.compile(revision, text)
+	if err == nil {
+		s.SchemaRevision, s.Schema, s.Plan = revision, p.Schema, p
+	}
+	return err
+}
+
+func (c *schemaCache) compile(revision tuple.Revision, text string) (*plan.Plan, error) {
 	if revision == 0 {
-		return nil, nil
+		return noPlan, nil
 	}
 	c.mu.Lock()
 	i := slices.IndexFunc(c.recent, func(s cachedSchema) bool { return s.revision == revision })
 	if i >= 0 {
 		defer c.mu.Unlock()
-		return c.recent[i].schema, nil
+		return c.recent[i].plan, nil
 	}
 	c.mu.Unlock()
 
@@ -147,8 +160,9 @@ func (c *schemaCache) compile(revision tuple.Revision, text string) (*schema.Sch
 	if err != nil {
 		return nil, fmt.Errorf("this version of pemba cannot compile the schema of revision %d, so upgrade it: %w", revision, err)
 	}
+	p := plan.Compile(compiled)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recent = append(c.recent[max(0, len(c.recent)+1-cachedSchemas):], cachedSchema{revision, compiled})
-	return compiled, nil
+	c.recent = append(c.recent[max(0, len(c.recent)+1-cachedSchemas):], cachedSchema{revision, p})
+	return p, nil
 }

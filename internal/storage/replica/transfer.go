@@ -38,7 +38,7 @@ type exportOffer struct {
 
 type receiver = func() ([]byte, error)
 
-// startTransfer has the peer send what it offered, up to at least the revision that this disk is at now.
+// startTransfer has the peer send what it offered, up to at least the revision that this node is at now.
 type startTransfer func(ingest func(receiver) (store.Span, error)) error
 
 // fetch asks a peer for an offer, and passes it to accept.
@@ -59,7 +59,7 @@ func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exp
 		return err
 	}
 	return accept(offer, func(ingest func(receiver) (store.Span, error)) error {
-		through := r.DiskRevision()
+		through := r.store.Advanced()
 		if err := stream.SendValue(through); err != nil {
 			return err
 		}

@@ -12,227 +12,336 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // stepsBeforeSeek is how many rows a cursor steps over before it seeks past the rest. A step moves
-// within one table, but a seek searches every layer of the tree.
+// within one block, but a seek searches every source.
 const stepsBeforeSeek = 48
 
-// cursor reads rows as of one revision.
-type cursor struct {
-	store   *Store
-	it      *pebble.Iterator
-	valid   bool
-	at      tuple.Revision
-	imports importTable
-	err     error
-
-	// oneAnchor makes seeks use the bloom filters, and stop at the end of the anchor.
-	oneAnchor bool
-	// slots, if set, makes the cursor pass over the rows of other slots.
+// selection says what a cursor reads.
+type selection struct {
+	// Rows of later revisions are passed over.
+	at    tuple.Revision
 	slots *ident.SlotSet
+	// prefix is what every position starts with.
+	prefix []byte
+	// probing is set if the prefix will name one anchor after another, and most are absent.
+	probing bool
 
-	// The relationship that next found. The iterator is already past it.
-	position Position
+	// The sources: all that hold a part of the snapshot at, or else the given ones.
+	snapshot       bool
+	delta, history bool
+	layers         func(*Layers) []*layer
+}
+
+// cursor merges the sources of some slots.
+type cursor struct {
+	selection
+	store  *Store
+	layers *Layers
+	err    error
+
+	all  []*source
+	heap sources
+	// spare holds sources for their memory.
+	spare []*source
+
+	// What next or gather found. The sources are already past it.
+	position row.Position
 	value    []byte
-	edge     Edge
+	versions []rankedVersion
+	// dead counts the deletions that next has passed over.
+	dead int
 
-	target, run []byte
+	target []byte
+}
+
+type rankedVersion struct {
+	version
+	rank int
 }
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
 
-// within limits a cursor to the keys from lower to before upper.
-func within(lower, upper []byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
-}
-
-// expectingNothing is for a cursor whose anchors are mostly absent. Only such a cursor consults the
-// bloom filters of the last level, which are large, and would crowd a small cache.
-func expectingNothing() *pebble.IterOptions { return &pebble.IterOptions{UseL6Filters: true} }
-
-// read returns a cursor, which must be closed. The options may be nil.
-func (s *Store) read(at tuple.Revision, options *pebble.IterOptions) (*cursor, error) {
+// open returns a cursor, which must be closed.
+func (s *Store) open(sel selection) (*cursor, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
-	if applied := s.Applied(); at > applied {
+	if applied := s.Applied(); sel.at > applied {
 		s.gate.leave()
-		return nil, fmt.Errorf("%w: asked for %d, applied %d", ErrNotApplied, at, applied)
-	}
-	it, err := s.db.NewIter(options)
-	if err != nil {
-		s.gate.leave()
-		return nil, s.failure.Check(err)
+		return nil, fmt.Errorf("%w: asked for %d, applied %d", ErrNotApplied, sel.at, applied)
 	}
 	c := cursors.Get().(*cursor)
-	c.store, c.it, c.at, c.imports = s, it, at, *s.imports.Load()
-	c.oneAnchor, c.slots, c.err, c.run = false, nil, nil, c.run[:0]
+	c.selection, c.store, c.err, c.dead = sel, s, nil, 0
+	// A merge writes the history, then changes the layers, then trims the delta. So Pebble and the layers agree
+	// if the layers were the same before Pebble's state was fixed and after.
+	for c.layers = s.layers.Load(); !c.openSources() || c.layers != s.layers.Load(); c.layers = s.layers.Load() {
+		if c.closeSources(); c.err != nil {
+			return nil, c.close()
+		}
+	}
+	// Oldest rises before anything is removed, so it is checked once the sources have fixed what they see.
+	if oldest := s.Oldest(); sel.snapshot && sel.at < oldest {
+		return nil, errors.Join(fmt.Errorf("%w: asked for %d, oldest %d", ErrCompacted, sel.at, oldest), c.close())
+	}
 	return c, nil
 }
 
-// readAt is read for a snapshot that must be whole. Oldest rises before anything is removed, so it is
-// checked once the iterator has fixed what it sees.
-func (s *Store) readAt(at tuple.Revision, options *pebble.IterOptions) (*cursor, error) {
-	c, err := s.read(at, options)
-	if err != nil {
-		return nil, err
+// oneSlot returns the only slot that the cursor can reach, if there is one.
+func (c *cursor) oneSlot() (ident.Slot, bool) {
+	if n := row.TableLen(c.prefix); n > 0 && len(c.prefix) >= n+row.IDBytes {
+		return row.AnchorOf(c.prefix).Slot(), true
 	}
-	if oldest := s.Oldest(); at < oldest {
-		return nil, errors.Join(fmt.Errorf("%w: asked for %d, oldest %d", ErrCompacted, at, oldest), c.close())
+	return 0, false
+}
+
+func (c *cursor) openSources() bool {
+	layers, delta, history := c.layers.all, c.delta || c.snapshot, c.history
+	if slot, one := c.oneSlot(); one {
+		layers = c.layers.stacks[slot].layers
 	}
-	return c, nil
+	if c.selection.layers != nil {
+		layers = c.selection.layers(c.layers)
+	} else if !c.snapshot {
+		layers = nil
+	}
+	for _, l := range layers {
+		slots := l.Slots.Intersect(*c.slots)
+		if slots.Empty() || l.First > c.at {
+			continue
+		}
+		if !l.segment.Acquire() {
+			if c.layers == c.store.layers.Load() {
+				c.stop(errNotStaged) // The layers that are current are open, so it was a share.
+			}
+			return false
+		}
+		history = history || c.snapshot && c.at < l.Last
+		source := c.addSource(&slots)
+		source.layer = l
+		source.rows.Reset(l.segment)
+	}
+	return (!delta || c.openPebble(false)) && (!history || c.openPebble(true))
+}
+
+func (c *cursor) addSource(slots *ident.SlotSet) *source {
+	if len(c.spare) == 0 {
+		c.spare = append(c.spare, new(source))
+	}
+	s := c.spare[len(c.spare)-1]
+	s.rank, s.slots, s.err, s.position, s.lazy = len(c.all), *slots, nil, nil, false
+	c.all, c.spare = append(c.all, s), c.spare[:len(c.spare)-1]
+	return s
+}
+
+// openPebble gives the history the delta's view of Pebble, if there is one.
+func (c *cursor) openPebble(history bool) bool {
+	bounds := within(deltaStart, deltaEnd)
+	if history {
+		bounds = within(historyStart, historyEnd)
+	}
+	var it *pebble.Iterator
+	var err error
+	if n := len(c.all); n > 0 && c.all[n-1].it != nil {
+		it, err = c.all[n-1].it.Clone(pebble.CloneOptions{IterOptions: bounds})
+	} else {
+		it, err = c.store.db.NewIter(bounds)
+	}
+	if c.stop(err) {
+		return false
+	}
+	s := c.addSource(c.slots)
+	s.it, s.isHistory = it, history
+	return true
+}
+
+// within limits an iterator to the keys from lower to before upper.
+func within(lower, upper []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: true}
+}
+
+// keptSources bounds the memory of a pooled cursor.
+const keptSources = 8
+
+func (c *cursor) closeSources() {
+	for _, s := range c.all {
+		if s.layer != nil {
+			s.layer.segment.Release()
+			s.rows.Reset(nil)
+		} else {
+			c.stop(s.it.Close())
+		}
+		if s.layer, s.it, s.position, s.value = nil, nil, nil, nil; len(c.spare) < keptSources {
+			c.spare = append(c.spare, s)
+		}
+	}
+	clear(c.all)
+	clear(c.heap[:cap(c.heap)])
+	c.all, c.heap = c.all[:0], c.heap[:0]
 }
 
 // close returns an error if anything that the cursor found, or did not find, is in doubt.
 func (c *cursor) close() error {
-	s, err := c.store, c.it.Close()
-	if err == nil {
-		err = c.err
-	}
-	c.store, c.it = nil, nil
+	c.closeSources()
+	s, err := c.store, c.err
+	c.selection, c.store, c.layers = selection{}, nil, nil
 	cursors.Put(c)
 	s.gate.leave()
+	if errors.Is(err, errNotStaged) {
+		return err
+	}
 	return s.failure.Check(err)
-}
-
-func (c *cursor) seek(key []byte) {
-	// A seek would clear the iterator's error.
-	if c.stop(c.it.Error()) {
-		return
-	}
-	if c.oneAnchor {
-		c.valid = c.it.SeekPrefixGE(key)
-	} else {
-		c.valid = c.it.SeekGE(key)
-	}
 }
 
 // stop ends the cursor if err is not nil, and reports whether it has ended with an error.
 func (c *cursor) stop(err error) bool {
 	if err != nil && c.err == nil {
-		c.err, c.valid = err, false
+		c.err, c.heap = err, c.heap[:0]
 	}
 	return c.err != nil
 }
 
-// settle moves on to a row of one of the cursor's slots, and reports whether there is one.
-func (c *cursor) settle() bool {
-	for c.valid && c.slots != nil {
-		key := c.it.Key()
-		slot := anchorOf(key).Slot()
-		if c.slots.Has(slot) {
+// seek moves to the first row at or after a key.
+func (c *cursor) seek(key []byte) {
+	slot, oneAnchor := c.oneSlot()
+	c.heap = c.heap[:0]
+	for _, s := range c.all {
+		if oneAnchor && (!s.slots.Has(slot) || s.layer != nil && !c.mayHold(s.layer)) {
+			continue
+		}
+		s.oneAnchor = oneAnchor
+		if s.seek(key); c.stop(s.err) {
+			return
+		}
+		if s.position != nil {
+			c.heap = append(c.heap, s)
+		}
+	}
+	for i := len(c.heap)/2 - 1; i >= 0; i-- {
+		c.heap.down(i)
+	}
+}
+
+// mayHold reports whether a layer may have the cursor's one anchor. A base usually has, so its filter is
+// left on disk unless the cursor goes from anchor to anchor.
+func (c *cursor) mayHold(l *layer) bool {
+	t := l.segment.Table(c.prefix[:row.TableLen(c.prefix)])
+	if t == nil || l.isBase() && !c.probing {
+		return t != nil
+	}
+	filter, err := t.Filter()
+	return !c.stop(err) && filter.MayHold(row.AnchorOf(c.prefix))
+}
+
+// moved puts the first source in its place.
+func (c *cursor) moved() {
+	if s := c.heap[0]; c.stop(s.err) {
+		return
+	} else if s.position == nil {
+		last := len(c.heap) - 1
+		c.heap[0], c.heap = c.heap[last], c.heap[:last]
+	}
+	c.heap.down(0)
+}
+
+// first returns the source with the least row, or nil if no row that starts with the prefix is left.
+func (c *cursor) first(prefix []byte) *source {
+	for len(c.heap) > 0 {
+		s := c.heap[0]
+		if !bytes.HasPrefix(s.position, prefix) {
 			break
 		}
-		c.seek(nextSlotStart(key, slot, c.slots))
+		if !s.lazy {
+			return s
+		}
+		s.load()
+		c.moved()
 	}
-	return c.valid
+	return nil
 }
 
-// nextSlotStart is slotStart for the first of the slots that is not before the given one.
-func nextSlotStart(key []byte, slot ident.Slot, slots *ident.SlotSet) []byte {
-	for slot < ident.Slots && !slots.Has(slot) {
-		slot++
-	}
-	return slotStart(key, slot)
-}
-
-// next finds the next relationship that exists at the cursor's revision.
+// next finds the next row that exists at the cursor's revision: that of the newest version up to then.
 func (c *cursor) next() bool {
-	for c.settle() {
-		if c.resolve() {
-			return !c.stop(c.edge.decode(c.position, c.value))
+	for s := c.first(c.prefix); s != nil; s = c.first(c.prefix) {
+		c.position, c.value = append(c.position[:0], s.position...), c.value[:0]
+		var newest rankedVersion
+		for steps := 1; s != nil; s, steps = c.first(c.position), steps+1 {
+			if s.revision <= c.at && (s.revision > newest.revision || s.revision == newest.revision && s.rank > newest.rank) {
+				newest, c.value = rankedVersion{s.version, s.rank}, append(c.value[:0], s.value...)
+			}
+			switch {
+			case steps < stepsBeforeSeek || s.layer != nil:
+				s.next()
+			case s.revision > c.at:
+				c.target = appendVersion(append(c.target[:0], c.position...), c.at)
+				s.seek(c.target)
+			default:
+				c.target = row.Past(append(c.target[:0], c.position...))
+				s.seek(c.target)
+			}
+			c.moved()
+		}
+		// After an error the version that counts may be the one not read.
+		if len(c.value) > 0 && (newest.until == 0 || newest.until > c.at) {
+			return c.err == nil
+		}
+		if newest.revision != 0 && newest.until == 0 {
+			if c.dead++; c.dead == manyDead {
+				c.store.reportDead(row.AnchorOf(c.position).Slot())
+			}
 		}
 	}
 	return false
 }
 
-// resolve passes the versions of one relationship, and reports whether it exists.
-func (c *cursor) resolve() bool {
-	position, v := splitVersion(c.it.Key())
-	c.position, c.value = append(c.position[:0], position...), c.value[:0]
-	var newest tuple.Revision
-	var chosen version
-	for steps := 1; ; steps++ {
-		revision := c.imports.revision(v)
-		if newest < revision && revision <= c.at || newest == revision && revision != 0 && c.imports.rank(chosen) < c.imports.rank(v) {
-			newest, chosen, c.value = revision, v, append(c.value[:0], c.it.Value()...)
+// gather finds the next row that has any version up to the cursor's revision, and all those, newest first.
+// A row of the history that nothing follows at once was deleted, and gets that deletion as a version.
+func (c *cursor) gather() bool {
+	for s := c.first(c.prefix); s != nil; s = c.first(c.prefix) {
+		c.position, c.value, c.versions = append(c.position[:0], s.position...), c.value[:0], c.versions[:0]
+		for ; s != nil; s = c.first(c.position) {
+			if s.revision <= c.at {
+				start := len(c.value)
+				c.value = append(c.value, s.value...)
+				c.versions = append(c.versions, rankedVersion{version{revision: s.revision, value: c.value[start:]}, s.rank})
+			}
+			if s.until != 0 && s.until <= c.at {
+				c.versions = append(c.versions, rankedVersion{version{revision: s.until}, -1})
+			}
+			s.next()
+			c.moved()
 		}
-		switch {
-		case steps < stepsBeforeSeek || v.isTag():
-			c.valid = c.it.Next()
-		case revision > c.at:
-			c.target = appendVersion(append(c.target[:0], c.position...), writtenAt(c.at))
-			c.seek(c.target)
-		default:
-			c.skip(c.position)
+		if len(c.versions) > 1 {
+			c.versions = newestFirst(c.versions)
 		}
-		if !c.valid {
-			// After an error the version that counts may be the one not read.
-			return !c.stop(c.it.Error()) && len(c.value) > 0
-		}
-		if position, v = splitVersion(c.it.Key()); !bytes.Equal(position, c.position) {
-			return len(c.value) > 0
+		if len(c.versions) > 0 {
+			return c.err == nil
 		}
 	}
+	return false
 }
 
-// visitEdges visits each remaining relationship.
-func (c *cursor) visitEdges(visit func(*Edge) Step) {
-	for c.next() {
-		run := c.position[:len(c.position)-len(c.edge.PeerID)-1]
-		if c.edge.NewRun = !bytes.Equal(run, c.run); c.edge.NewRun {
-			c.run = append(c.run[:0], run...)
-		}
-		switch visit(&c.edge) {
-		case Next:
-		case SkipRun:
-			c.skip(run)
-		case Stop:
+// newestFirst sorts versions, and keeps one for each revision.
+func newestFirst(versions []rankedVersion) []rankedVersion {
+	slices.SortFunc(versions, func(a, b rankedVersion) int { return cmp.Or(cmp.Compare(b.revision, a.revision), b.rank-a.rank) })
+	return slices.CompactFunc(versions, func(a, b rankedVersion) bool { return a.revision == b.revision })
+}
+
+// skip passes over the rows whose positions start with prefix, which ends with a name.
+func (c *cursor) skip(prefix []byte) {
+	for steps := 0; ; steps++ {
+		s := c.first(prefix)
+		if s == nil {
 			return
 		}
-	}
-}
-
-// skip passes over the rows whose keys start with prefix, which ends with a name.
-func (c *cursor) skip(prefix []byte) {
-	for steps := 0; c.valid && bytes.HasPrefix(c.it.Key(), prefix); steps++ {
 		if steps < stepsBeforeSeek {
-			c.valid = c.it.Next()
+			s.next()
 		} else {
-			c.target = past(append(c.target[:0], prefix...))
-			c.seek(c.target)
+			c.target = row.Past(append(c.target[:0], prefix...))
+			s.seek(c.target)
 		}
+		c.moved()
 	}
-}
-
-// storedVersion is one version of the relationship that history found.
-type storedVersion struct {
-	version  version
-	revision tuple.Revision
-	value    []byte
-}
-
-// history finds the next relationship, deleted or not. It returns its versions up to the cursor's
-// revision, newest first, reusing the memory of the last result.
-func (c *cursor) history(versions []storedVersion) ([]storedVersion, bool) {
-	if versions = versions[:0]; !c.settle() {
-		return versions, false
-	}
-	position, _ := splitVersion(c.it.Key())
-	c.position, c.value = append(c.position[:0], position...), c.value[:0]
-	for ; c.valid && bytes.HasPrefix(c.it.Key(), c.position); c.valid = c.it.Next() {
-		_, v := splitVersion(c.it.Key())
-		if revision := c.imports.revision(v); revision != 0 && revision <= c.at {
-			start := len(c.value)
-			c.value = append(c.value, c.it.Value()...)
-			versions = append(versions, storedVersion{version: v, revision: revision, value: c.value[start:]})
-		}
-	}
-	if len(versions) > 1 {
-		slices.SortFunc(versions, func(a, b storedVersion) int {
-			return cmp.Or(cmp.Compare(b.revision, a.revision), cmp.Compare(c.imports.rank(b.version), c.imports.rank(a.version)))
-		})
-	}
-	return versions, !c.stop(c.it.Error())
 }

@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // grow adds 50 relationships at the next revision, by a write or an import, and makes them durable.
@@ -35,7 +36,7 @@ func grow(t *testing.T, s *Store) error {
 			return err
 		}
 	}
-	if err := s.Apply([]change.Record{record}, ident.AllSlots()); err != nil {
+	if err := s.Apply([]change.Record{record}); err != nil {
 		return err
 	}
 	_, err := s.Sync()
@@ -43,7 +44,7 @@ func grow(t *testing.T, s *Store) error {
 }
 
 func count(t *testing.T, s *Store) (n int, err error) {
-	err = s.Scan(t.Context(), tuple.Filter{}, ident.AllSlots(), s.Applied(), nil, func(Position, tuple.Tuple) bool { n++; return true })
+	err = s.Scan(t.Context(), tuple.Filter{}, ident.AllSlots(), s.Applied(), nil, func(row.Position, tuple.Tuple) bool { n++; return true })
 	return n, err
 }
 
@@ -94,6 +95,7 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 	s := newStore(t, sound)
 	for range 12 {
 		check(grow(t, s))
+		check(s.db.Flush())
 	}
 	check(s.Close())
 	random, detected := rand.New(rand.NewPCG(1, 2)), 0
@@ -135,6 +137,7 @@ func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 	s := newStore(t, sound)
 	for range 12 {
 		check(grow(t, s))
+		check(s.db.Flush())
 	}
 	check(s.Close())
 	find := func(part string) string {
@@ -148,7 +151,11 @@ func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 		check(file.Close())
 	}
 	damages := map[string]func(vfs.FS){
-		"a lost table":  func(fs vfs.FS) { check(fs.Remove(find(".sst"))) },
+		"a lost table":   func(fs vfs.FS) { check(fs.Remove(find(".sst"))) },
+		"a lost segment": func(fs vfs.FS) { check(fs.Remove("data/segments/1.segment")) },
+		"a short segment": func(fs vfs.FS) {
+			edit(fs, "data/segments/1.segment", func(data []byte) []byte { return data[:len(data)/2] })
+		},
 		"a short table": func(fs vfs.FS) { edit(fs, find(".sst"), func(data []byte) []byte { return data[:len(data)/2] }) },
 	}
 	for tenth := range 10 {
@@ -175,6 +182,7 @@ func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
 	s := newStore(t, sound)
 	for range 13 {
 		check(grow(t, s))
+		check(s.db.Flush())
 	}
 	check(s.Close())
 	for _, name := range must(sound.List("data/tuples")) {

@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // A transfer is a series of frames. Each starts with the format and its kind. Frames of rows hold keys
@@ -18,6 +19,8 @@ import (
 const (
 	frameRows byte = iota
 	frameEnd
+
+	frameFormat = 1
 
 	// An export runs beside checks, so each of its frames takes either end a fraction of a millisecond.
 	importFrameBytes = 256 << 10
@@ -34,7 +37,7 @@ type frameWriter struct {
 }
 
 func (s *Store) newFrameWriter(ctx context.Context, limit int, send func([]byte) error) *frameWriter {
-	return &frameWriter{frame: []byte{format, frameRows}, limit: limit, send: func(frame []byte) error {
+	return &frameWriter{frame: []byte{frameFormat, frameRows}, limit: limit, send: func(frame []byte) error {
 		if err := cmp.Or(ctx.Err(), s.Err()); err != nil {
 			return err
 		}
@@ -59,7 +62,7 @@ func (w *frameWriter) finish(span Span) error {
 	if w.flush(); w.err != nil {
 		return w.err
 	}
-	return w.send(binary.AppendUvarint(binary.AppendUvarint([]byte{format, frameEnd}, uint64(span.Oldest)), uint64(span.Applied)))
+	return w.send(binary.AppendUvarint(binary.AppendUvarint([]byte{frameFormat, frameEnd}, uint64(span.Oldest)), uint64(span.Applied)))
 }
 
 // SlotRuns is a frame, indexed so that cutting it to a set of slots costs little more than a copy.
@@ -82,10 +85,10 @@ func IndexFrame(frame []byte) (SlotRuns, error) {
 	index := SlotRuns{head: frame[:2]}
 	for rows := frame[2:]; len(rows) > 0; {
 		key, _, rest, ok := cutRow(rows)
-		if !ok || !isRow(key) {
+		if !ok || row.AnchorLen(key) == len(key) {
 			return SlotRuns{}, errBadTransfer
 		}
-		if slot := anchorOf(key).Slot(); len(index.runs) == 0 || index.runs[len(index.runs)-1].slot != slot {
+		if slot := row.AnchorOf(key).Slot(); len(index.runs) == 0 || index.runs[len(index.runs)-1].slot != slot {
 			index.runs = append(index.runs, slotRun{slot: slot, rows: rows[:0]})
 		}
 		run := &index.runs[len(index.runs)-1]
@@ -110,8 +113,8 @@ func appendRow(b, key, value []byte) []byte {
 }
 
 func cutRow(b []byte) (key, value, rest []byte, ok bool) {
-	if key, rest, ok = cutString(b); ok {
-		value, rest, ok = cutString(rest)
+	if key, rest, ok = row.Cut(b); ok {
+		value, rest, ok = row.Cut(rest)
 	}
 	return key, value, rest, ok
 }
@@ -126,8 +129,8 @@ func receive(ctx context.Context, recv func() ([]byte, error), add func(key, val
 			return Span{}, errBadTransfer
 		case err != nil:
 			return Span{}, fmt.Errorf("receive from another node: %w", err)
-		case frame[0] != format:
-			return Span{}, checkFormat(uint64(frame[0]))
+		case frame[0] != frameFormat:
+			return Span{}, errFormat(uint64(frame[0]), frameFormat)
 		case frame[1] == frameEnd:
 			d := tuple.NewDecoder(string(frame[2:]))
 			return Span{Oldest: tuple.Revision(d.Uvarint()), Applied: tuple.Revision(d.Uvarint())}, d.Finish()

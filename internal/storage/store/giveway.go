@@ -1,6 +1,7 @@
 package store
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -12,30 +13,32 @@ const (
 	workSlice, restSlice = 250 * time.Microsecond, 750 * time.Microsecond
 	// flushCategory is Pebble's name for the files of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
+	// Pebble is behind once a read may have to consult so many of its tables.
+	deepLevel0 = 32
 	// usualWriteBuffers is one being filled and one being flushed.
 	usualWriteBuffers = 2
 )
 
-// GiveWay says whether flushes and compactions should leave most of their processors to other work. They do
+// GiveWay says whether merges, flushes and compactions should leave most of their processors to other work. They do
 // so only while they keep up, so it must be called again every second or so.
 func (s *Store) GiveWay(busy bool) {
+	s.busy.Store(busy)
 	if s.enter() == nil {
 		defer s.gate.leave()
 		m := s.db.Metrics()
-		s.compactions.givingWay.Store(busy && m.Levels[0].Sublevels < maxHeldLayers && m.MemTable.Count <= usualWriteBuffers)
+		s.compactions.givingWay.Store(busy && m.Levels[0].Sublevels < deepLevel0 && m.MemTable.Count <= usualWriteBuffers)
 	}
 }
 
-// Backlogged reports whether compactions are half way to where they stop giving way.
-func (s *Store) Backlogged() bool {
-	if s.enter() != nil {
-		return false
+// pacer returns what one piece of background work calls between its steps.
+func (s *Store) pacer(level urgency) func() {
+	if level == overdue {
+		return runtime.Gosched
 	}
-	defer s.gate.leave()
-	return s.db.Metrics().Levels[0].Sublevels >= maxHeldLayers/2
+	return (&pacer{givingWay: &s.busy}).pace
 }
 
-// pacer paces one flush or compaction.
+// pacer paces one merge, flush or compaction.
 type pacer struct {
 	givingWay *atomic.Bool
 	// resumed is when the work last ended a rest, or had no need of one.

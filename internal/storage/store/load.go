@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -75,14 +77,12 @@ func (s *Store) CommittedAt(load ImportID) (revision tuple.Revision, _ error) {
 	if _, err := s.TimeAt(max(1, s.Oldest())); err != nil {
 		return 0, fmt.Errorf("this node has yet to copy the record of past imports: %w", err)
 	}
-	c, err := s.read(0, within(loads.key(0), loads.end()))
-	if err != nil {
-		return 0, err
-	}
-	for c.valid = c.it.Last(); c.valid && revision == 0; c.valid = c.it.Prev() {
-		if bytes.Equal(c.it.Value(), load[:]) {
-			revision = tuple.Revision(numberOf(c.it.Key()))
+	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
+		for valid := it.Last(); valid && revision == 0; valid = it.Prev() {
+			if bytes.Equal(it.Value(), load[:]) {
+				revision = tuple.Revision(numberOf(it.Key()))
+			}
 		}
-	}
-	return revision, c.close()
+	})
+	return revision, err
 }

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -15,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // stageViewers stages the same relationships as each of the parts, with the part's number for a caveat.
@@ -39,7 +37,7 @@ func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
 		applyOne(s, change.Body{Kind: change.Import, Data: load.RecordData()})
 		verify := func(s *Store, when string) {
 			last := 0
-			check(s.Scan(t.Context(), tuple.Filter{}, all, 2, nil, func(_ Position, found tuple.Tuple) bool {
+			check(s.Scan(t.Context(), tuple.Filter{}, all, 2, nil, func(_ row.Position, found tuple.Tuple) bool {
 				last++
 				return found.Caveat == "part3"
 			}))
@@ -61,7 +59,7 @@ func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
 		must(copied.IngestTimeline(t.Context(), timeline.recv))
 		verify(copied, "in a copy")
 
-		check(s.CollectGarbage(t.Context(), 2, all))
+		check(s.CollectGarbage(t.Context(), 2))
 		verify(s, "after a sweep")
 	}
 }
@@ -76,35 +74,18 @@ func TestASmallLoadIsKnownByItsMetadata(t *testing.T) {
 	}
 }
 
-func TestTheFirstFormatOfSharesRecordsAndTagsIsRead(t *testing.T) {
-	files := vfs.NewMem()
-	s := newStore(t, files)
-	stageViewers(t, s, 50, 7)
-	check(s.Close())
-	id := append([]byte{7}, make([]byte, 15)...)
-	manifest := slices.Concat([]byte{0, 0, 0, 1}, id, bytes.Repeat([]byte{0xff}, ident.Slots/8), []byte{0, 0, 0, 0, 1, 0, 0, 0}, []byte{0, 0, 0, 1})
-	check(must(disk.CreateChecked(files, "data/shares/0/manifest", manifest)).Close())
-
-	s = openStore(t, files)
-	applyOne(s, change.Body{Kind: change.Import, Data: append([]byte{1}, id...)})
-	check(s.write(pebble.Sync, func(b *batch) { b.set(importTags.key(0), []byte{2}) }))
-	check(s.Close())
-	if got := must(count(t, openStore(t, files))); got != 50 {
-		t.Fatalf("got %d relationships", got)
-	}
-}
-
 func TestALoadNeedsEveryPart(t *testing.T) {
 	s := newStore(t, vfs.NewMem())
 	load := Load{ID: ImportID{9}, Parts: append(stageViewers(t, s, 50, 1), ImportID{2})}
-	err := s.Apply([]change.Record{{Revision: 2, Body: change.Body{Kind: change.Import, Data: load.RecordData()}}}, slotsBelow(7))
+	s.Hold(slotsBelow(7), ident.SlotSet{})
+	err := s.Apply([]change.Record{{Revision: 2, Body: change.Body{Kind: change.Import, Data: load.RecordData()}}})
 	if missing, ok := errors.AsType[*MissingShareError](err); !ok || missing.Slots != slotsBelow(7) || must(count(t, s)) != 0 {
 		t.Fatal(err)
 	}
 }
 
 func TestStagedRowsAreReadInOrder(t *testing.T) {
-	const rows = 3 * minTableRows // So that a share is several tables.
+	const rows = 20_000 // So that a share is many blocks.
 	s, slots := newStore(t, vfs.NewMem()), slotsBelow(3000)
 	want, got := 0, 0
 	for _, t := range viewers(rows) {
@@ -112,8 +93,8 @@ func TestStagedRowsAreReadInOrder(t *testing.T) {
 			want += 2
 		}
 	}
-	var previous Position
-	check(s.EachStaged(t.Context(), stageViewers(t, s, rows, 1, 2), slots, func(position Position, found *tuple.Tuple) error {
+	var previous row.Position
+	check(s.EachStaged(t.Context(), stageViewers(t, s, rows, 1, 2), slots, func(position row.Position, found *tuple.Tuple) error {
 		if bytes.Compare(previous, position) != got%2-1 || !bytes.Equal(position, ScanPosition(testCluster, tuple.Filter{}, found.Key)) {
 			t.Fatalf("row %d, %v, is out of place", got, found)
 		}
@@ -133,7 +114,7 @@ func TestAKeptShareOutlastsItsFirstExpiryAndACrash(t *testing.T) {
 	must(s.Keep(id, func(tuple.Time) tuple.Time { return 20 }))
 	s = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	for now, want := range []ident.SlotSet{slotsBelow(7), {}} {
-		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: tuple.Time(20 + now), Body: change.Body{Kind: change.Tick}}}, ident.AllSlots()))
+		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: tuple.Time(20 + now), Body: change.Body{Kind: change.Tick}}}))
 		must(s.Sync())
 		if got := must(s.Keep(id, func(same tuple.Time) tuple.Time { return same })); got != want {
 			t.Errorf("at time %d the share has %d slots", 20+now, got.Len())

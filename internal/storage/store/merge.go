@@ -3,140 +3,208 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// EachStaged visits the relationships of staged shares whose resources are in the slots, in the order of
-// ScanPosition for an empty filter. So repeats come side by side. The arguments are valid only during a visit.
-func (s *Store) EachStaged(ctx context.Context, ids []ImportID, slots ident.SlotSet, visit func(Position, *tuple.Tuple) error) error {
-	if err := s.enter(); err != nil {
+// A merge of a base takes four steps, and a crash after any of them leaves a sound store:
+//
+//  1. It reads the slots' layers and delta at the applied revision, and writes a segment and the history.
+//  2. It loads the lists that should be in memory.
+//  3. It puts the segment in the place of those layers, and of the edits in memory.
+//  4. It removes the slots' rows from the delta. Until then they are there twice, which does no harm.
+
+// tail holds the rows that some slots have been given since their merge began. The last step removes all
+// their delta, as a few ranges, and sets these again. Removing each row would double what Pebble writes.
+type tail struct {
+	slots ident.SlotSet
+	rows  []byte
+}
+
+// rowsPerPace is about 20 µs of merging.
+const rowsPerPace = 64
+
+// mergeBase gives whole slots a new base. No other merge of their shards may be in progress.
+func (s *Store) mergeBase(ctx context.Context, slots ident.SlotSet, pace func()) error {
+	c, err := s.beginMerge(&slots)
+	if err != nil {
 		return err
 	}
-	defer s.gate.leave()
-	var e Edge
-	var t tuple.Tuple
-	return s.mergeShares(ids, slots, func(position Position, value []byte) error {
-		if err := cmp.Or(e.decode(position, value), ctx.Err()); err != nil {
-			return err
+	defer s.setTails(slots, false)
+	at := c.at
+	oldestTime, err := s.oldestTime()
+	if err != nil {
+		return errors.Join(err, c.close())
+	}
+	merged, err := s.mergeRows(ctx, c, slots, archiver{oldestTime: oldestTime}, true, pace)
+	if err != nil {
+		return err
+	}
+	merged.Last = at
+	if err := s.installBase(ctx, merged, pace); err != nil {
+		return err
+	}
+	return s.clearDelta(slots)
+}
+
+// beginMerge opens a cursor at the applied revision, and keeps what is applied from then on.
+func (s *Store) beginMerge(slots *ident.SlotSet) (*cursor, error) {
+	s.applyMu.Lock()
+	defer s.applyMu.Unlock()
+	c, err := s.open(selection{at: s.Applied(), slots: slots, delta: true, layers: func(v *Layers) []*layer { return v.all }})
+	if err == nil {
+		s.setTailsLocked(*slots, true)
+	}
+	return c, err
+}
+
+func (s *Store) setTails(slots ident.SlotSet, keep bool) {
+	s.applyMu.Lock()
+	defer s.applyMu.Unlock()
+	s.setTailsLocked(slots, keep)
+}
+
+func (s *Store) setTailsLocked(slots ident.SlotSet, keep bool) {
+	for shard := range s.tails {
+		if slots.Intersect(slotsOfShard(shard)).Empty() {
+			continue
 		}
-		e.overwrite(&t, position)
-		return visit(position, &t)
+		if s.tails[shard] = nil; keep {
+			s.tails[shard] = &tail{slots: slots}
+		}
+	}
+}
+
+// installBase replaces all that a new base makes needless. It takes over the layer, even if it fails.
+func (s *Store) installBase(ctx context.Context, base *layer, pace func()) error {
+	replaced := func(l *layer) bool { return l.Last <= base.Last || l.isBase() }
+	if err := s.preload(ctx, base, replaced, pace); err != nil {
+		return errors.Join(err, s.discard(base))
+	}
+	trim := s.trimDeltas(base.Slots, base.Last)
+	return s.install(func(v *Layers) []*layer {
+		trim(v)
+		return v.replace(base, replaced)
 	})
 }
 
-// CreateScratch returns an empty file for reading and writing, and the function that closes and removes it.
-func (s *Store) CreateScratch() (_ vfs.File, remove func() error, _ error) {
-	path := s.scratchPath()
-	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	return file, func() error { return errors.Join(file.Close(), s.fs.Remove(path)) }, err
+func (s *Store) clearDelta(slots ident.SlotSet) error {
+	ranges, err := s.rangesOf(slots, deltaStart, deltaEnd)
+	if err != nil {
+		return err
+	}
+	s.applyMu.Lock()
+	err = s.write(pebble.NoSync, func(b *batch) {
+		b.deleteRanges(ranges)
+		for shard, t := range s.tails {
+			if t != nil && t.slots == slots {
+				s.deltaRows[shard].Store(int64(b.setAll(t.rows)))
+			}
+		}
+	})
+	s.applyMu.Unlock()
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	return s.flush()
 }
 
-// mergeShares visits, in order, the shares' rows that are stored by resource in the slots.
-func (s *Store) mergeShares(ids []ImportID, slots ident.SlotSet, visit func(Position, []byte) error) (err error) {
-	var open shareReaders
-	defer func() {
-		for _, r := range open {
-			err = cmp.Or(err, r.closeTable())
+// mergeImports makes one layer of some that follow each other above the bases, and have been applied.
+func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) error {
+	var slots ident.SlotSet
+	for _, l := range layers {
+		slots = slots.Union(l.Slots)
+	}
+	c, err := s.open(selection{at: s.Applied(), slots: &slots, layers: func(*Layers) []*layer { return layers }})
+	if err != nil {
+		return err
+	}
+	merged, err := s.mergeRows(ctx, c, slots, archiver{}, false, pace)
+	if err != nil {
+		return err
+	}
+	merged.First, merged.Last = layers[0].First, layers[len(layers)-1].Last
+	replaced := func(l *layer) bool {
+		return slices.ContainsFunc(layers, func(input *layer) bool { return input.File == l.File })
+	}
+	if err := s.preload(ctx, merged, replaced, pace); err != nil {
+		return errors.Join(err, s.discard(merged))
+	}
+	return s.install(func(v *Layers) []*layer { return v.replace(merged, replaced) })
+}
+
+// mergeRows writes all that a cursor reads to a segment and the history, and closes it.
+func (s *Store) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, a archiver, base bool, pace func()) (*layer, error) {
+	closed := false
+	merged, err := s.writeSegment(slots, base, func(w *segment.Writer) (err error) {
+		a.store, a.out, a.oldest, w.Like = s, w, s.Oldest(), c.largestSegment(a.oldestTime)
+		c.seek(deltaStart)
+		c.position = c.position[:0]
+		for n, more := 0, true; more && err == nil; n++ {
+			if n%rowsPerPace == 0 {
+				pace()
+				err = cmp.Or(ctx.Err(), w.Err())
+			}
+			if err == nil && !c.copyAnchor(w) {
+				if more = c.gather(); more {
+					err = a.add(c.position, c.versions)
+				}
+			}
 		}
-	}()
-	for _, id := range ids {
-		share := s.shares.get(id)
-		if share == nil || !slots.Minus(share.Slots).Empty() {
-			return errNotStaged
-		}
-		r := &shareReader{store: s, slots: &slots, paths: s.shareTables(share)}
-		if err := r.next(); err != nil {
-			return err
-		}
-		if r.table != nil {
-			heap.Push(&open, r)
+		closed = true
+		return cmp.Or(c.close(), err, a.flush())
+	})
+	if !closed {
+		err = errors.Join(err, c.close())
+	}
+	return merged, err
+}
+
+// largestSegment returns the one that most of the cursor's rows are in, among those whose rows can be copied as they are.
+func (c *cursor) largestSegment(oldestTime tuple.Time) (largest *segment.Segment) {
+	most := 0
+	for _, s := range c.all {
+		if l := s.layer; l != nil && !l.Staged && !l.hasExpired(oldestTime) && l.rowsIn(s.slots) > most {
+			largest, most = l.segment, l.rowsIn(s.slots)
 		}
 	}
-	for len(open) > 0 {
-		r := open[0]
-		position, _ := splitVersion(r.key)
-		if err := visit(position, r.table.Value()); err != nil {
-			return err
-		}
-		if err := r.next(); err != nil {
-			return err
-		}
-		if r.table == nil {
-			heap.Pop(&open)
-		} else {
-			heap.Fix(&open, 0)
+	return largest
+}
+
+// hasExpired reports whether the layer may have a row that has expired by the time, unless that is zero.
+func (l *layer) hasExpired(by tuple.Time) bool {
+	return by != 0 && slices.ContainsFunc(l.segment.Tables, func(t *segment.Table) bool {
+		return tuple.Payload{Expires: t.EarliestExpiry}.ExpiredAt(by)
+	})
+}
+
+// copyAnchor copies the next anchor whole, if only the writer's model has rows of it, and reports whether it did.
+func (c *cursor) copyAnchor(w *segment.Writer) bool {
+	s := c.first(nil)
+	if s == nil || s.layer == nil || s.layer.segment != w.Like {
+		return false
+	}
+	anchor := s.position[:row.AnchorLen(s.position)]
+	if bytes.HasPrefix(c.position, anchor) {
+		return false // Some of its rows have been taken.
+	}
+	for _, other := range c.heap[1:min(3, len(c.heap))] {
+		if bytes.HasPrefix(other.position, anchor) {
+			return false
 		}
 	}
-	return nil
-}
-
-// shareReader reads the rows that a share stores by resource in some slots, with one table open at a time.
-type shareReader struct {
-	store *Store
-	slots *ident.SlotSet
-	paths []string
-	// table is at the row with the key, or nil if there is none.
-	table *pebble.Iterator
-	key   []byte
-}
-
-func (r *shareReader) next() error {
-	for found := r.table != nil && r.settle(r.table.Next()); !found; found = r.settle(r.table.First()) {
-		if err := r.closeTable(); err != nil || len(r.paths) == 0 {
-			return err
-		}
-		file, err := r.store.fs.Open(r.paths[0])
-		if err != nil {
-			return err
-		}
-		r.paths = r.paths[1:]
-		r.table, err = pebble.NewExternalIter(r.store.options, within(nil, []byte{byte(BySubject)}), [][]sstable.ReadableFile{{file}})
-		if err != nil {
-			return r.store.failure.Check(err)
-		}
+	if !w.Copy(&s.rows) {
+		return false
 	}
-	return nil
-}
-
-// settle moves on to a row of one of the slots, and reports whether the table has one.
-func (r *shareReader) settle(valid bool) bool {
-	for valid {
-		r.key = r.table.Key()
-		slot := anchorOf(r.key).Slot()
-		if r.slots.Has(slot) {
-			break
-		}
-		valid = r.table.SeekGE(nextSlotStart(r.key, slot, r.slots))
-	}
-	return valid
-}
-
-func (r *shareReader) closeTable() error {
-	table := r.table
-	if r.table = nil; table == nil {
-		return nil
-	}
-	return r.store.failure.Check(table.Close())
-}
-
-// shareReaders is a heap, by key.
-type shareReaders []*shareReader
-
-func (h shareReaders) Len() int           { return len(h) }
-func (h shareReaders) Less(i, j int) bool { return bytes.Compare(h[i].key, h[j].key) < 0 }
-func (h shareReaders) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *shareReaders) Push(r any)        { *h = append(*h, r.(*shareReader)) }
-
-func (h *shareReaders) Pop() (r any) {
-	*h, r = (*h)[:len(*h)-1], (*h)[len(*h)-1]
-	return r
+	s.settleLayer(s.rows.Valid())
+	c.moved()
+	return true
 }

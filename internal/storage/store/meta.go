@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,16 +12,18 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// format is the version of everything that the store writes: keys, values, staged shares and exports.
-const format = 1
+// format is the version of the store's keys and values. migrate.go describes the one before.
+const format = 2
 
 // The keys that are not rows. They all sort before the rows, and the timeline's come last.
 var (
-	formatKey  = []byte("Aformat")
-	clusterKey = []byte("Acluster")
-	appliedKey = []byte("Aapplied")
-	oldestKey  = []byte("Aoldest")
-	stateKey   = []byte("Astate")
+	formatKey    = []byte("Aformat")
+	clusterKey   = []byte("Acluster")
+	appliedKey   = []byte("Aapplied")
+	oldestKey    = []byte("Aoldest")
+	stateKey     = []byte("Astate")
+	manifestKey  = []byte("Alayers")
+	migratingKey = []byte("Amigrating")
 
 	timelineStart = []byte{byte(placements)}
 )
@@ -31,7 +32,9 @@ var (
 type series byte
 
 const (
-	// importTags maps a share's tag to its revision and rank.
+	// stagedShares continues with a share's id instead.
+	stagedShares series = 'H'
+	// importTags maps a share's tag to its revision, in format 1.
 	importTags series = 'I'
 	// placements and schemas map a record's revision to its content.
 	placements series = 'P'
@@ -48,11 +51,8 @@ func numberOf(key []byte) uint64     { return binary.BigEndian.Uint64(key[1:]) }
 
 func uvarint(n uint64) []byte { return binary.AppendUvarint(nil, n) }
 
-func checkFormat(found uint64) error {
-	if found != format {
-		return fmt.Errorf("%w: it has version %d and this program knows only %d; run a newer release", ErrFormat, found, format)
-	}
-	return nil
+func errFormat(found, known uint64) error {
+	return fmt.Errorf("%w: it has version %d and this program knows only up to %d; run a newer release", ErrFormat, found, known)
 }
 
 // ErrFormat reports data that a newer release wrote.
@@ -69,14 +69,12 @@ func (s *Store) SetState(state []byte) error {
 
 // get returns a copy of a key's value, or nil.
 func (s *Store) get(key []byte) (value []byte, _ error) {
-	c, err := s.read(0, nil)
-	if err != nil {
-		return nil, err
-	}
-	if c.seek(key); c.valid && bytes.Equal(c.it.Key(), key) {
-		value = bytes.Clone(c.it.Value())
-	}
-	return value, c.close()
+	err := s.iterate(nil, func(it *pebble.Iterator) {
+		if it.SeekGE(key) && bytes.Equal(it.Key(), key) {
+			value = bytes.Clone(it.Value())
+		}
+	})
+	return value, err
 }
 
 func (s *Store) getNumber(key []byte) (uint64, error) {
@@ -88,34 +86,43 @@ func (s *Store) getNumber(key []byte) (uint64, error) {
 // load fills in a store that has just been opened.
 func (s *Store) load() error {
 	s.head.Store(&change.Checkpoint{})
-	s.imports.Store(&importTable{})
+	for _, step := range []func() error{
+		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadShares, s.tidySegments, s.finishMigration, s.loadDeltas,
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	_, err := s.Sync()
+	return err
+}
+
+func (s *Store) raiseFormat() error {
 	found, err := s.getNumber(formatKey)
-	if err != nil {
+	switch {
+	case err != nil || found == format:
+		return err
+	case found > format:
+		return errFormat(found, format)
+	}
+	return s.write(pebble.Sync, func(b *batch) {
+		if b.set(formatKey, uvarint(format)); found != 0 {
+			b.set(migratingKey, uvarint(found))
+		}
+	})
+}
+
+func (s *Store) finishMigration() error {
+	from, err := s.getNumber(migratingKey)
+	if err != nil || from == 0 {
 		return err
 	}
-	if found == 0 {
-		err = s.write(pebble.Sync, func(b *batch) { b.set(formatKey, uvarint(format)) })
-	} else {
-		err = checkFormat(found)
-	}
-	if err != nil {
-		return err
-	}
+	return s.migrate()
+}
+
+func (s *Store) loadOldest() error {
 	oldest, err := s.getNumber(oldestKey)
-	if err != nil {
-		return err
-	}
 	s.oldest.Store(oldest)
-	if err := s.loadHead(); err != nil {
-		return err
-	}
-	if err := s.loadImports(); err != nil {
-		return err
-	}
-	if err := cmp.Or(s.clearScratch(), s.loadShares()); err != nil {
-		return err
-	}
-	_, err = s.Sync()
 	return err
 }
 

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +18,9 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 var testCluster = &ident.Cluster{Name: [8]byte{1}, HashKey: [16]byte{2}, TokenKey: [16]byte{3}}
@@ -32,9 +37,23 @@ func check(err error) {
 }
 
 func openStore(t testing.TB, fs vfs.FS) *Store {
-	s := must(Open(Config{FS: fs, Dir: "data", MemoryBytes: 1 << 20}))
+	s := must(Open(Config{FS: fs, Dir: "data", CacheBytes: 1 << 20, Limits: testLimits, MergeRows: 1}))
 	t.Cleanup(func() { _ = s.Close() })
+	s.Hold(ident.AllSlots(), ident.SlotSet{})
 	return s
+}
+
+var testLimits = list.Limits{Resource: 12, Subject: 6}
+
+func applyOne(s *Store, body change.Body) {
+	check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
+}
+
+// schemaWith allows all the model's relationships. A permission may move them to other lists.
+func schemaWith(permission string) string {
+	const subjects = "doc | docs | doc#own | docs#own"
+	body := fmt.Sprintf("{\n relation own: %s\n relation owner: %s | doc:* | docs:*\n relation parent: doc | docs\n permission view = %s\n }", subjects, subjects, permission)
+	return "definition doc " + body + "\ndefinition docs " + body
 }
 
 // pipe keeps frames between a sender and a receiver.
@@ -78,6 +97,8 @@ type world struct {
 	store     *Store
 	log       []change.Record
 	snapshots []map[tuple.Key]tuple.Payload
+	// inPlace counts the lists that were read without rows.
+	inPlace int
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
@@ -89,12 +110,16 @@ func (w *world) object() tuple.Object {
 
 func (w *world) tuple() tuple.Tuple {
 	t := tuple.Tuple{Key: tuple.Key{
-		Resource: w.object(), Relation: pick(w.random, "own", "owner"),
+		Resource: w.object(), Relation: pick(w.random, "own", "owner", "parent"),
 		Subject: tuple.Subject{Object: w.object(), Relation: pick(w.random, "", "", "own")},
 	}}
+	if t.Relation == "parent" {
+		t.Subject.Relation = ""
+		return t
+	}
 	switch w.random.IntN(8) {
 	case 0:
-		t.Subject.ID, t.Subject.Relation = tuple.Wildcard, ""
+		t.Relation, t.Subject.ID, t.Subject.Relation = "owner", tuple.Wildcard, ""
 	case 1:
 		t.Caveat, t.Context = "weekday", fmt.Sprint(w.random.Int(), "\x00")
 	case 2:
@@ -138,7 +163,7 @@ func (w *world) write() {
 	w.record(change.Body{Kind: change.Write, Updates: updates}, updates)
 }
 
-func (w *world) applyAll() { check(w.store.Apply(w.log, ident.AllSlots())) }
+func (w *world) applyAll() { check(w.store.Apply(w.log)) }
 
 func (w *world) bulkImport() {
 	w.applyAll()
@@ -186,11 +211,14 @@ func (w *world) move() {
 	var frames pipe
 	transfer := func(from, to *Store) {
 		w.write()
-		check(from.Apply(w.log, ident.AllSlots()))
+		check(from.Apply(w.log))
+		check(to.Apply(w.log))
+		to.Hold(ident.AllSlots().Minus(slots), slots)
 		must(from.Export(w.Context(), slots, frames.send))
 		w.write()
-		check(to.Apply(w.log, ident.AllSlots()))
+		check(to.Apply(w.log))
 		must(to.Ingest(w.Context(), slots, frames.recv))
+		to.Hold(ident.AllSlots(), ident.SlotSet{})
 		must(from.ExportTimeline(w.Context(), frames.send))
 		must(to.IngestTimeline(w.Context(), frames.recv))
 	}
@@ -198,8 +226,9 @@ func (w *world) move() {
 	if at := w.anyRevision(); must(other.TimeAt(at)) != w.time(at) {
 		w.Fatalf("the time of revision %d did not move", at)
 	}
+	w.store.Hold(ident.AllSlots().Minus(slots), ident.SlotSet{})
 	check(w.store.Drop(slots))
-	check(w.store.Scan(w.Context(), tuple.Filter{}, slots, w.store.Applied(), nil, func(_ Position, t tuple.Tuple) bool {
+	check(w.store.Scan(w.Context(), tuple.Filter{}, slots, w.store.Applied(), nil, func(_ row.Position, t tuple.Tuple) bool {
 		w.Fatalf("%v was not dropped", t)
 		return false
 	}))
@@ -241,7 +270,7 @@ func (w *world) compare() {
 		}
 		f.HasSubjectRelation, f.ResourceIDPrefix = w.random.IntN(2) == 0, pick(w.random, "", "", "a")
 		w.compareScan(at, f, slots)
-		w.compareEdges(at, pick(w.random, ByResource, BySubject), key.Subject.Object, slots)
+		w.compareList(at, pick(w.random, list.Resource, list.Subject), pick(w.random, key.Resource, w.object()))
 		var got []tuple.Tuple
 		payload, found, err := w.store.Lookup(key.Resource.Type, testCluster.Of(key.Resource), key.Relation, key.Subject, at)
 		if check(err); found {
@@ -265,10 +294,10 @@ func (w *world) compare() {
 
 func (w *world) compareScan(at tuple.Revision, f tuple.Filter, slots ident.SlotSet) {
 	var got []tuple.Tuple
-	var after Position
+	var after row.Position
 	for more := true; more; {
 		more = false
-		check(w.store.Scan(w.Context(), f, slots, at, after, func(p Position, t tuple.Tuple) bool {
+		check(w.store.Scan(w.Context(), f, slots, at, after, func(p row.Position, t tuple.Tuple) bool {
 			if bytes.Compare(p, after) <= 0 || !bytes.Equal(p, ScanPosition(testCluster, f, t.Key)) {
 				w.Fatalf("%v is out of place", t)
 			}
@@ -278,53 +307,90 @@ func (w *world) compareScan(at tuple.Revision, f tuple.Filter, slots ident.SlotS
 	}
 	side, _ := scanSide(f)
 	w.same(fmt.Sprintf("Scan %+v", f), at, got, func(k tuple.Key) bool {
-		anchor, _ := side.ends(&k)
+		anchor, _ := side.Ends(&k)
 		return f.Matches(k) && slots.Has(testCluster.Of(*anchor).Slot())
 	})
 }
 
-func (w *world) compareEdges(at tuple.Revision, side Side, object tuple.Object, slots ident.SlotSet) {
-	prefix := appendType(nil, side, object.Type)
-	var all, firsts, skipping, ofType []tuple.Tuple
-	check(w.store.Edges(side, object.Type, testCluster.Of(object), at, func(e *Edge) Step {
-		if all = append(all, e.tuple(prefix)); e.NewRun {
-			firsts = append(firsts, e.tuple(prefix))
-		} else if string(e.PeerID) == tuple.Wildcard {
-			w.Fatal("a wildcard is not first in its run")
-		}
-		return Next
-	}))
-	w.same("Edges", at, all, func(k tuple.Key) bool { anchor, _ := side.ends(&k); return *anchor == object })
-	check(w.store.Edges(side, object.Type, testCluster.Of(object), at, func(e *Edge) Step {
-		skipping = append(skipping, e.tuple(prefix))
-		return SkipRun
-	}))
-	if !slices.Equal(firsts, skipping) {
-		w.Fatalf("skipping each run gave %v, want %v", skipping, firsts)
+// compareList reads a list in each way that can give it.
+func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Object) {
+	v := w.store.Layers()
+	at = max(at, v.SchemaRevision())
+	name := list.Name{Side: side, Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
+	if at <= w.store.Applied() {
+		w.sameList("BuildList", at, &name, must(w.store.BuildList(v.plan, &name, at)))
 	}
-	check(w.store.Anchors(side, object.Type, slots, at, func(id ident.ID, e *Edge) Step {
-		if ofType = append(ofType, e.tuple(prefix)); id != ident.Of(testCluster, object.Type, e.AnchorID) {
-			w.Fatalf("%s came with the wrong ID", e.AnchorID)
+	if l, from, ok := v.Get(name.Ref(), at, new(Scratch)); ok {
+		w.sameList("Get", at, &name, l)
+		w.sameList("Get, at the start of its range", max(from, w.store.Oldest()), &name, l)
+	}
+	l, _, ok, err := w.store.Read(v, name.Ref(), at, new(segment.ListReader))
+	if check(err); ok {
+		w.inPlace++
+		w.sameList("Read", at, &name, l)
+	}
+}
+
+func (w *world) sameList(what string, at tuple.Revision, name *list.Name, l list.List) {
+	w.Helper()
+	p, matched := w.store.Layers().plan, 0
+	for key, payload := range w.snapshots[at] {
+		c, _ := list.ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key, Payload: payload}}, p, testCluster)
+		of, want := c.Edit(name.Side, testLimits)
+		if of != name.Key() || !name.Side.Holds(c.Kind) {
+			continue
 		}
-		return Next
-	}))
-	w.same("Anchors", at, ofType, func(k tuple.Key) bool {
-		anchor, _ := side.ends(&k)
-		return anchor.Type == object.Type && slots.Has(testCluster.Of(*anchor).Slot())
-	})
+		run := l.Find(want.Tag)
+		switch i, found := run.Search(want.ID); {
+		case found && run.Payload(i) == payload:
+			matched++
+		case run.Overflowed() && want.Limit != math.MaxInt:
+		case found || !payload.ExpiredAt(w.time(w.store.Oldest())):
+			w.Fatalf("%s at %d: %v is missing or wrong", what, at, key)
+		}
+	}
+	if !l.WellFormed() || l.Count() != matched {
+		w.Fatalf("%s at %d: the list has %d entries, want %d", what, at, l.Count(), matched)
+	}
+}
+
+// merge does what the schedule would, or merges some slots, with a write arriving meanwhile.
+func (w *world) merge() {
+	s := w.store
+	s.listBytes = pick(w.random, 1, 2000, 1<<20)
+	check(s.balance(w.Context(), overdue))
+	if s.busy.Store(true); w.random.IntN(2) == 0 {
+		defer s.busy.Store(false)
+		must(s.mergeOnce(w.Context(), true))
+		return
+	}
+	s.busy.Store(false)
+	var slots ident.SlotSet
+	for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
+		slots = slots.Union(b.slots)
+	}
+	check(s.mergeBase(w.Context(), slots.Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
+		w.write()
+		w.applyAll()
+	})))
 }
 
 func (w *world) step() {
 	switch n := w.random.IntN(100); {
-	case n < 55:
+	case n < 43:
 		w.write()
+	case n < 46:
+		check(w.store.Advance(w.log))
+		w.compareList(w.head(), pick(w.random, list.Resource, list.Subject), w.object())
+	case n < 55:
+		w.merge()
 	case n < 70:
 		w.applyAll()
 		w.compare()
 	case n < 78:
 		w.bulkImport()
 	case n < 82:
-		w.record(change.Body{Kind: change.Schema, Text: fmt.Sprint("schema ", n, w.head())}, nil)
+		w.record(change.Body{Kind: change.Schema, Text: schemaWith(pick(w.random, "own", "owner", "own + owner", "parent->own"))}, nil)
 	case n < 86:
 		must(w.store.Sync())
 	case n < 90:
@@ -332,15 +398,14 @@ func (w *world) step() {
 	case n < 92:
 		w.move()
 	case n < 95:
-		check(w.store.CollectGarbage(w.Context(), w.anyRevision(), pick(w.random, w.slots(), ident.AllSlots())))
+		check(w.store.CollectGarbage(w.Context(), w.anyRevision()))
 		if _, err := w.store.TimeAt(w.store.Oldest() - 1); !errors.Is(err, ErrCompacted) {
 			w.Fatalf("a read below the oldest revision gave %v", err)
 		}
 	case n < 98:
 		check(w.store.db.Flush())
 	default:
-		w.store.compactions.hold(maxHeldLayers) // Ends any hold.
-		check(w.store.db.Compact(w.Context(), []byte{0}, rowsEnd, false))
+		check(w.store.db.Compact(w.Context(), []byte{0}, historyEnd, false))
 	}
 }
 
@@ -351,13 +416,16 @@ func TestEveryReadEqualsTheModel(t *testing.T) {
 			w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem()}
 			w.store, w.snapshots = openStore(t, w.fs), []map[tuple.Key]tuple.Payload{{}}
 			w.record(change.Body{Kind: change.Genesis, Cluster: testCluster}, nil)
+			w.record(change.Body{Kind: change.Schema, Text: schemaWith("own")}, nil)
 			w.applyAll()
 			must(w.store.Sync())
 			for range 300 {
 				w.step()
 			}
 			w.applyAll()
-			w.compare()
+			if w.compare(); w.inPlace < 10 {
+				t.Errorf("only %d lists were read in place", w.inPlace)
+			}
 		})
 	}
 }

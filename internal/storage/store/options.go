@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	defaultMemoryBytes = 64 << 20
-	tableBytes         = 32 << 20
+	defaultBytes = 64 << 20
+	tableBytes   = 32 << 20
 )
 
 func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions) *pebble.Options {
-	memory := cmp.Or(config.MemoryBytes, defaultMemoryBytes)
+	memory := int64(cmp.Or(config.CacheBytes, defaultBytes))
 	memTable := min(max(memory/8, 256<<10), 64<<20)
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen

@@ -6,82 +6,116 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// Step is a visitor's choice of what to see next.
-type Step uint8
+var allSlots = ident.AllSlots()
 
-// The steps that a visitor can take.
-const (
-	Next Step = iota
-	// SkipRun passes over the rest of the current run without reading it.
-	SkipRun
-	Stop
-)
-
-// Edges visits the relationships stored under one anchor in order of relation, expired ones included.
-// After an error, what was visited must be discarded.
-func (s *Store) Edges(side Side, anchorType string, anchor ident.ID, at tuple.Revision, visit func(*Edge) Step) error {
-	c, err := s.readAt(at, nil)
-	if err != nil {
-		return err
+// openAt opens a cursor on the snapshot's rows that start with the prefix, at the first.
+func (s *Store) openAt(at tuple.Revision, prefix []byte) (*cursor, error) {
+	c, err := s.open(selection{at: at, slots: &allSlots, prefix: prefix, snapshot: true})
+	if err == nil {
+		c.seek(prefix)
 	}
-	c.oneAnchor, c.target = true, appendPrefix(c.target[:0], side, anchorType, anchor)
-	c.seek(c.target)
-	c.visitEdges(visit)
-	return c.close()
+	return c, err
 }
 
 // Lookup reads one relationship from its resource's slot, whether or not it has expired.
 func (s *Store) Lookup(resourceType string, resource ident.ID, relation string, subject tuple.Subject, at tuple.Revision) (tuple.Payload, bool, error) {
-	c, err := s.readAt(at, nil)
+	key := tuple.Key{Resource: tuple.Object{Type: resourceType}, Relation: relation, Subject: subject}
+	c, err := s.openAt(at, row.AppendPosition(make([]byte, 0, 128), row.ByResource, resource, &key))
 	if err != nil {
 		return tuple.Payload{}, false, err
 	}
-	key := tuple.Key{Resource: tuple.Object{Type: resourceType}, Relation: relation, Subject: subject}
-	c.run = appendPosition(c.run, ByResource, resource, &key)
-	payload, found := c.find(c.run)
+	payload, found := c.payload()
 	if err := c.close(); err != nil {
 		return tuple.Payload{}, false, err
 	}
 	return payload, found, nil
 }
 
-// find reads the relationship at one position.
-func (c *cursor) find(position Position) (tuple.Payload, bool) {
-	c.oneAnchor = true
-	if c.seek(position); !c.valid || !bytes.HasPrefix(c.it.Key(), position) || !c.resolve() {
+// payload returns that of the next row, if there is one.
+func (c *cursor) payload() (tuple.Payload, bool) {
+	if !c.next() {
 		return tuple.Payload{}, false
 	}
-	_, payload, err := decodeValue(c.value)
+	_, payload, err := row.DecodeValue(c.value)
 	return payload, !c.stop(err)
 }
 
-// Anchors visits the relationships of every anchor of a type within the slots, in one sequential pass
-// in order of ID, expired ones included. Passes over different slots can run in parallel.
-func (s *Store) Anchors(side Side, anchorType string, slots ident.SlotSet, at tuple.Revision, visit func(ident.ID, *Edge) Step) error {
-	start := appendType(nil, side, anchorType)
-	c, err := s.readAt(at, within(start, past(bytes.Clone(start))))
-	if err != nil {
-		return err
+// BuildList makes a list from rows. So it serves any snapshot and plan, and probes too, at many times the cost of Layers.Get.
+func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (list.List, error) {
+	var builder list.Builder
+	if name.Side == list.Probe {
+		subject := tuple.Subject{Object: tuple.Object{Type: name.Kind.Subject.Name, ID: name.SubjectName}}
+		payload, found, err := s.Lookup(name.Type.Name, name.ID, name.Kind.Relation.Name, subject, at)
+		if found {
+			builder.Add(list.Entry{Tag: name.Kind.Tag, ID: name.SubjectID, Payload: payload, Limit: 1})
+		}
+		return builder.Finish(), err
 	}
-	c.slots = &slots
-	c.seek(start)
-	c.visitEdges(func(e *Edge) Step { return visit(anchorOf(c.position), e) })
-	return c.close()
+	c, err := s.openAt(at, row.AppendAnchor(nil, name.Side.Rows(), name.Type.Name, name.ID))
+	if err != nil {
+		return nil, err
+	}
+	var entries entryReader
+	var entry list.Entry
+	for c.next() {
+		listed, err := entries.read(&entry, p, c.layers, c.position, c.value)
+		// Most of a subject's rows are not in its list. They come in order of relation.
+		if c.stop(err) || name.Side == list.Subject && string(entries.Relation) > name.Type.LastHeld {
+			break
+		}
+		if wantsMore := listed && builder.Add(entry); !wantsMore && !entries.wildcard {
+			c.skip(entries.run)
+		}
+	}
+	return builder.Finish(), c.close()
+}
+
+// entryReader turns rows into the entries of lists. It looks up a kind once for each run.
+type entryReader struct {
+	row.Edge
+	// run is the last row's position up to its peer.
+	run      []byte
+	wildcard bool
+	kind     *plan.Kind
+}
+
+// read sets a row's entry, if a list holds it.
+func (r *entryReader) read(into *list.Entry, p *plan.Plan, v *Layers, position row.Position, value []byte) (listed bool, _ error) {
+	if err := r.Decode(position, value); err != nil {
+		return false, err
+	}
+	run := position[:len(position)-len(r.PeerID)-1]
+	if r.wildcard || !bytes.Equal(run, r.run) {
+		// A deletion does not name its anchor.
+		if r.wildcard = string(r.PeerID) == tuple.Wildcard; r.Side == row.BySubject {
+			r.wildcard = row.AnchorOf(position) == ident.Of(&v.cluster, r.AnchorType, tuple.Wildcard)
+		}
+		r.run, r.kind = append(r.run[:0], run...), list.KindOf(p, &r.Edge, r.wildcard)
+	}
+	side := list.SideOf(r.Side)
+	if !side.Holds(r.kind) {
+		return false, nil
+	}
+	*into = list.Entry{Tag: r.kind.Tag, ID: ident.Of(&v.cluster, r.PeerType, r.PeerID), Payload: r.Payload, Limit: v.limits.Of(side, r.kind)}
+	return true, nil
 }
 
 // scanSide returns the side that a scan reads, and as much of its anchor as the filter fixes.
-func scanSide(f tuple.Filter) (Side, tuple.Object) {
+func scanSide(f tuple.Filter) (row.Side, tuple.Object) {
 	resource := tuple.Object{Type: f.ResourceType, ID: f.ResourceID}
 	switch {
 	case f.ResourceType != "" && f.ResourceID != "":
-		return ByResource, resource
+		return row.ByResource, resource
 	case f.SubjectType != "" && f.SubjectID != "":
-		return BySubject, tuple.Object{Type: f.SubjectType, ID: f.SubjectID}
+		return row.BySubject, tuple.Object{Type: f.SubjectType, ID: f.SubjectID}
 	default:
-		return ByResource, tuple.Object{Type: f.ResourceType}
+		return row.ByResource, tuple.Object{Type: f.ResourceType}
 	}
 }
 
@@ -92,10 +126,10 @@ func ScanSlot(cluster *ident.Cluster, f tuple.Filter) (ident.Slot, bool) {
 }
 
 // ScanPosition returns the position at which Scan, given the filter, visits the relationship.
-func ScanPosition(cluster *ident.Cluster, f tuple.Filter, k tuple.Key) Position {
+func ScanPosition(cluster *ident.Cluster, f tuple.Filter, k tuple.Key) row.Position {
 	side, _ := scanSide(f)
-	anchor, _ := side.ends(&k)
-	return appendPosition(nil, side, cluster.Of(*anchor), &k)
+	anchor, _ := side.Ends(&k)
+	return row.AppendPosition(nil, side, cluster.Of(*anchor), &k)
 }
 
 // scanStart returns the longest key that the position of everything that the filter selects starts with.
@@ -105,52 +139,51 @@ func scanStart(cluster *ident.Cluster, f tuple.Filter) []byte {
 	case anchor.Type == "":
 		return []byte{byte(side)}
 	case anchor.ID == "":
-		return appendType(nil, side, anchor.Type)
+		return row.AppendTable(nil, side, anchor.Type)
 	}
-	start := appendPrefix(nil, side, anchor.Type, cluster.Of(anchor))
+	start := row.AppendAnchor(nil, side, anchor.Type, cluster.Of(anchor))
 	peerType, peerID := f.SubjectType, f.SubjectID
-	if side == BySubject {
+	if side == row.BySubject {
 		peerType, peerID = f.ResourceType, f.ResourceID
 	}
 	if f.Relation == "" {
 		return start
 	}
-	if start = appendName(start, f.Relation); peerType == "" {
+	if start = row.AppendName(start, f.Relation); peerType == "" {
 		return start
 	}
-	if start = appendName(start, peerType); !f.HasSubjectRelation {
+	if start = row.AppendName(start, peerType); !f.HasSubjectRelation {
 		return start
 	}
-	if start = appendName(start, f.SubjectRelation); peerID == "" {
+	if start = row.AppendName(start, f.SubjectRelation); peerID == "" {
 		return start
 	}
-	return appendName(start, peerID)
+	return row.AppendName(start, peerID)
 }
 
 // Scan visits, in order of position, the relationships that match the filter, lie in the slots and come
 // after the given position, until visit returns false. Expired ones are included. A position is valid
 // only during its visit, and only with the same filter; an empty one is the start.
-func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after Position, visit func(Position, tuple.Tuple) bool) error {
+func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(row.Position, tuple.Tuple) bool) error {
 	start := scanStart(&s.head.Load().Cluster, f)
 	from := start
 	if len(after) > 0 && bytes.Compare(after, start) >= 0 {
 		if !bytes.HasPrefix(after, start) {
 			return nil
 		}
-		from = past(bytes.Clone(after))
+		from = row.Past(bytes.Clone(after))
 	}
-	c, err := s.readAt(at, within(start, prefixEnd(start)))
+	c, err := s.open(selection{at: at, slots: &slots, prefix: start, snapshot: true})
 	if err != nil {
 		return err
 	}
-	side, anchor := scanSide(f)
-	c.slots, c.oneAnchor = &slots, anchor.ID != "" && slots.Has(anchorOf(start).Slot())
+	var e row.Edge
 	var t tuple.Tuple
-	for c.seek(from); ctx.Err() == nil && c.next(); {
-		if !c.edge.mayMatch(side, &f) {
+	for c.seek(from); ctx.Err() == nil && c.next() && !c.stop(e.Decode(c.position, c.value)); {
+		if !mayMatch(&e, &f) {
 			continue
 		}
-		if c.edge.overwrite(&t, c.position); f.Matches(t.Key) && !visit(c.position, t) {
+		if e.Overwrite(&t); f.Matches(t.Key) && !visit(c.position, t) {
 			break
 		}
 	}
@@ -158,21 +191,10 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 }
 
 // mayMatch rules out most of what a filter does not select, before anything is allocated for it.
-func (e *Edge) mayMatch(side Side, f *tuple.Filter) bool {
+func mayMatch(e *row.Edge, f *tuple.Filter) bool {
 	peerType := f.SubjectType
-	if side == BySubject {
+	if e.Side == row.BySubject {
 		peerType = f.ResourceType
 	}
 	return (f.Relation == "" || f.Relation == string(e.Relation)) && (peerType == "" || peerType == string(e.PeerType))
-}
-
-// prefixEnd returns the least key after all keys that start with prefix.
-func prefixEnd(prefix []byte) []byte {
-	n := len(prefix)
-	for prefix[n-1] == 0xff {
-		n--
-	}
-	end := bytes.Clone(prefix[:n])
-	end[n-1]++
-	return end
 }

@@ -6,79 +6,134 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 // Share is what one node holds of one part of an import.
 //
-// It is staged as finished tables, outside Pebble, whose rows carry a tag in place of a revision.
-// Applying the Import record gives the tag its revision and links the tables in, which takes the same
-// few milliseconds whatever their size. The staging stays until that record is durable, so that after a
-// crash the record can be applied again.
+// It is staged as a finished segment, which no read sees. The Import record makes that a layer, which takes
+// the same moment whatever its size.
 type Share struct {
-	ID    ImportID
-	Slots ident.SlotSet
+	ID    ImportID      `cbor:"1,keyasint"`
+	Slots ident.SlotSet `cbor:"2,keyasint"`
 	// Expires is a log time by which the import has either been committed, or never will be.
-	Expires tuple.Time
+	Expires tuple.Time `cbor:"3,keyasint"`
 }
 
-// MissingShareError reports an Import whose rows for some slots were never staged on this node. Those
-// slots are no longer whole from Revision on: they must be refilled from a node that has applied it.
-type MissingShareError struct {
-	Revision tuple.Revision
-	Slots    ident.SlotSet
+// stagedShare is stored under shareKey until the batch that applies its Import record.
+type stagedShare struct {
+	Share
+	Layer *layer `cbor:"4,keyasint"`
 }
 
-func (e *MissingShareError) Error() string {
-	return fmt.Sprintf("this node lacks its share of the import at revision %d, for %d slots", e.Revision, e.Slots.Len())
+// shares are the stagings on this disk that have not been committed.
+type shares struct {
+	mu   sync.Mutex // guards byID, and when each share expires
+	byID map[ImportID]*stagedShare
 }
 
 var errNotStaged = errors.New("this node has no such share of the import")
 
+func shareKey(id ImportID) []byte { return append([]byte{byte(stagedShares)}, id[:]...) }
+
+func (b *batch) setShare(share *stagedShare) {
+	encoded, err := cbor.Marshal(share)
+	b.err = cmp.Or(b.err, err)
+	b.set(shareKey(share.ID), encoded)
+}
+
 // Stage durably stores the share from the frames of Spool.Send, cut to its slots by SlotRuns.
-// No read sees it until its Import record is applied.
-func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) (err error) {
+func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.gate.leave()
-	s.holdCompactions()
-	staged := &stagedShare{manifest: manifest{Format: format, Share: share}, tag: s.shares.newTag()}
-	dir := s.shareDir(staged.tag)
-	if err := s.failure.Check(s.fs.MkdirAll(dir, 0o700)); err != nil {
+	if s.layers.Load().cluster == (ident.Cluster{}) {
+		return errors.New("this node has not yet heard from the log")
+	}
+	pace := s.pacer(needed)
+	return s.stage(share, func(w *segment.Writer) error {
+		rows := 0
+		_, err := receive(ctx, recv, func(position, value []byte) error {
+			if !row.IsSound(position, value, &share.Slots) || len(value) == 0 {
+				return errBadTransfer
+			}
+			if rows++; rows%rowsPerPace == 0 {
+				s.noteImport()
+				pace()
+			}
+			w.Add(position, value, 0)
+			return w.Err()
+		})
+		return err
+	})
+}
+
+func (s *Store) stage(share Share, fill func(*segment.Writer) error) error {
+	l, err := s.writeSegment(share.Slots, false, fill)
+	if err != nil {
 		return err
 	}
-	tables := tableWriter{store: s, newPath: func() string {
-		staged.Tables++
-		return s.shareTable(staged.tag, staged.Tables-1)
-	}}
-	var key []byte
-	began := time.Now()
-	noting := func() ([]byte, error) {
-		s.compactions.noteImport()
-		return recv()
+	l.Staged = true
+	staged := &stagedShare{Share: share, Layer: l}
+	s.shares.mu.Lock()
+	// It is staged already if a reply was lost.
+	again := s.shares.byID[share.ID] != nil
+	s.shares.mu.Unlock()
+	if again {
+		return s.discard(l)
 	}
-	_, err = receive(ctx, noting, func(position, value []byte) error {
-		if !isSound(position, value, &share.Slots) {
-			return errBadTransfer
-		}
-		key = appendVersion(append(key[:0], position...), staged.tag)
-		return tables.addToColumn(key, value)
-	})
-	if err = cmp.Or(err, tables.finish()); err == nil {
-		err = s.failure.Check(s.writeManifest(staged))
+	return s.saveShare(share.ID, func(present *stagedShare) *stagedShare { return cmp.Or(present, staged) })
+}
+
+// saveShare durably stores what edit makes of a share, or of nil, unless that is nil too.
+func (s *Store) saveShare(id ImportID, edit func(*stagedShare) *stagedShare) error {
+	// Under applyMu, so that the share is not stored again after its commit has been.
+	s.applyMu.Lock()
+	s.shares.mu.Lock()
+	var saved stagedShare
+	if share := edit(s.shares.byID[id]); share != nil {
+		s.shares.byID[id], saved = share, *share
 	}
-	if err != nil || !s.shares.add(staged) {
-		return errors.Join(err, s.fs.RemoveAll(dir))
+	s.shares.mu.Unlock()
+	var err error
+	if saved.Layer != nil {
+		err = s.write(pebble.NoSync, func(b *batch) { b.setShare(&saved) })
 	}
-	s.compactions.lastStaging.Store(int64(time.Since(began)))
-	return nil
+	s.applyMu.Unlock()
+	if err != nil || saved.Layer == nil {
+		return err
+	}
+	return s.syncLog()
+}
+
+// loadGap is about the longest that a client takes between two parts of a load.
+const loadGap = 5 * time.Second
+
+func (s *Store) noteImport() { s.lastImport.Store(new(time.Now())) }
+
+// Loading reports whether another large import is likely to follow soon, so that work which each one
+// undoes had better wait.
+func (s *Store) Loading() bool {
+	last := s.lastImport.Load()
+	return last != nil && time.Since(*last) < loadGap
+}
+
+// Staged returns the number of shares that wait to be committed.
+func (s *Store) Staged() int {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	return len(s.shares.byID)
 }
 
 // Unstage removes a share of an import that will never be committed.
@@ -88,25 +143,112 @@ func (s *Store) Unstage(id ImportID) error {
 
 // Keep durably replaces the time at which a share expires with what the function makes of it. It returns
 // the share's slots: none if this node lacks the share, or has committed it.
-func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
+func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (slots ident.SlotSet, _ error) {
+	err := s.saveShare(id, func(share *stagedShare) *stagedShare {
+		if share == nil {
+			return nil
+		}
+		next := expires(share.Expires)
+		if slots = share.Slots; next == share.Expires {
+			return nil
+		}
+		share.Expires = next
+		return share
+	})
+	return slots, err
+}
+
+func (s *shares) take(selected func(*stagedShare) bool) (taken []*stagedShare) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, share := range s.byID {
+		if selected(share) {
+			taken = append(taken, share)
+			delete(s.byID, id)
+		}
+	}
+	return taken
+}
+
+// removeShares need not sync: a share whose file is gone counts as never staged.
+func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
+	for _, share := range s.shares.take(selected) {
+		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }), s.discard(share.Layer))
+	}
+	return err
+}
+
+// loadShares opens the shares whose files are there.
+func (s *Store) loadShares() error {
+	s.shares.byID = map[ImportID]*stagedShare{}
+	var stored [][]byte
+	err := s.iterate(within([]byte{byte(stagedShares)}, stagedShares.end()), func(it *pebble.Iterator) {
+		for valid := it.First(); valid; valid = it.Next() {
+			stored = append(stored, bytes.Clone(it.Value()))
+		}
+	})
+	for i := 0; i < len(stored) && err == nil; i++ {
+		share := new(stagedShare)
+		if err := cbor.Unmarshal(stored[i], share); err != nil || share.Layer == nil {
+			return fmt.Errorf("%w: a staged share is malformed", disk.ErrCorrupt)
+		}
+		if _, err = s.fs.Stat(s.segmentPath(share.Layer.File)); err != nil {
+			err = cmp.Or(disk.IgnoreNotExist(err), s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) }))
+		} else if share.Layer.segment, err = s.openSegment(share.Layer.File, &s.layers.Load().cluster, true); err == nil {
+			s.shares.byID[share.ID] = share
+		}
+	}
+	return err
+}
+
+// eachStaged visits, in order, the shares' rows that are stored by resource in the slots. Repeats come side by side.
+func (s *Store) eachStaged(ctx context.Context, ids []ImportID, slots ident.SlotSet, visit func(row.Position, []byte) error) error {
+	var layers []*layer
 	s.shares.mu.Lock()
-	defer s.shares.mu.Unlock()
-	share := s.shares.byID[id]
-	if share == nil || share.committed.Load() != 0 {
-		return ident.SlotSet{}, nil
+	for _, id := range ids {
+		if share := s.shares.byID[id]; share != nil && slots.Minus(share.Slots).Empty() {
+			layers = append(layers, share.Layer)
+		}
 	}
-	next := expires(share.Expires)
-	if next == share.Expires {
-		return share.Slots, nil
+	s.shares.mu.Unlock()
+	if len(layers) < len(ids) {
+		return errNotStaged
 	}
-	share.Expires = next
-	return share.Slots, s.failure.Check(s.writeManifest(share))
+	c, err := s.open(selection{slots: &slots, prefix: deltaStart, layers: func(*Layers) []*layer { return layers }})
+	if err != nil {
+		return err
+	}
+	c.seek(c.prefix)
+	pace := s.pacer(needed)
+	for n, source := 0, c.first(c.prefix); source != nil && err == nil; n, source = n+1, c.first(c.prefix) {
+		if err = visit(source.position, source.value); n%rowsPerPace == 0 {
+			pace()
+			err = cmp.Or(err, ctx.Err())
+		}
+		source.next()
+		c.moved()
+	}
+	return cmp.Or(c.close(), err)
+}
+
+// EachStaged visits the relationships of staged shares whose resources are in the slots, in the order of
+// ScanPosition for an empty filter. So repeats come side by side. The arguments are valid only during a visit.
+func (s *Store) EachStaged(ctx context.Context, ids []ImportID, slots ident.SlotSet, visit func(row.Position, *tuple.Tuple) error) error {
+	var e row.Edge
+	var t tuple.Tuple
+	return s.eachStaged(ctx, ids, slots, func(position row.Position, value []byte) error {
+		if err := e.Decode(position, value); err != nil {
+			return err
+		}
+		e.Overwrite(&t)
+		return visit(position, &t)
+	})
 }
 
 // FindExisting returns a relationship of the staged shares, among those whose resource is in the slots,
 // that already exists at the revision and has not expired by the time. It returns nil if there is none.
 func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
-	c, err := s.readAt(at, expectingNothing())
+	c, err := s.open(selection{at: at, slots: &slots, snapshot: true, probing: true})
 	if err != nil {
 		return nil, err
 	}
@@ -115,19 +257,22 @@ func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.Sl
 	var anchor []byte
 	anchorExists := false
 	errFound := errors.New("found")
-	err = s.mergeShares(ids, slots, func(position Position, value []byte) error {
-		if prefix := position[:prefixLen(position)]; !bytes.Equal(prefix, anchor) {
-			anchor, c.oneAnchor = append(anchor[:0], prefix...), true
+	err = s.eachStaged(ctx, ids, slots, func(position row.Position, value []byte) error {
+		if prefix := position[:row.AnchorLen(position)]; !bytes.Equal(prefix, anchor) {
+			anchor = append(anchor[:0], prefix...)
+			c.prefix = anchor
 			c.seek(anchor)
-			anchorExists = c.valid
+			anchorExists = c.first(anchor) != nil
 		}
 		if !anchorExists {
-			return cmp.Or(c.err, ctx.Err())
+			return c.err
 		}
-		if payload, found := c.find(position); !found || payload.ExpiredAt(now) {
-			return cmp.Or(c.err, ctx.Err())
+		c.prefix = position
+		c.seek(position)
+		if payload, found := c.payload(); !found || payload.ExpiredAt(now) {
+			return c.err
 		}
-		t, err := decodeTuple(position, value)
+		t, err := row.DecodeTuple(position, value)
 		existing = &t.Key
 		return cmp.Or(err, errFound)
 	})
@@ -138,67 +283,4 @@ func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.Sl
 		return nil, err
 	}
 	return existing, nil
-}
-
-// commitShares puts the rows of an Import record into the slots. Doing so twice does no harm.
-func (s *Store) commitShares(record *change.Record, slots ident.SlotSet) error {
-	load, err := loadOf(record)
-	if err != nil {
-		return err
-	}
-	var parts []*stagedShare
-	var missing ident.SlotSet
-	for _, id := range load.Parts {
-		if share := s.shares.get(id); share != nil {
-			parts, missing = append(parts, share), missing.Union(slots.Minus(share.Slots))
-		} else {
-			missing = slots
-		}
-	}
-	if !missing.Empty() {
-		return &MissingShareError{Revision: record.Revision, Slots: missing}
-	}
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.gate.leave()
-	if err := s.commitTags(load.ID, parts, record.Revision); err != nil {
-		return err
-	}
-	for _, share := range parts {
-		s.holdCompactions()
-		tables := tableWriter{store: s, newPath: s.scratchPath}
-		err := s.copyShare(share, slots, &tables)
-		if err == nil {
-			err = s.ingestTables(tables.paths)
-		}
-		share.committed.Store(uint64(record.Revision))
-		if err := s.failure.Check(errors.Join(err, tables.discard())); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copyShare gives Pebble, which consumes what it ingests, its own tables of the share's rows in the slots.
-func (s *Store) copyShare(share *stagedShare, slots ident.SlotSet, tables *tableWriter) error {
-	if slots.Empty() {
-		return nil
-	}
-	if slots != share.Slots {
-		err := s.readTables(s.shareTables(share), nil, func(key, value []byte) error {
-			if !slots.Has(anchorOf(key).Slot()) {
-				return nil
-			}
-			return tables.addToColumn(key, value)
-		})
-		return errors.Join(err, tables.finish())
-	}
-	for _, path := range s.shareTables(share) {
-		tables.paths = append(tables.paths, tables.newPath())
-		if err := vfs.LinkOrCopy(s.fs, path, tables.paths[len(tables.paths)-1]); err != nil {
-			return err
-		}
-	}
-	return nil
 }

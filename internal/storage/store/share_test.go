@@ -48,14 +48,16 @@ func TestAnImportIsAppliedOnlyToSlotsThatWereStaged(t *testing.T) {
 		{Revision: 2, Time: 1, Body: change.Body{Kind: change.Tick}},
 		{Revision: 3, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}},
 	}
-	missing, ok := errors.AsType[*MissingShareError](s.Apply(records, slotsBelow(3000)))
+	s.Hold(slotsBelow(3000), ident.SlotSet{})
+	missing, ok := errors.AsType[*MissingShareError](s.Apply(records))
 	if !ok || missing.Revision != 3 || missing.Slots != slotsBelow(3000).Minus(share.Slots) || s.Applied() != 2 {
 		t.Fatalf("got %v at revision %d", missing, s.Applied())
 	}
-	check(s.Apply(records, slotsBelow(1000)))
+	s.Hold(slotsBelow(2000), ident.SlotSet{})
+	check(s.Apply(records))
 	want := 0
 	for _, t := range tuples {
-		if testCluster.Of(t.Resource).Slot() < 1000 {
+		if testCluster.Of(t.Resource).Slot() < 2000 {
 			want++
 		}
 	}
@@ -72,10 +74,10 @@ func TestAnAbandonedShareIsUnseenAndExpires(t *testing.T) {
 		time   tuple.Time
 		shares int
 	}{{9, 1}, {10, 0}} {
-		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: step.time, Body: change.Body{Kind: change.Tick}}}, ident.AllSlots()))
+		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: step.time, Body: change.Body{Kind: change.Tick}}}))
 		check(s.Close())
 		s = openStore(t, disk)
-		if shares, n := must(disk.List("data/shares")), must(count(t, s)); len(shares) != step.shares || n != 0 {
+		if shares, n := must(disk.List("data/segments")), must(count(t, s)); len(shares) != step.shares || n != 0 {
 			t.Fatalf("at time %d: shares %v, %d relationships", step.time, shares, n)
 		}
 	}
@@ -91,7 +93,7 @@ func FuzzIngest(f *testing.F) {
 	must(source.ExportTimeline(f.Context(), timeline.send))
 	f.Add(rows[0])
 	f.Add(timeline[0])
-	f.Add([]byte{format, frameRows, 1, 'r', 0})
+	f.Add([]byte{frameFormat, frameRows, 1, 'r', 0})
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		s, all := newStore(t, vfs.NewMem()), ident.AllSlots()
 		frames := func() func() ([]byte, error) { return (&pipe{frame, rows[1]}).recv }

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // spoolBytes is how much of an import is sorted in memory at a time.
@@ -48,7 +49,7 @@ func (e *RepeatError) Error() string { return "the import holds " + e.Key.String
 func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
 	return &Spool{
 		store: s, cluster: cluster, limit: spoolBytes,
-		tables: tableWriter{store: s, newPath: s.scratchPath},
+		tables: tableWriter{store: s},
 		byType: map[string]*[]spooledRow{},
 	}
 }
@@ -58,15 +59,15 @@ func (p *Spool) Add(t *tuple.Tuple) error {
 	if len(p.rows) >= cap(p.rows)-cap(p.rows)/32 && cap(p.rows) <= p.limit { // Doubling copies far less than append does.
 		p.rows = append(make([]byte, 0, min(max(2*cap(p.rows), 1<<20), p.limit+p.limit/16)), p.rows...)
 	}
-	for _, side := range sides {
-		anchor, _ := side.ends(&t.Key)
+	for _, side := range row.Sides {
+		anchor, _ := side.Ends(&t.Key)
 		id := p.cluster.Of(*anchor)
-		p.key = appendVersion(appendPosition(p.key[:0], side, id, &t.Key), version(p.added))
-		p.value = appendValue(p.value[:0], side, t)
-		index := p.byType[string(p.key[:typeLen(p.key)])]
+		p.key = appendVersion(row.AppendPosition(p.key[:0], side, id, &t.Key), maxVersion-tuple.Revision(p.added))
+		p.value = row.AppendValue(p.value[:0], side, t)
+		index := p.byType[string(p.key[:row.TableLen(p.key)])]
 		if index == nil {
 			index = new([]spooledRow)
-			p.byType[string(p.key[:typeLen(p.key)])] = index
+			p.byType[string(p.key[:row.TableLen(p.key)])] = index
 		}
 		*index = append(*index, spooledRow{anchorHi: id.Hi, offset: len(p.rows)})
 		p.rows = appendRow(p.rows, p.key, p.value)
@@ -87,12 +88,12 @@ func (p *Spool) spill() error {
 			if a.anchorHi != b.anchorHi {
 				return cmp.Compare(a.anchorHi, b.anchorHi)
 			}
-			keyA, _, _ := cutString(p.rows[a.offset:])
-			keyB, _, _ := cutString(p.rows[b.offset:])
+			keyA, _, _ := row.Cut(p.rows[a.offset:])
+			keyB, _, _ := row.Cut(p.rows[b.offset:])
 			return bytes.Compare(keyA, keyB)
 		})
-		for _, row := range *index {
-			key, value, _, _ := cutRow(p.rows[row.offset:])
+		for _, spooled := range *index {
+			key, value, _, _ := cutRow(p.rows[spooled.offset:])
 			if err := p.tables.add(key, value); err != nil {
 				return err
 			}
@@ -104,7 +105,7 @@ func (p *Spool) spill() error {
 }
 
 // read visits the rows in order, and gives up the memory that they were sorted in.
-func (p *Spool) read(upper []byte, visit func(Position, []byte) error) error {
+func (p *Spool) read(upper []byte, visit func(row.Position, []byte) error) error {
 	if err := p.spill(); err != nil {
 		return err
 	}
@@ -121,9 +122,9 @@ func (p *Spool) read(upper []byte, visit func(Position, []byte) error) error {
 func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
 	w := p.store.newFrameWriter(ctx, importFrameBytes, send)
 	var previous []byte
-	err := p.read(nil, func(position Position, value []byte) error {
+	err := p.read(nil, func(position row.Position, value []byte) error {
 		if bytes.Equal(position, previous) {
-			t, err := decodeTuple(position, value)
+			t, err := row.DecodeTuple(position, value)
 			return cmp.Or(err, error(&RepeatError{Key: t.Key}))
 		}
 		previous = append(previous[:0], position...)
@@ -138,8 +139,8 @@ func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
 
 // Each visits every relationship added, until visit returns an error.
 func (p *Spool) Each(visit func(tuple.Tuple) error) error {
-	return p.read([]byte{byte(BySubject)}, func(position Position, value []byte) error {
-		t, err := decodeTuple(position, value)
+	return p.read([]byte{byte(row.BySubject)}, func(position row.Position, value []byte) error {
+		t, err := row.DecodeTuple(position, value)
 		if err != nil {
 			return err
 		}
@@ -149,11 +150,3 @@ func (p *Spool) Each(visit func(tuple.Tuple) error) error {
 
 // Close removes the spool's files.
 func (p *Spool) Close() error { return p.tables.discard() }
-
-func decodeTuple(position Position, value []byte) (tuple.Tuple, error) {
-	var e Edge
-	if err := e.decode(position, value); err != nil {
-		return tuple.Tuple{}, err
-	}
-	return e.tuple(position), nil
-}

@@ -1,30 +1,39 @@
-// Package store keeps a node's versioned relationships on disk, in Pebble.
+// Package store keeps a node's slots of the graph, with their history.
 //
-// Each relationship is stored twice: under its resource, and under its subject. The object that a
-// copy is stored under is its anchor, and the anchor's slot decides which nodes hold the copy.
+// The present is a stack of immutable segments for each slot (layer.go), and a delta of the writes since. The
+// delta is in Pebble as rows, which make it durable, and in memory as edits to lists. Checks read the segments'
+// lists in place, with those edits (lists.go); all else reads rows (cursor.go). Merges move the delta into new
+// segments, and what that replaces into the history, which is in Pebble too (merge.go, schedule.go).
 //
 // Invariant: for a slot that has been given every record, a read at revision r sees exactly the
-// records numbered r or lower, or it fails. The store does not know which slots those are. Its caller
-// does, and must check after a read that the slot was not dropped during it.
+// records numbered r or lower, or it fails. A caller that reads rows must check afterwards that the slot
+// was not dropped meanwhile.
 //
-// Every method is safe for concurrent use, except that Apply and Reset belong to one goroutine.
+// Every method is safe for concurrent use, except that Apply and Reset belong to one goroutine, and Advance to one.
 package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 var (
@@ -40,8 +49,15 @@ var (
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// MemoryBytes is the budget for the block cache and write buffers. Zero means 64 MiB.
-	MemoryBytes int64
+	// CacheBytes is the budget for Pebble's block cache and write buffers, ListBytes that for the segments'
+	// lists, and DeltaBytes that for the edits to them. Zero means 64 MiB.
+	CacheBytes, ListBytes, DeltaBytes int
+	// Limits bound lists. The zero value means list.DefaultLimits.
+	Limits list.Limits
+	// MergeRows is lowered by tests, so that small stores merge. Zero means DefaultMergeRows.
+	MergeRows int
+	// Compile returns the plan of the schema that a revision set. Nil means compiling it afresh.
+	Compile func(tuple.Revision, string) (*plan.Plan, error)
 	// ColumnBlocks writes tables in Pebble's larger, columnar format. It is for use under testing/synctest:
 	// the writer of the usual format pools channels across stores, and a channel must stay in its bubble.
 	ColumnBlocks bool
@@ -59,29 +75,66 @@ type Store struct {
 	gate        gate
 	compactions compactions
 
-	// durable <= head.Revision. Reads are valid from oldest to head.Revision.
+	logger *slog.Logger
+
+	compile                                 func(tuple.Revision, string) (*plan.Plan, error)
+	limits                                  list.Limits
+	listBytes, deltaBytes, mergeRowsAtLeast int
+
+	// durable <= head.Revision <= advanced. Rows can be read from oldest to head.Revision.
 	head    atomic.Pointer[change.Checkpoint]
 	durable atomic.Uint64
 	oldest  atomic.Uint64
-	imports atomic.Pointer[importTable]
+	layers  atomic.Pointer[Layers]
 
+	// The locks are taken in this order, after mergeTurn.
+	// syncMu keeps a Sync from raising durable across a Reset.
+	syncMu sync.Mutex
 	// removeMu keeps garbage collection from acting on rows that were dropped after it read them.
 	// It also guards changes to oldest.
 	removeMu sync.Mutex
-	// syncMu keeps a Sync from raising durable across a Reset.
-	syncMu sync.Mutex
+	// applyMu orders the batches of records with those that store the manifest. It guards tails.
+	applyMu sync.Mutex
+	tails   [shards]*tail
+	// headMu guards changes to layers, additions to their deltas, and the two fields below. It is never held during I/O.
+	headMu   sync.Mutex
+	advanced tuple.Revision
+	linked   map[tuple.Revision]linked
+	shares   shares
 
-	shares       shares
-	scratchFiles atomic.Uint64
+	// mergeTurn is held by the merges in progress, or by whoever adds or removes slots.
+	mergeTurn    *semaphore.Weighted
+	cancelMerge  atomic.Pointer[context.CancelFunc]
+	interrupters atomic.Int32
+	// deltaRows counts each shard's, and deadShards has a bit for each in which a read met many deletions.
+	deltaRows  [shards]atomic.Int64
+	deadShards atomic.Uint64
+	busy       atomic.Bool
+	lastImport atomic.Pointer[time.Time]
+
+	// residentBytes is what the lists that belong in memory take, once they are there.
+	residentBytes atomic.Int64
+
+	mergeWanted, layersChanged, loaded chan struct{}
+	lastFile, scratchFiles             atomic.Uint64
 }
 
-// Open opens the store in the directory, or creates an empty one.
+// Open opens the store in the directory, or creates an empty one. It holds no slot until Hold, and neither
+// merges nor loads lists until Run.
 func Open(config Config) (*Store, error) {
-	if config.Logger == nil {
-		config.Logger = slog.New(slog.DiscardHandler)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{
+		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
+		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
+		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
+		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1),
+		mergeWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
-	s := &Store{dir: config.Dir, fs: config.FS, failure: disk.NewGuard()}
+	if s.compile == nil {
+		s.compile = compileAfresh
+	}
 	s.gate.idle, s.compactions.failure = make(chan struct{}), s.failure
+	s.layers.Store(new(Layers))
 	dir := s.fs.PathJoin(s.dir, "tuples")
 	sealing, err := disk.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
 	if err != nil {
@@ -96,17 +149,49 @@ func Open(config Config) (*Store, error) {
 	}
 	s.db, s.tableFormat = db, db.TableFormat()
 	if err := s.load(); err != nil {
+		s.closeSegments()
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), db.Close())
 	}
 	return s, nil
 }
 
-// Close waits for calls in progress, then makes everything applied durable and releases the disk.
+func compileAfresh(revision tuple.Revision, text string) (*plan.Plan, error) {
+	if revision == 0 {
+		return plan.Compile(nil), nil
+	}
+	compiled, err := schema.Compile(text)
+	return plan.Compile(compiled), err
+}
+
+// Close waits for calls in progress, then makes everything applied durable and releases the disk. Run must have returned.
 func (s *Store) Close() error {
 	if !s.gate.shut() {
 		return nil
 	}
+	s.closeSegments()
 	return s.failure.Check(s.db.Close())
+}
+
+func (s *Store) closeSegments() {
+	for _, l := range s.openLayers() {
+		l.segment.Release()
+	}
+}
+
+// openLayers returns every layer whose file is open, staged or not.
+func (s *Store) openLayers() []*layer {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	layers := slices.Clone(s.layers.Load().all)
+	for _, share := range s.shares.byID {
+		layers = append(layers, share.Layer)
+	}
+	for _, result := range s.linked {
+		layers = append(layers, result.unused...)
+	}
+	return layers
 }
 
 // Failed is closed once the disk has failed or is found corrupt. Every call then returns Err.
@@ -147,7 +232,11 @@ func (s *Store) Usage() (Usage, error) {
 	if err != nil && !errors.Is(err, vfs.ErrUnsupported) {
 		return Usage{}, err
 	}
-	return Usage{StoreBytes: s.db.Metrics().DiskSpaceUsage(), TotalBytes: disk.TotalBytes, FreeBytes: disk.AvailBytes}, nil
+	usage := Usage{StoreBytes: s.db.Metrics().DiskSpaceUsage(), TotalBytes: disk.TotalBytes, FreeBytes: disk.AvailBytes}
+	for _, l := range s.openLayers() {
+		usage.StoreBytes += uint64(l.segment.SizeBytes)
+	}
+	return usage, nil
 }
 
 // enter admits one call, which must leave the gate when it ends.
@@ -173,6 +262,20 @@ func (s *Store) write(durability *pebble.WriteOptions, fill func(*batch)) error 
 		b.err = b.pebble.Commit(durability)
 	}
 	return s.failure.Check(errors.Join(b.err, b.pebble.Close()))
+}
+
+// iterate reads Pebble alone. If it returns an error, what read found or did not find is in doubt.
+func (s *Store) iterate(options *pebble.IterOptions, read func(*pebble.Iterator)) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.gate.leave()
+	it, err := s.db.NewIter(options)
+	if err == nil {
+		read(it)
+		err = it.Close()
+	}
+	return s.failure.Check(err)
 }
 
 // batch is a Pebble batch that remembers its first error.

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"strconv"
 
@@ -11,57 +9,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"quillhouse.example/pemba/internal/model/ident"
 )
 
-// tableWriter writes sorted rows as synced tables that Pebble can take in without rewriting them.
+// tableWriter writes sorted rows as Pebble's tables, in the scratch folder.
 type tableWriter struct {
-	store *Store
-	// newPath names each table.
-	newPath func() string
+	store   *Store
 	current *sstable.Writer
-	// rows counts those of the current table.
-	rows  int
-	paths []string
-
-	// The column of the last row.
-	columnType []byte
-	column     ident.Slot
-}
-
-// Tables end where the anchor's type or the quarter of the slots changes, unless they would be tiny. The
-// tables of many imports then stack up in columns, which Pebble merges one by one, each in a single pass.
-// Tables that ended anywhere would overlap like bricks, and be merged a few layers at a time.
-const (
-	slotsInColumn = ident.Slots / 4
-	minTableRows  = 8192
-)
-
-// endColumn ends the current table if the key belongs to another column.
-func (w *tableWriter) endColumn(key []byte) error {
-	n := typeLen(key)
-	column := anchorOf(key).Slot() / slotsInColumn
-	if column == w.column && bytes.Equal(key[:n], w.columnType) {
-		return nil
-	}
-	if w.column, w.columnType = column, append(w.columnType[:0], key[:n]...); w.rows < minTableRows {
-		return nil
-	}
-	return w.finish()
-}
-
-// addToColumn is add for tables that Pebble will ingest.
-func (w *tableWriter) addToColumn(key, value []byte) error {
-	if err := w.endColumn(key); err != nil {
-		return err
-	}
-	return w.add(key, value)
+	paths   []string
 }
 
 func (w *tableWriter) add(key, value []byte) error {
 	if w.current == nil {
-		path := w.newPath()
+		path := w.store.scratchPath()
 		file, err := w.store.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return w.store.failure.Check(err)
@@ -74,9 +33,6 @@ func (w *tableWriter) add(key, value []byte) error {
 	if err := w.current.Set(key, value); err != nil {
 		return w.store.failure.Check(err)
 	}
-	if w.rows++; w.rows%1024 == 0 && w.current.Raw().EstimatedSize() >= tableBytes {
-		return w.finish()
-	}
 	return nil
 }
 
@@ -86,7 +42,7 @@ func (w *tableWriter) finish() error {
 		return nil
 	}
 	err := w.current.Close()
-	w.current, w.rows = nil, 0
+	w.current = nil
 	return w.store.failure.Check(err)
 }
 
@@ -99,7 +55,7 @@ func (w *tableWriter) discard() error {
 	return err
 }
 
-// scratchDir holds tables on their way into Pebble. Open empties it.
+// scratchDir holds rows that are being sorted. Open empties it.
 func (s *Store) scratchDir() string { return s.fs.PathJoin(s.dir, "scratch") }
 
 func (s *Store) clearScratch() error {
@@ -110,12 +66,11 @@ func (s *Store) scratchPath() string {
 	return s.fs.PathJoin(s.scratchDir(), strconv.FormatUint(s.scratchFiles.Add(1), 10)+".sst")
 }
 
-// ingestTables moves tables that do not overlap one another into Pebble, atomically and durably.
-func (s *Store) ingestTables(paths []string) error {
-	if len(paths) == 0 {
-		return nil
-	}
-	return s.failure.Check(s.db.Ingest(context.Background(), paths))
+// CreateScratch returns an empty file for reading and writing, and the function that closes and removes it.
+func (s *Store) CreateScratch() (_ vfs.File, remove func() error, _ error) {
+	path := s.scratchPath()
+	file, err := s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	return file, func() error { return errors.Join(file.Close(), s.fs.Remove(path)) }, err
 }
 
 // readTables visits, in order, the rows of tables that are not in Pebble, up to before the given key.

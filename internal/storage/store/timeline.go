@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -31,27 +33,34 @@ func batchLen(encodedTimes []byte) uint64 {
 
 // TimeAt returns the log's time at a revision.
 func (s *Store) TimeAt(at tuple.Revision) (tuple.Time, error) {
-	c, err := s.readAt(at, within(times.key(uint64(at)), times.end()))
-	if err != nil {
-		return 0, err
+	if applied := s.Applied(); at > applied {
+		return 0, fmt.Errorf("%w: asked for %d, applied %d", ErrNotApplied, at, applied)
 	}
-	// An ingested batch may overlap ours, so the first that ends late enough may start too late.
-	for c.valid = c.it.First(); c.valid; c.valid = c.it.Next() {
-		d := tuple.NewDecoder(string(c.it.Value()))
-		revision, time := tuple.Revision(numberOf(c.it.Key())-d.Uvarint()), tuple.Time(0)
-		if revision >= at+maxOverlap {
-			break
+	var time tuple.Time
+	found, damage := false, error(nil)
+	err := s.iterate(within(times.key(uint64(at)), times.end()), func(it *pebble.Iterator) {
+		// An ingested batch may overlap ours, so the first that ends late enough may start too late.
+		for valid := it.First(); valid && !found; valid = it.Next() {
+			d := tuple.NewDecoder(string(it.Value()))
+			revision := tuple.Revision(numberOf(it.Key()) - d.Uvarint())
+			if revision >= at+maxOverlap {
+				return
+			}
+			for found = revision < at; revision < at; revision++ {
+				time += tuple.Time(d.Uvarint())
+			}
+			damage = d.Err()
 		}
-		if revision >= at {
-			continue
-		}
-		for ; revision < at; revision++ {
-			time += tuple.Time(d.Uvarint())
-		}
-		c.stop(d.Err())
-		return time, c.close()
+	})
+	switch {
+	case err != nil || damage != nil:
+		return 0, cmp.Or(err, s.failure.Check(damage))
+	case at < s.Oldest():
+		return 0, fmt.Errorf("%w: asked for %d, oldest %d", ErrCompacted, at, s.Oldest())
+	case !found:
+		return 0, fmt.Errorf("%w: this node has no record of revision %d", ErrCompacted, at)
 	}
-	return 0, cmp.Or(c.close(), fmt.Errorf("%w: this node has no record of revision %d", ErrCompacted, at))
+	return time, nil
 }
 
 // maxOverlap bounds how far TimeAt looks ahead, in revisions, for a batch that reaches back.
@@ -102,12 +111,10 @@ func (s *Store) inForce(of series, at tuple.Revision) (tuple.Revision, []byte, e
 
 // latest returns the last entry of a series at or before a revision.
 func (s *Store) latest(of series, at tuple.Revision) (revision tuple.Revision, value []byte, _ error) {
-	c, err := s.read(0, within(of.key(0), of.key(uint64(at)+1)))
-	if err != nil {
-		return 0, nil, err
-	}
-	if c.it.Last() {
-		revision, value = tuple.Revision(numberOf(c.it.Key())), bytes.Clone(c.it.Value())
-	}
-	return revision, value, c.close()
+	err := s.iterate(within(of.key(0), of.key(uint64(at)+1)), func(it *pebble.Iterator) {
+		if it.Last() {
+			revision, value = tuple.Revision(numberOf(it.Key())), bytes.Clone(it.Value())
+		}
+	})
+	return revision, value, err
 }

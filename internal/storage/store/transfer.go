@@ -3,11 +3,14 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 // Span is the range of revisions that a transfer is exact for.
@@ -15,77 +18,75 @@ type Span struct{ Oldest, Applied tuple.Revision }
 
 // Export sends the slots with their history, as frames for Ingest. Send must not keep a frame.
 func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame []byte) error) (Span, error) {
-	return s.export(ctx, rowsStart, rowsEnd, send, func(c *cursor, w *frameWriter) {
-		c.slots = &slots
-		var versions []storedVersion
-		for more := true; more && w.err == nil; {
-			versions, more = c.history(versions)
-			for i, v := range versions {
-				if i > 0 && v.revision == versions[i-1].revision {
-					continue // An import that was both applied and ingested.
-				}
-				// Tags mean nothing to another node, so every row travels with its revision.
-				c.target = appendVersion(append(c.target[:0], c.position...), writtenAt(v.revision))
-				w.add(c.target, v.value)
-			}
-		}
-	})
-}
-
-// ExportTimeline sends the times, schemas and placements of past revisions, as frames for IngestTimeline.
-func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) error) (Span, error) {
-	return s.export(ctx, timelineStart, times.end(), send, func(c *cursor, w *frameWriter) {
-		for ; c.valid && w.err == nil; c.valid = c.it.Next() {
-			w.add(c.it.Key(), c.it.Value())
-		}
-	})
-}
-
-func (s *Store) export(ctx context.Context, lower, upper []byte, send func([]byte) error, fill func(*cursor, *frameWriter)) (Span, error) {
-	c, err := s.read(s.Applied(), within(lower, upper))
+	all := func(v *Layers) []*layer { return v.all }
+	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true, history: true, layers: all})
 	if err != nil {
 		return Span{}, err
 	}
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
 	w := s.newFrameWriter(ctx, exportFrameBytes, send)
-	c.seek(lower)
-	fill(c, w)
+	var key []byte
+	for c.seek(deltaStart); w.err == nil && c.gather(); {
+		for _, v := range c.versions {
+			key = appendVersion(append(key[:0], c.position...), v.revision)
+			w.add(key, v.value)
+		}
+	}
 	if err := c.close(); err != nil {
 		return Span{}, err
 	}
 	return span, w.finish(span)
 }
 
-// Ingest durably adds what an Export of the same slots sent, and raises Oldest to the sender's.
+// ExportTimeline sends the times, schemas and placements of past revisions, as frames for IngestTimeline.
+func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) error) (Span, error) {
+	span := Span{Applied: s.Applied()}
+	w := s.newFrameWriter(ctx, exportFrameBytes, send)
+	err := s.iterate(within(timelineStart, times.end()), func(it *pebble.Iterator) {
+		span.Oldest = s.Oldest()
+		for valid := it.First(); valid && w.err == nil; valid = it.Next() {
+			w.add(it.Key(), it.Value())
+		}
+	})
+	if err != nil {
+		return Span{}, err
+	}
+	return span, w.finish(span)
+}
+
+// Ingest durably gives slots the base and the history that an Export of them sent, and raises Oldest to the sender's.
 //
-// To fill slots: Drop them, start to give them to Apply, then ingest an export whose Applied is at least
-// the revision that Apply had reached by then. A record that arrives both ways does no harm. The
-// slots must be kept from CollectGarbage until Ingest returns.
-func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]byte, error)) (_ Span, err error) {
+// To fill slots: Drop them, Hold them as filling, then ingest an export whose Applied is at least what
+// Advanced was by then. A record that arrives both ways does no harm. After an error the slots must be dropped.
+func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]byte, error)) (span Span, _ error) {
 	if err := s.enter(); err != nil {
 		return Span{}, err
 	}
 	defer s.gate.leave()
-	tables := tableWriter{store: s, newPath: s.scratchPath}
-	defer func() { err = cmp.Or(err, tables.discard()) }()
-	span, err := receive(ctx, recv, func(key, value []byte) error {
-		if !isRow(key) {
-			return errBadTransfer
-		}
-		if position, v := splitVersion(key); v.isTag() || !isSound(position, value, &slots) {
-			return errBadTransfer
-		}
-		return tables.addToColumn(key, value)
+	base, err := s.writeSegment(slots, true, func(w *segment.Writer) (err error) {
+		rows := versionGrouper{archiver: archiver{store: s, out: w}}
+		span, err = receive(ctx, recv, func(key, value []byte) error {
+			if !isVersioned(key) {
+				return errBadTransfer
+			}
+			position, revision := splitVersion(key)
+			if revision >= firstTag || !row.IsSound(position, value, &slots) {
+				return errBadTransfer
+			}
+			return rows.add(position, revision, value)
+		})
+		return cmp.Or(err, rows.finish())
 	})
-	if err := cmp.Or(err, tables.finish()); err != nil {
-		return Span{}, err
-	}
-	if err := s.ingestTables(tables.paths); err != nil {
+	if err != nil {
 		return Span{}, err
 	}
 	s.removeMu.Lock()
-	defer s.removeMu.Unlock()
-	return span, s.raiseOldest(span.Oldest)
+	err = s.raiseOldest(span.Oldest)
+	s.removeMu.Unlock()
+	if base.Last = span.Applied; err != nil {
+		return Span{}, errors.Join(err, s.discard(base))
+	}
+	return span, s.installBase(ctx, base, s.pacer(needed))
 }
 
 // IngestTimeline durably adds what ExportTimeline sent, so that snapshots from before a Reset can be read.

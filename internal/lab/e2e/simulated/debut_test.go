@@ -79,7 +79,7 @@ func TestANodeThatJoinsABusyRegionServesOnceItIsWarm(t *testing.T) {
 		}
 		heal()
 		cluster.AwaitServing()
-		if stats := joiner.Node.Engine.Stats(); stats.Warming || stats.Owned.Weight == 0 || stats.Remote == 0 {
+		if stats := joiner.Node.Engine.Stats(); stats.Warming || stats.Own.ResidentEntries == 0 || stats.Remote == 0 {
 			t.Errorf("it serves without having read its lists and rehearsed: %+v", stats)
 		}
 		cluster.AwaitSettled()
@@ -110,7 +110,6 @@ func TestANodeStopsHoldingBackWhenTheOthersAreGone(t *testing.T) {
 	})
 }
 
-// Imports leave every node cold, so holding one back would gain nothing.
 func TestANodeThatRestartsDuringImportsServes(t *testing.T) {
 	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		peer, restarted := cluster.Nodes[0], cluster.Nodes[1]
@@ -150,7 +149,7 @@ func TestANodeWarmsTheSlotsOfAnImportThatItMissed(t *testing.T) {
 		cluster.Network.Heal(emptied.Name, cluster.Nodes[0].Name)
 		cluster.AwaitSettled()
 		awaitWarm(cluster)
-		if held := emptied.Node.Engine.Stats().Owned.Weight; held < largeImport {
+		if held := emptied.Node.Engine.Stats().Own.ResidentEntries; held < largeImport {
 			t.Errorf("the node has %d relationships in memory, want at least %d", held, largeImport)
 		}
 	})

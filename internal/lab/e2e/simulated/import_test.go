@@ -100,18 +100,12 @@ func TestAnImportIsWholeOrAbsent(t *testing.T) {
 			wantImported(t, far, prefix, rows)
 		}
 		for _, node := range cluster.Nodes {
-			cluster.Await("stagings to be removed", func() bool { return len(stagings(t, node)) == 0 })
+			cluster.Await("stagings to be removed", func() bool { return stagings(node) == 0 })
 		}
 	})
 }
 
-func stagings(t *testing.T, node *testcluster.Process) []string {
-	names, err := node.Disk.List("data/store/shares")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return names
-}
+func stagings(node *testcluster.Process) int { return node.Node.Replica.Store().Staged() }
 
 func TestOfRacingCreatesExactlyOneWins(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3, Nodes: 1, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
@@ -201,7 +195,7 @@ func TestADeadCellCostsNoOtherNodeItsShare(t *testing.T) {
 		}
 		wantImported(t, c, "", 5*largeImport)
 		for node, before := range routes {
-			cluster.Await("stagings to be removed", func() bool { return len(stagings(t, node)) == 0 })
+			cluster.Await("stagings to be removed", func() bool { return stagings(node) == 0 })
 			if node.Node.Replica.Routes() != before {
 				t.Errorf("%s had to copy its slots again", before.Self.Name)
 			}

@@ -17,8 +17,8 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/query/list"
 	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 var (
@@ -31,6 +31,7 @@ func shapes() map[string]testcluster.Options {
 	return map[string]testcluster.Options{
 		"one node":         {},
 		"one wide cell":    {Nodes: 5},
+		"merged at once":   {Nodes: 3, Configure: func(c *node.Config) { c.MergeRows = 1 }},
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
 		"every closure":    withThresholds(check.Thresholds{NestSteps: 2}),

@@ -25,14 +25,14 @@ func checkOnAStalledDisk(t *testing.T, cells int) (reference.Result, error) {
 	resumed := make(chan struct{})
 	defer close(resumed)
 	stall := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && stalled.Load() {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") && stalled.Load() {
 			<-resumed
 		}
 		return nil
 	})
 	cluster := testcluster.Start(t, testcluster.Options{Nodes: cells, Cells: cells, Configure: func(c *node.Config) {
 		if c.Self.Name == "us-east-1" {
-			c.FS = errorfs.Wrap(c.FS, stall)
+			c.FS, c.MemoryBytes = errorfs.Wrap(c.FS, stall), 1
 		}
 	}})
 	c := cluster.Nodes[0].Client()

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/plan"
+	"quillhouse.example/pemba/internal/model/plan"
 )
 
 // Side says what a list is about.
@@ -58,6 +58,27 @@ func (n *Name) Key() Key {
 	}
 }
 
+// Ref names the list of a resource or a subject, under one plan.
+type Ref struct {
+	ID ident.ID
+	// Table numbers the side and the type.
+	Table uint32
+}
+
+// RefOf returns the name of an object's list.
+func RefOf(side Side, t *plan.Type, id ident.ID) Ref {
+	return Ref{ID: id, Table: 2*t.Index + uint32(side)}
+}
+
+// Side returns what the list is about.
+func (r Ref) Side() Side { return Side(r.Table % 2) }
+
+// Key returns the list's key.
+func (r Ref) Key() Key { return Key{Hi: r.ID.Hi, Lo: r.ID.Lo ^ uint64(r.Table%2)*spread} }
+
+// Ref returns the short name of a list that is not a probe.
+func (n *Name) Ref() Ref { return RefOf(n.Side, n.Type, n.ID) }
+
 // Under returns the same list's name under another plan, with no question, unless that plan lacks its type or kind.
 func (n *Name) Under(p *plan.Plan) (Name, bool) {
 	other := *n
@@ -89,9 +110,10 @@ type Limits struct{ Resource, Subject int }
 // DefaultLimits keep such a run within 64 KiB for a resource and 256 KiB for a subject.
 var DefaultLimits = Limits{Resource: 4096, Subject: 16384}
 
-// Of returns the length past which a run of that kind overflows in a list of that side.
+// Of returns the length past which a run of that kind overflows in a list of that side. A nil kind has no limit.
 func (l Limits) Of(side Side, kind *plan.Kind) int {
 	switch {
+	case kind == nil:
 	case side == Subject:
 		return l.Subject
 	case side == Resource && !kind.Walked:

@@ -1,30 +1,31 @@
-// Package list defines the lists that checks read, in the one form that they have in memory and
+// Package list defines the lists that checks read, in the one form that they have on disk, in memory and
 // between nodes: bytes, free of pointers, that are searched where they lie.
 //
 // A list is a sequence of runs, one for each kind of relationship in it:
 //
-//	tag u32 | flags and count u32 | count IDs, ascending | with payloads: count end offsets u32, then payloads
+//	tag | count and flags | count IDs, ascending | with payloads: count end offsets u32, then payloads
 //
-// A payload is empty, or: expiry u64 | length of the caveat's name u8 | name | context. Lists are never stored.
+// The first two are varints. A payload is empty, or: expiry u64 | length of the caveat's name u8 | name | context.
+// Segments store lists, so a change here is a change of segment.Format.
 package list
 
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/plan"
 )
 
 const (
-	headerBytes = 8
 	idBytes     = 16
 	offsetBytes = 4
 
-	overflowFlag = 1 << 31
-	payloadFlag  = 1 << 30
-	countMask    = payloadFlag - 1
+	overflowFlag = 1 << 0
+	payloadFlag  = 1 << 1
+	flagBits     = 2
 )
 
 var le = binary.LittleEndian
@@ -33,29 +34,46 @@ var le = binary.LittleEndian
 type List []byte
 
 // Run is the part of a list that holds one kind of relationship. The zero Run is empty.
-type Run []byte
+type Run struct {
+	// body is what follows the header.
+	body []byte
+	tag  plan.Tag
+	word uint32
+}
+
+// header reads the start of a run, which nearly always takes three bytes. The size is zero if it is malformed.
+func (l List) header() (tag plan.Tag, word uint32, size int) {
+	if len(l) > 2 && l[0] >= 0x80 && l[1]|l[2] < 0x80 {
+		return plan.Tag(l[0]&0x7f) | plan.Tag(l[1])<<7, uint32(l[2]), 3
+	}
+	first, n := binary.Uvarint(l)
+	second, m := binary.Uvarint(l[max(n, 0):])
+	if n <= 0 || m <= 0 || first|second > math.MaxUint32 {
+		return 0, 0, 0
+	}
+	return plan.Tag(first), uint32(second), n + m
+}
 
 // Next splits a list that is not empty into its first run and the rest.
 func (l List) Next() (Run, List) {
-	word := le.Uint32(l[4:])
-	count := int(word & countMask)
-	size := headerBytes + count*idBytes
+	tag, word, start := l.header()
+	end := start + int(word>>flagBits)*idBytes
 	if word&payloadFlag != 0 {
-		size += count * offsetBytes
-		size += int(le.Uint32(l[size-offsetBytes:]))
+		end += int(word>>flagBits) * offsetBytes
+		end += int(le.Uint32(l[end-offsetBytes:]))
 	}
-	return Run(l[:size]), l[size:]
+	return Run{l[start:end], tag, word}, l[end:]
 }
 
 // Find returns the run with the given tag.
 func (l List) Find(tag plan.Tag) Run {
 	for len(l) > 0 {
 		var run Run
-		if run, l = l.Next(); run.Tag() == tag {
+		if run, l = l.Next(); run.tag == tag {
 			return run
 		}
 	}
-	return nil
+	return Run{}
 }
 
 // Count returns the number of relationships in the list.
@@ -88,28 +106,21 @@ func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Kind, ident.ID] {
 }
 
 // Tag returns the kind of a run that came from Next.
-func (r Run) Tag() plan.Tag { return plan.Tag(le.Uint32(r)) }
-
-func (r Run) word() uint32 {
-	if len(r) == 0 {
-		return 0
-	}
-	return le.Uint32(r[4:])
-}
+func (r Run) Tag() plan.Tag { return r.tag }
 
 // Len returns the number of entries.
-func (r Run) Len() int { return int(r.word() & countMask) }
+func (r Run) Len() int { return int(r.word >> flagBits) }
 
 // Overflowed reports that the run was too long to keep. It has no entries, and says nothing
 // about the relationships of its kind: they must be probed one by one.
-func (r Run) Overflowed() bool { return r.word()&overflowFlag != 0 }
+func (r Run) Overflowed() bool { return r.word&overflowFlag != 0 }
 
 // HasPayloads reports whether some entry has a condition or an expiry.
-func (r Run) HasPayloads() bool { return r.word()&payloadFlag != 0 }
+func (r Run) HasPayloads() bool { return r.word&payloadFlag != 0 }
 
 // ID returns the object at the other end of entry i.
 func (r Run) ID(i int) ident.ID {
-	b := r[headerBytes+i*idBytes:][:idBytes]
+	b := r.body[i*idBytes:][:idBytes]
 	return ident.ID{Hi: le.Uint64(b), Lo: le.Uint64(b[8:])}
 }
 
@@ -138,7 +149,7 @@ func (r Run) encodedPayload(i int) []byte {
 	if !r.HasPayloads() {
 		return nil
 	}
-	offsets := r[headerBytes+r.Len()*idBytes:]
+	offsets := r.body[r.Len()*idBytes:]
 	payloads := offsets[r.Len()*offsetBytes:]
 	var start uint32
 	if i > 0 {
@@ -186,9 +197,13 @@ func compare(a, b ident.ID) int {
 
 // WellFormed reports whether the bytes can be read as a list without running past their end.
 func (l List) WellFormed() bool {
-	for len(l) >= headerBytes {
-		run := Run(l)
-		size := headerBytes + run.Len()*idBytes
+	for len(l) > 0 {
+		_, word, size := l.header()
+		if size == 0 {
+			return false
+		}
+		run := Run{word: word}
+		size += run.Len() * idBytes
 		if run.HasPayloads() {
 			if size += run.Len() * offsetBytes; size > len(l) || run.Len() == 0 {
 				return false
@@ -208,5 +223,5 @@ func (l List) WellFormed() bool {
 		}
 		l = l[size:]
 	}
-	return len(l) == 0
+	return true
 }

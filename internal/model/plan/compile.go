@@ -7,9 +7,12 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 )
 
+// Tags are drawn from those that take two bytes as a varint. Only a clash takes one higher.
+const leastTag, shortTags = 1 << 7, 1 << 14
+
 // Compile returns the plan of a schema. A nil schema has an empty plan.
 func Compile(s *schema.Schema) *Plan {
-	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}}
+	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}, byName: map[string]*Kind{}}
 	if s == nil {
 		return p
 	}
@@ -46,9 +49,10 @@ func (p *Plan) addKind(r *Relation, a schema.Allowed) {
 	subject := p.types[a.Type]
 	k := &Kind{Index: uint32(len(p.Kinds)), Relation: r, Subject: subject, Userset: subject.Relation(a.Relation), Wildcard: a.Wildcard}
 	k.Walked = k.Wildcard || k.Userset != nil
-	for k.Tag = Tag(crc32.ChecksumIEEE([]byte(k.String()))); p.tags[k.Tag] != nil; {
+	for k.Tag = leastTag + Tag(crc32.ChecksumIEEE([]byte(k.String()))%(shortTags-leastTag)); p.tags[k.Tag] != nil; {
 		k.Tag++
 	}
+	p.byName[k.String()] = k
 	p.Kinds, p.tags[k.Tag], p.quickTags[uint8(k.Tag)] = append(p.Kinds, k), k, k
 	if k.Userset != nil {
 		r.Usersets = append(r.Usersets, k)

@@ -2,11 +2,12 @@ package list
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/plan"
 )
 
 // Entry is one relationship of a list.
@@ -50,7 +51,7 @@ func (b *Builder) endRun() {
 		b.list = appendHeader(b.list, b.run[0].Tag, overflowFlag)
 	} else if len(b.run) > 0 {
 		slices.SortFunc(b.run, func(x, y Edit) int { return compare(x.ID, y.ID) })
-		b.list = appendRun(b.list, nil, b.run)
+		b.list = appendRun(b.list, Run{}, b.run)
 	}
 	b.run, b.overflow = b.run[:0], false
 }
@@ -64,14 +65,17 @@ type Edit struct {
 // Apply appends to dst the list as the edits, in their order, leave it. It copies the list once
 // however many they are, and rearranges them. A run that has overflowed stays so.
 func Apply(dst, l List, edits []Edit) List {
-	slices.Reverse(edits) // The last edit of an entry is the one to keep.
-	slices.SortStableFunc(edits, func(x, y Edit) int { return cmp.Or(cmp.Compare(x.Tag, y.Tag), compare(x.ID, y.ID)) })
-	edits = slices.CompactFunc(edits, func(x, y Edit) bool { return x.Tag == y.Tag && x.ID == y.ID })
+	if len(edits) > 1 {
+		slices.Reverse(edits) // The last edit of an entry is the one to keep.
+		slices.SortStableFunc(edits, func(x, y Edit) int { return cmp.Or(cmp.Compare(x.Tag, y.Tag), compare(x.ID, y.ID)) })
+		edits = slices.CompactFunc(edits, func(x, y Edit) bool { return x.Tag == y.Tag && x.ID == y.ID })
+	}
 	for rest := l; len(rest) > 0; {
-		var run Run
-		if run, rest = rest.Next(); !slices.ContainsFunc(edits, func(e Edit) bool { return e.Tag == run.Tag() }) {
-			dst = append(dst, run...)
+		run, after := rest.Next()
+		if _, edited := slices.BinarySearchFunc(edits, run.tag, func(e Edit, tag plan.Tag) int { return cmp.Compare(e.Tag, tag) }); !edited {
+			dst = append(dst, rest[:len(rest)-len(after)]...)
 		}
+		rest = after
 	}
 	for len(edits) > 0 {
 		n := 1
@@ -83,19 +87,50 @@ func Apply(dst, l List, edits []Edit) List {
 	return dst
 }
 
+// AppendEdits appends the edits that add all of the list to another, given each run's limit.
+func (l List) AppendEdits(edits []Edit, limit func(plan.Tag) int) []Edit {
+	for len(l) > 0 {
+		var run Run
+		if run, l = l.Next(); run.Overflowed() {
+			edits = append(edits, Edit{Entry: Entry{Tag: run.tag, Limit: -1}})
+		}
+		for i := range run.Len() {
+			edits = append(edits, Edit{Entry: Entry{Tag: run.tag, ID: run.ID(i), Payload: run.Payload(i), Limit: limit(run.tag)}})
+		}
+	}
+	return edits
+}
+
 func appendHeader(dst List, tag plan.Tag, word uint32) List {
-	return le.AppendUint32(le.AppendUint32(dst, uint32(tag)), word)
+	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(tag)), uint64(word))
 }
 
 // appendRun merges a run with edits of its kind, which are sorted and distinct.
 func appendRun(dst List, old Run, edits []Edit) List {
-	start, tag := len(dst), edits[0].Tag
-	withPayloads := old.HasPayloads() || slices.ContainsFunc(edits, func(e Edit) bool { return e.Payload != tuple.Payload{} })
+	count, limit, withPayloads := old.Len(), edits[0].Limit, old.HasPayloads()
+	for i := range edits {
+		e := &edits[i]
+		if _, found := old.Search(e.ID); found && e.Remove {
+			count--
+		} else if !found && !e.Remove {
+			count++
+		}
+		limit, withPayloads = min(limit, e.Limit), withPayloads || e.Payload != tuple.Payload{}
+	}
+	switch {
+	case old.Overflowed() || count > limit:
+		return appendHeader(dst, edits[0].Tag, overflowFlag)
+	case count == 0:
+		return dst
+	}
+	start := len(dst)
+	dst = appendHeader(dst, edits[0].Tag, uint32(count)<<flagBits)
+
 	var offsets, payloads []byte
 	next := 0 // The first entry of old that has been neither copied nor dropped.
 	copyUpTo := func(end int) {
 		if end > next {
-			dst = append(dst, old[headerBytes+next*idBytes:headerBytes+end*idBytes]...)
+			dst = append(dst, old.body[next*idBytes:end*idBytes]...)
 		}
 		for ; withPayloads && next < end; next++ {
 			payloads = append(payloads, old.encodedPayload(next)...)
@@ -103,8 +138,8 @@ func appendRun(dst List, old Run, edits []Edit) List {
 		}
 		next = max(next, end)
 	}
-	dst = appendHeader(dst, tag, 0)
-	for _, e := range edits {
+	for i := range edits {
+		e := &edits[i]
 		at, found := old.Search(e.ID)
 		if copyUpTo(at); found {
 			next++
@@ -116,18 +151,9 @@ func appendRun(dst List, old Run, edits []Edit) List {
 			}
 		}
 	}
-	copyUpTo(old.Len())
-
-	count := (len(dst) - start - headerBytes) / idBytes
-	switch {
-	case old.Overflowed() || count > edits[0].Limit:
-		return appendHeader(dst[:start], tag, overflowFlag)
-	case count == 0:
-		return dst[:start]
-	case len(payloads) == 0:
-		appendHeader(dst[:start], tag, uint32(count))
+	if copyUpTo(old.Len()); len(payloads) == 0 {
 		return dst
 	}
-	appendHeader(dst[:start], tag, uint32(count)|payloadFlag)
+	appendHeader(dst[:start], edits[0].Tag, uint32(count)<<flagBits|payloadFlag) // A flag does not change its length.
 	return append(append(dst, offsets...), payloads...)
 }

@@ -17,8 +17,9 @@ type Plan struct {
 	// Whatever leaves the process and depends on the plan must carry it: another release may plan differently.
 	Fingerprint uint64
 
-	types map[string]*Type
-	tags  map[Tag]*Kind
+	types  map[string]*Type
+	tags   map[Tag]*Kind
+	byName map[string]*Kind
 	// quickTags holds some of tags, by their low bits.
 	quickTags [256]*Kind
 }
@@ -152,14 +153,23 @@ func (k *Kind) String() string {
 	return name
 }
 
-// Keeps reports whether lists laid out by the older plan mean the same under this one. A new kind
-// has no relationships yet. A dropped one has none either, but its runs may still be marked as
-// overflowed, which would be wrong if it came back with another home.
+// Keeps reports whether each kind that both plans have is laid out alike by them. A kind that only one
+// has has no relationships when that one replaces the other.
 func (p *Plan) Keeps(old *Plan) bool {
-	for _, was := range old.Kinds {
-		if k := p.Tagged(was.Tag); k == nil || k.String() != was.String() || k.Walked != was.Walked || k.Held != was.Held {
+	for name, was := range old.byName {
+		if k := p.byName[name]; k != nil && (k.Tag != was.Tag || k.Walked != was.Walked || k.Held != was.Held) {
 			return false
 		}
 	}
 	return true
+}
+
+// Dropped returns the tags of the older plan's kinds that this one lacks.
+func (p *Plan) Dropped(old *Plan) (tags []Tag) {
+	for _, was := range old.Kinds {
+		if p.byName[was.String()] == nil {
+			tags = append(tags, was.Tag)
+		}
+	}
+	return tags
 }

@@ -2,11 +2,12 @@ package list
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"testing"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/plan"
 )
 
 func TestEditsMatchAMap(t *testing.T) {
@@ -36,9 +37,9 @@ func TestEditsMatchAMap(t *testing.T) {
 			for id, payload := range model[tag] {
 				b.Add(Entry{e.Tag, id, payload, limit})
 			}
-			if built := b.Finish().Find(e.Tag); !overflowed[tag] && string(built) != string(l.Find(e.Tag)) ||
+			if built := b.Finish().Find(e.Tag); !overflowed[tag] && !reflect.DeepEqual(built, l.Find(e.Tag)) ||
 				built.Overflowed() != (len(model[tag]) > limit) || !l.WellFormed() {
-				t.Fatalf("seed %d: built %x, but edited to %x", seed, built, l)
+				t.Fatalf("seed %d: built %v, but edited to %x", seed, built, l)
 			}
 			for tag, entries := range model {
 				run := l.Find(plan.Tag(tag))

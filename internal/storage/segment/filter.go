@@ -1,0 +1,39 @@
+package segment
+
+import (
+	"math/bits"
+
+	"quillhouse.example/pemba/internal/model/ident"
+)
+
+// Filter is a Bloom filter of a table's anchors, with each anchor's bits in one word. IDs are uniform
+// hashes already, so a probe is one load. About one absent anchor in a hundred passes.
+type Filter []byte
+
+const anchorsPerWord = 5
+
+func newFilter(anchors []uint64) Filter {
+	f := make(Filter, 8*(len(anchors)/anchorsPerWord+1))
+	for _, lo := range anchors {
+		word, mask := f.probe(lo)
+		le.PutUint64(word, le.Uint64(word)|mask)
+	}
+	return f
+}
+
+func (f Filter) probe(lo uint64) (word []byte, mask uint64) {
+	i, _ := bits.Mul64(lo, uint64(len(f)/8))
+	return f[i*8:], 1<<(lo&63) | 1<<(lo>>6&63) | 1<<(lo>>12&63) | 1<<(lo>>18&63) | 1<<(lo>>24&63)
+}
+
+// MayHold reports false only for an anchor that the table lacks. A nil Filter may hold any.
+func (f Filter) MayHold(anchor ident.ID) bool {
+	if len(f) < 8 {
+		return true
+	}
+	word, mask := f.probe(anchor.Lo)
+	return le.Uint64(word)&mask == mask
+}
+
+// Filter reads the table's filter, which then stays in memory.
+func (t *Table) Filter() (Filter, error) { return t.filter() }

@@ -1,0 +1,75 @@
+package segment
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// ListReader reads lists from their files, which the caller must keep open. Asked in order of ID, it reads
+// each block once. The zero value is ready for use, by one goroutine.
+type ListReader struct {
+	blocks blockReader
+	table  *Table
+	block  int
+	// records is the rest of the block, from the first record after passed.
+	records []byte
+	passed  uint64
+}
+
+// Reset forgets what has been read, and keeps the memory.
+func (r *ListReader) Reset() {
+	r.table = nil
+	r.blocks.forget()
+}
+
+// Get returns an anchor's list, which is valid until the next call.
+func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
+	if resident := t.Resident(); resident != nil && r.table != t {
+		return resident.Get(anchor), nil
+	}
+	if t.lists.len() == 0 {
+		return nil, nil
+	}
+	if r.table != t {
+		r.Reset()
+	}
+	first, last := r.block, r.block
+	if r.table == nil || anchor.Hi <= r.passed || first+1 < t.lists.len() && anchor.Hi >= t.lists.first(first+1) {
+		first, last = t.lists.span(anchor.Hi)
+		r.block = -1
+	}
+	r.table, r.passed = t, anchor.Hi
+	for block := first; block <= last; block++ {
+		if block != r.block {
+			var err error
+			if r.records, err = r.blocks.read(t.segment, t.lists, block); err != nil {
+				r.Reset()
+				return nil, err
+			}
+			r.block = block
+		}
+		for len(r.records) > 0 {
+			id, l, rest, ok := cutList(r.records)
+			switch {
+			case !ok || id == anchor && !l.WellFormed():
+				r.Reset()
+				return nil, errMalformed
+			case id.Hi > anchor.Hi:
+				return nil, nil
+			}
+			if r.records = rest; id == anchor {
+				return l, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func cutList(records []byte) (anchor ident.ID, l list.List, rest []byte, ok bool) {
+	if len(records) <= row.IDBytes {
+		return anchor, nil, nil, false
+	}
+	l, rest, ok = row.Cut(records[row.IDBytes:])
+	return ident.ID{Hi: le.Uint64(records), Lo: le.Uint64(records[8:])}, l, rest, ok
+}

@@ -1,0 +1,168 @@
+package segment
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math/bits"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/hugepage"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// Resident is a table's lists in memory. It is immutable, and has nothing for the collector to scan.
+//
+// The records lie as they do in the file, in order of ID. IDs are uniform within a slot, so an ID's value tells
+// which bucket of the directory it is in. A lookup is one load from the directory and one from the records.
+type Resident struct {
+	records []byte
+	// directory holds, for each bucket and one more, the offset of its first record. The spare low bits are a
+	// filter of the bucket's anchors, so that most lookups of an empty list end at the first load.
+	directory []uint32
+	spareBits uint32
+	// bases holds the first bucket of each slot from firstSlot on, and each slot has perSlot of them.
+	firstSlot ident.Slot
+	bases     []uint32
+	perSlot   uint64
+}
+
+const (
+	// Two buckets serve three lists, which takes under three bytes for each.
+	bucketsPerThreeLists = 2
+	// MaxResidentBytes is the most that the directory can point into.
+	MaxResidentBytes = 1<<31 - 1
+)
+
+// Resident returns the table's lists, or nil if they are not in memory.
+func (t *Table) Resident() *Resident { return t.resident.Load() }
+
+// ResidentBytes returns about the memory that the table's lists take.
+func (t *Table) ResidentBytes() int { return t.ListBytes + 4*t.Lists*bucketsPerThreeLists/3 }
+
+// Unload gives up the memory of the lists, once nobody is reading them.
+func (t *Table) Unload() { t.resident.Store(nil) }
+
+// Load reads the lists into memory, and calls pace now and then. The caller must keep the segment open.
+func (t *Table) Load(ctx context.Context, pace func()) error {
+	if t.ListBytes > MaxResidentBytes {
+		return errors.New("the table's lists are too large to hold in memory")
+	}
+
+	r := &Resident{records: hugepage.Make[byte](t.ListBytes)[:0]}
+	var reader blockReader
+	var slots ident.SlotSet
+	var last uint64
+	for i := range t.lists.len() {
+		block, err := reader.read(t.segment, t.lists, i)
+		if err != nil {
+			return err
+		}
+		if len(r.records)+len(block) > t.ListBytes {
+			return errMalformed
+		}
+		r.records = append(r.records, block...)
+		for len(block) > 0 {
+			id, l, rest, ok := cutList(block)
+			if !ok || id.Hi < last || !l.WellFormed() {
+				return errMalformed
+			}
+			slots.Add(id.Slot())
+			block, last = rest, id.Hi
+		}
+		if pace(); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	r.index(slots, t.Lists, pace)
+	t.resident.Store(r)
+	return nil
+}
+
+func (r *Resident) index(slots ident.SlotSet, lists int, pace func()) {
+	r.perSlot = uint64(lists*bucketsPerThreeLists/3/max(slots.Len(), 1) + 1)
+	buckets := uint32(0)
+	for slot := range slots.All() {
+		if r.bases == nil {
+			r.firstSlot = slot
+		}
+		// A slot with no list shares the buckets of the next, which hold no ID of its.
+		for len(r.bases) <= int(slot-r.firstSlot) {
+			r.bases = append(r.bases, buckets)
+		}
+		buckets += uint32(r.perSlot)
+	}
+	r.spareBits = uint32(32 - bits.Len(uint(len(r.records))))
+	r.directory = hugepage.Make[uint32](int(buckets) + 1)
+	next := uint32(0) // The first bucket whose offset is not set.
+	setThrough := func(bucket uint32, offset int) {
+		for ; next <= bucket; next++ {
+			r.directory[next] = uint32(offset) << r.spareBits
+		}
+	}
+	for rest := r.records; len(rest) > 0; {
+		id, _, after, _ := cutList(rest)
+		bucket, _ := r.bucket(id)
+		setThrough(bucket, len(r.records)-len(rest))
+		r.directory[bucket] |= r.filterBit(id)
+		if rest = after; bucket%1024 == 0 {
+			pace()
+		}
+	}
+	setThrough(buckets, len(r.records))
+}
+
+func (r *Resident) bucket(id ident.ID) (uint32, bool) {
+	slot := uint(id.Slot() - r.firstSlot)
+	if slot >= uint(len(r.bases)) {
+		return 0, false
+	}
+	within, _ := bits.Mul64(id.Hi*ident.Slots, r.perSlot)
+	return r.bases[slot] + uint32(within), true
+}
+
+func (r *Resident) filterBit(id ident.ID) uint32 {
+	return 1 << (uint32(uint16(id.Lo)) * r.spareBits >> 16)
+}
+
+// Entry returns the word of the directory that Locate reads first, or nil. It loads nothing that is likely to be cold.
+func (r *Resident) Entry(id ident.ID) *uint32 {
+	if bucket, ok := r.bucket(id); ok {
+		return &r.directory[bucket]
+	}
+	return nil
+}
+
+// Locate returns the records among which the anchor's is, if it has one.
+func (r *Resident) Locate(id ident.ID) []byte {
+	bucket, ok := r.bucket(id)
+	if !ok || r.directory[bucket]&r.filterBit(id) == 0 {
+		return nil
+	}
+	return r.records[r.directory[bucket]>>r.spareBits : r.directory[bucket+1]>>r.spareBits]
+}
+
+// Get returns an anchor's list.
+func (r *Resident) Get(id ident.ID) list.List {
+	for records := r.Locate(id); len(records) > 0; {
+		l, rest, _ := row.Cut(records[row.IDBytes:])
+		if le.Uint64(records) == id.Hi && le.Uint64(records[8:]) == id.Lo {
+			return l
+		}
+		records = rest
+	}
+	return nil
+}
+
+// All yields each anchor with its list.
+func (r *Resident) All() iter.Seq2[ident.ID, list.List] {
+	return func(yield func(ident.ID, list.List) bool) {
+		for records := r.records; len(records) > 0; {
+			id, l, rest, _ := cutList(records)
+			if records = rest; !yield(id, l) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,203 @@
+// Package segment reads and writes the immutable files that hold a node's relationships.
+//
+// A segment has a table for each side and type of anchor, in order of the anchors' IDs. A table holds the
+// same relationships in two forms, each a series of checksummed blocks:
+//
+//   - Rows have the names, and the revision of each row. They serve reads, lookups and merges.
+//   - Lists are what checks read, in the form in which checks read them. They follow from the rows and a
+//     plan. A table whose lists are in memory is read in place.
+//
+// The file ends with each table's indexes and filter, a footer in CBOR, and the footer's extent and the format.
+//
+// Invariant: a damaged or missing block is an error that wraps disk.ErrCorrupt, and never an empty list.
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// Format is the version of the file's layout.
+const Format = 1
+
+// trailerBytes is the size of what ends the file: the footer's page u32 | its size u32 | the format u32.
+const trailerBytes = 12
+
+// File is where a segment is read from.
+type File interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Segment is an open file. It is safe for concurrent use.
+type Segment struct {
+	// Tables are in order of their prefixes.
+	Tables    []*Table
+	SizeBytes int64
+
+	file    File
+	cluster ident.Cluster
+	// readers counts the holders of the file, its owner among them.
+	readers atomic.Int64
+}
+
+type footer struct {
+	Format int           `cbor:"1,keyasint"`
+	Tables []description `cbor:"2,keyasint"`
+}
+
+// description is a table's entry in the footer.
+type description struct {
+	// Prefix is what the positions of its rows start with.
+	Prefix []byte `cbor:"1,keyasint"`
+	Runs   []run  `cbor:"2,keyasint"`
+	// Rows counts its rows, and Lists its lists.
+	Rows  int `cbor:"3,keyasint"`
+	Lists int `cbor:"4,keyasint"`
+	// Entries counts the relationships in its lists.
+	Entries int `cbor:"10,keyasint"`
+	// ListBytes is the size of its lists with their keys.
+	ListBytes int `cbor:"5,keyasint"`
+	// EarliestExpiry is no later than that of any of its rows, or zero if none has one.
+	EarliestExpiry tuple.Time `cbor:"6,keyasint"`
+
+	RowIndex  extent `cbor:"7,keyasint"`
+	ListIndex extent `cbor:"8,keyasint"`
+	Filter    extent `cbor:"9,keyasint"`
+}
+
+// Table is the part of a segment with one side and type of anchor.
+type Table struct {
+	description
+	segment     *Segment
+	rows, lists index
+	filter      func() (Filter, error)
+	resident    atomic.Pointer[Resident]
+}
+
+// Open reads a segment's footer and indexes. If it succeeds, the file is closed by the last Release.
+func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) {
+	s := &Segment{SizeBytes: sizeBytes, file: file, cluster: *cluster}
+	s.readers.Store(1)
+	trailer, err := s.readAt(nil, sizeBytes-trailerBytes, trailerBytes)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := s.readBlock(extent{Page: le.Uint32(trailer), Size: le.Uint32(trailer[4:])})
+	if err != nil {
+		return nil, err
+	}
+	var f footer
+	if err := cbor.Unmarshal(encoded, &f); err != nil || f.Format != int(le.Uint32(trailer[8:])) {
+		return nil, fmt.Errorf("%w: its footer is malformed", disk.ErrCorrupt)
+	}
+	if f.Format != Format {
+		return nil, fmt.Errorf("a segment has format %d and this program knows only %d; run a newer release", f.Format, Format)
+	}
+	for _, d := range f.Tables {
+		t, err := s.openTable(d)
+		if err != nil {
+			return nil, err
+		}
+		s.Tables = append(s.Tables, t)
+	}
+	return s, nil
+}
+
+func (s *Segment) openTable(d description) (*Table, error) {
+	t := &Table{description: d, segment: s}
+	t.filter = sync.OnceValues(func() (Filter, error) { return s.readBlock(d.Filter) })
+	var rowErr, listErr error
+	t.rows, rowErr = s.readBlock(d.RowIndex)
+	t.lists, listErr = s.readBlock(d.ListIndex)
+	if err := errors.Join(rowErr, listErr); err != nil {
+		return nil, err
+	}
+	if len(d.Prefix) < 2 || row.TableLen(d.Prefix) != len(d.Prefix) || t.rows.len() == 0 ||
+		d.Lists < 0 || d.Lists > d.ListBytes || int64(d.ListBytes) > s.SizeBytes ||
+		slices.ContainsFunc(d.Runs, func(r run) bool { return !r.isSound() }) {
+		return nil, fmt.Errorf("%w: a table's description is malformed", disk.ErrCorrupt)
+	}
+	return t, nil
+}
+
+// Side returns which end of their relationships the table's anchors are.
+func (t *Table) Side() row.Side { return row.Side(t.Prefix[0]) }
+
+// AnchorType returns the type of the table's anchors.
+func (t *Table) AnchorType() string { return string(t.anchorType()) }
+
+func (d *description) anchorType() []byte { return d.Prefix[1 : len(d.Prefix)-1] }
+
+// IndexBytes returns the memory that the table takes while it is open.
+func (t *Table) IndexBytes() int { return len(t.rows) + len(t.lists) }
+
+// Table returns the table whose rows start with the prefix, or nil.
+func (s *Segment) Table(prefix []byte) *Table {
+	for _, t := range s.Tables {
+		if string(t.Prefix) == string(prefix) {
+			return t
+		}
+	}
+	return nil
+}
+
+// Rows returns the number of rows.
+func (s *Segment) Rows() (rows int) {
+	for _, t := range s.Tables {
+		rows += t.Rows
+	}
+	return rows
+}
+
+// Acquire keeps the file open until a Release. It reports false if it has been closed.
+func (s *Segment) Acquire() bool {
+	for n := s.readers.Load(); n > 0; n = s.readers.Load() {
+		if s.readers.CompareAndSwap(n, n+1) {
+			return true
+		}
+	}
+	return false
+}
+
+// Release undoes Open or one Acquire. Lists that are in memory stay readable.
+func (s *Segment) Release() {
+	if s.readers.Add(-1) == 0 {
+		_ = s.file.Close() // It was only read.
+	}
+}
+
+func (s *Segment) readBlock(e extent) ([]byte, error) {
+	block, err := s.readAt(nil, e.offset(), int64(e.Size))
+	if err != nil {
+		return nil, err
+	}
+	return verified(block, e.Page)
+}
+
+// readAt reuses the buffer's memory, and returns it empty after an error.
+func (s *Segment) readAt(buffer []byte, offset, size int64) ([]byte, error) {
+	if offset < 0 || offset+size > s.SizeBytes {
+		return buffer[:0], fmt.Errorf("%w: a block lies outside its segment", disk.ErrCorrupt)
+	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	switch n, err := s.file.ReadAt(buffer, offset); {
+	case n == len(buffer):
+		return buffer, nil
+	case errors.Is(err, io.EOF):
+		return buffer[:0], fmt.Errorf("%w: a segment has been cut short", disk.ErrCorrupt)
+	default:
+		return buffer[:0], err
+	}
+}

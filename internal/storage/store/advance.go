@@ -1,0 +1,186 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// Hold says which slots are whole, and which get every new record while their past is copied. Only whole slots
+// are read as lists, or merged.
+func (s *Store) Hold(whole, filling ident.SlotSet) {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	if v := s.layers.Load(); v.whole != whole || v.filling != filling {
+		s.change(func(v *Layers) { v.whole, v.filling = whole, filling })
+	}
+}
+
+// Advanced returns the revision of the last record that Advance was given.
+func (s *Store) Advanced() tuple.Revision {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	return s.advanced
+}
+
+func (v *Layers) held() ident.SlotSet { return v.whole.Union(v.filling) }
+
+// following drops the records up to a revision, and checks that the rest continue from it.
+func following(revision tuple.Revision, records []change.Record) ([]change.Record, error) {
+	for len(records) > 0 && records[0].Revision <= revision {
+		records = records[1:]
+	}
+	for i := range records {
+		if revision++; records[i].Revision != revision {
+			return nil, fmt.Errorf("the store needs revision %d next, and was given %d", revision, records[i].Revision)
+		}
+	}
+	return records, nil
+}
+
+// Advance shows records to the readers of Layers. It touches no disk, so a slow one delays no check. The records
+// must continue from the last that it was given; any that it has had are ignored. Apply must follow.
+func (s *Store) Advance(records []change.Record) error {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	records, err := following(s.advanced, records)
+	for i := 0; i < len(records) && err == nil; i++ {
+		switch record := &records[i]; record.Kind {
+		case change.Genesis:
+			s.change(func(v *Layers) { v.cluster = *record.Cluster })
+		case change.Write:
+			s.layers.Load().note(record)
+		case change.Schema:
+			err = s.replan(record)
+		case change.Import:
+			err = s.link(record)
+		case change.Tick, change.Placement:
+		}
+		if err == nil {
+			s.advanced = records[i].Revision
+		}
+	}
+	return err
+}
+
+// note adds a write's edits to the deltas.
+func (v *Layers) note(record *change.Record) {
+	for i := range record.Updates {
+		c, allowed := list.ChangeOf(&record.Updates[i], v.plan, &v.cluster)
+		for _, side := range [...]list.Side{list.Resource, list.Subject} {
+			if !allowed || !side.Holds(c.Kind) {
+				continue
+			}
+			e := delta.Edit{Revision: record.Revision}
+			if e.Key, e.Edit = c.Edit(side, v.limits); v.whole.Has(e.Key.Slot()) || v.filling.Has(e.Key.Slot()) {
+				v.deltas[shardOf(e.Key.Slot())].Add(&e)
+			}
+		}
+	}
+}
+
+// replan follows a change of schema. If it moves a kind to another list, the deltas lack that kind's edits, and
+// lists are built from rows until the slots have been merged.
+func (s *Store) replan(record *change.Record) error {
+	p, err := s.compile(record.Revision, record.Text)
+	if err != nil {
+		return err
+	}
+	s.change(func(v *Layers) {
+		if !p.Keeps(v.plan) {
+			v.resetDeltas(record.Revision)
+		}
+		v.plan, v.schemaRevision = p, record.Revision
+		for i, l := range v.all {
+			v.all[i] = l.boundTo(p)
+		}
+	})
+	return nil
+}
+
+// trimDeltas prepares deltas without the edits that are obsolete, and returns the change that puts them in place.
+// Nearly all the copying is done before that change, which holds up the log.
+func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*Layers) {
+	var old, trimmed [shards]*delta.Table
+	var copied [shards]int
+	catchUp := func(shard int) {
+		for e := range old[shard].From(copied[shard]) {
+			if copied[shard]++; e.Revision > through || !slots.Has(e.Key.Slot()) {
+				trimmed[shard].Add(e)
+			}
+		}
+	}
+	for shard, d := range s.layers.Load().deltas {
+		if !slots.Intersect(slotsOfShard(shard)).Empty() {
+			old[shard], trimmed[shard] = d.Table, new(delta.Table)
+			catchUp(shard)
+		}
+	}
+	return func(v *Layers) {
+		for shard := range v.deltas {
+			if v.deltas[shard].Table == old[shard] {
+				catchUp(shard)
+				v.deltas[shard].Table = trimmed[shard]
+			}
+		}
+	}
+}
+
+// loadDeltas reads back the edits that no base has, from the rows that Apply stored.
+func (s *Store) loadDeltas() error {
+	var reading errgroup.Group
+	reading.SetLimit(2 * runtime.GOMAXPROCS(0))
+	var complete [shards]bool
+	for shard := range shards {
+		reading.Go(func() (err error) {
+			complete[shard], err = s.loadDelta(shard)
+			return err
+		})
+	}
+	err := reading.Wait()
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.change(func(v *Layers) {
+		for shard := range v.deltas {
+			if !complete[shard] {
+				v.deltas[shard].since = s.advanced
+			}
+		}
+	})
+	return err
+}
+
+// loadDelta reports false if some rows are of a kind that the plan has dropped since. A base may still list what they remove.
+func (s *Store) loadDelta(shard int) (complete bool, _ error) {
+	slots := slotsOfShard(shard)
+	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true})
+	if err != nil {
+		return false, err
+	}
+	v, complete := c.layers, true
+	var entries entryReader
+	for c.seek(deltaStart); c.gather(); {
+		s.deltaRows[shard].Add(int64(len(c.versions)))
+		e := delta.Edit{Key: row.AnchorOf(c.position)}
+		if row.Side(c.position[0]) == row.BySubject {
+			e.Key = list.SubjectKey(e.Key)
+		}
+		for i := len(c.versions) - 1; i >= 0; i-- {
+			version := &c.versions[i]
+			listed, err := entries.read(&e.Entry, v.plan, v, c.position, version.value)
+			if e.Revision, e.Remove = version.revision, len(version.value) == 0; !c.stop(err) && listed {
+				v.deltas[shard].Add(&e)
+			}
+			complete = complete && entries.kind != nil
+		}
+	}
+	return complete, c.close()
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
+)
+
+// The history holds the versions of rows that segments have left out, each with the revision that replaced it.
+// A read consults it only at a revision below that of one of its layers, so today's reads never do.
+
+// historyBatchBytes is how much of the history is written at once.
+const historyBatchBytes = 256 << 10
+
+// archiver divides the versions of rows between a segment, which gets the present, and the history.
+type archiver struct {
+	store *Store
+	out   *segment.Writer
+	// oldest is the store's, and a row that has expired by its time is left out.
+	oldest     tuple.Revision
+	oldestTime tuple.Time
+	rows, key  []byte
+	value      []byte
+}
+
+// add takes a row's versions, newest first.
+func (a *archiver) add(position row.Position, versions []rankedVersion) error {
+	if newest := &versions[0]; len(newest.value) > 0 && !a.hasExpired(newest.value) {
+		a.out.Add(position, newest.value, newest.revision)
+	}
+	for i := 1; i < len(versions) && versions[i-1].revision > a.oldest; i++ {
+		a.key = appendVersion(append(append(a.key[:0], historyMark), position...), versions[i].revision)
+		a.value = append(binary.AppendUvarint(a.value[:0], uint64(versions[i-1].revision)), versions[i].value...)
+		a.rows = appendRow(a.rows, a.key, a.value)
+	}
+	if len(a.rows) < historyBatchBytes {
+		return a.out.Err()
+	}
+	return a.flush()
+}
+
+func (a *archiver) hasExpired(value []byte) bool {
+	if a.oldestTime == 0 {
+		return false
+	}
+	_, payload, err := row.DecodeValue(value)
+	return err == nil && payload.ExpiredAt(a.oldestTime)
+}
+
+// flush need not sync: the manifest that depends on these rows follows them in Pebble's log.
+func (a *archiver) flush() error {
+	defer func() { a.rows = a.rows[:0] }()
+	return a.store.write(pebble.NoSync, func(b *batch) { b.setAll(a.rows) })
+}
+
+// versionGrouper gives an archiver rows whose versions come one by one.
+type versionGrouper struct {
+	archiver
+	position, values []byte
+	versions         []rankedVersion
+}
+
+func (g *versionGrouper) add(position row.Position, revision tuple.Revision, value []byte) (err error) {
+	if !bytes.Equal(position, g.position) {
+		err = g.endRow()
+		g.position = append(g.position[:0], position...)
+	}
+	start := len(g.values)
+	g.values = append(g.values, value...)
+	g.versions = append(g.versions, rankedVersion{version: version{revision: revision, value: g.values[start:]}})
+	return err
+}
+
+func (g *versionGrouper) endRow() error {
+	versions := newestFirst(g.versions)
+	if g.versions, g.values = g.versions[:0], g.values[:0]; len(versions) == 0 {
+		return nil
+	}
+	return g.archiver.add(g.position, versions)
+}
+
+func (g *versionGrouper) finish() error { return cmp.Or(g.endRow(), g.flush()) }
+
+// setAll sets the keys and values that appendRow has joined.
+func (b *batch) setAll(rows []byte) (count int) {
+	for ; len(rows) > 0; count++ {
+		key, value, rest, _ := cutRow(rows)
+		b.set(key, value)
+		rows = rest
+	}
+	return count
+}
+
+// oldestTime returns the log's time at the oldest snapshot. Without it nothing counts as expired, which only keeps more.
+func (s *Store) oldestTime() (tuple.Time, error) {
+	if s.Oldest() == 0 {
+		return 0, nil
+	}
+	t, err := s.TimeAt(s.Oldest())
+	if errors.Is(err, ErrCompacted) || errors.Is(err, ErrNotApplied) {
+		return 0, nil
+	}
+	return t, err
+}
+
+// sweepBatch is how many versions garbage collection examines between pauses for other removals.
+const sweepBatch = 16384
+
+// CollectGarbage gives up the snapshots below a revision, and removes the history that only those could see.
+// It reads the history through, so call it when a fair part of that is garbage. Expired relationships go at the next merge.
+func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error {
+	err := s.cutTimeline(below)
+	for from := historyStart; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+		from, err = s.sweep(from)
+	}
+	pause.Wake(s.mergeWanted)
+	return err
+}
+
+func (s *Store) cutTimeline(below tuple.Revision) error {
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	if err := s.raiseOldest(below); err != nil {
+		return err
+	}
+	schema, _, schemaErr := s.latest(schemas, below)
+	placement, _, placementErr := s.latest(placements, below)
+	if err := cmp.Or(schemaErr, placementErr); err != nil {
+		return err
+	}
+	return s.write(pebble.NoSync, func(b *batch) {
+		for of, first := range map[series]tuple.Revision{times: below, schemas: schema, placements: placement} {
+			if first != 0 {
+				b.deleteRange(of.key(0), of.key(uint64(first)))
+			}
+		}
+	})
+}
+
+// sweep collects one batch of the history, and returns where the next starts: nil at the end.
+func (s *Store) sweep(from []byte) (next []byte, _ error) {
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	oldest := s.Oldest()
+	var garbage [][]byte
+	err := s.iterate(within(from, historyEnd), func(it *pebble.Iterator) {
+		var position []byte
+		// Once one version of a row is garbage all older ones are, and they go in the same batch.
+		replaced := false
+		for valid, examined := it.First(), 0; valid; valid, examined = it.Next(), examined+1 {
+			if of, _ := splitVersion(it.Key()); !bytes.Equal(of, position) {
+				if position, replaced = append(position[:0], of...), false; examined >= sweepBatch {
+					next = position
+					return
+				}
+			}
+			until, _ := binary.Uvarint(it.Value())
+			if replaced = replaced || tuple.Revision(until) <= oldest; replaced {
+				garbage = append(garbage, bytes.Clone(it.Key()))
+			}
+		}
+	})
+	if err != nil || len(garbage) == 0 {
+		return next, err
+	}
+	return next, s.write(pebble.NoSync, func(b *batch) {
+		for _, key := range garbage {
+			b.delete(key)
+		}
+	})
+}

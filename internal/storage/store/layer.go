@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/segment"
+)
+
+// layer is a segment, and its place in the store. It is immutable.
+//
+// A base holds all of its slots as they were at revision Last. A slot has one at most. The layers above it
+// hold only what the imports from First to Last added.
+type layer struct {
+	File uint64 `cbor:"1,keyasint"`
+	// Slots are those for which the layer still counts. The segment was made for SlotCount.
+	Slots     ident.SlotSet `cbor:"2,keyasint"`
+	SlotCount int           `cbor:"3,keyasint"`
+	// First is zero for a base.
+	First tuple.Revision `cbor:"4,keyasint"`
+	Last  tuple.Revision `cbor:"5,keyasint"`
+	// Staged is set if the segment was written before its revision was known, so that its rows have none.
+	Staged bool `cbor:"6,keyasint"`
+
+	segment *segment.Segment
+	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.
+	tables []boundTable
+}
+
+type boundTable struct {
+	// Table is nil if the layer has no such lists.
+	*segment.Table
+	// filter is nil in a base, which has most anchors.
+	filter segment.Filter
+	// stale is set if the lists were laid out by another plan. Until they are merged again, they are built from rows.
+	stale bool
+}
+
+func (l *layer) isBase() bool { return l.First == 0 }
+
+// rowsIn estimates how many rows the layer has in some slots.
+func (l *layer) rowsIn(slots ident.SlotSet) int {
+	return l.segment.Rows() * l.Slots.Intersect(slots).Len() / max(l.SlotCount, 1)
+}
+
+// boundTo returns the layer with its tables numbered by a plan.
+func (l layer) boundTo(p *plan.Plan) *layer {
+	l.tables = make([]boundTable, 2*len(p.Types))
+	for _, t := range l.segment.Tables {
+		anchor := p.Type(t.AnchorType())
+		if anchor == nil {
+			continue
+		}
+		bound := &l.tables[list.RefOf(list.SideOf(t.Side()), anchor, ident.ID{}).Table]
+		if bound.stale = !t.Suits(p); t.Lists > 0 || bound.stale {
+			bound.Table = t
+		}
+		if !l.isBase() {
+			bound.filter, _ = t.Filter() // openSegment has read it.
+		}
+	}
+	return &l
+}
+
+const segmentSuffix = ".segment"
+
+func (s *Store) segmentsDir() string { return s.fs.PathJoin(s.dir, "segments") }
+
+func (s *Store) segmentPath(file uint64) string {
+	return s.fs.PathJoin(s.segmentsDir(), strconv.FormatUint(file, 10)+segmentSuffix)
+}
+
+// syncBytes is how much of a segment is left to the kernel to write back. More would delay the log's own syncs.
+const syncBytes = 1 << 20
+
+// writeSegment durably writes a file of what fill adds, and opens it as a layer of the slots. An error of
+// fill's own is not taken for the disk's.
+func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.Writer) error) (*layer, error) {
+	current := s.layers.Load()
+	l := &layer{File: s.lastFile.Add(1), Slots: slots, SlotCount: slots.Len()}
+	file, err := s.fs.Create(s.segmentPath(l.File), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, s.failure.Check(err)
+	}
+	out := &guardedFile{File: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), guard: s.failure}
+	w := segment.NewWriter(out, segment.Layout{Cluster: &current.cluster, Plan: current.plan, Limits: s.limits})
+	if err = fill(w); err == nil {
+		err = w.Finish()
+	}
+	if err == nil {
+		err = s.failure.Check(errors.Join(out.Sync(), s.syncDir(s.segmentsDir())))
+	}
+	if err = errors.Join(err, s.failure.Check(out.Close())); err == nil {
+		l.segment, err = s.openSegment(l.File, &current.cluster, !base)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.fs.Remove(s.segmentPath(l.File)))
+	}
+	return l, nil
+}
+
+// guardedFile tells the guard of a failed write.
+type guardedFile struct {
+	vfs.File
+	guard *disk.Guard
+}
+
+func (f *guardedFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.guard.Check(err)
+}
+
+func (s *Store) openSegment(number uint64, cluster *ident.Cluster, withFilters bool) (*segment.Segment, error) {
+	path := s.segmentPath(number)
+	file, err := s.fs.Open(path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, s.failure.Check(err)
+	}
+	var opened *segment.Segment
+	info, err := file.Stat()
+	if err == nil {
+		opened, err = segment.Open(file, info.Size(), cluster)
+	}
+	for i := 0; err == nil && withFilters && i < len(opened.Tables); i++ {
+		_, err = opened.Tables[i].Filter()
+	}
+	if err != nil {
+		return nil, s.failure.Check(errors.Join(fmt.Errorf("%s: %w", path, err), file.Close()))
+	}
+	return opened, nil
+}
+
+// discard removes the files of layers that nothing durable names. Reads in progress keep them open.
+func (s *Store) discard(layers ...*layer) (err error) {
+	for _, l := range layers {
+		// A failed disk may have lost the write that stopped naming the file.
+		if l.segment.Release(); s.Err() == nil {
+			err = errors.Join(err, s.fs.Remove(s.segmentPath(l.File)))
+		}
+	}
+	return s.failure.Check(err)
+}
+
+// tidySegments removes the segments that a crash left behind, and numbers new ones after all that are named.
+func (s *Store) tidySegments() error {
+	if err := errors.Join(s.fs.MkdirAll(s.segmentsDir(), 0o700), s.syncDir(s.dir)); err != nil {
+		return err
+	}
+	named := map[uint64]bool{}
+	for _, l := range s.openLayers() {
+		named[l.File] = true
+		s.lastFile.Store(max(s.lastFile.Load(), l.File))
+	}
+	names, err := s.fs.List(s.segmentsDir())
+	for _, name := range names {
+		if file, bad := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); bad == nil && !named[file] {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.segmentsDir(), name)))
+		}
+	}
+	return err
+}
+
+func (s *Store) syncDir(path string) error {
+	dir, err := s.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,225 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// Slots are merged a shard at a time, so a merge needs a sixty-fourth of the store's memory and disk again.
+const (
+	shards        = 64
+	slotsPerShard = ident.Slots / shards
+)
+
+func shardOf(slot ident.Slot) int { return int(slot / slotsPerShard) }
+
+func slotsOfShard(shard int) (slots ident.SlotSet) {
+	for i := range slotsPerShard {
+		slots.Add(ident.Slot(shard*slotsPerShard + i))
+	}
+	return slots
+}
+
+// Layers is what the store is made of at one moment. Its deltas grow, and all else is immutable: a change
+// makes another Layers. It is exact for any revision that had been given to Advance when it was current.
+type Layers struct {
+	// all has the bases first, and then the imports in order.
+	all     []*layer
+	cluster ident.Cluster
+	limits  list.Limits
+
+	plan           *plan.Plan
+	schemaRevision tuple.Revision
+
+	// whole slots have had every record, and filling ones get each new one. Blind ones have missed an import.
+	whole, filling, blind ident.SlotSet
+	deltas                [shards]shardDelta
+	// stacks follows from the rest.
+	stacks [ident.Slots]*stack
+}
+
+// shardDelta holds every edit to a shard's lists after the revision since, that their bases lack.
+type shardDelta struct {
+	*delta.Table
+	since tuple.Revision
+}
+
+// stack is the layers of some slots of one shard, from the base up.
+type stack struct {
+	layers []*layer
+	delta  *delta.Table
+	// base is the base's revision, or zero.
+	base tuple.Revision
+	// readable is set if the layers and the delta together give the slots' lists.
+	readable bool
+}
+
+// Layers returns the store's present state, from which checks read.
+func (s *Store) Layers() *Layers { return s.layers.Load() }
+
+// change publishes the layers as edit leaves a copy of them. The caller holds headMu.
+func (s *Store) change(edit func(*Layers)) {
+	next := *s.layers.Load()
+	next.all = slices.Clone(next.all)
+	edit(&next)
+	next.restack()
+	s.layers.Store(&next)
+	pause.Wake(s.layersChanged)
+	pause.Wake(s.mergeWanted)
+}
+
+// restack gives slots one stack if they have the same shard and layers, and are alike in being whole.
+func (v *Layers) restack() {
+	for shard, d := range v.deltas {
+		var kinds [2]*stack
+		for slot := range slotsOfShard(shard).All() {
+			kind := 0
+			if v.whole.Has(slot) && !v.blind.Has(slot) {
+				kind = 1
+			}
+			if kinds[kind] == nil {
+				kinds[kind] = &stack{delta: d.Table, readable: kind == 1}
+			}
+			v.stacks[slot] = kinds[kind]
+		}
+	}
+	for _, l := range v.all {
+		var below, above *stack
+		raised := map[*stack]*stack{}
+		for slot := range l.Slots.All() {
+			if v.stacks[slot] != below {
+				if below = v.stacks[slot]; raised[below] == nil {
+					raised[below] = below.with(l)
+				}
+				above = raised[below]
+			}
+			v.stacks[slot] = above
+		}
+	}
+	for slot, st := range v.stacks {
+		st.readable = st.readable && st.base >= v.deltas[shardOf(ident.Slot(slot))].since
+	}
+}
+
+// with takes over the room at the end of the stack's layers, which nearly always no other slot needs.
+func (st *stack) with(l *layer) *stack {
+	next := *st
+	next.layers, st.layers = append(st.layers, l), slices.Clip(st.layers)
+	if l.isBase() {
+		next.base = l.Last
+	}
+	return &next
+}
+
+// withdraw takes slots from the layers that are selected, and returns those that have none left.
+func (v *Layers) withdraw(slots ident.SlotSet, selected func(*layer) bool) (spent []*layer) {
+	kept := v.all[:0]
+	for _, l := range v.all {
+		if selected(l) && !l.Slots.Intersect(slots).Empty() {
+			l = new(*l)
+			if l.Slots = l.Slots.Minus(slots); l.Slots.Empty() {
+				spent = append(spent, l)
+				continue
+			}
+		}
+		kept = append(kept, l)
+	}
+	v.all = kept
+	return spent
+}
+
+// replace puts a layer in the place of all that hold only what it does, for its slots.
+func (v *Layers) replace(l *layer, replaced func(*layer) bool) (spent []*layer) {
+	at := 0
+	if !l.isBase() {
+		at = slices.IndexFunc(v.all, replaced)
+	}
+	l = l.boundTo(v.plan)
+	v.all = slices.Insert(v.all, at, l)
+	return v.withdraw(l.Slots, func(other *layer) bool { return other != l && replaced(other) })
+}
+
+// setManifest stores the layers, but for imports that the disk has not reached. The caller holds applyMu.
+func (b *batch) setManifest(v *Layers, applied tuple.Revision) {
+	encoded, err := cbor.Marshal(slices.DeleteFunc(slices.Clone(v.all), func(l *layer) bool { return l.First > applied }))
+	if b.set(manifestKey, encoded); b.err == nil {
+		b.err = err
+	}
+}
+
+// install makes a change to the layers, and durably so before it removes the files that they no longer need.
+//
+// Readers see the change before it is durable. That is safe because every change leaves each slot's content
+// as it was, or concerns slots that are not whole. Records wait for the write, but not for the sync.
+func (s *Store) install(edit func(*Layers) (spent []*layer)) error {
+	var spent []*layer
+	s.applyMu.Lock()
+	s.headMu.Lock()
+	s.change(func(v *Layers) { spent = edit(v) })
+	s.headMu.Unlock()
+	err := s.write(pebble.NoSync, func(b *batch) { b.setManifest(s.layers.Load(), s.Applied()) })
+	s.applyMu.Unlock()
+	if err == nil {
+		err = s.syncLog()
+	}
+	if discardErr := s.discard(spent...); err == nil {
+		err = discardErr
+	}
+	return err
+}
+
+// filesOpenedAtOnce keeps a solid-state disk busy.
+const filesOpenedAtOnce = 16
+
+// loadLayers opens the segments that the manifest names.
+func (s *Store) loadLayers() error {
+	head := s.Checkpoint()
+	v := &Layers{cluster: head.Cluster, limits: s.limits, schemaRevision: head.SchemaRevision}
+	encoded, err := s.get(manifestKey)
+	if err != nil {
+		return err
+	}
+	if v.plan, err = s.compile(head.SchemaRevision, head.SchemaText); err != nil {
+		return err
+	}
+	if encoded != nil {
+		if err := cbor.Unmarshal(encoded, &v.all); err != nil {
+			return fmt.Errorf("%w: the list of layers: %w", disk.ErrCorrupt, err)
+		}
+	}
+	var opening errgroup.Group
+	opening.SetLimit(filesOpenedAtOnce)
+	for i, l := range v.all {
+		opening.Go(func() (err error) {
+			if l.segment, err = s.openSegment(l.File, &v.cluster, !l.isBase()); err == nil {
+				v.all[i] = l.boundTo(v.plan)
+			}
+			return err
+		})
+	}
+	err = opening.Wait()
+	v.all = slices.DeleteFunc(v.all, func(l *layer) bool { return l.segment == nil })
+	v.resetDeltas(0)
+	v.restack()
+	s.layers.Store(v)
+	s.advanced = head.Revision
+	return err
+}
+
+func (v *Layers) resetDeltas(since tuple.Revision) {
+	for shard := range v.deltas {
+		v.deltas[shard] = shardDelta{Table: new(delta.Table), since: since}
+	}
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// MissingShareError reports an Import whose rows for some slots were never staged on this node. Those
+// slots are no longer whole from Revision on: they must be refilled from a node that has applied it.
+type MissingShareError struct {
+	Revision tuple.Revision
+	Slots    ident.SlotSet
+}
+
+func (e *MissingShareError) Error() string {
+	return fmt.Sprintf("this node lacks its share of the import at revision %d, for %d slots", e.Revision, e.Slots.Len())
+}
+
+// linked is what Advance found of an import, for Apply to make durable. A share that arrives between the two is too late.
+type linked struct {
+	Load
+	missing ident.SlotSet
+	// unused holds the shares that no slot needed.
+	unused []*layer
+}
+
+// link makes layers of an Import record's shares. The caller holds headMu.
+func (s *Store) link(record *change.Record) error {
+	load, err := loadOf(record)
+	if err != nil {
+		return err
+	}
+	order := make(map[ImportID]int, len(load.Parts))
+	for i, id := range load.Parts {
+		order[id] = i + 1
+	}
+	parts := s.shares.take(func(share *stagedShare) bool { return order[share.ID] != 0 })
+	slices.SortFunc(parts, func(a, b *stagedShare) int { return order[a.ID] - order[b.ID] })
+	result := linked{Load: load}
+	s.change(func(v *Layers) {
+		var needing ident.SlotSet
+		for slot := range v.held().All() {
+			// A base that was copied from another node may have the import already.
+			if v.stacks[slot].base < record.Revision {
+				needing.Add(slot)
+			}
+		}
+		if len(parts) < len(order) {
+			result.missing = needing
+		}
+		for _, share := range parts {
+			result.missing = result.missing.Union(needing.Minus(share.Slots))
+		}
+		v.blind, needing = v.blind.Union(result.missing), needing.Minus(result.missing)
+		for _, share := range parts {
+			l := *share.Layer
+			if l.Slots, l.First, l.Last = needing, record.Revision, record.Revision; needing.Empty() {
+				result.unused = append(result.unused, &l)
+			} else {
+				v.all = append(v.all, l.boundTo(v.plan))
+			}
+		}
+	})
+	s.linked[record.Revision] = result
+	s.noteImport()
+	return nil
+}
+
+// takeLinked returns what link found, unless some of the slots lack their share.
+func (s *Store) takeLinked(revision tuple.Revision, slots ident.SlotSet) (linked, error) {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	result := s.linked[revision]
+	if missing := result.missing.Intersect(slots); !missing.Empty() {
+		return linked{}, &MissingShareError{Revision: revision, Slots: missing}
+	}
+	delete(s.linked, revision)
+	return result, nil
+}
+
+// commit notes that a load's shares are now layers.
+func (b *batch) commit(load Load, revision tuple.Revision) {
+	if load.ID != (ImportID{}) {
+		b.set(loads.key(uint64(revision)), load.ID[:])
+	}
+	for _, id := range load.Parts {
+		b.delete(shareKey(id))
+	}
+}

@@ -1,0 +1,233 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/segment"
+)
+
+// Get puts a list together from at most so many parts, and copies at most so many bytes.
+const (
+	quickParts = 12
+	quickBytes = 4 << 10
+)
+
+// Scratch is the memory of lists that had to be put together. The zero value is ready for use.
+type Scratch struct {
+	bytes  []byte
+	edits  []list.Edit
+	uppers []upperList
+}
+
+// upperList is what a layer above the base adds to a list.
+type upperList struct {
+	list.List
+	last tuple.Revision
+}
+
+// keptScratchBytes is the most that a Scratch holds on to.
+const keptScratchBytes = 64 << 10
+
+// Reset ends the life of the lists.
+func (s *Scratch) Reset() {
+	if s.bytes = s.bytes[:0]; cap(s.bytes) > keptScratchBytes || cap(s.edits) > quickBytes {
+		*s = Scratch{}
+	}
+}
+
+// SchemaRevision returns the revision of the schema whose plan names and lays out the lists.
+func (v *Layers) SchemaRevision() tuple.Revision { return v.schemaRevision }
+
+// Holds reports whether the slot is whole.
+func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
+
+// Get returns a list at a revision, and one since which it has been the same, if it is in memory and takes
+// little work. Otherwise it reports false. It takes no lock and never waits.
+func (v *Layers) Get(ref list.Ref, at tuple.Revision, scratch *Scratch) (_ list.List, from tuple.Revision, ok bool) {
+	st := v.stacks[ref.ID.Slot()]
+	chain := st.delta.Newest(ref.Key())
+	if len(st.layers) == 1 && chain.Empty() && st.readable && st.base != 0 && st.base <= at {
+		if t := &st.layers[0].tables[ref.Table]; t.Table == nil {
+			return nil, st.base, true
+		} else if resident := t.Resident(); resident != nil && !t.stale {
+			return resident.Get(ref.ID), st.base, true
+		}
+	}
+	l, from, ok, _ := v.assemble(ref, at, chain, scratch, nil)
+	return l, from, ok
+}
+
+// Read is Get for a list of any cost, in memory or not. It reports false only if the list must be built from rows.
+func (s *Store) Read(v *Layers, ref list.Ref, at tuple.Revision, reader *segment.ListReader) (_ list.List, from tuple.Revision, ok bool, _ error) {
+	if err := s.Err(); err != nil {
+		return nil, 0, false, err
+	}
+	defer reader.Reset()
+	l, from, ok, err := v.assemble(ref, at, v.stacks[ref.ID.Slot()].delta.Newest(ref.Key()), new(Scratch), reader)
+	if err != nil {
+		return nil, 0, false, s.failure.Check(err)
+	}
+	return l, from, ok, nil
+}
+
+// assemble applies to a base's list what the imports add, and then the edits. Without a reader it must be quick.
+func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, scratch *Scratch, reader *segment.ListReader) (l list.List, from tuple.Revision, ok bool, _ error) {
+	st, quick := v.stacks[ref.ID.Slot()], reader == nil
+	if !st.readable || quick && len(st.layers) > maxDepth {
+		return nil, 0, false, nil
+	}
+	from, uppers, size := st.base, scratch.uppers[:0], 0
+	for _, layer := range st.layers {
+		if layer.First > at {
+			break
+		}
+		if layer.Last > at {
+			return nil, 0, false, nil
+		}
+		part, ok, err := layer.list(ref, reader)
+		switch {
+		case !ok:
+			return nil, 0, false, err
+		case layer.isBase():
+			l = part
+		case len(part) > 0:
+			uppers, from = append(uppers, upperList{part, layer.Last}), layer.Last
+		}
+		size += len(part)
+	}
+	scratch.uppers = uppers[:0]
+	defer clear(uppers)
+	if len(l) == 0 && len(uppers) == 1 && chain.Empty() {
+		return uppers[0].List, from, true, nil
+	}
+	if len(uppers) == 0 && chain.Empty() {
+		return l, from, true, nil
+	}
+	if quick && size > quickBytes {
+		return nil, 0, false, nil
+	}
+
+	limit := func(tag plan.Tag) int { return v.limits.Of(ref.Side(), v.plan.Tagged(tag)) }
+	edits := scratch.edits[:0]
+	for _, upper := range uppers {
+		edits = upper.AppendEdits(edits, limit)
+	}
+	imported := len(edits)
+	var e delta.Edit
+	for parts := len(uppers); !chain.Empty(); parts++ {
+		if chain.Next(&e); quick && parts == quickParts || precedesImport(&e, uppers) {
+			return nil, 0, false, nil
+		}
+		if st.base < e.Revision && e.Revision <= at {
+			e.Limit = limit(e.Tag)
+			edits, from = append(edits, e.Edit), max(from, e.Revision)
+		}
+	}
+	slices.Reverse(edits[imported:])
+	start := len(scratch.bytes)
+	scratch.bytes, scratch.edits = list.Apply(scratch.bytes, l, edits), edits[:0]
+	return slices.Clip(scratch.bytes[start:]), from, true, nil
+}
+
+// precedesImport reports whether an import may have set an entry after an edit did. Only the rows tell for sure.
+func precedesImport(e *delta.Edit, uppers []upperList) bool {
+	for _, upper := range uppers {
+		if e.Revision < upper.last {
+			if _, found := upper.Find(e.Tag).Search(e.ID); found {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// list returns the layer's part of a list. Without a reader, it reports false unless that is in memory.
+func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok bool, _ error) {
+	t := &l.tables[ref.Table]
+	if t.Table == nil || !t.filter.MayHold(ref.ID) {
+		return nil, true, nil
+	}
+	if resident := t.Resident(); resident != nil && !t.stale {
+		return resident.Get(ref.ID), true, nil
+	}
+	if t.stale || reader == nil || !l.segment.Acquire() {
+		return nil, false, nil
+	}
+	defer l.segment.Release()
+	part, err := reader.Get(t.Table, ref.ID)
+	return bytes.Clone(part), err == nil, err
+}
+
+const (
+	prefetchBatch  = 32
+	cacheLineBytes = 64
+)
+
+// Prefetch makes Get of each list quicker, if it follows soon. A lookup waits for memory twice, for the
+// directory and for the list, and each wait is worth hundreds of instructions. Here the loads for many lists are
+// issued together, in loops that do nothing else, so that their waits overlap. The result means nothing:
+// it keeps the compiler from dropping the loads.
+func (v *Layers) Prefetch(refs []list.Ref) (sink uint64) {
+	for batch := range slices.Chunk(refs, prefetchBatch) {
+		var residents [prefetchBatch]*segment.Resident
+		var entries [prefetchBatch]*uint32
+		var cells [prefetchBatch]*atomic.Uint64
+		for i, ref := range batch {
+			st := v.stacks[ref.ID.Slot()]
+			if cells[i] = st.delta.Home(ref.Key()); len(st.layers) > 0 && st.layers[0].tables[ref.Table].Table != nil {
+				if residents[i] = st.layers[0].tables[ref.Table].Resident(); residents[i] != nil {
+					entries[i] = residents[i].Entry(ref.ID)
+				}
+			}
+		}
+		for i := range batch {
+			if entries[i] != nil {
+				sink += uint64(*entries[i])
+			}
+			if cells[i] != nil {
+				sink += cells[i].Load()
+			}
+		}
+		var lines [3 * prefetchBatch]*byte
+		n := 0
+		for i, ref := range batch {
+			if residents[i] == nil {
+				continue
+			}
+			if records := residents[i].Locate(ref.ID); len(records) > 0 {
+				last := min(len(records)-1, 2*cacheLineBytes)
+				lines[n], lines[n+1], lines[n+2] = &records[0], &records[last/2], &records[last]
+				n += 3
+			}
+		}
+		for _, line := range lines[:n] {
+			sink += uint64(*line)
+		}
+	}
+	return sink
+}
+
+// EachResident visits the lists of one side and type that the layers have in memory, until visit returns false.
+// They may be out of date, or parts of lists, so they are good only as hints.
+func (v *Layers) EachResident(side list.Side, t *plan.Type, visit func(list.List) bool) {
+	for _, l := range v.all {
+		table := l.tables[list.RefOf(side, t, ident.ID{}).Table]
+		if table.Table == nil || table.stale {
+			continue
+		}
+		if resident := table.Resident(); resident != nil {
+			for id, found := range resident.All() {
+				if l.Slots.Has(id.Slot()) && !visit(found) {
+					return
+				}
+			}
+		}
+	}
+}

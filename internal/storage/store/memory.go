@@ -1,0 +1,154 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/segment"
+)
+
+// Loaded is closed once the lists that the store was opened with are in memory, as far as they fit.
+// Reads do not wait for that.
+func (s *Store) Loaded() <-chan struct{} { return s.loaded }
+
+// ResidentBytes returns the part of Config.ListBytes that the lists use, or soon will.
+func (s *Store) ResidentBytes() int { return int(s.residentBytes.Load()) }
+
+// keepLoaded has the right lists in memory after each change of the layers.
+func (s *Store) keepLoaded(ctx context.Context) error {
+	for level := overdue; ; level = needed {
+		if err := s.balance(ctx, level); err != nil {
+			return err
+		}
+		if level == overdue {
+			close(s.loaded)
+		}
+		select {
+		case <-s.layersChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// preload reads into memory those lists of a new layer that belong there once it has replaced others.
+func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) bool, pace func()) error {
+	current := s.layers.Load()
+	preview := &Layers{plan: current.plan, all: slices.Clone(current.all)}
+	preview.replace(l, replaced)
+	wanted, _ := preview.chooseResident(s.listBytes)
+	for _, c := range wanted {
+		if c.layer.File == l.File {
+			if err := s.loadTable(ctx, c, pace); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// balance loads and unloads tables until those in memory are the ones that should be.
+func (s *Store) balance(ctx context.Context, level urgency) error {
+	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes)
+	for _, c := range unwanted {
+		c.Unload()
+	}
+	size := 0
+	for _, c := range wanted {
+		size += c.ResidentBytes()
+	}
+	s.residentBytes.Store(int64(size))
+	loading, ctx := errgroup.WithContext(ctx)
+	if loading.SetLimit(1); level == overdue {
+		loading.SetLimit(2 * runtime.GOMAXPROCS(0))
+	}
+	for _, c := range wanted {
+		if c.Resident() == nil {
+			loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
+		}
+	}
+	return loading.Wait()
+}
+
+func (s *Store) loadTable(ctx context.Context, c candidate, pace func()) error {
+	if !c.layer.segment.Acquire() {
+		return nil // It has been merged since.
+	}
+	defer c.layer.segment.Release()
+	err := c.Load(ctx, pace)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return s.failure.Check(err)
+}
+
+type candidate struct {
+	*segment.Table
+	layer *layer
+	// class is lower for lists that more checks share.
+	class int
+}
+
+// chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
+// reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
+func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
+	var all []candidate
+	for _, l := range v.all {
+		for i, t := range l.tables {
+			c := candidate{Table: t.Table, layer: l}
+			if (list.Ref{Table: uint32(i)}).Side() == list.Subject {
+				c.class = 1
+			} else if !v.plan.Types[i/2].Inner {
+				c.class = 2
+			}
+			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
+				unwanted = append(unwanted, c)
+			} else if t.Table != nil {
+				all = append(all, c)
+			}
+		}
+	}
+	// The order does not depend on when a shard was last merged, so merges do not move lists in and out.
+	slices.SortStableFunc(all, func(a, b candidate) int {
+		return cmp.Or(a.class-b.class, cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
+	})
+	for i, c := range all {
+		if maxBytes -= c.ResidentBytes(); maxBytes < 0 {
+			return all[:i], append(unwanted, all[i:]...)
+		}
+	}
+	return all, unwanted
+}
+
+// Memory is what the layers take.
+type Memory struct {
+	// ListBytes is the size of all that checks read, and ResidentBytes that of the part in memory.
+	ListBytes, ResidentBytes int
+	// ResidentEntries counts the relationships in that part.
+	ResidentEntries int
+	// IndexBytes find blocks in files, and DeltaBytes hold the edits.
+	IndexBytes, DeltaBytes int
+	// Depth is the most layers that a slot has.
+	Depth int
+}
+
+// Memory measures the layers.
+func (v *Layers) Memory() Memory {
+	m := Memory{DeltaBytes: v.DeltaBytes()}
+	for _, l := range v.all {
+		for _, t := range l.segment.Tables {
+			if m.ListBytes, m.IndexBytes = m.ListBytes+t.ResidentBytes(), m.IndexBytes+t.IndexBytes(); t.Resident() != nil {
+				m.ResidentBytes, m.ResidentEntries = m.ResidentBytes+t.ResidentBytes(), m.ResidentEntries+t.Entries
+			}
+		}
+	}
+	for _, st := range v.stacks {
+		m.Depth = max(m.Depth, len(st.layers))
+	}
+	return m
+}

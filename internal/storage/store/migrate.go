@@ -1,0 +1,159 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"runtime"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
+)
+
+// Format 1 kept every version of every row in Pebble, under the keys that the delta has now. But an imported
+// row had a tag in place of its revision, and a staged share was a folder of Pebble's tables.
+//
+// The migration first raises the format, so that no older release opens the store, and sets migratingKey. Each
+// later step is atomic and leaves less to do, so after a crash it simply runs again.
+
+// firstTag is the least number that a tag reads as, where a revision is expected.
+const firstTag = maxVersion - maxVersion/2
+
+// migrate turns the rows and shares of format 1 into segments and history.
+func (s *Store) migrate() error {
+	tags := map[tuple.Revision]tuple.Revision{}
+	err := s.iterate(within(importTags.key(0), importTags.end()), func(it *pebble.Iterator) {
+		for valid := it.First(); valid; valid = it.Next() {
+			revision, _ := binary.Uvarint(it.Value())
+			tags[maxVersion-tuple.Revision(numberOf(it.Key()))] = tuple.Revision(revision)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	s.logger.Info("migrating the store to its present format, which takes about two core-seconds for each million relationships")
+	var migrating errgroup.Group
+	migrating.SetLimit(runtime.GOMAXPROCS(0))
+	for shard := range shards {
+		migrating.Go(func() error { return s.migrateShard(shard, tags) })
+	}
+	if err := migrating.Wait(); err != nil {
+		return err
+	}
+	if err := s.migrateShares(tags); err != nil {
+		return err
+	}
+	err = s.write(pebble.Sync, func(b *batch) {
+		b.deleteRange(importTags.key(0), importTags.end())
+		b.deleteRange(deltaStart, deltaEnd)
+		b.delete(migratingKey)
+	})
+	if err != nil {
+		return err
+	}
+	return s.failure.Check(s.db.Compact(context.Background(), deltaStart, deltaEnd, true))
+}
+
+// migrateShard makes a base of a shard's rows. It leaves out those past the applied revision, which the log will bring again.
+func (s *Store) migrateShard(shard int, tags map[tuple.Revision]tuple.Revision) error {
+	slots, applied := slotsOfShard(shard), s.Applied()
+	ranges, err := s.rangesOf(slots, deltaStart, deltaEnd)
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	var done, seen ident.SlotSet
+	for _, l := range s.layers.Load().all {
+		done = done.Union(l.Slots)
+	}
+	if done.Intersect(slots).Empty() {
+		base, err := s.writeSegment(slots, true, func(w *segment.Writer) error {
+			rows := versionGrouper{archiver: archiver{store: s, out: w, oldest: s.Oldest()}}
+			var rowErr error
+			for _, r := range ranges {
+				err := s.iterate(within(r[0], r[1]), func(it *pebble.Iterator) {
+					for valid := it.First(); valid && rowErr == nil; valid = it.Next() {
+						position, revision := splitVersion(it.Key())
+						if revision >= firstTag {
+							revision = tags[revision]
+						}
+						if seen.Add(row.AnchorOf(position).Slot()); revision != 0 && revision <= applied {
+							rowErr = rows.add(position, revision, it.Value())
+						}
+					}
+				})
+				if err := cmp.Or(err, rowErr); err != nil {
+					return err
+				}
+			}
+			return rows.finish()
+		})
+		if err != nil {
+			return err
+		}
+		// The store does not know yet which slots it holds, and the others must stay without a base.
+		base.Slots, base.SlotCount, base.Last = seen, seen.Len(), applied
+		if err := s.install(func(v *Layers) []*layer { return v.replace(base, func(*layer) bool { return false }) }); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(s.write(pebble.NoSync, func(b *batch) { b.deleteRanges(ranges) }), s.flush())
+}
+
+// oldShare is the manifest of a share's folder.
+type oldShare struct {
+	Format uint32
+	Share
+	Tables uint32
+}
+
+func (s *Store) migrateShares(tags map[tuple.Revision]tuple.Revision) error {
+	root := s.fs.PathJoin(s.dir, "shares")
+	names, err := s.fs.List(root)
+	if err != nil {
+		return disk.IgnoreNotExist(err)
+	}
+	for _, name := range names {
+		tag, err := strconv.ParseUint(name, 10, 64)
+		if committed := tags[maxVersion-tuple.Revision(tag)]; err != nil || committed != 0 && committed <= s.Applied() {
+			continue
+		}
+		if err := s.migrateShare(s.fs.PathJoin(root, name)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(s.fs.RemoveAll(root), s.syncDir(s.dir))
+}
+
+// migrateShare stages a share again, unless it is unfinished or partly removed.
+func (s *Store) migrateShare(dir string) error {
+	data, err := disk.ReadChecked(s.fs, s.fs.PathJoin(dir, "manifest"))
+	if data == nil {
+		return err
+	}
+	var old oldShare
+	if _, err := binary.Decode(data, binary.BigEndian, &old); err != nil {
+		return err
+	}
+	var paths []string
+	for n := range old.Tables {
+		paths = append(paths, s.fs.PathJoin(dir, strconv.FormatUint(uint64(n), 10)+".sst"))
+		if _, err := s.fs.Stat(paths[n]); err != nil {
+			return disk.IgnoreNotExist(err)
+		}
+	}
+	return s.stage(old.Share, func(w *segment.Writer) error {
+		return s.readTables(paths, nil, func(key, value []byte) error {
+			position, _ := splitVersion(key)
+			w.Add(position, value, 0)
+			return w.Err()
+		})
+	})
+}

@@ -1,0 +1,241 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	// DefaultMergeRows is the fewest rows above a shard's bases that are worth a merge.
+	DefaultMergeRows = 4096
+	// A shard is worth merging once the rows above its bases are a part of them, and must be once they are as many.
+	worthwhileShare = 32
+	// After a merge that could have waited, those that can wait do so for restFactor times as long.
+	restFactor = 9
+	// Shards are merged into one file until it has smallFileRows.
+	smallFileRows = 1 << 18
+	// Imports are merged with each other into layers of up to maxLayerRows, and a slot should have at most maxDepth.
+	maxLayerRows = 1 << 24
+	maxDepth     = 48
+	// While the node is not busy, imports are merged with each other only idleFanIn at a time.
+	idleFanIn = 6
+	// manyDead is how many deletions one read may pass over before their shard is worth merging.
+	manyDead = 1024
+	// scheduleEvery is how often the growth of the delta is looked at.
+	scheduleEvery = time.Second
+)
+
+// urgency says why a shard should be merged.
+type urgency int
+
+const (
+	unneeded urgency = iota
+	// worthwhile merges take a tenth of a core at most, unless they follow a load on a node that is not busy.
+	worthwhile
+	// needed merges give way to checks, and do not rest.
+	needed
+	// overdue merges do not give way: checks are slow until they end, or memory is running out.
+	overdue
+)
+
+// backlog is what a merge of one shard would do.
+type backlog struct {
+	slots   ident.SlotSet
+	urgency urgency
+	// The rows in its bases, in the layers above them, and in its delta.
+	base, imported, written int
+}
+
+// Run merges, and keeps lists in memory, until the context ends or the disk fails.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.keepLoaded(ctx) })
+	group.Go(func() error { return s.keepMerging(ctx) })
+	return group.Wait()
+}
+
+func (s *Store) keepMerging(ctx context.Context) error {
+	var rested time.Time
+	for {
+		began := time.Now()
+		merged, err := s.mergeOnce(ctx, !began.Before(rested))
+		if err != nil {
+			return err
+		}
+		if merged == worthwhile {
+			rested = time.Now().Add(restFactor * time.Since(began))
+		}
+		if merged == unneeded {
+			select {
+			case <-s.mergeWanted:
+			case <-time.After(scheduleEvery):
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+// mergeOnce does the most urgent merges, and returns how urgent they were.
+func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
+	merging, end, err := s.takeMergeTurn(ctx)
+	if err != nil {
+		return unneeded, err
+	}
+	defer end()
+	oldestTime, err := s.oldestTime()
+	if err != nil {
+		return unneeded, err
+	}
+	v, applied := s.layers.Load(), s.Applied()
+	backlogs := s.backlogs(v, applied, oldestTime)
+	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.busy.Load())
+	switch {
+	case most < overdue && imports != nil:
+		most, err = needed, s.mergeImports(merging, imports, s.pacer(needed))
+	case most == unneeded || most == worthwhile && !rested:
+		return unneeded, nil
+	default:
+		err = s.mergeBases(merging, backlogs, most)
+	}
+	if err != nil && merging.Err() != nil && s.Err() == nil {
+		return unneeded, ctx.Err() // It gave up its turn.
+	}
+	return most, err
+}
+
+// mergeBases merges the first few of the shards that are so urgent.
+func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
+	workers := max(1, runtime.GOMAXPROCS(0)/2)
+	if level == worthwhile || level == needed && s.busy.Load() {
+		workers = 1
+	}
+	var merges errgroup.Group
+	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
+		var slots ident.SlotSet
+		for rows := 0; rows < smallFileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
+			b := &backlogs[0]
+			slots, rows = slots.Union(b.slots), rows+b.base+b.imported+b.written
+			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
+		}
+		merges.Go(func() error { return s.mergeBase(ctx, slots, s.pacer(level)) })
+	}
+	return merges.Wait()
+}
+
+// backlogs returns one for each shard, the most urgent first.
+func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
+	deltaBytes := v.DeltaBytes()
+	afterLoad := !s.busy.Load() && !s.Loading()
+	backlogs := make([]backlog, shards)
+	for shard := range backlogs {
+		b := &backlogs[shard]
+		var stale, deep, expired, wasteful bool
+		for slot := range v.whole.Minus(v.blind).Intersect(slotsOfShard(shard)).All() {
+			// A base that was copied from another node may be ahead of this disk.
+			if st := v.stacks[slot]; st.base <= applied && v.deltas[shard].since <= applied {
+				b.slots.Add(slot)
+				stale, deep = stale || !st.readable, deep || len(st.layers) > maxDepth && st.layers[maxDepth].Last <= applied
+			}
+		}
+		for _, l := range v.all {
+			if l.Last > applied || l.Slots.Intersect(b.slots).Empty() {
+				continue
+			}
+			if l.isBase() {
+				b.base += l.rowsIn(b.slots)
+			} else {
+				b.imported += l.rowsIn(b.slots)
+			}
+			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
+			expired, wasteful = expired || l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount
+		}
+		b.written = int(s.deltaRows[shard].Load())
+		crowded := v.deltas[shard].SizeBytes()*shards >= deltaBytes && v.deltas[shard].Len() >= s.mergeRowsAtLeast
+		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
+		case b.slots.Empty():
+		case stale || deep || crowded && deltaBytes > 2*s.deltaBytes:
+			b.urgency = overdue
+		case crowded && deltaBytes > s.deltaBytes, b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
+			b.urgency = needed
+		case b.imported+b.written >= worth && (s.busy.Load() || afterLoad), expired, wasteful, s.deadShards.Load()>>shard&1 != 0:
+			b.urgency = worthwhile
+		}
+	}
+	slices.SortStableFunc(backlogs, func(a, b backlog) int {
+		return cmp.Or(cmp.Compare(b.urgency, a.urgency), cmp.Compare(b.imported+b.written, a.imported+a.written))
+	})
+	return backlogs
+}
+
+// importsToMerge returns the newest layers, for as far back as each is not much larger than those after it
+// together. So sizes at least double from layer to layer, and a row is rewritten a few times at most.
+func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
+	end := len(v.all)
+	for end > 0 && v.all[end-1].First > applied {
+		end--
+	}
+	mergeable := v.whole.Minus(v.blind)
+	start, rows := end, 0
+	for ; start > 0; start-- {
+		l := v.all[start-1]
+		size := l.rowsIn(l.Slots)
+		if l.isBase() || !l.Slots.Minus(mergeable).Empty() || rows+size > maxLayerRows || start < end && size > 2*rows {
+			break
+		}
+		rows += size
+	}
+	if n := end - start; n < 2 || n < idleFanIn && !busy {
+		return nil
+	}
+	return v.all[start:end]
+}
+
+// DeltaBytes returns the memory that the edits take.
+func (v *Layers) DeltaBytes() (size int) {
+	for _, d := range v.deltas {
+		size += d.SizeBytes()
+	}
+	return size
+}
+
+// reportDead notes that a read of the slot has had to pass over many deletions.
+func (s *Store) reportDead(slot ident.Slot) {
+	s.deadShards.Or(1 << shardOf(slot))
+	pause.Wake(s.mergeWanted)
+}
+
+// takeMergeTurn returns a context that ends when somebody else wants the turn.
+func (s *Store) takeMergeTurn(ctx context.Context) (_ context.Context, end func(), _ error) {
+	if err := s.mergeTurn.Acquire(ctx, 1); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	if s.cancelMerge.Store(&cancel); s.interrupters.Load() > 0 {
+		cancel()
+	}
+	return ctx, func() {
+		cancel()
+		s.mergeTurn.Release(1)
+	}, nil
+}
+
+// interruptMerges ends the merges in progress, and starts no other until resume is called.
+func (s *Store) interruptMerges() (resume func()) {
+	s.interrupters.Add(1)
+	defer s.interrupters.Add(-1)
+	if cancel := s.cancelMerge.Load(); cancel != nil {
+		(*cancel)()
+	}
+	_ = s.mergeTurn.Acquire(context.Background(), 1) // It fails only if the context ends.
+	return func() { s.mergeTurn.Release(1) }
+}
