@@ -29,25 +29,28 @@ const (
 	schema = `definition user {}
 caveat noted(note string) { note != "" }
 definition doc { relation viewer: user | user with noted }`
-	// A write of these many updates with notes of this size is 15.7 MiB.
-	largeUpdates, noteBytes = 1000, 16_380
-	patience                = time.Minute
+	largeUpdates = 1000
+	patience     = time.Minute
 )
+
+type load struct{ writers, rounds, noteBytes, through int }
 
 func main() {
 	endpoints := flag.String("endpoint", "127.0.0.1:50051", "the nodes' plaintext `addresses`, separated by commas")
 	key := flag.String("key", "", "client key")
-	writers := flag.Int("writers", 16, "large writes at once")
-	rounds := flag.Int("rounds", 1, "large writes that each writer makes")
-	through := flag.Int("through", 1, "how many of the nodes take the large writes")
+	var l load
+	flag.IntVar(&l.writers, "writers", 16, "large writes at once")
+	flag.IntVar(&l.rounds, "rounds", 1, "large writes that each writer makes")
+	flag.IntVar(&l.noteBytes, "note", 16_380, "`bytes` of context in each of a write's 1,000 updates; the default makes 15.7 MiB")
+	flag.IntVar(&l.through, "through", 1, "how many of the nodes take the large writes")
 	flag.Parse()
-	if err := run(context.Background(), strings.Split(*endpoints, ","), *key, *writers, *rounds, *through); err != nil {
+	if err := run(context.Background(), strings.Split(*endpoints, ","), *key, l); err != nil {
 		fmt.Fprintln(os.Stderr, "largewrites:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, endpoints []string, key string, writers, rounds, through int) error {
+func run(ctx context.Context, endpoints []string, key string, l load) error {
 	// The large writes have connections of their own, as another client's would.
 	var conns []*grpc.ClientConn
 	for _, endpoint := range slices.Concat(endpoints, endpoints) {
@@ -61,7 +64,7 @@ func run(ctx context.Context, endpoints []string, key string, writers, rounds, t
 	if _, err := v1.NewSchemaServiceClient(conns[0]).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: schema}); err != nil {
 		return err
 	}
-	large, small := write(largeUpdates, noteBytes), write(1, 1)
+	large, small := write(largeUpdates, l.noteBytes), write(1, 1)
 	calls := []*tally{{name: "large writes"}, {name: "small writes"}, {name: "checks"}, {name: "consistent checks"}}
 	beside, stop := context.WithCancel(ctx)
 	var others, largeOnes sync.WaitGroup
@@ -75,10 +78,10 @@ func run(ctx context.Context, endpoints []string, key string, writers, rounds, t
 		}
 	}
 	began := time.Now()
-	for i := range writers {
+	for i := range l.writers {
 		largeOnes.Go(func() {
-			for range rounds {
-				calls[0].time(ctx, conns[len(endpoints)+i%min(max(through, 1), len(endpoints))], large)
+			for range l.rounds {
+				calls[0].time(ctx, conns[len(endpoints)+i%min(max(l.through, 1), len(endpoints))], large)
 			}
 		})
 	}

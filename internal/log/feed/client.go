@@ -2,13 +2,15 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -19,15 +21,10 @@ import (
 const (
 	// retryPause separates two tries of anything that failed.
 	retryPause = 50 * time.Millisecond
-	// proposeTimeout outlasts an election or two.
-	proposeTimeout = 15 * time.Second
-	// maxProposals bounds a node's writes in flight.
-	maxProposals = 8192
-	// With busyProposals in flight more are sure to follow, so each waits up to proposalLinger to share a frame.
-	busyProposals  = 32
-	proposalLinger = 4 * time.Millisecond
-	// usualProposalBytes holds a few relationships.
-	usualProposalBytes = 256
+	// A call with a large proposal stays for heavyLoyalty with a voter that is no longer the chosen one,
+	// and waits a further second for each resendBytes before it is sent again.
+	heavyLoyalty = 5 * time.Second
+	resendBytes  = 16 << 20
 )
 
 // Config says how a node finds the log.
@@ -55,6 +52,8 @@ type Client struct {
 	proofs        proofs
 	probes        merger
 	proposals     atomic.Int32
+	lanes         [voter.Lanes]*semaphore.Weighted
+	applied       atomic.Pointer[func() tuple.Revision]
 }
 
 // Connect starts to follow the log and to prove freshness. It does not wait for a voter.
@@ -65,6 +64,9 @@ func Connect(config Config) *Client {
 	}
 	c := &Client{endpoint: config.Endpoint, logger: config.Logger}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for lane := range voter.Lanes {
+		c.lanes[lane] = semaphore.NewWeighted(int64(lane.WindowBytes()))
+	}
 	c.voters = newVoters(c.ctx, config)
 	c.subscriptions = newSubscriptions(c)
 	c.probes.ctx, c.probes.send = c.ctx, c.probeNow
@@ -97,51 +99,19 @@ func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) er
 	return err
 }
 
-// Propose is Commit, for a caller that needs only the revision.
-func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
-	receipt, err := c.Commit(ctx, p)
-	return receipt.Revision, err
-}
-
-// Commit commits a proposal and returns its receipt, once nodes everywhere should have it.
-//
-// After change.ErrConflict or change.ErrTooOld the proposal has not been and never will be committed.
-// After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
-func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
-	defer c.proposals.Add(-1)
-	inFlight := c.proposals.Add(1)
-	if inFlight > maxProposals {
-		return change.Receipt{}, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
-	}
-	bounded, cancel := context.WithTimeout(ctx, proposeTimeout)
-	defer cancel()
-	req := request{Proposal: change.AppendProposal(make([]byte, 0, usualProposalBytes), &p)}
-	if inFlight >= busyProposals && !c.voters.lone() {
-		req.linger = proposalLinger
-	}
-	r, resent, err := c.insist(bounded, proposeMethod, req)
-	switch {
-	case err == nil:
-		c.subscriptions.expect(r.Revision)
-		return r.receipt(), nil
-	case ctx.Err() != nil:
-		return change.Receipt{}, ctx.Err()
-	case bounded.Err() != nil, resent && errors.Is(err, change.ErrTooOld):
-		// A log that has forgotten the id cannot say whether an earlier send was committed.
-		return change.Receipt{}, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
-			"a majority of regions may be out of reach")
-	default:
-		return change.Receipt{}, err
-	}
-}
-
 // insist calls whichever voter is chosen, until there is a definite answer or ctx ends.
 func (c *Client) insist(ctx context.Context, method string, req request) (r reply, resent bool, err error) {
+	heavy := voter.LaneOf(len(req.Proposal)) == voter.Large
 	for ; c.ctx.Err() == nil; resent = true {
-		voter := c.voters.current()
+		chosen := c.voters.current()
 		attempt, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(voter.ctx, cancel)
-		r, err = c.call(attempt, voter.addr, method, req)
+		stop := context.AfterFunc(chosen.ctx, func() {
+			for stay := heavy; stay; {
+				stay = c.ctx.Err() == nil && pause.For(attempt, heavyLoyalty) && c.voters.current().addr == chosen.addr
+			}
+			cancel()
+		})
+		r, err = c.call(attempt, chosen.addr, method, req)
 		stop()
 		cancel()
 		if err == nil {
@@ -150,8 +120,8 @@ func (c *Client) insist(ctx context.Context, method string, req request) (r repl
 		if definite(err) {
 			return reply{}, resent, change.Restore(err)
 		}
-		if !pause.For(ctx, retryPause) {
-			return reply{}, resent, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), voter.addr)
+		if !pause.For(ctx, retryPause+time.Duration(len(req.Proposal))*time.Second/resendBytes) {
+			return reply{}, resent, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
 		}
 	}
 	return reply{}, resent, errStopping()
@@ -161,7 +131,13 @@ func errStopping() error { return fault.Unavailable("this node is stopping") }
 
 func (c *Client) call(ctx context.Context, addr, method string, req request) (reply, error) {
 	req.Cluster = c.clusterName()
-	r, err := mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)
+	var r reply
+	var err error
+	if method == readMethod {
+		r, err = mesh.Call[readRequest, reply](ctx, c.endpoint, addr, method, readRequest(req))
+	} else {
+		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)
+	}
 	if err != nil {
 		return reply{}, err
 	}

@@ -40,6 +40,8 @@ type node struct {
 	name    string
 	applied atomic.Uint64
 	writes  atomic.Int64
+	// perMiB is the time.Duration that it takes to apply a MiB of metadata.
+	perMiB atomic.Int64
 }
 
 func (n *node) head() tuple.Revision { return tuple.Revision(n.applied.Load()) }
@@ -118,6 +120,7 @@ func (c *cluster) addNode(name, region string) *node {
 	endpoint := c.listen(name, region)
 	config := Config{Endpoint: endpoint, Region: region, Voters: []string{region}, Logger: slog.New(slog.DiscardHandler)}
 	n := &node{Client: Connect(config), name: name}
+	n.SetProgress(n.head)
 	var following sync.WaitGroup
 	following.Go(func() {
 		err := n.Follow(context.Background(), 0, func(records []change.Record) error {
@@ -125,6 +128,7 @@ func (c *cluster) addNode(name, region string) *node {
 				if r.Revision != n.head()+1 {
 					c.Errorf("%s got revision %d after %d", name, r.Revision, n.head())
 				}
+				time.Sleep(time.Duration(n.perMiB.Load()) * time.Duration(len(r.Metadata)) >> 20)
 				if r.Kind == change.Write {
 					n.writes.Add(1)
 				}

@@ -41,7 +41,7 @@ type clusterName = [8]byte
 type request struct {
 	_       struct{} `cbor:",toarray"`
 	Cluster clusterName
-	// Revision is where to read after, or what to trim through.
+	// Revision is where to read after, what to trim through or, in a standing probe, the node's progress.
 	Revision tuple.Revision
 	// Placement is the revision of the placement under which a trim was decided.
 	Placement tuple.Revision
@@ -56,13 +56,19 @@ type request struct {
 // Linger implements mesh.Lingerer.
 func (r request) Linger() time.Duration { return r.linger }
 
+// readRequest is a request for records.
+type readRequest request
+
+// ExpectsBulk implements mesh.BulkyReply.
+func (readRequest) ExpectsBulk() {}
+
 // reply is what every call to a voter returns. Each method uses the fields that it needs.
 type reply struct {
 	_       struct{} `cbor:",toarray"`
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or, unless it is zero, a receipt's result.
+	// Encoded holds records or a number: a receipt's result, or the delay that large records excuse.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
@@ -74,17 +80,16 @@ type reply struct {
 // Linger implements mesh.Lingerer.
 func (r reply) Linger() time.Duration { return r.linger }
 
-func replyOf(receipt change.Receipt) reply {
-	r := reply{Revision: receipt.Revision}
-	if receipt.Result != 0 {
-		r.Encoded = binary.AppendUvarint(nil, uint64(receipt.Result))
+func encodeNumber(n uint64) []byte {
+	if n == 0 {
+		return nil
 	}
-	return r
+	return binary.AppendUvarint(nil, n)
 }
 
-func (r reply) receipt() change.Receipt {
-	result, _ := binary.Uvarint(r.Encoded) // Of nothing it is zero.
-	return change.Receipt{Revision: r.Revision, Result: uint32(result)}
+func (r reply) number() uint64 {
+	n, _ := binary.Uvarint(r.Encoded) // Of nothing it is zero.
+	return n
 }
 
 // address says where a voter is.

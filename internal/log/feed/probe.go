@@ -48,9 +48,10 @@ func (c *Client) prove(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	asked := time.Now()
-	r, err := c.call(ctx, addr, probeMethod, request{Patient: true})
+	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress()})
 	if err == nil {
 		c.proofs.add(proof{asked, r.Revision})
+		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
 		c.voters.learn(addr, r.Voters)
 	}
@@ -63,6 +64,7 @@ func (c *Client) prove(addr string) {
 func (c *Client) ping(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	defer cancel()
-	_, err := c.call(ctx, addr, pingMethod, request{})
+	r, err := c.call(ctx, addr, pingMethod, request{})
+	c.voters.excuse(addr, time.Duration(r.number()))
 	c.voters.note(addr, reachable, err == nil)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"weak"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -13,6 +14,10 @@ import (
 // A frame on a records stream is the sender's cluster, a batch's two revisions, and its records.
 // The subscriber sends one empty batch, at its own head, and then the name of its region; the rest flow the other way.
 const frameHeaderBytes = 24
+
+// standInFrame goes first on a subscription that covers a stall. It ends at a large record, since that is the
+// likely cause of the stall, and would cross between regions again for every node.
+const standInFrame = "stand-in"
 
 func appendFrame(frame []byte, cluster clusterName, b batch) []byte {
 	frame = append(frame, cluster[:]...)
@@ -46,7 +51,15 @@ func receiveFrame(s *mesh.Stream) (clusterName, batch, error) {
 // push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
 // It passes the subscriber's region to admit, but does not wait for it, since the first release sends none.
 func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clusterName, admit func(context.Context, string)) {
-	_, has, err := receiveFrame(s)
+	frame, err := s.Recv()
+	standIn := string(frame) == standInFrame
+	if standIn {
+		frame, err = s.Recv()
+	}
+	if err != nil {
+		return
+	}
+	_, has, err := parseFrame(frame)
 	if err != nil {
 		return
 	}
@@ -63,16 +76,38 @@ func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clus
 	if has.last != 0 {
 		start = min(start, has.last)
 	}
-	var frame []byte
-	var packed mesh.Packed
+	var own mesh.Packed
 	for b := (batch{after: start, last: start}); err == nil; b, err = from.next(ctx, b.last) {
-		frame = appendFrame(frame[:0], cluster(), b)
-		packed.Set(frame)
-		if _, err := s.SendPacked(&packed); err != nil {
+		packed := &own
+		switch {
+		case b.shared == nil:
+			frame = appendFrame(frame[:0], cluster(), b)
+			own.Set(frame)
+		case standIn:
+			return
+		default:
+			packed = b.shared.pack(cluster(), b)
+		}
+		if _, err := s.SendPacked(packed); err != nil {
 			return
 		}
-		if len(frame) > batchBytes {
-			frame, packed = nil, mesh.Packed{}
-		}
 	}
+}
+
+// sharedFrame is the frame of a large batch. It is made once for all subscribers, and lasts while one is sending it.
+type sharedFrame struct {
+	mu     sync.Mutex // guards packed
+	packed weak.Pointer[mesh.Packed]
+}
+
+func (f *sharedFrame) pack(cluster clusterName, b batch) *mesh.Packed {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	packed := f.packed.Value()
+	if packed == nil {
+		packed = new(mesh.Packed)
+		packed.Set(appendFrame(nil, cluster, b))
+		f.packed = weak.Make(packed)
+	}
+	return packed
 }

@@ -24,6 +24,8 @@ const (
 	replyLinger = time.Millisecond
 	// catchUpBytes is larger than a batch, because each read may cost a trip between regions.
 	catchUpBytes = 4 * batchBytes
+	// largeRecordTime is the most that a node can wait for its usual source, and still have time to turn to another.
+	largeRecordTime = 2 * time.Second
 )
 
 // Server offers one voter's log to nodes.
@@ -38,6 +40,7 @@ type Server struct {
 	gap      pushGap
 	probes   merger
 	audience audience
+	progress progress
 }
 
 // Serve offers a log on an endpoint until Close. It uses countNodes to learn from a placement how large the cluster is.
@@ -57,6 +60,11 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
 	})
 	s.running.Go(s.pump)
+	s.running.Go(func() {
+		for pause.For(s.ctx, gatherTime) {
+			log.SetFollowed(s.progress.least())
+		}
+	})
 	return s
 }
 
@@ -117,10 +125,11 @@ func (s *Server) skipToHead() tuple.Revision {
 }
 
 func (s *Server) ping(context.Context, request) (reply, error) {
-	if status := s.log.Status(); status.Recovering {
+	status := s.log.Status()
+	if status.Recovering {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return reply{}, nil
+	return reply{Encoded: excuse(status)}, nil
 }
 
 func (s *Server) probe(ctx context.Context, req request) (reply, error) {
@@ -128,8 +137,19 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 		revision, err := s.probes.ask(ctx, 0)
 		return reply{Revision: revision}, err
 	}
+	s.progress.note(mesh.PeerOf(ctx), req.Revision)
 	revision, err := s.probes.ask(ctx, gatherTime)
-	return reply{Revision: revision, Voters: nearestFirst(s.log.Status())}, err
+	status := s.log.Status()
+	return reply{Revision: revision, Voters: nearestFirst(status), Encoded: excuse(status)}, err
+}
+
+// excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
+// that turned to another source would only have it sent again, over the links that it is already filling.
+func excuse(status voter.Status) []byte {
+	if status.Hauling {
+		return encodeNumber(uint64(largeRecordTime))
+	}
+	return nil
 }
 
 // nearestFirst lists the voter itself and then the others, or nothing if it is no longer a member.
@@ -158,12 +178,8 @@ func nearestFirst(status voter.Status) []address {
 }
 
 func (s *Server) propose(ctx context.Context, req request) (reply, error) {
-	proposal, err := change.DecodeProposal(req.Proposal)
-	if err != nil {
-		return reply{}, err
-	}
-	receipt, err := s.log.Propose(ctx, proposal)
-	r := replyOf(receipt)
+	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
+	r := reply{Revision: receipt.Revision, Encoded: encodeNumber(uint64(receipt.Result))}
 	if err == nil && !s.alone() {
 		s.holdAcknowledgement(ctx, receipt.Revision)
 		r.linger = replyLinger

@@ -43,7 +43,7 @@ func (c *Client) standIn(seen uint64) {
 	var receiving sync.WaitGroup
 	receiving.Go(func() {
 		defer cancel()
-		_ = c.subscriptions.receive(ctx, addr, func(tuple.Revision) {}) // The usual subscriptions carry on regardless.
+		_ = c.subscriptions.receive(ctx, addr, true, func(tuple.Revision) {}) // The usual subscriptions carry on regardless.
 	})
 	for ctx.Err() == nil && c.subscriptions.batches.Load() == seen {
 		pause.For(ctx, reliefPoll)

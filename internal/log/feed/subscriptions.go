@@ -36,6 +36,8 @@ type subscriptions struct {
 	changed  chan struct{}       // the relays have changed, or a subscription has failed
 	expected chan tuple.Revision // what the voter has had since a moment ago
 	batches  atomic.Uint64       // how many the subscriptions have received
+	// allowance is the time.Duration by which the voter last excused its relays.
+	allowance atomic.Int64
 
 	// Only run uses these.
 	candidates []string
@@ -103,9 +105,17 @@ func (ss *subscriptions) run() {
 			}
 		case revision := <-ss.expected:
 			pause.For(ctx, relayGrace)
+			for waited := time.Duration(0); waited < time.Duration(ss.allowance.Load()) && ss.awaits(revision) && pause.For(ctx, relayGrace); {
+				waited += relayGrace
+			}
 			wanted = ss.needed(revision)
 		}
 	}
+}
+
+// awaits reports whether the first subscription stands, and has yet to deliver a revision.
+func (ss *subscriptions) awaits(due tuple.Revision) bool {
+	return !ss.open[0].failed.Load() && ss.open[0].head.Load() < uint64(due)
 }
 
 // needed returns how many candidates to subscribe to, given a revision that is due by now.
@@ -151,7 +161,7 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		}
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(upstream.ctx, cancel)
-		err := ss.receive(attempt, upstream.addr, func(last tuple.Revision) {
+		err := ss.receive(attempt, upstream.addr, false, func(last tuple.Revision) {
 			s.head.Store(uint64(last))
 			s.failed.Store(false)
 			ss.batches.Add(1)
@@ -172,7 +182,7 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 }
 
 // receive fills the window from one stream, and reports the end of each batch.
-func (ss *subscriptions) receive(ctx context.Context, addr string, reached func(tuple.Revision)) error {
+func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool, reached func(tuple.Revision)) error {
 	c := ss.client
 	stream, err := c.openRecords(ctx, addr)
 	if err != nil {
@@ -180,6 +190,11 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, reached func(
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
+	if standIn {
+		if err := stream.Send([]byte(standInFrame)); err != nil {
+			return err
+		}
+	}
 	head := c.window.head()
 	if err := stream.Send(appendFrame(nil, c.clusterName(), batch{after: head, last: head})); err != nil {
 		return err

@@ -42,6 +42,8 @@ type voterState struct {
 	until [healthy + 1]time.Time // when each standing lapses
 	// healthySince is when it last became healthy.
 	healthySince time.Time
+	// excused is the delay that it last asked to be excused.
+	excused time.Duration
 }
 
 // choice is a voter, and a context that ends when another is chosen.
@@ -79,7 +81,7 @@ func (v *voters) choose() (rank int, best standing) {
 	current := rank
 	loyal := v.ranked[current].standing(now) == reachable
 	for i, s := range v.ranked {
-		if s.standing(now) > best && (!loyal || i <= current || now.Sub(s.healthySince) >= loyalty) {
+		if s.standing(now) > best && (!loyal || i <= current || now.Sub(s.healthySince) >= loyalty+v.ranked[current].excused) {
 			rank, best = i, s.standing(now)
 		}
 	}
@@ -155,6 +157,14 @@ func (v *voters) note(addr string, test standing, passed bool) {
 			s.until[test] = now.Add(patience)
 		}
 		v.choose()
+	}
+}
+
+func (v *voters) excuse(addr string, delay time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if i := v.index(addr); i >= 0 {
+		v.ranked[i].excused = delay
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// windowBytes holds a few seconds of the log at its peak rate.
-	windowBytes = 16 << 20
+	// windowBytes holds a few seconds of the log at its peak rate, beside the largest write.
+	windowBytes = 32 << 20
 	// windowBatches bounds a window of small batches.
 	windowBatches = 8192
 )
@@ -22,6 +22,8 @@ type batch struct {
 	records     []byte
 	// appliedBy is when nodes beside a voter should have applied the batch. It is set only in the voter's window.
 	appliedBy time.Time
+	// shared is set in a window, on a batch that is too large to be joined with another.
+	shared *sharedFrame
 }
 
 // window holds the newest stretch of the log for any number of readers, which cost it no memory
@@ -45,6 +47,9 @@ func (w *window) add(b batch) {
 	}
 	if b.after > w.headLocked() {
 		w.batches, w.bytes = nil, 0
+	}
+	if len(b.records) > batchBytes {
+		b.shared = new(sharedFrame)
 	}
 	w.batches = append(w.batches, b)
 	w.bytes += len(b.records)

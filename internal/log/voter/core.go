@@ -90,6 +90,11 @@ func (c *core) run() (err error) {
 			for range min(len(c.inbox), maxStepsPerRound) {
 				(<-c.inbox)(c)
 			}
+			select {
+			case <-ticker.C: // A full inbox must not space out the heartbeats.
+				c.tick()
+			default:
+			}
 		case <-ticker.C:
 			c.tick()
 		case <-batchTimer.C:
@@ -116,16 +121,24 @@ func (c *core) tick() {
 
 // round acts on all that the last steps left to do. It returns how soon a batch that is being held back is due.
 func (c *core) round() (wait time.Duration) {
+	appended := false
 	for c.raft != nil && c.running.Err() == nil {
-		wait = c.sendRequests()
-		if c.sequencer != nil {
+		forwardIn := c.sendRequests()
+		switch inFlight := c.inFlightBytes; {
+		case c.sequencer == nil:
+			wait = forwardIn
+		case !appended: // One batch a round, so that no queue of requests keeps the core from its inbox.
 			wait = c.appendRequests()
+			appended = c.inFlightBytes > inFlight
 		}
 		c.sendReads()
 		if !c.raft.HasReady() {
 			break
 		}
 		c.handle(c.raft.Ready())
+	}
+	if appended && c.readyBytes() > 0 {
+		wait = time.Nanosecond
 	}
 	c.flushDisk()
 	c.flushPeers(c.sequencer != nil && wait > 0)
@@ -177,7 +190,7 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
-	c.resendRequests()
+	c.resendRequests(func(*pending) bool { return true })
 	c.resendReads()
 	c.publishStatus()
 }

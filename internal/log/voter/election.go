@@ -45,6 +45,9 @@ func (c *core) tickElection() {
 		_ = c.raft.ForgetLeader() // It cannot fail.
 	}
 	if overdue := c.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= c.placeInLine() {
+		if overdue/staggerTicks == c.placeInLine() {
+			c.config.Logger.Info("no leader has been heard, so this voter asks for votes")
+		}
 		c.campaign()
 	}
 }
@@ -100,7 +103,7 @@ func (c *core) placeInLine() (place int) {
 func (c *core) cost() time.Duration {
 	trips := []time.Duration{0}
 	for _, p := range c.healthyVoters() {
-		trips = append(trips, p.roundTrip())
+		trips = append(trips, p.distance.get())
 	}
 	slices.Sort(trips)
 	missing := max(c.roster.voters()-len(trips), 0)
@@ -131,6 +134,7 @@ func (c *core) yieldLeadership() {
 	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
+		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
 		c.outshoneTicks, c.heir = 0, best.id
 	}
 }
@@ -145,12 +149,17 @@ func (c *core) handOver() {
 }
 
 // keepsUp reports whether a follower has all but the entries of the last moment.
-func (c *core) keepsUp(id uint64) (ok bool) {
+func (c *core) keepsUp(id uint64) bool {
 	const slackEntries = uint64(time.Second / 2 / batchInterval)
+	progress := c.progressOf(id)
+	return progress.State == tracker.StateReplicate && progress.Match+slackEntries >= c.appliedIndex
+}
+
+func (c *core) progressOf(id uint64) (found tracker.Progress) {
 	c.raft.WithProgress(func(follower uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if follower == id {
-			ok = progress.State == tracker.StateReplicate && progress.Match+slackEntries >= c.appliedIndex
+			found = progress
 		}
 	})
-	return ok
+	return found
 }

@@ -34,6 +34,8 @@ type host struct {
 	wrap     func(vfs.FS) vfs.FS
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
+	// sent counts the bytes that it has sent to the other voters.
+	sent atomic.Int64
 }
 
 // withGroup runs a test against n voters that have elected a leader.
@@ -78,7 +80,7 @@ func (g *group) start(hosts ...*host) {
 	g.Helper()
 	for _, h := range hosts {
 		var err error
-		h.endpoint, err = mesh.Listen(g.network.Host(h.member.Name), h.member.Addr, nil)
+		h.endpoint, err = mesh.Listen(metered{g.network.Host(h.member.Name), &h.sent}, h.member.Addr, nil)
 		g.must(err)
 		config := Config{
 			Name: h.member.Name, Members: g.members, FS: h.disk, Dir: "log", Endpoint: h.endpoint,

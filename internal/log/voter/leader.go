@@ -21,14 +21,17 @@ const (
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
 	maxInFlightBytes = 64 << 20
+	// maxQueueBytes bounds one lane's queue. A request that is dropped is sent again.
+	maxQueueBytes = 256 << 20
+	// maxFillTime is how long the core resolves requests before it turns to its heartbeats.
+	maxFillTime = 20 * time.Millisecond
 )
 
 // leading is the state of one term as leader.
 type leading struct {
 	// sequencer is nil until the leader has applied all that earlier terms left it.
 	sequencer     *sequence.Sequencer
-	queue         []request
-	queueBytes    int
+	queues        [Lanes]queue
 	inFlightBytes int
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
@@ -36,6 +39,38 @@ type leading struct {
 	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	heir uint64
+}
+
+// queue is one lane of the requests that the leader has been sent.
+type queue struct {
+	requests []request
+	bytes    int
+	backlog  backlog
+}
+
+// ready reports whether the next request may be appended, after so many bytes that the backlog does not count yet.
+func (q *queue) ready(lane Lane, moreBytes int) bool {
+	return len(q.requests) > 0 && lane.admits(q.backlog.bytes+moreBytes, q.requests[0].footprint())
+}
+
+// readyBytes is the size of the queues from which something may be appended.
+func (l *leading) readyBytes() (size int) {
+	for lane := range Lanes {
+		if q := &l.queues[lane]; q.ready(lane, 0) {
+			size += q.bytes
+		}
+	}
+	return size
+}
+
+// heldBack reports whether requests are waiting for nodes to apply earlier ones.
+func (l *leading) heldBack() bool {
+	for lane := range Lanes {
+		if q := &l.queues[lane]; len(q.requests) > 0 && !q.ready(lane, 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // takeOffice starts resolving requests, once the entry that opened this voter's term is applied.
@@ -47,23 +82,22 @@ func (c *core) takeOffice() {
 
 // enqueue takes a request for the next batch. One that is dropped will be sent again.
 func (c *core) enqueue(r request) {
-	if c.leader == c.id && c.queueBytes+r.footprint() <= maxPendingBytes {
-		c.queue = append(c.queue, r)
-		c.queueBytes += r.footprint()
+	if q := &c.queues[r.lane()]; c.leader == c.id && q.bytes+r.footprint() <= maxQueueBytes {
+		q.requests, q.bytes = append(q.requests, r), q.bytes+r.footprint()
 	}
 }
 
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
-	idle := time.Since(c.recordedAt) >= idleInterval
-	if len(c.queue) == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None {
+	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval, c.readyBytes()
+	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None {
 		return 0
 	}
 	if len(c.members.Seats) == 1 {
 		if c.diskBusy {
 			return 0
 		}
-	} else if wait := batchInterval - time.Since(c.batchedAt); wait > 0 && c.queueBytes < maxMessageBytes {
+	} else if wait := batchInterval - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
 		return wait
 	}
 	now, known := c.logTime()
@@ -90,18 +124,8 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 	if c.lossAccepted && c.recordedAt.IsZero() {
 		s.Break()
 	}
-	for size := 0; len(c.queue) > 0 && size < maxMessageBytes; {
-		r := c.queue[0]
-		c.queue[0], c.queue = request{}, c.queue[1:]
-		c.queueBytes -= r.footprint()
-		size += r.footprint()
-		if r.Trim != nil {
-			s.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
-		} else if err := r.prepare(); err == nil {
-			s.Propose(r.prepared)
-		} else {
-			c.config.Logger.Error("dropped a proposal", "cause", err)
-		}
+	for lane := range Lanes {
+		c.fillFrom(lane)
 	}
 	if needsRecord && s.Revision() == before {
 		s.Tick()
@@ -110,6 +134,26 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 		c.recordedAt = time.Now()
 	}
 	return s.Finish()
+}
+
+// fillFrom resolves a lane's requests. Each lane that is ready gives at least one, so none starves.
+func (c *core) fillFrom(lane Lane) {
+	q, size := &c.queues[lane], 0
+	for q.ready(lane, size) && (size == 0 || size < maxMessageBytes && time.Since(c.batchedAt) < maxFillTime) {
+		r := q.requests[0]
+		q.requests[0], q.requests = request{}, q.requests[1:]
+		size += r.footprint()
+		if r.Trim != nil {
+			c.sequencer.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
+		} else if err := r.prepare(); err == nil {
+			c.sequencer.Propose(r.prepared)
+		} else {
+			c.config.Logger.Error("dropped a proposal", "cause", err)
+		}
+	}
+	if q.bytes -= size; size > 0 {
+		q.backlog.add(backlogged{last: c.sequencer.Revision(), at: c.uptime(), bytes: size})
+	}
 }
 
 func newCluster() (cluster ident.Cluster) {
@@ -135,6 +179,7 @@ func (c *core) logTime() (tuple.Time, bool) {
 
 func (c *core) tickLeader() {
 	if c.sequencer != nil && c.leads() {
+		c.drainBacklogs()
 		c.yieldLeadership()
 		c.handOver()
 		c.completeSwap()

@@ -6,11 +6,15 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 )
 
 // maxPastRuns bounds the incarnations that are remembered of each peer.
 const maxPastRuns = 64
+
+// maxGuessBytes bounds the entries that a follower is sent before it is known to need them.
+const maxGuessBytes = 64 << 10
 
 // greet accepts a stream from another voter.
 func (c *core) greet(h hello, in *inbound) error {
@@ -93,6 +97,11 @@ func (c *core) sendRaft(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
 		l = p.bulk
 	}
+	// Until Raft knows where a follower's log ends, as after an election, it sends its guess again for each answer to a
+	// heartbeat. An append without entries finds that out as well, for one more round trip.
+	if m.GetType() == raftpb.MsgApp && proto.Size(m) > maxGuessBytes && c.progressOf(p.id).State == tracker.StateProbe {
+		m.Entries = nil
+	}
 	e := c.envelopeFor(p, l, proto.Size(m))
 	e.messages = append(e.messages, m)
 	e.urgent = e.urgent || m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0
@@ -104,7 +113,7 @@ func (c *core) sendRaft(m *raftpb.Message) {
 
 func (c *core) sendRequest(to uint64, r request) {
 	if p := c.peers[to]; p != nil {
-		e := c.envelopeFor(p, p.bulk, r.footprint())
+		e := c.envelopeFor(p, p.linkFor(r), r.footprint())
 		e.Requests, e.urgent = append(e.Requests, r), true
 	}
 }
@@ -125,6 +134,7 @@ func (c *core) envelopeFor(p *peer, l *link, size int) *envelope {
 func (c *core) flushPeers(batchDue bool) {
 	for _, p := range c.peers {
 		c.flushLink(p, p.control)
+		c.flushLink(p, p.heavy)
 		if e := p.bulk.filling; e != nil && (e.urgent || !batchDue) {
 			c.flushLink(p, p.bulk)
 		}
@@ -142,12 +152,16 @@ func (c *core) flushLink(p *peer, l *link) {
 	}
 }
 
-// lostMessages sends again what a broken link may have lost.
-func (c *core) lostMessages(p *peer) {
+// lostEntries sends again what the bulk link may have lost when it broke.
+func (c *core) lostEntries(p *peer) {
 	if c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}
+	c.lostRequests(p, p.bulk)
+}
+
+func (c *core) lostRequests(p *peer, broken *link) {
 	if p.id == c.leader {
-		c.resendRequests()
+		c.resendRequests(func(sent *pending) bool { return p.linkFor(sent.request) == broken })
 	}
 }

@@ -19,6 +19,8 @@ const (
 	strangerTime = 10 * time.Second
 	// tripSamples is how many round trips a peer's is the least of.
 	tripSamples = 8
+	// distanceTime is how long a round trip counts towards a peer's distance, at least.
+	distanceTime = 5 * time.Minute
 )
 
 // peering is what a voter knows of the others.
@@ -35,9 +37,9 @@ type peering struct {
 type peer struct {
 	Member
 	id uint64
-	// Entries travel on a link of their own, so that a large one delays no heartbeat.
-	control, bulk *link
-	disconnect    context.CancelFunc
+	// Entries and small requests travel on bulk, so that a large entry delays no heartbeat, and other requests on heavy.
+	control, bulk, heavy *link
+	disconnect           context.CancelFunc
 
 	// epoch counts the peer's restarts that this voter has heard of, and pastRuns holds the last few incarnations.
 	epoch    int
@@ -46,10 +48,37 @@ type peer struct {
 	activeAt, heardAt time.Duration
 	report            *report
 	trips             []time.Duration
+	distance          distance
 	// doubted is set if a stream from the peer has ended since that report.
 	doubted bool
 	// soundAt is the end of the peer's log when it last reported itself sound.
 	soundAt recovery.Position
+}
+
+// distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
+// queues of two machines, and the leader's is always the busiest, so by them every leader would look misplaced.
+type distance struct {
+	period            time.Duration
+	current, previous time.Duration
+}
+
+func (d *distance) add(trip, now time.Duration) {
+	if period := 1 + now/distanceTime; period != d.period {
+		if d.period == 0 {
+			d.current = trip
+		}
+		d.period, d.previous, d.current = period, d.current, trip
+	}
+	d.current = min(d.current, trip)
+}
+
+func (d *distance) get() time.Duration { return min(d.current, d.previous) }
+
+func (p *peer) linkFor(r request) *link {
+	if r.lane() == Small {
+		return p.bulk
+	}
+	return p.heavy
 }
 
 func (p *peer) roundTrip() time.Duration {
@@ -110,9 +139,10 @@ func (c *core) connect(m Member) *peer {
 		p.disconnect()
 	}
 	ctx, cancel := context.WithCancel(c.running)
-	p.Member, p.disconnect = m, cancel
+	p.Member, p.disconnect, p.distance = m, cancel, distance{}
 	p.control = c.openLink(ctx, m, func(c *core) { c.ping(p) })
-	p.bulk = c.openLink(ctx, m, func(c *core) { c.lostMessages(p) })
+	p.bulk = c.openLink(ctx, m, func(c *core) { c.lostEntries(p) })
+	p.heavy = c.openLink(ctx, m, func(c *core) { c.lostRequests(p, p.heavy) })
 	return p
 }
 
@@ -125,7 +155,7 @@ func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *lin
 }
 
 func (c *core) tickPeers() {
-	if c.ticks%pingTicks != 0 && c.standing == recovery.Sound && c.leader != raft.None {
+	if c.ticks%pingTicks != 0 && c.standing == recovery.Sound && c.leader != raft.None && !c.heldBack() {
 		return
 	}
 	for id, p := range c.peers {
@@ -148,7 +178,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
 		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
-		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(),
+		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 	}
 }
 
@@ -158,6 +188,7 @@ func (c *core) hearReport(p *peer, r *report) {
 	}
 	p.report, p.heardAt, p.doubted = r, c.uptime(), false
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], p.heardAt-r.Ping.Uptime)
+	p.distance.add(p.heardAt-r.Ping.Uptime, p.heardAt)
 	if r.Standing == recovery.Sound {
 		p.soundAt = r.Last
 	}

@@ -12,6 +12,9 @@ import (
 // maxProbes bounds the probes that are out at once. Reads that arrive meanwhile wait, and share the next.
 const maxProbes = 256
 
+// resendTicks is how long a probe goes unanswered before its reads are sent again.
+const resendTicks = 30
+
 // maxUnsentReads bounds the reads that wait for a probe.
 const maxUnsentReads = 1 << 16
 

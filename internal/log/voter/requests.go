@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -8,18 +9,19 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
-	// maxPendingBytes bounds the requests that a voter holds for its callers, and those that a leader queues.
+	// maxPendingBytes bounds the requests that a voter holds for its callers in one lane.
 	maxPendingBytes = 128 << 20
 	// forwardInterval is the least time between two frames of requests, so that a busy voter batches them.
 	forwardInterval = 4 * time.Millisecond
-	// resendTicks is how long a request or a read goes unanswered before it is sent again.
-	resendTicks = 30
 )
+
+// lostTicks is how long a request goes unanswered before it is taken for lost. A new leader or a broken link says so
+// at once, and little else loses one. Short of that the log is only slow, and a second copy would slow it more.
+var lostTicks = [Lanes]int{Small: int(8 * time.Second / tickInterval), Medium: int(time.Minute / 2 / tickInterval), Large: int(time.Minute / 2 / tickInterval)}
 
 // request is what a voter asks the leader to put in the log. One field is set.
 type request struct {
@@ -29,6 +31,8 @@ type request struct {
 	prepared *sequence.Prepared
 	// result is the proposal's Result, on the voter that it was made at.
 	result uint32
+	// weightBytes is set once the proposal has been decoded.
+	weightBytes int
 }
 
 // prepare decodes the proposal, unless that has been done. It is called before the request reaches the leader's
@@ -39,10 +43,14 @@ func (r *request) prepare() error {
 	}
 	p, err := change.DecodeProposal(r.Proposal)
 	if err == nil {
-		r.prepared = sequence.Prepare(&p)
-		r.prepared.SizeBytes = len(r.Proposal)
+		r.prepareFrom(&p)
 	}
 	return err
+}
+
+func (r *request) prepareFrom(decoded *change.Proposal) {
+	r.prepared = sequence.Prepare(decoded)
+	r.prepared.SizeBytes, r.weightBytes = len(r.Proposal), WeightBytes(decoded)
 }
 
 type trim struct {
@@ -50,15 +58,25 @@ type trim struct {
 	Through, Placement tuple.Revision
 }
 
-func (r request) footprint() int { return len(r.Proposal) + 256 }
+func (r request) footprint() int { return max(r.weightBytes, 256) }
+
+func (r request) empty() bool { return r.Proposal == nil && r.Trim == nil }
+
+func (r request) lane() Lane { return LaneOf(r.weightBytes) }
 
 // proposing holds the requests of this voter's callers until their outcome is committed.
 // They are resent whenever they may have been lost, which their ids make safe.
 type proposing struct {
-	pending      map[change.RequestID]*pending
-	pendingBytes int
-	unsent       []*pending
-	forwardedAt  time.Duration
+	pending     map[change.RequestID]*pending
+	outboxes    [Lanes]outbox
+	forwardedAt time.Duration
+}
+
+// outbox is one lane of a voter's pending requests.
+type outbox struct {
+	unsent []*pending
+	// sentBytes is the part of pendingBytes that the leader has been sent.
+	pendingBytes, sentBytes int
 }
 
 type pending struct {
@@ -69,16 +87,16 @@ type pending struct {
 }
 
 func (c *core) submit(id change.RequestID, r request, w waiter) {
-	switch p := c.pending[id]; {
+	switch p, o := c.pending[id], &c.outboxes[r.lane()]; {
 	case c.refuse(w):
 	case p != nil:
 		p.waiters = append(p.waiters, w)
-	case c.pendingBytes+r.footprint() > maxPendingBytes:
-		w.answer(0, fault.Unavailable("the log has %d MiB of writes waiting already", c.pendingBytes>>20))
+	case o.pendingBytes+r.footprint() > maxPendingBytes:
+		w.answer(0, change.ErrBusy)
 	default:
 		p = &pending{request: r, waiters: []waiter{w}}
-		c.pending[id], c.unsent = p, append(c.unsent, p)
-		c.pendingBytes += r.footprint()
+		c.pending[id], o.unsent = p, append(o.unsent, p)
+		o.pendingBytes += r.footprint()
 	}
 }
 
@@ -91,54 +109,62 @@ func (c *core) settle(id change.RequestID, outcome result) {
 	for _, w := range p.waiters {
 		w.results <- outcome
 	}
-	p.waiters = nil
-	c.pendingBytes -= p.request.footprint()
+	o := &c.outboxes[p.request.lane()]
+	if o.pendingBytes -= p.request.footprint(); p.resendAt != 0 {
+		o.sentBytes -= p.request.footprint()
+	}
+	*p = pending{} // It may still be in unsent.
 	delete(c.pending, id)
 }
 
-// sendRequests hands the unsent requests to the leader, or returns how soon it will.
+// sendRequests hands the leader as many unsent requests as the lanes admit, or returns how soon it will.
 func (c *core) sendRequests() time.Duration {
-	if len(c.unsent) == 0 || c.leader == raft.None {
-		return 0
-	}
-	if wait := c.forwardedAt + forwardInterval - c.uptime(); wait > 0 && c.leader != c.id {
-		return wait
-	}
-	for _, p := range c.unsent {
-		// A large request takes longer to carry, and sending it again would only add to that.
-		p.resendAt = c.ticks + resendTicks + 4*p.request.footprint()/maxMessageBytes
-		if len(p.waiters) == 0 {
+	for lane := Large; lane >= Small; lane-- {
+		if !c.outboxes[lane].ready(lane) || c.leader == raft.None {
 			continue
 		}
+		if wait := c.forwardedAt + forwardInterval - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
+			return wait
+		}
+		c.sendLane(lane)
+	}
+	return 0
+}
+
+// ready reports whether the next request may be sent.
+func (o *outbox) ready(lane Lane) bool {
+	for len(o.unsent) > 0 && o.unsent[0].request.empty() {
+		o.unsent = o.unsent[1:]
+	}
+	return len(o.unsent) > 0 && lane.admits(o.sentBytes, o.unsent[0].request.footprint())
+}
+
+func (c *core) sendLane(lane Lane) {
+	for o := &c.outboxes[lane]; o.ready(lane); o.unsent = o.unsent[1:] {
+		p := o.unsent[0]
+		p.resendAt, o.sentBytes = c.ticks+lostTicks[lane], o.sentBytes+p.request.footprint()
 		if c.leader == c.id {
 			c.enqueue(p.request)
 		} else {
 			c.sendRequest(c.leader, p.request)
 		}
 	}
-	c.unsent, c.forwardedAt = nil, c.uptime()
-	return 0
+	c.forwardedAt = c.uptime()
 }
 
-func (c *core) resendRequests() {
-	for _, p := range c.pending {
-		c.resend(p)
-	}
-}
-
-func (c *core) resend(p *pending) {
-	if p.resendAt != 0 {
-		p.resendAt, c.unsent = 0, append(c.unsent, p)
+// resendRequests sends again the requests that may have been lost, as all may if the leader has changed.
+func (c *core) resendRequests(lost func(*pending) bool) {
+	for id, p := range c.pending {
+		switch o := &c.outboxes[p.request.lane()]; {
+		case p.resendAt != 0 && !lost(p): // Even if nobody waits for it, the leader holds it, so it keeps its room.
+		case !slices.ContainsFunc(p.waiters, func(w waiter) bool { return !w.abandoned() }):
+			c.settle(id, result{err: context.Canceled})
+		case p.resendAt != 0:
+			p.resendAt, o.unsent, o.sentBytes = 0, append(o.unsent, p), o.sentBytes-p.request.footprint()
+		}
 	}
 }
 
 func (c *core) tickRequests() {
-	for id, p := range c.pending {
-		if p.waiters = slices.DeleteFunc(p.waiters, waiter.abandoned); len(p.waiters) == 0 {
-			c.settle(id, result{})
-		} else if p.resendAt <= c.ticks {
-			c.resend(p)
-		}
-	}
-	c.unsent = slices.DeleteFunc(c.unsent, func(p *pending) bool { return len(p.waiters) == 0 })
+	c.resendRequests(func(p *pending) bool { return p.resendAt <= c.ticks })
 }

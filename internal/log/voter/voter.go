@@ -51,6 +51,8 @@ type Voter struct {
 	inbox  chan func(*core)
 	// onwardTrip is a time.Duration. See SetOnwardTrip.
 	onwardTrip atomic.Int64
+	// followed is a tuple.Revision. See SetFollowed.
+	followed atomic.Uint64
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -113,24 +115,30 @@ func (v *Voter) Err() error {
 // first one. It waits through elections. A change.Refusal is a rejection; after any other error the proposal
 // may or may not be committed.
 func (v *Voter) Propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
-	if p.Kind <= change.Genesis || p.Kind > change.Import {
-		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d", p.Kind)
-	}
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	encoded := change.AppendProposal(nil, &p)
+	return v.ProposeEncoded(ctx, change.AppendProposal(nil, &p))
+}
+
+// ProposeEncoded is Propose for a proposal that is encoded already, and has an id. It keeps the bytes.
+func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Receipt, error) {
 	if len(encoded) > change.MaxProposalBytes {
 		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
 			change.MaxProposalBytes>>20, len(encoded)>>20)
 	}
-	r := request{Proposal: encoded, result: p.Result}
-	if v.status.Load().Leader == v.config.Name {
-		if err := r.prepare(); err != nil {
-			return change.Receipt{}, err
-		}
+	p, err := change.DecodeProposal(encoded)
+	if err != nil {
+		return change.Receipt{}, err
 	}
-	return v.await(ctx, func(c *core, w waiter) { c.submit(p.ID, r, w) })
+	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
+	}
+	id, r := p.ID, request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
+	if v.status.Load().Leader == v.config.Name {
+		r.prepareFrom(&p)
+	}
+	return v.await(ctx, func(c *core, w waiter) { c.submit(id, r, w) })
 }
 
 // Trim discards the records through a revision, on every voter. It returns change.ErrConflict if the

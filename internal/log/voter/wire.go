@@ -63,6 +63,10 @@ type report struct {
 	Cost   time.Duration
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
 	OnwardTrip, Reach time.Duration
+	// Followed is the revision that the voter and its nodes have all applied. See backlog.go.
+	Followed tuple.Revision
+	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
+	Hauling bool
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {

@@ -3,6 +3,7 @@ package change
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -65,8 +66,23 @@ func DecodeRecords(b []byte) ([]Record, error) {
 	return records, d.Finish()
 }
 
+// SizeBytes returns about what the proposal takes once it is encoded, and seldom less.
+func (p *Proposal) SizeBytes() int {
+	const fixedBytes, framingBytes, filterBytes = 96, 24, 128
+	size := fixedBytes + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*len(p.Creates) + filterBytes*(len(p.Reads)+len(p.Absent))
+	for i := range p.Updates {
+		u := &p.Updates[i]
+		size += framingBytes + u.SizeBytes() + len(u.Caveat) + len(u.Context)
+	}
+	for i := range p.Present {
+		size += framingBytes + p.Present[i].SizeBytes()
+	}
+	return size
+}
+
 // AppendProposal appends a proposal.
 func AppendProposal(b []byte, p *Proposal) []byte {
+	b = slices.Grow(b, p.SizeBytes())
 	if p.Keyed() {
 		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
 		b = binary.AppendUvarint(b, uint64(p.Result))

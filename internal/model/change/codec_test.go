@@ -71,7 +71,7 @@ func TestNewerVersionIsRefused(t *testing.T) {
 }
 
 func TestRestore(t *testing.T) {
-	for refusal := ErrConflict; refusal <= ErrKeysFull; refusal++ {
+	for refusal := ErrConflict; refusal <= ErrBusy; refusal++ {
 		copied := *fault.From(refusal)
 		if copied.Message = "reworded"; !errors.Is(Restore(&copied), refusal) {
 			t.Errorf("%v was not restored", refusal)

@@ -27,6 +27,8 @@ const (
 	ErrKeyReused
 	// ErrKeysFull rejects a proposal with a new idempotency key, for which the log has no room.
 	ErrKeysFull
+	// ErrBusy turns a proposal away at a voter that has no room for it. A copy that was sent earlier may be committed.
+	ErrBusy
 )
 
 // refusalKey is the item of a fault's metadata that holds a Refusal.
@@ -49,6 +51,8 @@ func (r Refusal) describe() *fault.Error {
 		return fault.New(codes.InvalidArgument, "", "nothing was written: this Idempotency-Key was used for a different request; give each request its own")
 	case ErrKeysFull:
 		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
+	case ErrBusy:
+		return fault.Unavailable("the log has too many writes of this size waiting; try again later")
 	default:
 		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
 	}

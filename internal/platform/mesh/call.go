@@ -21,7 +21,8 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 		return reply, fmt.Errorf("encode a request for %s: %w", method, err)
 	}
 	m.Method = method
-	body, err := e.callerOf(addr).call(ctx, m)
+	_, bulkyReply := any(request).(BulkyReply)
+	body, err := e.callerOf(route{addr, bulkyReply || len(m.Body) > bulkyBytes}).call(ctx, m)
 	if err != nil {
 		return reply, err
 	}
@@ -35,7 +36,19 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 // once does not cost heartbeats for ever.
 const idleTimeout = time.Minute
 
-// caller multiplexes the calls to one peer over one stream. When that ends, the next call makes a new caller.
+// bulkyBytes is the size above which a request is bulky.
+const bulkyBytes = 256 << 10
+
+// BulkyReply marks a request whose reply may be large.
+type BulkyReply interface{ ExpectsBulk() }
+
+// route is one of the two streams of calls to a peer. Bulky calls have their own, so that no other waits behind one.
+type route struct {
+	addr  string
+	bulky bool
+}
+
+// caller multiplexes the calls of one route over one stream. When that ends, the next call makes a new caller.
 type caller struct {
 	requests outbox
 	ctx      context.Context // its cause says why the stream ended
@@ -47,16 +60,16 @@ type caller struct {
 	waiting map[uint64]chan *message
 }
 
-func (e *Endpoint) callerOf(addr string) *caller {
+func (e *Endpoint) callerOf(to route) *caller {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	c := e.callers[addr]
+	c := e.callers[to]
 	if c == nil || c.ctx.Err() != nil {
 		c = &caller{requests: make(outbox, outboxLength), waiting: map[uint64]chan *message{}}
 		c.ctx, c.cancel = context.WithCancelCause(e.ctx)
-		e.callers[addr] = c
+		e.callers[to] = c
 		if e.ctx.Err() == nil {
-			e.running.Go(func() { c.cancel(c.run(e, addr)) })
+			e.running.Go(func() { c.cancel(c.run(e, to.addr)) })
 		}
 	}
 	c.usedAt = time.Now()

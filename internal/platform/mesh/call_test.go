@@ -38,6 +38,30 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	})
 }
 
+type bulkyReply int
+
+func (bulkyReply) ExpectsBulk() {}
+
+func TestNoCallWaitsBehindABulkyOne(t *testing.T) {
+	simulate(t, func(t *testing.T, network *Memory, a, b *Endpoint) {
+		const delay = 100 * time.Millisecond // For each MiB.
+		network.Delay("a", "b", delay)
+		network.Delay("b", "a", delay)
+		Handle(b, "send", func(_ context.Context, body []byte) (int, error) { return len(body), nil })
+		Handle(b, "fetch", func(_ context.Context, size int) ([]byte, error) { return make([]byte, size), nil })
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		calls.Go(func() { _, _ = Call[[]byte, int](t.Context(), a, "b", "send", make([]byte, 10<<20)) })
+		calls.Go(func() { _, _ = Call[bulkyReply, []byte](t.Context(), a, "b", "fetch", 10<<20) })
+		for i := range 15 {
+			began := time.Now()
+			if _, err := Call[[]byte, int](t.Context(), a, "b", "send", nil); err != nil || i > 0 && time.Since(began) > 2*delay {
+				t.Errorf("a small call took %v of simulated time: %v", time.Since(began), err)
+			}
+		}
+	})
+}
+
 func TestFaultsPassThrough(t *testing.T) {
 	simulate(t, func(t *testing.T, _ *Memory, a, b *Endpoint) {
 		want := fault.New(codes.FailedPrecondition, "WHY", "because").With("k", "v")

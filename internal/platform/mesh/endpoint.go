@@ -44,7 +44,7 @@ type Endpoint struct {
 	services map[string]func(context.Context, *Stream)
 	methods  map[string]method
 	streams  map[*Stream]struct{}
-	callers  map[string]*caller
+	callers  map[route]*caller
 }
 
 // Listen returns an endpoint at addr or, if addr is empty, one that only reaches out.
@@ -56,7 +56,7 @@ func Listen(network Network, addr string, credentials Credentials) (*Endpoint, e
 	e := &Endpoint{
 		network: network, credentials: credentials,
 		services: map[string]func(context.Context, *Stream){}, methods: map[string]method{},
-		streams: map[*Stream]struct{}{}, callers: map[string]*caller{},
+		streams: map[*Stream]struct{}{}, callers: map[route]*caller{},
 	}
 	if addr != "" {
 		var err error
@@ -218,10 +218,10 @@ func (e *Endpoint) beat() {
 		for s := range e.streams {
 			s.beat(e.running.Go)
 		}
-		for addr, c := range e.callers {
+		for to, c := range e.callers {
 			if c.idle() {
 				c.cancel(net.ErrClosed)
-				delete(e.callers, addr)
+				delete(e.callers, to)
 			}
 		}
 		e.mu.Unlock()

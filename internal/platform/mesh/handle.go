@@ -31,7 +31,19 @@ func Handle[Request, Reply any](e *Endpoint, name string, handler func(context.C
 	}
 }
 
+// Peer tells a handler's callers apart. One that connects again, or makes a bulky call, is another.
+type Peer struct{ stream *Stream }
+
+type peerKey struct{}
+
+// PeerOf returns who made the call that a handler's context belongs to.
+func PeerOf(ctx context.Context) Peer {
+	peer, _ := ctx.Value(peerKey{}).(Peer)
+	return peer
+}
+
 func (e *Endpoint) serveCalls(ctx context.Context, s *Stream) {
+	ctx = context.WithValue(ctx, peerKey{}, Peer{s})
 	var (
 		replies = make(outbox, outboxLength)
 		mu      sync.Mutex // guards cancels

@@ -108,6 +108,7 @@ func (n *Node) assemble(c Config) error {
 		return err
 	}
 	n.own(n.Replica.Close)
+	n.Feed.SetProgress(n.Replica.Store().Applied)
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,

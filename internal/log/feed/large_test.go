@@ -1,0 +1,95 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// writeLarge commits a write that does not compress.
+func (c *cluster) writeLarge(n *node, sizeBytes int) {
+	p := n.proposal(sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(p.Metadata)
+	if _, err := n.Propose(c.Context(), p); err != nil {
+		c.Errorf("a write of %d bytes at %s: %v", sizeBytes, n.name, err)
+	}
+}
+
+func TestLargeWritesEnterTheLogNoFasterThanNodesApplyThem(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		// Two of these fill the window, and together take over half of a lease to apply.
+		const sizeBytes, writes = 6 << 20, 7
+		for _, n := range c.nodes {
+			n.perMiB.Store(int64(200 * time.Millisecond))
+		}
+		leader := c.leader()
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for i := range writes {
+			writers.Go(func() { c.writeLarge(c.nodes[i%2], sizeBytes) })
+		}
+		for range 15 {
+			writers.Go(func() {
+				began := time.Now()
+				if c.write(c.nodes[0]); time.Since(began) > 2*time.Second {
+					c.Errorf("a small write took %v of simulated time", time.Since(began))
+				}
+			})
+			if c.expectFresh(time.Second, c.nodes...); c.leader() != leader {
+				c.Fatalf("the lead passed from %s to %s", leader, c.leader())
+			}
+		}
+	})
+}
+
+func TestALargeRecordMovesNoNodeToAnotherSource(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const region = "eu-north"
+		nodes, members := []*node{c.nodeIn(region)}, map[string]string{c.nodeIn(region).name: ""}
+		for i := range fanOut {
+			n := c.addNode(fmt.Sprint(region, "-", i+1), region)
+			nodes, members[n.name] = append(nodes, n), ""
+		}
+		for _, n := range nodes {
+			n.SetRelays(n.name, members)
+		}
+		child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relaysOf(n.name, members) != nil })]
+		// The record takes over a second to reach the region, and half as long again to reach the child.
+		c.network.Delay(c.leader(), region, 250*time.Millisecond)
+		c.network.Delay(relaysOf(child.name, members)[0], child.name, 50*time.Millisecond)
+		time.Sleep(5 * time.Second)
+		chosen := nodes[0].voters.current()
+
+		c.writeLarge(c.nodes[0], 8<<20)
+		for child.writes.Load() == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if chosen.ctx.Err() != nil {
+			c.Error("a node left its voter")
+		}
+		if child.Close(); len(child.subscriptions.open) != 1 {
+			c.Errorf("the child has %d subscriptions", len(child.subscriptions.open))
+		}
+	})
+}
+
+func TestAStandInEndsAtALargeRecord(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodeIn("eu-north")
+		ctx, end := context.WithCancelCause(c.Context())
+		go func() { end(n.subscriptions.receive(ctx, "eu-west", true, func(tuple.Revision) {})) }()
+		if c.write(n); ctx.Err() != nil {
+			c.Fatalf("it ended at a small one: %v", context.Cause(ctx))
+		}
+		c.writeLarge(n, 2*batchBytes)
+		if time.Sleep(time.Second); ctx.Err() == nil {
+			c.Error("it carried the record")
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package feed
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// maxProposals bounds a node's writes in flight.
+	maxProposals = 8192
+	// With busyProposals in flight more are sure to follow, so each waits up to proposalLinger to share a frame.
+	busyProposals  = 32
+	proposalLinger = 4 * time.Millisecond
+)
+
+// proposeTimeouts outlast an election or two. A large proposal may also wait for those of every other node.
+var proposeTimeouts = [voter.Lanes]time.Duration{voter.Small: 15 * time.Second, voter.Medium: 15 * time.Second, voter.Large: time.Minute}
+
+// Propose is Commit, for a caller that needs only the revision.
+func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error) {
+	receipt, err := c.Commit(ctx, p)
+	return receipt.Revision, err
+}
+
+// Commit commits a proposal and returns its receipt, once nodes everywhere should have it.
+//
+// After change.ErrConflict or change.ErrTooOld the proposal has not been and never will be committed.
+// After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
+func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
+	defer c.proposals.Add(-1)
+	inFlight := c.proposals.Add(1)
+	if inFlight > maxProposals {
+		return change.Receipt{}, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
+	}
+	weight := voter.WeightBytes(&p)
+	lane := voter.LaneOf(weight)
+	bounded, cancel := context.WithTimeout(ctx, proposeTimeouts[lane])
+	defer cancel()
+	room := int64(min(weight, lane.WindowBytes()))
+	if c.lanes[lane].Acquire(bounded, room) != nil {
+		if ctx.Err() != nil {
+			return change.Receipt{}, ctx.Err()
+		}
+		return change.Receipt{}, fault.Unavailable("nothing was written: other writes of this size kept this one waiting for %v", proposeTimeouts[lane])
+	}
+	defer c.lanes[lane].Release(room)
+	if p.ID == (change.RequestID{}) {
+		rand.Read(p.ID[:])
+	}
+	req := request{Proposal: change.AppendProposal(nil, &p)}
+	if inFlight >= busyProposals && !c.voters.lone() {
+		req.linger = proposalLinger
+	}
+	r, resent, err := c.insist(bounded, proposeMethod, req)
+	switch {
+	case err == nil:
+		c.subscriptions.expect(r.Revision)
+		return change.Receipt{Revision: r.Revision, Result: uint32(r.number())}, nil
+	case ctx.Err() != nil:
+		return change.Receipt{}, ctx.Err()
+	case bounded.Err() != nil, resent && errors.Is(err, change.ErrTooOld):
+		// A log that has forgotten the id cannot say whether an earlier send was committed.
+		return change.Receipt{}, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
+			"a majority of regions may be out of reach")
+	default:
+		return change.Receipt{}, err
+	}
+}
