@@ -34,3 +34,21 @@ func TestOnlyAFloodIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAConnectionBusyWithChecksMayHaveMoreCallsOpen(t *testing.T) {
+	var l streamLimit
+	now := time.Unix(1, 0)
+	for i, step := range []struct {
+		calls int
+		after time.Duration
+		want  uint32
+	}{
+		{100, streamsPeriod, 0}, {maxStreams - 1, 0, 0}, {1, 0, wideStreams}, {maxStreams, streamsPeriod, 0},
+		{100, streamsPeriod / 2, 0}, {100, streamsPeriod / 2, maxStreams},
+	} {
+		l.inlined, now = l.inlined+step.calls, now.Add(step.after)
+		if got := l.update(now); got != step.want {
+			t.Errorf("step %d: got %d, want %d", i, got, step.want)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	if o.stream%2 == 0 || o.stream <= c.lastStream {
 		return http2.ConnectionError(http2.ErrCodeProtocol) // gRPC clients send no trailers.
 	}
-	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*maxStreams {
+	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
 		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
 	}
 	call := c.open(o)
@@ -254,6 +254,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	if whole {
 		call.stage, call.readAt = inlined, c.readAt
 		c.inlined++
+		c.limit.inlined++
 		c.mu.Unlock()
 		if call.method.inline(call, string(data[prefixBytes:])) {
 			return

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxStreams is what pushes back on a flood: a client may not begin more calls than this.
-	maxStreams     = 4096
 	maxHeaderBytes = 64 << 10
 	// The windows that clients get. Fixed ones need no pings to size them.
 	streamWindow = 1 << 20
@@ -58,6 +56,7 @@ type conn struct {
 	client            string
 	readAt, busySince time.Time
 	backlog           backlog
+	limit             streamLimit
 	turn              *turn
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
@@ -166,6 +165,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.readerWillFlush = true; ping {
 		_ = c.framer.WritePing(false, backlogPing)
+	}
+	if limit := c.limit.update(c.readAt); limit > 0 {
+		_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: limit})
 	}
 	c.mu.Unlock()
 	return n, err

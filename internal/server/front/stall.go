@@ -56,7 +56,7 @@ func (c *conn) sweep() {
 
 // chargeUnread keeps the output that waits for the client within bounds. The reader cannot stop for it, so
 // the connection ends if it does not fit. A client that reads at all stays far below: it may have only
-// maxStreams calls open, and what is large in their replies waits with them, not here.
+// so many calls open, and what is large in their replies waits with them, not here.
 func (c *conn) chargeUnread() error {
 	unread := 0
 	if queued := int(c.socket.queuedBytes.Load()); queued > 0 {

@@ -1,0 +1,41 @@
+package front
+
+import "time"
+
+const (
+	// A client may have maxStreams calls open, and waits past that. So a burst of writes is not refused.
+	maxStreams = 4096
+	// A connection that has brought as many inline calls within streamsPeriod may have wideStreams open.
+	wideStreams   = 1 << 16
+	streamsPeriod = 2 * time.Second
+)
+
+// streamLimit decides how many calls a client may have open.
+//
+// Calls past the limit queue inside the client, where they cannot be refused. In a flood of checks each is then
+// sent when its time is nearly up, and the queue outlasts the flood by a whole deadline. So a connection
+// that is busy with checks gets a limit that lets its excess reach backlog.
+type streamLimit struct {
+	// inlined counts the inline calls since the period began.
+	inlined int
+	since   time.Time
+	wide    bool
+}
+
+// update returns a new limit to announce, or zero.
+func (l *streamLimit) update(now time.Time) uint32 {
+	busy := l.inlined >= maxStreams
+	if !busy && now.Sub(l.since) < streamsPeriod {
+		return 0
+	}
+	was := l.wide
+	*l = streamLimit{since: now, wide: busy}
+	switch {
+	case busy == was:
+		return 0
+	case busy:
+		return wideStreams
+	default:
+		return maxStreams
+	}
+}
