@@ -8,12 +8,11 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Limits on copying slots, in bytes a second on the network, where rows are compressed.
+// Limits on copying slots, in bytes a second on the network.
 const (
 	// fullRate bounds all that a node sends.
-	fullRate = 48 << 20
-	// While a node is busy with checks, it sends and receives threadRate for each of its threads, which takes
-	// about an eighth of one.
+	fullRate = 256 << 20
+	// While a node is busy with checks, it sends and receives threadRate for each of its threads.
 	threadRate = 6 << 20
 	// pairRate is then the most between two machines. Above it, small virtual machines stall every connection
 	// between the two.

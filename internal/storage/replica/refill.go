@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -127,12 +128,18 @@ func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
 // copyFrom copies from several machines at once, and from one node at a time on each.
 func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	gentle := gentleRate(min(len(sources), maxSources), nodesOnMachine(f.routes))
+	// One transfer keeps about one thread busy at each end, so a node that has few sources takes several from each.
+	lanes := max(1, min(runtime.GOMAXPROCS(0)/2, maxSources)/len(sources))
 	var machines errgroup.Group
 	machines.SetLimit(maxSources)
 	for _, onMachine := range sources {
 		machines.Go(func() error {
 			for _, s := range onMachine {
-				f.copyShare(ctx, s, gentle)
+				var copying sync.WaitGroup
+				for slots := range slices.Chunk(slices.Collect(s.slots.All()), (s.slots.Len()+lanes-1)/lanes) {
+					copying.Go(func() { f.copyShare(ctx, s.peer, slots, gentle/lanes) })
+				}
+				copying.Wait()
 			}
 			return nil
 		})
@@ -140,20 +147,19 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	_ = machines.Wait() // Failures are in firstErr.
 }
 
-func (f *filling) copyShare(ctx context.Context, s donor, gentle int) {
-	slots := slices.Collect(s.slots.All())
+func (f *filling) copyShare(ctx context.Context, peer *placement.Member, slots []ident.Slot, gentle int) {
 	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
 		batch, started := slots[:min(size, len(slots))], time.Now()
 		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
 		for _, slot := range batch {
 			request.Slots.Add(slot)
 		}
-		copied, err := f.fillFrom(ctx, s.peer, request)
+		copied, err := f.fillFrom(ctx, peer, request)
 		f.mu.Lock()
 		if err == nil {
-			f.missing, f.tried[s.peer] = f.missing.Minus(copied), f.tried[s.peer].Union(request.Slots)
+			f.missing, f.tried[peer] = f.missing.Minus(copied), f.tried[peer].Union(request.Slots)
 		} else {
-			f.firstErr, f.tried[s.peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", s.peer.Name, err)), ident.AllSlots()
+			f.firstErr, f.tried[peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", peer.Name, err)), ident.AllSlots()
 		}
 		f.mu.Unlock()
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 // A transfer is one stream. The receiver sends an exportRequest, and the sender an exportOffer of as much
 // as it has. The receiver then names the revision that the copy must reach, and the store's frames follow.
-const exportService = "replica.export"
+const exportService = "replica.export/2"
 
 const (
 	// connectTimeout is how long a receiver waits to learn whether a peer is there.

@@ -13,6 +13,8 @@
 package segment
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -159,6 +161,24 @@ func (s *Segment) Rows() (rows int) {
 		rows += t.Rows
 	}
 	return rows
+}
+
+// Verify checks every block against its checksum.
+func (s *Segment) Verify(ctx context.Context) error {
+	var reader blockReader
+	for _, t := range s.Tables {
+		if _, err := s.readBlock(t.description.Filter); err != nil {
+			return err
+		}
+		for _, x := range [...]index{t.rows, t.lists} {
+			for i := range x.len() {
+				if _, err := reader.read(s, x, i); err != nil || ctx.Err() != nil {
+					return cmp.Or(err, ctx.Err())
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // Acquire keeps the file open until a Release. It reports false if it has been closed.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -15,10 +16,12 @@ import (
 )
 
 // A transfer is a series of frames. Each starts with the format and its kind. Frames of rows hold keys
-// and values in increasing order of key; the last frame holds the Span.
+// and values in increasing order of key. Frames of a segment, which may come between them, hold the next
+// bytes of its file. The last frame holds the Span.
 const (
 	frameRows byte = iota
 	frameEnd
+	frameSegment
 
 	frameFormat = 1
 
@@ -30,10 +33,10 @@ const (
 var errBadTransfer = errors.New("the transfer from another node is malformed or cut short")
 
 type frameWriter struct {
-	frame []byte
-	limit int
-	send  func([]byte) error
-	err   error
+	frame, part []byte
+	limit       int
+	send        func([]byte) error
+	err         error
 }
 
 func (s *Store) newFrameWriter(ctx context.Context, limit int, send func([]byte) error) *frameWriter {
@@ -49,6 +52,24 @@ func (w *frameWriter) add(key, value []byte) {
 	if w.frame = appendRow(w.frame, key, value); len(w.frame) >= w.limit {
 		w.flush()
 	}
+}
+
+// addAll adds rows that appendRow has joined.
+func (w *frameWriter) addAll(rows []byte) error {
+	if w.frame = append(w.frame, rows...); len(w.frame) >= w.limit {
+		w.flush()
+	}
+	return w.err
+}
+
+// Write sends the next bytes of a segment.
+func (w *frameWriter) Write(file []byte) (int, error) {
+	for part := range slices.Chunk(file, w.limit) {
+		if w.part = append(append(w.part[:0], frameFormat, frameSegment), part...); w.err == nil {
+			w.err = w.send(w.part)
+		}
+	}
+	return len(file), w.err
 }
 
 func (w *frameWriter) flush() {
@@ -119,8 +140,8 @@ func cutRow(b []byte) (key, value, rest []byte, ok bool) {
 	return key, value, rest, ok
 }
 
-// receive passes each row of a transfer to add.
-func receive(ctx context.Context, recv func() ([]byte, error), add func(key, value []byte) error) (Span, error) {
+// receive passes each row of a transfer to add, and its segment to file.
+func receive(ctx context.Context, recv func() ([]byte, error), file io.Writer, add func(key, value []byte) error) (Span, error) {
 	var previous []byte
 	for ctx.Err() == nil {
 		frame, err := recv()
@@ -131,6 +152,11 @@ func receive(ctx context.Context, recv func() ([]byte, error), add func(key, val
 			return Span{}, fmt.Errorf("receive from another node: %w", err)
 		case frame[0] != frameFormat:
 			return Span{}, errFormat(uint64(frame[0]), frameFormat)
+		case frame[1] == frameSegment:
+			if _, err := file.Write(frame[2:]); err != nil {
+				return Span{}, err
+			}
+			continue
 		case frame[1] == frameEnd:
 			d := tuple.NewDecoder(string(frame[2:]))
 			return Span{Oldest: tuple.Revision(d.Uvarint()), Applied: tuple.Revision(d.Uvarint())}, d.Finish()

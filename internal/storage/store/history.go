@@ -19,12 +19,13 @@ import (
 // A read consults it only at a revision below that of one of its layers, so today's reads never do.
 
 // historyBatchBytes is how much of the history is written at once.
-const historyBatchBytes = 256 << 10
+const historyBatchBytes = 32 << 10
 
 // archiver divides the versions of rows between a segment, which gets the present, and the history.
 type archiver struct {
-	store *Store
-	out   *segment.Writer
+	out *segment.Writer
+	// history takes keys and values that appendRow has joined.
+	history func(rows []byte) error
 	// oldest is the store's, and a row that has expired by its time is left out.
 	oldest     tuple.Revision
 	oldestTime tuple.Time
@@ -56,39 +57,15 @@ func (a *archiver) hasExpired(value []byte) bool {
 	return err == nil && payload.ExpiredAt(a.oldestTime)
 }
 
-// flush need not sync: the manifest that depends on these rows follows them in Pebble's log.
 func (a *archiver) flush() error {
 	defer func() { a.rows = a.rows[:0] }()
-	return a.store.write(pebble.NoSync, func(b *batch) { b.setAll(a.rows) })
+	return a.history(a.rows)
 }
 
-// versionGrouper gives an archiver rows whose versions come one by one.
-type versionGrouper struct {
-	archiver
-	position, values []byte
-	versions         []rankedVersion
+// addHistory need not sync: the manifest that depends on these rows follows them in Pebble's log.
+func (s *Store) addHistory(rows []byte) error {
+	return s.write(pebble.NoSync, func(b *batch) { b.setAll(rows) })
 }
-
-func (g *versionGrouper) add(position row.Position, revision tuple.Revision, value []byte) (err error) {
-	if !bytes.Equal(position, g.position) {
-		err = g.endRow()
-		g.position = append(g.position[:0], position...)
-	}
-	start := len(g.values)
-	g.values = append(g.values, value...)
-	g.versions = append(g.versions, rankedVersion{version: version{revision: revision, value: g.values[start:]}})
-	return err
-}
-
-func (g *versionGrouper) endRow() error {
-	versions := newestFirst(g.versions)
-	if g.versions, g.values = g.versions[:0], g.values[:0]; len(versions) == 0 {
-		return nil
-	}
-	return g.archiver.add(g.position, versions)
-}
-
-func (g *versionGrouper) finish() error { return cmp.Or(g.endRow(), g.flush()) }
 
 // setAll sets the keys and values that appendRow has joined.
 func (b *batch) setAll(rows []byte) (count int) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"strconv"
 	"strings"
@@ -83,27 +84,37 @@ func (s *Store) segmentPath(file uint64) string {
 // syncBytes is how much of a segment is left to the kernel to write back. More would delay the log's own syncs.
 const syncBytes = 1 << 20
 
-// writeSegment durably writes a file of what fill adds, and opens it as a layer of the slots. An error of
-// fill's own is not taken for the disk's.
+// writeSegment durably writes a file of what fill adds, and opens it as a layer of the slots.
 func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.Writer) error) (*layer, error) {
-	current := s.layers.Load()
+	l, err := s.writeFile(slots, func(out io.Writer) error { return s.encodeSegment(out, fill) })
+	if err != nil {
+		return nil, err
+	}
+	l.segment, err = s.openSegment(l.File, &s.layers.Load().cluster, !base)
+	return l, s.failure.Check(err)
+}
+
+func (s *Store) encodeSegment(out io.Writer, fill func(*segment.Writer) error) error {
+	v := s.layers.Load()
+	w := segment.NewWriter(out, segment.Layout{Cluster: &v.cluster, Plan: v.plan, Limits: s.limits})
+	if err := fill(w); err != nil {
+		return err
+	}
+	return w.Finish()
+}
+
+// writeFile returns a layer whose file is durable, and not yet open. An error of fill's own is not taken for the disk's.
+func (s *Store) writeFile(slots ident.SlotSet, fill func(io.Writer) error) (*layer, error) {
 	l := &layer{File: s.lastFile.Add(1), Slots: slots, SlotCount: slots.Len()}
 	file, err := s.fs.Create(s.segmentPath(l.File), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, s.failure.Check(err)
 	}
 	out := &guardedFile{File: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), guard: s.failure}
-	w := segment.NewWriter(out, segment.Layout{Cluster: &current.cluster, Plan: current.plan, Limits: s.limits})
-	if err = fill(w); err == nil {
-		err = w.Finish()
-	}
-	if err == nil {
+	if err = fill(out); err == nil {
 		err = s.failure.Check(errors.Join(out.Sync(), s.syncDir(s.segmentsDir())))
 	}
-	if err = errors.Join(err, s.failure.Check(out.Close())); err == nil {
-		l.segment, err = s.openSegment(l.File, &current.cluster, !base)
-	}
-	if err != nil {
+	if err = errors.Join(err, s.failure.Check(out.Close())); err != nil {
 		return nil, errors.Join(err, s.fs.Remove(s.segmentPath(l.File)))
 	}
 	return l, nil
@@ -127,7 +138,7 @@ func (s *Store) openSegment(number uint64, cluster *ident.Cluster, withFilters b
 		err = fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
 	}
 	if err != nil {
-		return nil, s.failure.Check(err)
+		return nil, err
 	}
 	var opened *segment.Segment
 	info, err := file.Stat()
@@ -138,7 +149,7 @@ func (s *Store) openSegment(number uint64, cluster *ident.Cluster, withFilters b
 		_, err = opened.Tables[i].Filter()
 	}
 	if err != nil {
-		return nil, s.failure.Check(errors.Join(fmt.Errorf("%s: %w", path, err), file.Close()))
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	return opened, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -143,36 +144,41 @@ func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) 
 
 // mergeRows writes all that a cursor reads to a segment and the history, and closes it.
 func (s *Store) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, a archiver, base bool, pace func()) (*layer, error) {
-	closed := false
-	merged, err := s.writeSegment(slots, base, func(w *segment.Writer) (err error) {
-		a.store, a.out, a.oldest, w.Like = s, w, s.Oldest(), c.largestSegment(a.oldestTime)
-		c.seek(deltaStart)
-		c.position = c.position[:0]
-		for n, more := 0, true; more && err == nil; n++ {
-			if n%rowsPerPace == 0 {
-				pace()
-				err = cmp.Or(ctx.Err(), w.Err())
-			}
-			if err == nil && !c.copyAnchor(w) {
-				if more = c.gather(); more {
-					err = a.add(c.position, c.versions)
-				}
-			}
-		}
-		closed = true
-		return cmp.Or(c.close(), err, a.flush())
-	})
-	if !closed {
-		err = errors.Join(err, c.close())
+	a.history, a.oldest = s.addHistory, s.Oldest()
+	merged, err := s.writeSegment(slots, base, func(w *segment.Writer) error { return c.divide(ctx, w, a, pace) })
+	if closeErr := c.close(); err == nil && closeErr != nil {
+		return nil, errors.Join(closeErr, s.discard(merged))
 	}
 	return merged, err
+}
+
+// divide gives all the cursor's rows to an archiver, which writes the present to w.
+func (c *cursor) divide(ctx context.Context, w *segment.Writer, a archiver, pace func()) (err error) {
+	a.out, w.Like = w, c.largestSegment(a.oldestTime)
+	c.seek(deltaStart)
+	c.position = c.position[:0]
+	for n, more := 0, true; more && err == nil; n++ {
+		if n%rowsPerPace == 0 {
+			pace()
+			err = cmp.Or(ctx.Err(), w.Err())
+		}
+		if err == nil && !c.copyAnchor(w) {
+			if more = c.gather(); more {
+				err = a.add(c.position, c.versions)
+			}
+		}
+	}
+	if err = cmp.Or(c.err, err); err != nil {
+		return err
+	}
+	return a.flush()
 }
 
 // largestSegment returns the one that most of the cursor's rows are in, among those whose rows can be copied as they are.
 func (c *cursor) largestSegment(oldestTime tuple.Time) (largest *segment.Segment) {
 	most := 0
 	for _, s := range c.all {
-		if l := s.layer; l != nil && !l.Staged && !l.hasExpired(oldestTime) && l.rowsIn(s.slots) > most {
+		if l := s.layer; l != nil && !l.Staged && l.Last <= c.at && !l.hasExpired(oldestTime) && l.rowsIn(s.slots) > most {
 			largest, most = l.segment, l.rowsIn(s.slots)
 		}
 	}
@@ -203,6 +209,10 @@ func (c *cursor) copyAnchor(w *segment.Writer) bool {
 	}
 	if !w.Copy(&s.rows) {
 		return false
+	}
+	if err := w.Err(); disk.IsCorrupt(err) {
+		c.stop(err) // The writer has read the lists.
+		return true
 	}
 	s.settleLayer(s.rows.Valid())
 	c.moved()

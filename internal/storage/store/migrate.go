@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -75,7 +76,7 @@ func (s *Store) migrateShard(shard int, tags map[tuple.Revision]tuple.Revision) 
 	}
 	if done.Intersect(slots).Empty() {
 		base, err := s.writeSegment(slots, true, func(w *segment.Writer) error {
-			rows := versionGrouper{archiver: archiver{store: s, out: w, oldest: s.Oldest()}}
+			rows := versionGrouper{archiver: archiver{out: w, history: s.addHistory, oldest: s.Oldest()}}
 			var rowErr error
 			for _, r := range ranges {
 				err := s.iterate(within(r[0], r[1]), func(it *pebble.Iterator) {
@@ -157,3 +158,31 @@ func (s *Store) migrateShare(dir string) error {
 		})
 	})
 }
+
+// versionGrouper gives an archiver rows whose versions come one by one.
+type versionGrouper struct {
+	archiver
+	position, values []byte
+	versions         []rankedVersion
+}
+
+func (g *versionGrouper) add(position row.Position, revision tuple.Revision, value []byte) (err error) {
+	if !bytes.Equal(position, g.position) {
+		err = g.endRow()
+		g.position = append(g.position[:0], position...)
+	}
+	start := len(g.values)
+	g.values = append(g.values, value...)
+	g.versions = append(g.versions, rankedVersion{version: version{revision: revision, value: g.values[start:]}})
+	return err
+}
+
+func (g *versionGrouper) endRow() error {
+	versions := newestFirst(g.versions)
+	if g.versions, g.values = g.versions[:0], g.values[:0]; len(versions) == 0 {
+		return nil
+	}
+	return g.archiver.add(g.position, versions)
+}
+
+func (g *versionGrouper) finish() error { return cmp.Or(g.endRow(), g.flush()) }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	pace := s.pacer(needed)
 	return s.stage(share, func(w *segment.Writer) error {
 		rows := 0
-		_, err := receive(ctx, recv, func(position, value []byte) error {
+		_, err := receive(ctx, recv, io.Discard, func(position, value []byte) error {
 			if !row.IsSound(position, value, &share.Slots) || len(value) == 0 {
 				return errBadTransfer
 			}

@@ -3,12 +3,16 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -16,7 +20,8 @@ import (
 // Span is the range of revisions that a transfer is exact for.
 type Span struct{ Oldest, Applied tuple.Revision }
 
-// Export sends the slots with their history, as frames for Ingest. Send must not keep a frame.
+// Export sends the slots as frames for Ingest: their present as one finished segment, and their history as rows.
+// Most of the segment is copied from the slots' base as it lies. Send must not keep a frame.
 func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame []byte) error) (Span, error) {
 	all := func(v *Layers) []*layer { return v.all }
 	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true, history: true, layers: all})
@@ -25,14 +30,9 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 	}
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
 	w := s.newFrameWriter(ctx, exportFrameBytes, send)
-	var key []byte
-	for c.seek(deltaStart); w.err == nil && c.gather(); {
-		for _, v := range c.versions {
-			key = appendVersion(append(key[:0], c.position...), v.revision)
-			w.add(key, v.value)
-		}
-	}
-	if err := c.close(); err != nil {
+	a := archiver{oldest: span.Oldest, history: w.addAll}
+	err = s.encodeSegment(w, func(out *segment.Writer) error { return c.divide(ctx, out, a, func() {}) })
+	if err := cmp.Or(c.close(), err); err != nil {
 		return Span{}, err
 	}
 	return span, w.finish(span)
@@ -63,22 +63,27 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 		return Span{}, err
 	}
 	defer s.gate.leave()
-	base, err := s.writeSegment(slots, true, func(w *segment.Writer) (err error) {
-		rows := versionGrouper{archiver: archiver{store: s, out: w}}
-		span, err = receive(ctx, recv, func(key, value []byte) error {
-			if !isVersioned(key) {
+	base, err := s.writeFile(slots, func(out io.Writer) (err error) {
+		var history []byte
+		span, err = receive(ctx, recv, out, func(key, value []byte) (err error) {
+			if !isSoundHistory(key, value, &slots) {
 				return errBadTransfer
 			}
-			position, revision := splitVersion(key)
-			if revision >= firstTag || !row.IsSound(position, value, &slots) {
-				return errBadTransfer
+			if history = appendRow(history, key, value); len(history) >= historyBatchBytes {
+				history, err = history[:0], s.addHistory(history)
 			}
-			return rows.add(position, revision, value)
+			return err
 		})
-		return cmp.Or(err, rows.finish())
+		return cmp.Or(err, s.addHistory(history))
 	})
 	if err != nil {
 		return Span{}, err
+	}
+	if base.segment, err = s.openSegment(base.File, &s.layers.Load().cluster, false); err != nil {
+		return Span{}, errors.Join(s.checkCopy(err), s.fs.Remove(s.segmentPath(base.File)))
+	}
+	if err := base.segment.Verify(ctx); err != nil {
+		return Span{}, errors.Join(s.checkCopy(err), s.discard(base))
 	}
 	s.removeMu.Lock()
 	err = s.raiseOldest(span.Oldest)
@@ -87,6 +92,23 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 		return Span{}, errors.Join(err, s.discard(base))
 	}
 	return span, s.installBase(ctx, base, s.pacer(needed))
+}
+
+// checkCopy does not take damage to a file that has just arrived for damage to the store.
+func (s *Store) checkCopy(err error) error {
+	if disk.IsCorrupt(err) {
+		return fmt.Errorf("%w: %s", errBadTransfer, err.Error())
+	}
+	return err
+}
+
+func isSoundHistory(key, value []byte, slots *ident.SlotSet) bool {
+	until, n := binary.Uvarint(value)
+	if len(key) == 0 || key[0] != historyMark || !isVersioned(key) || n <= 0 {
+		return false
+	}
+	position, revision := splitVersion(key[1:])
+	return revision < tuple.Revision(until) && row.IsSound(position, value[n:], slots)
 }
 
 // IngestTimeline durably adds what ExportTimeline sent, so that snapshots from before a Reset can be read.
@@ -101,7 +123,7 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 		})
 	}
 	// Schemas and placements sort first, so a revision's time never arrives before them.
-	span, err := receive(ctx, recv, func(key, value []byte) error {
+	span, err := receive(ctx, recv, io.Discard, func(key, value []byte) error {
 		if len(key) != len(times.key(0)) || key[0] < byte(placements) || key[0] > byte(times) {
 			return errBadTransfer
 		}
