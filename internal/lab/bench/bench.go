@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/schollz/progressbar/v3"
+	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/lab/bench/driver"
 	"quillhouse.example/pemba/internal/lab/bench/history"
@@ -150,8 +151,14 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 	if err := s.save(); err != nil {
 		return nil, err
 	}
+	var beside errgroup.Group
+	ended := make(chan struct{})
+	if slices.Contains(config.Scenarios, workload.Onboarding) {
+		beside.Go(func() error { return s.onboard(ctx, ended) })
+	}
 	result, err := driver.Run(ctx, s.World, s.Target, config)
-	if err != nil {
+	close(ended)
+	if err := errors.Join(err, beside.Wait()); err != nil {
 		return nil, err
 	}
 	if config.Sample == 0 {

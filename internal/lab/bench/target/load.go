@@ -41,6 +41,8 @@ type Load struct {
 	Part     Part
 	// Streams is how many imports run at once.
 	Streams int
+	// FewStreams keeps a small load in one stream.
+	FewStreams bool
 	// Resume allows for streams that an interrupted load has already imported.
 	Resume bool
 	// Progress is told of each batch sent, from several goroutines.
@@ -57,6 +59,14 @@ func (t *Target) WriteSchema(ctx context.Context, w *workload.World) error {
 		} else if err == nil && outline(current.GetSchemaText()) != outline(w.Schema()) {
 			err = fmt.Errorf("it already has a schema that is not the %s workload's; use an empty server", w.Spec().Workload)
 		}
+		return err
+	})
+}
+
+// ReplaceSchema writes a schema, whatever the server has.
+func (t *Target) ReplaceSchema(ctx context.Context, text string) error {
+	return t.retry(ctx, t.Nodes, callTimeout, func(ctx context.Context, conn *grpc.ClientConn) error {
+		_, err := v1.NewSchemaServiceClient(conn).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text})
 		return err
 	})
 }
@@ -78,7 +88,10 @@ func outline(text string) string {
 
 // Import loads data through parallel import streams, spread over the nodes.
 func (t *Target) Import(ctx context.Context, l Load) error {
-	streams := max(minStreams, int((l.World.Estimate(l.Scenario)+streamTuples-1)/streamTuples))
+	streams := int((l.World.Estimate(l.Scenario) + streamTuples - 1) / streamTuples)
+	if !l.FewStreams {
+		streams = max(streams, minStreams)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.Streams)
 	for stream := l.Part.Index; stream < streams; stream += l.Part.Of {

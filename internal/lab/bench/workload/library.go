@@ -51,6 +51,6 @@ func library(Spec) design {
 			{operation: move, source: checks, on: collection, links: []*link{parents}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: circle, links: []*link{subcircles}, pass: 0.2, share: 0.01},
 		},
-		scenarios: []string{Cold},
+		scenarios: []string{Cold, Onboarding},
 	}
 }

@@ -83,7 +83,7 @@ func quillhouse(spec Spec) design {
 			{operation: move, source: checks, on: folder, links: []*link{folderParent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: group, links: []*link{subgroups}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold, NewEnemy},
+		scenarios: []string{Cold, NewEnemy, Onboarding},
 	}
 	base := documents{user, group, folder, doc, newDoc, folderShares[0], docParent}
 	scale := min(1, float64(spec.Tuples)/fullScaleTuples)

@@ -78,6 +78,6 @@ func records(Spec) design {
 			{operation: move, source: checks, on: project, links: []*link{parent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: team, links: []*link{subteams}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold},
+		scenarios: []string{Cold, Onboarding},
 	}
 }

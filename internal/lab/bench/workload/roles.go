@@ -54,6 +54,6 @@ func roles(Spec) design {
 			{operation: move, source: checks, on: scope, links: []*link{parent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: group, links: []*link{subgroups}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold},
+		scenarios: []string{Cold, Onboarding},
 	}
 }

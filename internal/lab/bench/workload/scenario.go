@@ -4,11 +4,12 @@ import "slices"
 
 // The scenarios. Each one's data is new objects in the largest organization, so it can be loaded at any time.
 const (
-	HugeGroup = "huge-group"
-	HotFolder = "hot-folder"
-	Deep      = "deep"
-	NewEnemy  = "new-enemy"
-	Cold      = "cold"
+	HugeGroup  = "huge-group"
+	HotFolder  = "hot-folder"
+	Deep       = "deep"
+	NewEnemy   = "new-enemy"
+	Cold       = "cold"
+	Onboarding = "onboarding"
 )
 
 // fullScaleTuples is the size of data set below which the scenarios' data shrinks in proportion.
