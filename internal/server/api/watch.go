@@ -18,11 +18,15 @@ import (
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // watchSilence is how long a watch waits for a record before it takes the node to be cut off from the
 // log, which has a record every second even when nothing is written.
 const watchSilence = 10 * time.Second
+
+// importMessageBytes is where an import's messages are cut. It would seldom fit one, so they are kept cheap to hold.
+const importMessageBytes = 256 << 10
 
 // Watch streams the changes after a token, in order. It never skips one: where it cannot go on, it ends
 // with an error that says what to do.
@@ -50,24 +54,29 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	err = s.Feed.Follow(ctx, after, func(records []change.Record) error {
 		silence.Stop()
 		defer silence.Reset(watchSilence)
-		return w.deliver(records)
+		return w.deliver(ctx, records)
 	})
 	switch {
 	case errors.Is(err, change.ErrTrimmed):
-		return fault.New(codes.OutOfRange, "", "the log no longer holds the changes that this watch needs next; "+
-			"read or export the relationships again, and watch from that snapshot's token")
+		return errWatchTooOld("the log no longer holds the changes")
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	}
 	return err
 }
 
+func errWatchTooOld(cause string) error {
+	return fault.New(codes.OutOfRange, "", "%s that this watch needs next; "+
+		"read or export the relationships again, and watch from that snapshot's token", cause)
+}
+
 type watcher struct {
 	server *Server
 	stream grpc.ServerStreamingServer[v1.WatchResponse]
-	// Only one of types and filters is set. An update is sent if it matches any, or if there are none.
-	types       []string
-	filters     []tuple.Filter
+	// An update is sent if it matches any of the filters, or if there are none.
+	filters []tuple.Filter
+	// checked holds the filters that must fit the schema. An object type need not exist yet.
+	checked     []tuple.Filter
 	schemas     bool
 	checkpoints bool
 }
@@ -89,7 +98,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 		if err := tuple.ValidateType("object type", name); err != nil {
 			return nil, invalid(err)
 		}
-		w.types = append(w.types, name)
+		w.filters = append(w.filters, tuple.Filter{ResourceType: name})
 	}
 	for i, in := range filters {
 		filter, err := filterOf(in)
@@ -97,6 +106,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 			return nil, inItem("optional_relationship_filters", i, err)
 		}
 		w.filters = append(w.filters, filter)
+		w.checked = w.filters
 	}
 	return w, nil
 }
@@ -122,7 +132,7 @@ func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.R
 }
 
 func (w *watcher) fits(snap *replica.Snapshot) error {
-	for _, filter := range w.filters {
+	for _, filter := range w.checked {
 		if err := snap.Schema.CheckFilter(filter); err != nil {
 			return err
 		}
@@ -131,26 +141,27 @@ func (w *watcher) fits(snap *replica.Snapshot) error {
 }
 
 func (w *watcher) wants(k tuple.Key) bool {
-	return len(w.types)+len(w.filters) == 0 || slices.Contains(w.types, k.Resource.Type) ||
-		slices.ContainsFunc(w.filters, func(f tuple.Filter) bool { return f.Matches(k) })
+	return len(w.filters) == 0 || slices.ContainsFunc(w.filters, func(f tuple.Filter) bool { return f.Matches(k) })
 }
 
-func (w *watcher) deliver(records []change.Record) error {
-	// A watch may outlive the key that began it.
-	if err := w.server.authorize(w.stream.Context(), v1.WatchService_Watch_FullMethodName); err != nil {
+// authorize is repeated because a watch may outlive the key that began it.
+func (w *watcher) authorize() error {
+	return w.server.authorize(w.stream.Context(), v1.WatchService_Watch_FullMethodName)
+}
+
+func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
+	if err := w.authorize(); err != nil {
 		return err
 	}
 	for i := range records {
 		var err error
 		switch record := &records[i]; {
 		case record.Kind == change.Write:
-			err = w.sendUpdates(record)
+			err = w.sendWrite(record)
 		case record.Kind == change.Schema && w.schemas:
 			err = w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(record.Revision), SchemaUpdated: true})
 		case record.Kind == change.Import:
-			at := w.server.token(record.Revision).GetToken()
-			err = fault.New(codes.FailedPrecondition, "UNSPECIFIED", "a bulk import was committed, and the log does not list its relationships; "+
-				"read them at the token %s if you need them, and resume the watch from that token", at).With("imported_at", at)
+			err = w.sendImport(ctx, record)
 		}
 		if err != nil {
 			return err
@@ -162,27 +173,69 @@ func (w *watcher) deliver(records []change.Record) error {
 	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(records[len(records)-1].Revision), IsCheckpoint: true})
 }
 
-// sendUpdates sends a write as one message if it fits. Of several, only the last names the write's
-// revision, so a client that resumes in the middle gets all of it again.
-func (w *watcher) sendUpdates(record *change.Record) error {
-	var updates []tuple.Update
-	sizeBytes := 0
-	for _, u := range record.Updates {
-		if !w.wants(u.Key) {
+// commit sends the updates of one revision, as one message if they fit. Of several, only the last names the
+// revision, so a client that resumes in the middle gets all of them again.
+type commit struct {
+	*watcher
+	revision tuple.Revision
+	metadata []byte
+	maxBytes int
+
+	updates   []tuple.Update
+	sizeBytes int
+}
+
+func (c *commit) add(updates []tuple.Update) error {
+	for _, u := range updates {
+		if !c.wants(u.Key) {
 			continue
 		}
-		if sizeBytes >= maxReplyBytes {
-			if err := w.send(updates, record.Revision-1, record.Metadata); err != nil {
+		if c.sizeBytes >= c.maxBytes {
+			if err := c.send(c.updates, c.revision-1, c.metadata); err != nil {
 				return err
 			}
-			updates, sizeBytes = nil, 0
+			c.updates, c.sizeBytes = nil, 0
 		}
-		updates, sizeBytes = append(updates, u), sizeBytes+replyBytes(u.Tuple)
+		c.updates, c.sizeBytes = append(c.updates, u), c.sizeBytes+replyBytes(u.Tuple)
 	}
-	if len(updates) == 0 {
+	return nil
+}
+
+func (c *commit) finish() error {
+	if len(c.updates) == 0 {
 		return nil
 	}
-	return w.send(updates, record.Revision, record.Metadata)
+	return c.send(c.updates, c.revision, c.metadata)
+}
+
+func (w *watcher) sendWrite(record *change.Record) error {
+	c := commit{watcher: w, revision: record.Revision, metadata: record.Metadata, maxBytes: maxReplyBytes}
+	if err := c.add(record.Updates); err != nil {
+		return err
+	}
+	return c.finish()
+}
+
+// sendImport reads an import's rows from the nodes that hold them, since the log has none.
+func (w *watcher) sendImport(ctx context.Context, record *change.Record) error {
+	load, err := store.LoadOf(record)
+	if err != nil {
+		return err
+	}
+	c := commit{watcher: w, revision: record.Revision, metadata: load.Name().Metadata(), maxBytes: importMessageBytes}
+	err = w.server.Replica.EachImported(ctx, record.Revision, w.filters, func(page []tuple.Update) error {
+		if err := w.authorize(); err != nil {
+			return err
+		}
+		return c.add(page)
+	})
+	if err == nil {
+		return c.finish()
+	}
+	if fault.From(err).Code == codes.OutOfRange {
+		return errWatchTooOld("the history no longer holds the rows of the import")
+	}
+	return err
 }
 
 func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {

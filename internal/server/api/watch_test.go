@@ -55,22 +55,3 @@ func TestWatchIsOrderedFilteredAndResumable(t *testing.T) {
 		wantError(t, err, codes.Unavailable, "", "stopping")
 	})
 }
-
-func TestWatchNeverSkipsAnImport(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		watch := must(c.Watch(t.Context(), &v1.WatchRequest{}))
-		must(watch.Header())
-		must(importAll(t, c, numbered("doc:small%d#viewer@user:ana", 20)...))
-		large := must(importAll(t, c, numbered("doc:large%d#viewer@user:ana", 12_000)...))
-		after := c.MustWrite(testcluster.Touch(anaViews))
-
-		messages, err := drain(watch, nil)
-		wantError(t, err, failed, "UNSPECIFIED", "bulk import")
-		if len(messages) != 1 || len(messages[0].Updates) != 20 || infoOf(err).GetMetadata()["imported_at"] != large.Token {
-			t.Fatalf("got %d messages and %v", len(messages), infoOf(err))
-		}
-		if got := must(must(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: large})).Recv()); got.ChangesThrough.Token != after.Token {
-			t.Errorf("resumed with %v", got)
-		}
-	})
-}

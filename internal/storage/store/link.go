@@ -30,7 +30,7 @@ type linked struct {
 
 // link makes layers of an Import record's shares. The caller holds headMu.
 func (s *Store) link(record *change.Record) error {
-	load, err := loadOf(record)
+	load, err := LoadOf(record)
 	if err != nil {
 		return err
 	}

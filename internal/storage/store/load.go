@@ -22,6 +22,14 @@ type Load struct {
 	Parts []ImportID
 }
 
+// Name returns the load's ID or, for one stream, that of its staging.
+func (l Load) Name() ImportID {
+	if l.ID == (ImportID{}) && len(l.Parts) > 0 {
+		return l.Parts[0]
+	}
+	return l.ID
+}
+
 // The first byte of an Import record's Data. A series of ids follows: one part's, or a load's and its parts'.
 const (
 	oneStreamRecord = 1
@@ -40,7 +48,8 @@ func (l Load) RecordData() []byte {
 	return data
 }
 
-func loadOf(record *change.Record) (Load, error) {
+// LoadOf returns what an Import record commits.
+func LoadOf(record *change.Record) (Load, error) {
 	const size = len(ImportID{})
 	if len(record.Data) > size && len(record.Data)%size == 1 {
 		var ids []ImportID
@@ -60,7 +69,7 @@ func loadOf(record *change.Record) (Load, error) {
 // loadMetadata is the protobuf encoding of a Struct with one field, up to the 32 characters of its value.
 const loadMetadata = "\x0a\x32\x0a\x0cpemba_import\x12\x22\x1a\x20"
 
-// Metadata returns the Metadata of a Write record that holds a whole load, which was too small to be staged.
+// Metadata returns what watchers are told of an import. A Write record has it if it holds a whole load, which was too small to be staged.
 func (id ImportID) Metadata() []byte { return hex.AppendEncode([]byte(loadMetadata), id[:]) }
 
 func loadIn(metadata []byte) (load ImportID, ok bool) {

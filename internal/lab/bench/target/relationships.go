@@ -8,9 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
@@ -71,15 +69,13 @@ func (t *Target) Changes(ctx context.Context, w *workload.World, after, through 
 				if reply, err = stream.Recv(); err != nil {
 					break
 				}
-				after = SnapshotOf(reply.GetChangesThrough())
+				// An import can only have added data that the world computes.
+				if after = SnapshotOf(reply.GetChangesThrough()); IsImport(reply) {
+					continue
+				}
 				if change := ChangeOf(w, after.Revision, reply.GetUpdates()); len(change.Updates) > 0 && change.Revision <= through.Revision {
 					visit(change)
 				}
-			}
-			// An import ends a watch, and can only have added data that the world computes.
-			if imported := ImportedAt(err); imported.Revision > after.Revision {
-				after = imported
-				return nil
 			}
 			return err
 		})
@@ -103,12 +99,7 @@ func ChangeOf(w *workload.World, revision tuple.Revision, updates []*v1.Relation
 	return change
 }
 
-// ImportedAt returns the snapshot of the import that ended a Watch, or zero if none did.
-func ImportedAt(err error) history.Snapshot {
-	for _, detail := range status.Convert(err).Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok {
-			return SnapshotOf(&v1.ZedToken{Token: info.GetMetadata()["imported_at"]})
-		}
-	}
-	return history.Snapshot{}
+// IsImport reports whether a Watch message holds rows of a bulk import.
+func IsImport(reply *v1.WatchResponse) bool {
+	return reply.GetOptionalTransactionMetadata().GetFields()["pemba_import"] != nil
 }

@@ -46,9 +46,7 @@ func (w *watcher) follow(ctx context.Context, nodes []*target.Node, turn int) {
 		node := nodes[(turn+i*stride+i/len(nodes))%len(nodes)]
 		err := w.watch(ctx, node)
 		w.mu.Lock()
-		if imported := target.ImportedAt(err); imported.Revision > w.at.Revision {
-			w.at, w.entries = imported, append(w.entries, entry{revision: imported.Revision})
-		} else if code := status.Code(err); code != codes.Canceled && !Excusable(code) {
+		if code := status.Code(err); code != codes.Canceled && !Excusable(code) {
 			w.err = fmt.Errorf("watch on %s after revision %d: %w", node.Name, w.at.Revision, err)
 		}
 		failed := w.err != nil
@@ -68,6 +66,8 @@ func (w *watcher) watch(ctx context.Context, node *target.Node) error {
 		OptionalStartCursor: tokenOf(w.at), // Only this goroutine changes it.
 		OptionalUpdateKinds: []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_RELATIONSHIP_UPDATES, v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS},
 	})
+	// imported holds the rows so far of an import, which this stream must give whole, once each, before it moves on.
+	imported := map[tuple.Key]bool{}
 	return each(stream, err, func(reply *v1.WatchResponse) {
 		if time.Since(began) < stint {
 			timer.Reset(silence)
@@ -75,12 +75,24 @@ func (w *watcher) watch(ctx context.Context, node *target.Node) error {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		through := target.SnapshotOf(reply.GetChangesThrough())
-		if through.Revision < w.at.Revision || len(reply.GetUpdates()) > 0 && through.Revision == w.at.Revision {
-			w.err = fmt.Errorf("%s sent revision %d after %d", node.Name, through.Revision, w.at.Revision)
+		moved, rows := through.Revision > w.at.Revision, len(imported)
+		isImport := target.IsImport(reply)
+		for i := 0; isImport && i < len(reply.GetUpdates()); i++ {
+			imported[keyOf(reply.GetUpdates()[i].GetRelationship())] = true
 		}
-		if w.at = through; len(reply.GetUpdates()) > 0 {
+		partial := isImport && len(imported) < parcelSize
+		switch {
+		case through.Revision < w.at.Revision || len(reply.GetUpdates()) > 0 && !moved && !partial:
+			w.err = fmt.Errorf("%s sent revision %d after %d", node.Name, through.Revision, w.at.Revision)
+		case len(imported) != rows+len(reply.GetUpdates()) && isImport || len(imported) > parcelSize || rows > 0 && (!isImport || partial && moved):
+			w.err = fmt.Errorf("%s did not send each row of an import once, by revision %d", node.Name, through.Revision)
+		case isImport && !partial:
+			w.entries = append(w.entries, entry{revision: through.Revision})
+			clear(imported)
+		case !isImport && len(reply.GetUpdates()) > 0:
 			w.entries = append(w.entries, entry{through.Revision, reply.GetUpdates()})
 		}
+		w.at = through
 	})
 }
 

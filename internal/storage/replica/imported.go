@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	importedMethod = "replica.imported"
+	// importedPageBytes ends a page of an import's rows.
+	importedPageBytes = 128 << 10
+)
+
+// importedRequest asks for the rows of an import that match Range and, unless there are none, one of Filters.
+type importedRequest struct {
+	Revision tuple.Revision
+	Range    tuple.Filter
+	Filters  []tuple.Filter
+	Slots    ident.SlotSet
+	After    row.Position
+}
+
+type importedPage struct {
+	Rows []byte // each a slot and an update
+	// Next is the position to go on after, or empty at the end.
+	Next row.Position
+}
+
+// EachImported visits, a page at a time, what the import at a revision wrote, wherever that is held: all of it, or
+// what matches any of the filters. Each relationship comes once, in no useful order. A page may be empty.
+func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, filters []tuple.Filter, visit func([]tuple.Update) error) error {
+	defer r.Pin(revision - 1)()
+	if _, err := r.Await(ctx, revision); err != nil {
+		return err
+	}
+	ranges := r.rangesOf(filters)
+	for i, scanned := range ranges {
+		visitNew := func(page []tuple.Update) error {
+			return visit(slices.DeleteFunc(page, func(u tuple.Update) bool { return matchesAny(ranges[:i], u.Key) }))
+		}
+		for _, slots := range r.slotsByOwner(scanned) {
+			if err := r.readImported(ctx, importedRequest{Revision: revision, Range: scanned, Filters: filters, Slots: slots}, visitNew); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func matchesAny(filters []tuple.Filter, k tuple.Key) bool {
+	return slices.ContainsFunc(filters, func(f tuple.Filter) bool { return f.Matches(k) })
+}
+
+// rangesOf returns filters that cover the given ones, such that no table is read through twice.
+func (r *Replica) rangesOf(filters []tuple.Filter) (ranges []tuple.Filter) {
+	for _, f := range filters {
+		if _, single := store.ScanSlot(r.Cluster(), f); !single {
+			f = tuple.Filter{ResourceType: f.ResourceType}
+		}
+		if !slices.Contains(ranges, f) {
+			ranges = append(ranges, f)
+		}
+	}
+	if len(ranges) == 0 || slices.Contains(ranges, tuple.Filter{}) {
+		return []tuple.Filter{{}}
+	}
+	return ranges
+}
+
+// slotsByOwner divides the slots that a scan reads, so that only one node's page is in hand at a time.
+func (r *Replica) slotsByOwner(f tuple.Filter) (shares []ident.SlotSet) {
+	slots := ident.AllSlots()
+	if slot, single := store.ScanSlot(r.Cluster(), f); single {
+		slots = ident.SlotSet{}
+		slots.Add(slot)
+	}
+	tables := r.Routes().tables()
+	if len(tables) == 0 {
+		return []ident.SlotSet{slots}
+	}
+	for _, share := range tables[0].Split(slots) {
+		shares = append(shares, *share)
+	}
+	return shares
+}
+
+// readImported follows a request to its end. Positions are the same on every node, so any holder may give the next page.
+func (r *Replica) readImported(ctx context.Context, first importedRequest, visit func([]tuple.Update) error) error {
+	for pending := []importedRequest{first}; len(pending) > 0; pending = pending[1:] {
+		request := pending[0]
+		parts, err := gather(ctx, r, request.Revision, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (importedPage, error) {
+			request := request
+			if request.Slots = slots; m == nil {
+				return r.importedLocal(ctx, request)
+			}
+			return mesh.Call[importedRequest, importedPage](ctx, r.config.Endpoint, m.Addr, importedMethod, request)
+		})
+		if err != nil {
+			return err
+		}
+		for _, part := range parts {
+			updates, err := part.value.updatesIn(&part.slots)
+			if err != nil {
+				return err
+			}
+			if err := visit(updates); err != nil {
+				return err
+			}
+			if next := request; len(part.value.Next) > 0 {
+				next.Slots, next.After = part.slots, part.value.Next
+				pending = append(pending, next)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *importedPage) updatesIn(slots *ident.SlotSet) (updates []tuple.Update, _ error) {
+	decoder := tuple.NewDecoder(string(p.Rows))
+	for decoder.Len() > 0 {
+		if slot, u := ident.Slot(decoder.Uvarint()%ident.Slots), decoder.Update(); slots.Has(slot) {
+			updates = append(updates, u)
+		}
+	}
+	return updates, decoder.Finish()
+}
+
+func (r *Replica) importedLocal(ctx context.Context, request importedRequest) (page importedPage, _ error) {
+	err := r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
+		page.Next, err = r.store.ScanImport(ctx, request.Range, request.Slots, request.Revision, request.After, func(slot ident.Slot, u *tuple.Update) bool {
+			if len(request.Filters) == 0 || matchesAny(request.Filters, u.Key) {
+				page.Rows = tuple.AppendUpdate(binary.AppendUvarint(page.Rows, uint64(slot)), *u)
+			}
+			return len(page.Rows) < importedPageBytes
+		})
+		return err
+	})
+	return page, err
+}

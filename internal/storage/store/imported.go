@@ -1,0 +1,127 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// importCursor finds what some imports wrote. Every row has its revision, so nothing is stored for this.
+//
+// It reads only the layers that hold those revisions. So it costs what the imports do until their slots have a
+// new base, and then what those bases and their history do.
+type importCursor struct {
+	*cursor
+	// merged holds the slots whose bases have the imports. In any other, a row that was replaced is in the
+	// history only if the row that replaced it is in one of the layers.
+	merged ident.SlotSet
+}
+
+// openImports opens a cursor on the rows of the imports from first to last, among others. It must be closed.
+func (s *Store) openImports(first, last tuple.Revision, slots *ident.SlotSet, prefix []byte) (*importCursor, error) {
+	var merged, archived ident.SlotSet
+	holding := func(v *Layers) (layers []*layer) {
+		merged, archived = ident.SlotSet{}, ident.SlotSet{}
+		for _, l := range v.all {
+			if l.Last < first || l.First > last {
+				continue
+			}
+			if layers = append(layers, l); l.isBase() {
+				merged = merged.Union(l.Slots.Intersect(*slots))
+			}
+			if l.First != l.Last {
+				archived = archived.Union(l.Slots.Intersect(*slots))
+			}
+		}
+		return layers
+	}
+	c, err := s.open(selection{at: last, slots: slots, prefix: prefix, history: true, layers: holding})
+	if err != nil {
+		return nil, err
+	}
+	if oldest := s.Oldest(); first <= oldest && !archived.Empty() {
+		return nil, errors.Join(fmt.Errorf("%w: asked what revision %d changed, oldest %d", ErrCompacted, first, oldest), c.close())
+	}
+	// With no row passed over for its revision, each step is short.
+	c.at, c.all[len(c.all)-1].slots = maxVersion, archived
+	return &importCursor{cursor: c, merged: merged}, nil
+}
+
+// step finds the next row that the imports may have written, with all its versions.
+func (c *importCursor) step() bool {
+	for s := c.first(c.prefix); s != nil && s.layer == nil && !s.oneAnchor; s = c.first(c.prefix) {
+		c.target = row.AppendSlotStart(c.target[:0], s.position, nextSlot(&c.merged, row.AnchorOf(s.position).Slot()))
+		for _, other := range c.heap[1:min(3, len(c.heap))] {
+			if bytes.Compare(other.position, c.target) < 0 {
+				c.target = append(c.target[:0], other.position...)
+			}
+		}
+		if bytes.Compare(c.target, s.position) <= 0 {
+			break
+		}
+		s.seek(c.target)
+		c.moved()
+	}
+	return c.gather()
+}
+
+// rowsPerImportScan bounds the work of one ScanImport, to some tens of milliseconds.
+const rowsPerImportScan = 1 << 17
+
+// ScanImport visits what the import at a revision wrote in the slots, as Scan visits a snapshot. It may stop early
+// by itself, and returns the position to go on after: nil at the end.
+//
+// A row that came already expired may have been merged away. If it replaced another, it is visited as that one's deletion.
+func (s *Store) ScanImport(
+	ctx context.Context, f tuple.Filter, slots ident.SlotSet, revision tuple.Revision, after row.Position, visit func(ident.Slot, *tuple.Update) bool,
+) (next row.Position, _ error) {
+	start := scanStart(&s.head.Load().Cluster, f)
+	c, err := s.openImports(revision, revision, &slots, start)
+	if err != nil {
+		return nil, err
+	}
+	if len(after) > 0 {
+		start = row.Past(bytes.Clone(after))
+	}
+	c.seek(start)
+	var e row.Edge
+	var u tuple.Update
+	pace := s.pacer(needed)
+	for n := 1; next == nil && ctx.Err() == nil && c.step(); n++ {
+		more := n < rowsPerImportScan
+		if value, deleted := c.writtenAt(revision); len(value) > 0 && !c.stop(e.Decode(c.position, value)) && mayMatch(&e, &f) {
+			e.Overwrite(&u.Tuple)
+			if u.Delete = deleted; deleted {
+				u.Payload = tuple.Payload{}
+			}
+			more = (!f.Matches(u.Key) || visit(row.AnchorOf(c.position).Slot(), &u)) && more
+		}
+		if !more {
+			next = bytes.Clone(c.position)
+		}
+		if n%rowsPerPace == 0 {
+			pace()
+		}
+	}
+	return next, cmp.Or(c.close(), ctx.Err())
+}
+
+// writtenAt returns the value that a revision gave the row, or the one that it deleted, or none.
+func (c *importCursor) writtenAt(revision tuple.Revision) (value []byte, deleted bool) {
+	for i, v := range c.versions {
+		if v.revision != revision {
+			continue
+		}
+		if len(v.value) == 0 && i+1 < len(c.versions) {
+			return c.versions[i+1].value, true
+		}
+		return v.value, false
+	}
+	return nil, false
+}
