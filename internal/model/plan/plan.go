@@ -4,7 +4,11 @@
 // A plan depends on the schema alone, so every node of one release derives the same one.
 package plan
 
-import "quillhouse.example/pemba/internal/model/schema"
+import (
+	"maps"
+
+	"quillhouse.example/pemba/internal/model/schema"
+)
 
 // Plan is a compiled schema. It is immutable.
 type Plan struct {
@@ -155,13 +159,36 @@ func (k *Kind) String() string {
 
 // Keeps reports whether each kind that both plans have is laid out alike by them. A kind that only one
 // has has no relationships when that one replaces the other.
-func (p *Plan) Keeps(old *Plan) bool {
-	for name, was := range old.byName {
-		if k := p.byName[name]; k != nil && (k.Tag != was.Tag || k.Walked != was.Walked || k.Held != was.Held) {
-			return false
+func (p *Plan) Keeps(old *Plan) bool { return !Homes(nil).With(old).MovedBy(p) }
+
+// Homes holds how kinds were last laid out, by name. It is immutable.
+type Homes map[string]home
+
+type home struct {
+	tag          Tag
+	walked, held bool
+}
+
+func (k *Kind) home() home { return home{k.Tag, k.Walked, k.Held} }
+
+// With adds the kinds of a plan.
+func (h Homes) With(p *Plan) Homes {
+	next := make(Homes, len(p.byName))
+	maps.Copy(next, h)
+	for name, k := range p.byName {
+		next[name] = k.home()
+	}
+	return next
+}
+
+// MovedBy reports whether a plan lays out one of the kinds in another way.
+func (h Homes) MovedBy(p *Plan) bool {
+	for name, was := range h {
+		if k := p.byName[name]; k != nil && k.home() != was {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // Dropped returns the tags of the older plan's kinds that this one lacks.

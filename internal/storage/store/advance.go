@@ -87,16 +87,17 @@ func (v *Layers) note(record *change.Record) {
 	}
 }
 
-// replan follows a change of schema. If it moves a kind to another list, the deltas lack that kind's edits, and
-// lists are built from rows until the slots have been merged.
+// replan follows a change of schema. If it moves a kind to another list, even one that was absent meanwhile, the
+// deltas lack that kind's edits, and lists are built from rows until the slots have been merged.
 func (s *Store) replan(record *change.Record) error {
 	p, err := s.compile(record.Revision, record.Text)
 	if err != nil {
 		return err
 	}
 	s.change(func(v *Layers) {
-		if !p.Keeps(v.plan) {
+		if v.earlier = v.earlier.With(v.plan); v.earlier.MovedBy(p) {
 			v.resetDeltas(record.Revision)
+			v.earlier = nil
 		}
 		v.plan, v.schemaRevision = p, record.Revision
 		for i, l := range v.all {

@@ -153,7 +153,9 @@ func (c *cursor) openPebble(history bool) bool {
 		return false
 	}
 	s := c.addSource(c.slots)
-	s.it, s.isHistory = it, history
+	if s.it, s.isHistory = it, history; !history && (c.snapshot || c.selection.layers != nil) {
+		s.above = c.layers
+	}
 	return true
 }
 
@@ -173,7 +175,7 @@ func (c *cursor) closeSources() {
 		} else {
 			c.stop(s.it.Close())
 		}
-		if s.layer, s.it, s.position, s.value = nil, nil, nil, nil; len(c.spare) < keptSources {
+		if s.layer, s.it, s.above, s.position, s.value = nil, nil, nil, nil, nil; len(c.spare) < keptSources {
 			c.spare = append(c.spare, s)
 		}
 	}

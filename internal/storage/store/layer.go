@@ -90,8 +90,10 @@ func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.
 	if err != nil {
 		return nil, err
 	}
-	l.segment, err = s.openSegment(l.File, &s.layers.Load().cluster, !base)
-	return l, s.failure.Check(err)
+	if l.segment, err = s.openSegment(l.File, &s.layers.Load().cluster, !base); err != nil {
+		return nil, s.failure.Check(err)
+	}
+	return l, nil
 }
 
 func (s *Store) encodeSegment(out io.Writer, fill func(*segment.Writer) error) error {
@@ -114,7 +116,8 @@ func (s *Store) writeFile(slots ident.SlotSet, fill func(io.Writer) error) (*lay
 	if err = fill(out); err == nil {
 		err = s.failure.Check(errors.Join(out.Sync(), s.syncDir(s.segmentsDir())))
 	}
-	if err = errors.Join(err, s.failure.Check(out.Close())); err != nil {
+	// Closing out would sync first, and leave the file open if that failed.
+	if err = errors.Join(err, s.failure.Check(file.Close())); err != nil {
 		return nil, errors.Join(err, s.fs.Remove(s.segmentPath(l.File)))
 	}
 	return l, nil

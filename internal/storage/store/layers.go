@@ -42,6 +42,8 @@ type Layers struct {
 
 	plan           *plan.Plan
 	schemaRevision tuple.Revision
+	// earlier holds the homes of the kinds of all earlier plans that the deltas may have edits from.
+	earlier plan.Homes
 
 	// whole slots have had every record, and filling ones get each new one. Blind ones have missed an import.
 	whole, filling, blind ident.SlotSet
@@ -174,8 +176,11 @@ func (s *Store) install(edit func(*Layers) (spent []*layer)) error {
 	if err == nil {
 		err = s.syncLog()
 	}
-	if discardErr := s.discard(spent...); err == nil {
-		err = discardErr
+	if err == nil {
+		return s.discard(spent...)
+	}
+	for _, l := range spent {
+		l.segment.Release() // The manifest on the disk may still name its file.
 	}
 	return err
 }

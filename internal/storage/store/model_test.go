@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -36,9 +38,19 @@ func check(err error) {
 	}
 }
 
+func tryOpen(fs vfs.FS) (*Store, error) {
+	return Open(Config{FS: fs, Dir: "data", CacheBytes: 1 << 20, Limits: testLimits, MergeRows: 1})
+}
+
+// openStore opens a store that holds every slot. The test fails if the store leaves a file open.
 func openStore(t testing.TB, fs vfs.FS) *Store {
-	s := must(Open(Config{FS: fs, Dir: "data", CacheBytes: 1 << 20, Limits: testLimits, MergeRows: 1}))
-	t.Cleanup(func() { _ = s.Close() })
+	counted := &countingFS{FS: fs}
+	s := must(tryOpen(counted))
+	t.Cleanup(func() {
+		if _ = s.Close(); counted.open.Load() != 0 {
+			t.Errorf("%d segments were left open", counted.open.Load())
+		}
+	})
 	s.Hold(ident.AllSlots(), ident.SlotSet{})
 	return s
 }
@@ -47,13 +59,6 @@ var testLimits = list.Limits{Resource: 12, Subject: 6}
 
 func applyOne(s *Store, body change.Body) {
 	check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
-}
-
-// schemaWith allows all the model's relationships. A permission may move them to other lists.
-func schemaWith(permission string) string {
-	const subjects = "doc | docs | doc#own | docs#own"
-	body := fmt.Sprintf("{\n relation own: %s\n relation owner: %s | doc:* | docs:*\n relation parent: doc | docs\n permission view = %s\n }", subjects, subjects, permission)
-	return "definition doc " + body + "\ndefinition docs " + body
 }
 
 // pipe keeps frames between a sender and a receiver.
@@ -97,8 +102,21 @@ type world struct {
 	store     *Store
 	log       []change.Record
 	snapshots []map[tuple.Key]tuple.Payload
-	// inPlace counts the lists that were read without rows.
-	inPlace int
+	// homes is the state of the optional relations at the end of the log, and reshaped the last revision that changed it.
+	homes    homes
+	reshaped tuple.Revision
+	// paths counts how often each rare thing has happened.
+	paths *tally
+}
+
+func newWorld(t *testing.T, seed uint64, paths *tally) *world {
+	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), paths: paths}
+	w.store, w.snapshots = openStore(t, w.fs), []map[tuple.Key]tuple.Payload{{}}
+	w.record(change.Body{Kind: change.Genesis, Cluster: testCluster}, nil)
+	w.setSchema("own", homes{listed})
+	w.applyAll()
+	must(w.store.Sync())
+	return w
 }
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
@@ -117,6 +135,11 @@ func (w *world) tuple() tuple.Tuple {
 		t.Subject.Relation = ""
 		return t
 	}
+	if i := w.random.IntN(6); i < len(w.homes) && w.homes[i] != absent {
+		t.Resource.Type, t.Relation, t.Subject.Type, t.Subject.Relation = "doc", optional[i], "docs", ""
+		t.Expires = pick(w.random, 0, 0, w.time(w.head()+2))
+		return t
+	}
 	switch w.random.IntN(8) {
 	case 0:
 		t.Relation, t.Subject.ID, t.Subject.Relation = "owner", tuple.Wildcard, ""
@@ -126,8 +149,10 @@ func (w *world) tuple() tuple.Tuple {
 		t.Expires = w.time(w.head()) + tuple.Time(w.random.IntN(300))
 	case 3, 4:
 		t.Key = tuple.MustParse("doc:a#own@doc:b").Key // Many versions of one relationship.
+		t.Expires = pick(w.random, 0, w.time(w.head()+2), 1<<40+tuple.Time(w.random.IntN(999)))
 	case 5:
-		t.Key = tuple.MustParse(fmt.Sprint("doc:a#own@doc:", w.random.IntN(99))).Key // A long run.
+		long := pick(w.random, "doc:a#own@doc:%d", "doc:a#owner@doc:%d", "doc:%d#own@docs:a")
+		t.Key = tuple.MustParse(fmt.Sprintf(long, w.random.IntN(40))).Key
 	}
 	return t
 }
@@ -160,7 +185,76 @@ func (w *world) write() {
 	for i := range updates {
 		updates[i] = tuple.Update{Tuple: w.tuple(), Delete: w.random.IntN(3) == 0}
 	}
+	w.update(updates...)
+}
+
+func (w *world) update(updates ...tuple.Update) {
 	w.record(change.Body{Kind: change.Write, Updates: updates}, updates)
+}
+
+// setSchema first deletes what the schema would not allow, but for what has expired.
+func (w *world) setSchema(permission string, next homes) {
+	var deletions []tuple.Update
+	for key, payload := range w.snapshots[w.head()] {
+		if i := slices.Index(optional[:], key.Relation); i >= 0 && next[i] == absent && !payload.ExpiredAt(w.time(w.head())) {
+			deletions = append(deletions, tuple.Update{Tuple: tuple.Tuple{Key: key}, Delete: true})
+		}
+	}
+	if len(deletions) > 0 {
+		w.update(deletions...)
+		w.paths.note("a kind with relationships is dropped", true)
+	}
+	if w.record(change.Body{Kind: change.Schema, Text: schemaWith(permission, next)}, nil); next != w.homes {
+		w.homes, w.reshaped = next, w.head()
+	}
+	w.paths.note("two tags clash", next[0] != absent && next[1] != absent)
+}
+
+// reshape drops or adds an optional relation a few times over. Each returns with any home.
+func (w *world) reshape() {
+	permission, i := pick(w.random, "own", "own", "own", "own + owner", "parent->own"), pick(w.random, 0, 0, 1)
+	for range 1 + w.random.IntN(3) {
+		next := w.homes
+		if next[i] = absent; w.homes[i] == absent || w.random.IntN(8) == 0 {
+			next[i] = pick(w.random, listed, held, walked)
+		}
+		w.setSchema(permission, next)
+	}
+}
+
+// randomParts returns those of a load. They overwrite what exists, and each other.
+func (w *world) randomParts() [][]tuple.Tuple {
+	parts := make([][]tuple.Tuple, 1+w.random.IntN(4))
+	for i := range parts {
+		for range pick(w.random, 2, 8, 40) {
+			if t := w.tuple(); !slices.ContainsFunc(parts[i], func(other tuple.Tuple) bool { return other.Key == t.Key }) {
+				parts[i] = append(parts[i], t)
+			}
+		}
+	}
+	return parts
+}
+
+// load stages the parts on the stores, and puts their commit in the log.
+func (w *world) load(parts [][]tuple.Tuple, stores ...*Store) {
+	var load Load
+	var updates []tuple.Update
+	for i, part := range parts {
+		load.Parts = append(load.Parts, ImportID{0: byte(i), 14: byte(w.head() >> 8), 15: byte(w.head())})
+		for _, t := range part {
+			updates = append(updates, tuple.Update{Tuple: t})
+		}
+	}
+	for _, s := range stores {
+		w.stageParts(s, load, parts)
+	}
+	w.record(change.Body{Kind: change.Import, Data: load.RecordData()}, updates)
+}
+
+func (w *world) stageParts(s *Store, load Load, parts [][]tuple.Tuple) {
+	for _, i := range w.random.Perm(len(parts)) {
+		check(stage(w, s, Share{ID: load.Parts[i], Slots: ident.AllSlots(), Expires: 1 << 40}, parts[i]))
+	}
 }
 
 func (w *world) applyAll() { check(w.store.Apply(w.log)) }
@@ -201,9 +295,10 @@ func (w *world) crash() {
 		w.Fatalf("revision %d was durable, but the store came back at %d", durable, w.store.Applied())
 	}
 	w.compare()
+	w.compareLists(w.store.Applied())
 }
 
-// move takes some slots to a new store and back, while records arrive.
+// move takes some slots to a new store and back, while records arrive. The copy may be ahead of the disk that takes it, or behind.
 func (w *world) move() {
 	w.applyAll()
 	slots, other := w.slots(), openStore(w, vfs.NewMem())
@@ -214,15 +309,23 @@ func (w *world) move() {
 		check(from.Apply(w.log))
 		check(to.Apply(w.log))
 		to.Hold(ident.AllSlots().Minus(slots), slots)
-		must(from.Export(w.Context(), slots, frames.send))
+		for range w.random.IntN(4) {
+			pick(w.random, w.write, w.reshape, func() { w.load(w.randomParts(), from, to) })()
+		}
+		check(from.Apply(w.log[:to.Advanced()+w.upTo(w.head()-to.Advanced())]))
+		span := must(from.Export(w.Context(), slots, frames.send))
 		w.write()
-		check(to.Apply(w.log))
+		w.catchUp(to)
+		w.paths.note("a copy is ahead of the disk", span.Applied > to.Applied())
+		w.paths.note("a copy is behind the disk", span.Applied < to.Applied())
 		must(to.Ingest(w.Context(), slots, frames.recv))
 		to.Hold(ident.AllSlots(), ident.SlotSet{})
 		must(from.ExportTimeline(w.Context(), frames.send))
 		must(to.IngestTimeline(w.Context(), frames.recv))
 	}
 	transfer(w.store, other)
+	check(other.Apply(w.log))
+	w.applyAll()
 	if at := w.anyRevision(); must(other.TimeAt(at)) != w.time(at) {
 		w.Fatalf("the time of revision %d did not move", at)
 	}
@@ -235,6 +338,16 @@ func (w *world) move() {
 	transfer(other, w.store)
 	must(w.store.Sync())
 	check(other.Close())
+}
+
+func (w *world) upTo(n tuple.Revision) tuple.Revision {
+	return tuple.Revision(w.random.Uint64N(uint64(n) + 1))
+}
+
+// catchUp gives a store's head some of the records that it lacks, and its disk no more than those.
+func (w *world) catchUp(s *Store) {
+	check(s.Advance(w.log[:s.Advanced()+w.upTo(w.head()-s.Advanced())]))
+	check(s.Apply(w.log[:s.Applied()+w.upTo(s.Advanced()-s.Applied())]))
 }
 
 func (w *world) anyRevision() tuple.Revision {
@@ -312,49 +425,85 @@ func (w *world) compareScan(at tuple.Revision, f tuple.Filter, slots ident.SlotS
 	})
 }
 
+// compareLists compares those that the optional relations are in, and the longest.
+func (w *world) compareLists(at tuple.Revision) {
+	for _, id := range []string{"a", "ab", "b", "+"} {
+		w.compareList(at, list.Resource, tuple.Object{Type: "doc", ID: id})
+		w.compareList(at, list.Subject, tuple.Object{Type: "docs", ID: id})
+	}
+}
+
 // compareList reads a list in each way that can give it.
 func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Object) {
 	v := w.store.Layers()
 	at = max(at, v.SchemaRevision())
 	name := list.Name{Side: side, Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
 	if at <= w.store.Applied() {
-		w.sameList("BuildList", at, &name, must(w.store.BuildList(v.plan, &name, at)))
+		w.sameList("BuildList", v.plan, at, &name, must(w.store.BuildList(v.plan, &name, at)))
 	}
-	if l, from, ok := v.Get(name.Ref(), at, new(Scratch)); ok {
-		w.sameList("Get", at, &name, l)
-		w.sameList("Get, at the start of its range", max(from, w.store.Oldest()), &name, l)
+	l, from, inMemory := v.Get(name.Ref(), at, new(Scratch))
+	if inMemory {
+		w.sameList("Get", v.plan, at, &name, l)
+		w.sameList("Get, at the start of its range", v.plan, max(from, w.store.Oldest(), min(w.reshaped, at)), &name, l)
 	}
 	l, _, ok, err := w.store.Read(v, name.Ref(), at, new(segment.ListReader))
 	if check(err); ok {
-		w.inPlace++
-		w.sameList("Read", at, &name, l)
+		w.sameList("Read", v.plan, at, &name, l)
 	}
+	w.paths.note("a list is read in memory", inMemory && len(l) > 0)
+	w.paths.note("a list is read from its file", !inMemory && len(l) > 0)
+	w.paths.note("a list is read ahead of the disk", ok && at > w.store.Applied())
+	w.paths.note("a list is read through imports", ok && len(v.stacks[name.ID.Slot()].layers) > 2)
+	w.paths.note("a list needs rows", !ok)
 }
 
-func (w *world) sameList(what string, at tuple.Revision, name *list.Name, l list.List) {
+// sameList compares all that a check can see of a list: the entries of the plan's kinds that have not expired.
+func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *list.Name, l list.List) {
 	w.Helper()
-	p, matched := w.store.Layers().plan, 0
+	if !l.WellFormed() {
+		w.Fatalf("%s at %d: the list is malformed", what, at)
+	}
+	unmatched := 0
+	for rest := l; len(rest) > 0; {
+		var run list.Run
+		run, rest = rest.Next()
+		w.paths.note("a run has overflowed", run.Overflowed())
+		for i := range run.Len() {
+			if p.Tagged(run.Tag()) != nil && !run.Payload(i).ExpiredAt(w.time(at)) {
+				unmatched++
+			}
+		}
+	}
 	for key, payload := range w.snapshots[at] {
-		c, _ := list.ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key, Payload: payload}}, p, testCluster)
-		of, want := c.Edit(name.Side, testLimits)
-		if of != name.Key() || !name.Side.Holds(c.Kind) {
+		if anchor, _ := name.Side.Rows().Ends(&key); payload.ExpiredAt(w.time(at)) || testCluster.Of(*anchor) != name.ID {
 			continue
 		}
+		c, _ := list.ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key, Payload: payload}}, p, testCluster)
+		if !name.Side.Holds(c.Kind) {
+			continue
+		}
+		_, want := c.Edit(name.Side, testLimits)
 		run := l.Find(want.Tag)
-		switch i, found := run.Search(want.ID); {
-		case found && run.Payload(i) == payload:
-			matched++
-		case run.Overflowed() && want.Limit != math.MaxInt:
-		case found || !payload.ExpiredAt(w.time(w.store.Oldest())):
+		if i, found := run.Search(want.ID); found && run.Payload(i) == payload {
+			unmatched--
+		} else if !run.Overflowed() || want.Limit == math.MaxInt {
 			w.Fatalf("%s at %d: %v is missing or wrong", what, at, key)
 		}
 	}
-	if !l.WellFormed() || l.Count() != matched {
-		w.Fatalf("%s at %d: the list has %d entries, want %d", what, at, l.Count(), matched)
+	if unmatched != 0 {
+		w.Fatalf("%s at %d: the list has %d entries that do not exist", what, at, unmatched)
 	}
 }
 
-// merge does what the schedule would, or merges some slots, with a write arriving meanwhile.
+// mergeable returns the slots that the schedule could merge.
+func mergeable(s *Store) (slots ident.SlotSet) {
+	for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
+		slots = slots.Union(b.slots)
+	}
+	return slots
+}
+
+// merge does what the schedule would, or merges some slots, with records arriving meanwhile.
 func (w *world) merge() {
 	s := w.store
 	s.listBytes = pick(w.random, 1, 2000, 1<<20)
@@ -365,39 +514,53 @@ func (w *world) merge() {
 		return
 	}
 	s.busy.Store(false)
-	var slots ident.SlotSet
-	for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
-		slots = slots.Union(b.slots)
-	}
-	check(s.mergeBase(w.Context(), slots.Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
-		w.write()
-		w.applyAll()
+	w.paths.note("a merge has a later plan than the disk", s.Layers().SchemaRevision() > s.Applied())
+	oldestTime := must(s.oldestTime())
+	w.paths.note("a merge removes expired rows", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.hasExpired(oldestTime) }))
+	check(s.mergeBase(w.Context(), mergeable(s).Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
+		pick(w.random, w.write, w.write, func() { w.load(w.randomParts(), s) })()
+		w.catchUp(s)
 	})))
+}
+
+func (w *world) mergeImports() {
+	layers := w.store.Layers().importsToMerge(w.store.Applied(), true)
+	if layers != nil {
+		w.paths.note("the layers of several imports are merged", layers[0].First != layers[len(layers)-1].Last)
+		check(w.store.mergeImports(w.Context(), layers, func() {}))
+	}
 }
 
 func (w *world) step() {
 	switch n := w.random.IntN(100); {
-	case n < 43:
+	case n < 30:
 		w.write()
-	case n < 46:
+	case n < 36:
+		w.catchUp(w.store)
+		w.compareLists(w.store.Advanced())
+	case n < 40:
 		check(w.store.Advance(w.log))
-		w.compareList(w.head(), pick(w.random, list.Resource, list.Subject), w.object())
-	case n < 55:
+		w.compareLists(w.head())
+	case n < 49:
 		w.merge()
-	case n < 70:
+	case n < 55:
+		w.mergeImports()
+	case n < 68:
 		w.applyAll()
 		w.compare()
-	case n < 78:
+	case n < 72:
 		w.bulkImport()
-	case n < 82:
-		w.record(change.Body{Kind: change.Schema, Text: schemaWith(pick(w.random, "own", "owner", "own + owner", "parent->own"))}, nil)
-	case n < 86:
+	case n < 79:
+		w.load(w.randomParts(), w.store)
+	case n < 84:
+		w.reshape()
+	case n < 87:
 		must(w.store.Sync())
-	case n < 90:
+	case n < 91:
 		w.crash()
-	case n < 92:
+	case n < 93:
 		w.move()
-	case n < 95:
+	case n < 96:
 		check(w.store.CollectGarbage(w.Context(), w.anyRevision()))
 		if _, err := w.store.TimeAt(w.store.Oldest() - 1); !errors.Is(err, ErrCompacted) {
 			w.Fatalf("a read below the oldest revision gave %v", err)
@@ -407,25 +570,40 @@ func (w *world) step() {
 	default:
 		check(w.store.db.Compact(w.Context(), []byte{0}, historyEnd, false))
 	}
+	noStrayFiles(w, w.store)
 }
 
+// compareAll compares every relationship of every snapshot that the disk has.
+func (w *world) compareAll() {
+	w.Helper()
+	for at := max(w.store.Oldest(), 1); at <= w.store.Applied(); at++ {
+		w.same("Scan", at, must(scanAll(w, w.store, ident.AllSlots(), at)), func(tuple.Key) bool { return true })
+	}
+	w.compareLists(w.store.Applied())
+}
+
+func scanAll(t testing.TB, s *Store, slots ident.SlotSet, at tuple.Revision) (all []tuple.Tuple, _ error) {
+	err := s.Scan(t.Context(), tuple.Filter{}, slots, at, nil, func(_ row.Position, t tuple.Tuple) bool {
+		all = append(all, t)
+		return true
+	})
+	return all, err
+}
+
+var seeds = flag.Uint64("seeds", 16, "how many histories the model test tries")
+
 func TestEveryReadEqualsTheModel(t *testing.T) {
-	for seed := range uint64(20) {
+	t.Parallel()
+	paths := newTally(t)
+	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem()}
-			w.store, w.snapshots = openStore(t, w.fs), []map[tuple.Key]tuple.Payload{{}}
-			w.record(change.Body{Kind: change.Genesis, Cluster: testCluster}, nil)
-			w.record(change.Body{Kind: change.Schema, Text: schemaWith("own")}, nil)
-			w.applyAll()
-			must(w.store.Sync())
-			for range 300 {
+			w := newWorld(t, seed, paths)
+			for range 250 {
 				w.step()
 			}
 			w.applyAll()
-			if w.compare(); w.inPlace < 10 {
-				t.Errorf("only %d lists were read in place", w.inPlace)
-			}
+			w.compareAll()
 		})
 	}
 }

@@ -194,6 +194,11 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 		}
 		rows += size
 	}
+	// The history has one version for each revision. If only a load's later parts were merged with another import,
+	// the row of an earlier part would afterwards take the place of theirs.
+	for start > 0 && start < end && v.all[start-1].First == v.all[start].First && v.all[start].First != v.all[end-1].Last {
+		start++
+	}
 	if n := end - start; n < 2 || n < idleFanIn && !busy {
 		return nil
 	}

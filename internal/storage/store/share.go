@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -87,14 +88,15 @@ func (s *Store) stage(share Share, fill func(*segment.Writer) error) error {
 	}
 	l.Staged = true
 	staged := &stagedShare{Share: share, Layer: l}
-	s.shares.mu.Lock()
-	// It is staged already if a reply was lost.
-	again := s.shares.byID[share.ID] != nil
-	s.shares.mu.Unlock()
-	if again {
-		return s.discard(l)
+	// It is staged already if a reply was lost, but perhaps not yet durably.
+	err = s.saveShare(share.ID, func(present *stagedShare) *stagedShare {
+		staged = cmp.Or(present, staged)
+		return staged
+	})
+	if staged.Layer != l {
+		err = errors.Join(err, s.discard(l))
 	}
-	return s.saveShare(share.ID, func(present *stagedShare) *stagedShare { return cmp.Or(present, staged) })
+	return err
 }
 
 // saveShare durably stores what edit makes of a share, or of nil, unless that is nil too.
@@ -193,8 +195,8 @@ func (s *Store) loadShares() error {
 		if err := cbor.Unmarshal(stored[i], share); err != nil || share.Layer == nil {
 			return fmt.Errorf("%w: a staged share is malformed", disk.ErrCorrupt)
 		}
-		if _, err = s.fs.Stat(s.segmentPath(share.Layer.File)); err != nil {
-			err = cmp.Or(disk.IgnoreNotExist(err), s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) }))
+		if _, err = s.fs.Stat(s.segmentPath(share.Layer.File)); errors.Is(err, fs.ErrNotExist) {
+			err = s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
 		} else if share.Layer.segment, err = s.openSegment(share.Layer.File, &s.layers.Load().cluster, true); err == nil {
 			s.shares.byID[share.ID] = share
 		}

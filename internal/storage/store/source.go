@@ -38,6 +38,9 @@ type source struct {
 
 	it        *pebble.Iterator
 	isHistory bool
+	// above, if set, has the bases that make the delta's older rows needless. Those stay until a merge's last step,
+	// and one would come back to life if what replaced it has expired and been left out.
+	above *Layers
 	// oneAnchor makes Pebble use its Bloom filters, and stop at the end of the anchor.
 	oneAnchor bool
 
@@ -126,12 +129,15 @@ func (s *source) settle(valid bool) {
 			return
 		}
 		slot := row.AnchorOf(key).Slot()
-		if s.slots.Has(slot) {
-			s.position, s.revision = splitVersion(key)
-			s.value = value
+		if !s.slots.Has(slot) {
+			valid = !s.oneAnchor && s.seekPebble(row.AppendSlotStart(nil, key, nextSlot(&s.slots, slot)))
+			continue
+		}
+		s.position, s.revision = splitVersion(key)
+		if s.value = value; s.above == nil || s.revision > s.above.stacks[slot].base {
 			return
 		}
-		valid = !s.oneAnchor && s.seekPebble(row.AppendSlotStart(nil, key, nextSlot(&s.slots, slot)))
+		valid = s.it.Next()
 	}
 	s.end(s.it.Error())
 }
