@@ -17,8 +17,9 @@ random id, but the id was made anew for each attempt, and its window shrank from
 | **In the Raft entry, beside the record; voters rebuild the table from the log** | Kept. It is how ids work, nodes and records do not change, and a snapshot stays small. The log is cut no later than the oldest key, which the default `log_tail` of an hour far exceeds. The price is that a voter's start reads up to 8 minutes of log, not 1 |
 
 The table is Go maps without pointers, each dropped whole. A key is 96 bits, since 128 takes the map's tables from 32 to 40 KiB.
-`BenchmarkKeys`, ten minutes at 20,000 writes/s, on a loaded shared machine: at most 8.6 million keys and 419 MB of heap, the ids included.
-A new key must miss in every map, so with maps of 400,000 the leader spent 6.5 µs a write in all; they now hold 800,000.
+`BenchmarkKeys`, ten minutes at 20,000 writes/s, on a loaded shared machine: at most 9.0 million keys and 428 MB of heap, the ids included.
+A new key must miss in every map: the leader spent 6.5 µs a write in all with maps of 400,000 keys, and 4.1 with 800,000.
+A lone voter with 3 million keyed writes on disk opened in 2.1 s, from the page cache, so a full window should add about 6 s to a start.
 When the table is full the log refuses new keys. Forgetting old ones early would break the promise just when retries are likeliest.
 
 ## Which clock
