@@ -112,7 +112,11 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 	}
 	w.startRepeaters(ctx, running)
 	running.Go(func() { w.loadNowAndThen(ctx) })
-	if w.alwaysAsks {
+	if w.storage != nil {
+		running.Go(func() { w.loadInBursts(ctx) })
+		running.Go(func() { w.reshape(ctx) })
+	}
+	if w.alwaysAsks || w.storage != nil {
 		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
 		running.Go(func() {
 			for pause.For(ctx, between(random, time.Millisecond, 100*time.Millisecond)) {
@@ -147,7 +151,14 @@ func (w *world) send(op *write, client *testcluster.Client, timeout time.Duratio
 }
 
 func (w *world) writeSchema(client *testcluster.Client, n int) error {
-	op := &write{schema: fmt.Sprintf(schemaText, n, []string{"+", "+", "&"}[n%3])}
+	text := fmt.Sprintf(schemaText, n, []string{"+", "+", "&"}[n%3])
+	if w.storage != nil {
+		text = withGuests(w.storage.laidOut(text))
+	}
+	return w.sendSchema(client, &write{schema: text})
+}
+
+func (w *world) sendSchema(client *testcluster.Client, op *write) error {
 	w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
 		reply, err := client.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: op.schema})
 		return reply.GetWrittenAt(), err
@@ -161,14 +172,19 @@ func (w *world) writeSomething(random *rand.Rand, client *testcluster.Client, n 
 		_ = w.writeSchema(client, n) // The record has the outcome.
 	case kind < 6:
 		t := randomTuple(random)
-		op := &write{deletes: &tuple.Filter{ResourceType: t.Resource.Type, ResourceID: t.Resource.ID, Relation: t.Relation}}
-		w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
-			reply, err := client.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{RelationshipFilter: filterOf(op.deletes)})
-			return reply.GetDeletedAt(), err
-		})
+		_ = w.deleteAll(client, &tuple.Filter{ResourceType: t.Resource.Type, ResourceID: t.Resource.ID, Relation: t.Relation})
 	default:
 		w.writeRelationships(random, client, n)
 	}
+}
+
+func (w *world) deleteAll(client *testcluster.Client, filter *tuple.Filter) error {
+	op := &write{deletes: filter}
+	w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
+		reply, err := client.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{RelationshipFilter: filterOf(filter)})
+		return reply.GetDeletedAt(), err
+	})
+	return op.err
 }
 
 func (w *world) writeRelationships(random *rand.Rand, client *testcluster.Client, n int) {

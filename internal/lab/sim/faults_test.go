@@ -44,16 +44,14 @@ var faults = []fault{
 	{"a node joins", (*world).addNode, false},
 }
 
-const faultsPerSeed = 4
-
 // runFaults runs a seed's faults in turn. The first four seeds share the list between them, and later ones
 // draw from it and overlap what they draw.
-func (w *world) runFaults() {
-	listed := int(w.seed) < len(faults)/faultsPerSeed
-	for i, drawn := range w.random.Perm(len(faults))[:faultsPerSeed] {
-		f := faults[drawn]
+func (w *world) runFaults(list []fault, perSeed int) {
+	listed := int(w.seed) < len(list)/perSeed
+	for i, drawn := range w.random.Perm(len(list))[:perSeed] {
+		f := list[drawn]
 		if listed {
-			f = faults[int(w.seed)*faultsPerSeed+i]
+			f = list[int(w.seed)*perSeed+i]
 		}
 		w.wait(500*time.Millisecond, 3*time.Second)
 		w.note("%s", f.name)

@@ -31,17 +31,25 @@ var (
 // copied, and owners are seldom asked a question. So in the second run, checks copy no lists.
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		run := func(name string, alwaysAsks bool) {
-			passed := t.Run(name, func(t *testing.T) {
-				cryptotest.SetGlobalRandom(t, seed) // This rules out t.Parallel.
-				synctest.Test(t, func(t *testing.T) { simulate(t, seed, alwaysAsks) })
-			})
-			if !passed {
-				t.Errorf("seed %s failed; to run it again: go test ./internal/lab/sim -first %d -seeds 1 -run 'TestSeeds/^%s$' -v", name, seed, name)
-			}
-		}
-		run(fmt.Sprint(seed), false)
-		run(fmt.Sprint(seed, "-asking"), true)
+		run(t, fmt.Sprint(seed), &world{seed: seed})
+		run(t, fmt.Sprint(seed, "-asking"), &world{seed: seed, alwaysAsks: true})
+	}
+}
+
+// TestStorageSeeds runs each seed with stores that merge all the time, and with faults that are aimed at them.
+func TestStorageSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		run(t, fmt.Sprint(seed), &world{seed: seed, alwaysAsks: seed%4 == 3, storage: new(storage)})
+	}
+}
+
+func run(t *testing.T, name string, w *world) {
+	passed := t.Run(name, func(t *testing.T) {
+		cryptotest.SetGlobalRandom(t, w.seed) // This rules out t.Parallel.
+		synctest.Test(t, w.simulate)
+	})
+	if !passed {
+		t.Errorf("seed %s failed; to run it again: go test ./internal/lab/sim -first %d -seeds 1 -run '%s/^%s$' -v", name, w.seed, t.Name(), name)
 	}
 }
 
@@ -54,6 +62,8 @@ type world struct {
 	began  time.Time
 	// alwaysAsks makes checks copy no lists, some owners trail the log, and one more client check every document.
 	alwaysAsks bool
+	// storage is nil unless the run is aimed at the stores.
+	storage *storage
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
@@ -63,11 +73,8 @@ type world struct {
 	fullDisk atomic.Pointer[string]
 }
 
-func simulate(t *testing.T, seed uint64, alwaysAsks bool) {
-	w := &world{
-		T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now(), alwaysAsks: alwaysAsks,
-		log: newLogRecord(t), record: new(clientRecord),
-	}
+func (w *world) simulate(t *testing.T) {
+	w.T, w.random, w.began, w.log, w.record = t, rand.New(rand.NewPCG(w.seed, 0)), time.Now(), newLogRecord(t), new(clientRecord)
 	w.startCluster()
 	w.Await("the first schema", func() bool { return w.writeSchema(w.clients[0], -3*len(w.record.writes)) == nil })
 
@@ -76,7 +83,13 @@ func simulate(t *testing.T, seed uint64, alwaysAsks bool) {
 	defer clients.Wait()
 	defer stopClients()
 	w.startClients(ctx, &clients)
-	w.runFaults()
+	if w.storage == nil {
+		w.runFaults(faults, 4)
+	} else {
+		time.Sleep(5 * time.Second) // So that the first fault finds layers and history.
+		w.runFaults(storageFaults, 2)
+		w.awaitStorageEvents()
+	}
 	stopClients()
 	clients.Wait()
 
@@ -91,6 +104,9 @@ func (w *world) startCluster() {
 		c.LogTail = 2 * time.Second
 		c.Thresholds.AlwaysAsk = w.alwaysAsks
 		c.FS = w.fillable(c.FS, c.Self.Name)
+		if w.storage != nil {
+			w.storage.configure(c)
+		}
 	}
 	w.Cluster = testcluster.Start(w.T, shape)
 	w.note("%d nodes a region, in %d cells", shape.Nodes, shape.Cells)

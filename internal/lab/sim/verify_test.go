@@ -54,6 +54,7 @@ func (w *world) verify() {
 	}
 	for _, p := range w.Nodes {
 		t.verifyContent(p, last)
+		w.requireSoundStore(p)
 	}
 	w.note("%d revisions; %d of %d writes acknowledged; of %d checks, %d allowed and %d denied",
 		len(t.records)-1, acknowledged, len(w.record.writes), len(w.record.checks), answers[reference.Yes], answers[reference.No])
@@ -85,6 +86,9 @@ func refusal(err error) bool {
 }
 
 func (t *truth) matches(f *tuple.Filter, at tuple.Revision) bool {
+	if f.ResourceID == "" {
+		return slices.ContainsFunc(t.history.Tuples(at, t.records[at].Time), func(found tuple.Tuple) bool { return f.Matches(found.Key) })
+	}
 	evaluator := t.history.At(at, t.records[at].Time)
 	for found := range evaluator.Source.Subjects(tuple.Object{Type: f.ResourceType, ID: f.ResourceID}, f.Relation, tuple.Subject{}) {
 		if f.Matches(found.Key) && !found.ExpiredAt(evaluator.Now) {
@@ -168,7 +172,7 @@ func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
 		}
 	case len(at) > 0:
 		return "P1: refused, but applied"
-	case code == codes.AlreadyExists || code == codes.FailedPrecondition:
+	case code == codes.AlreadyExists || code == codes.FailedPrecondition || code == codes.InvalidArgument && op.schema != "":
 		for revision := floor; revision <= op.logAtDone; revision++ {
 			if !t.conditionHolds(op, revision) {
 				return ""

@@ -14,6 +14,9 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
+// Dir is where each process keeps its data, on its own disk.
+const Dir = "data"
+
 // Process is a voter or a node, across its restarts. Its methods are for one goroutine at a time.
 type Process struct {
 	placement.Member
@@ -52,7 +55,7 @@ func (p *Process) Start() {
 		return
 	}
 	p.plug = &plug{Network: c.Network.Host(p.Name)}
-	host := node.Host{FS: p.Disk, Dir: "data", Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name)}
+	host := node.Host{FS: p.Disk, Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name)}
 	var err error
 	if p.isVoter {
 		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock})
@@ -125,10 +128,16 @@ func (p *Process) Stop() {
 
 // Crash cuts the process's power: it says nothing more, and its disk loses what was not synced.
 func (p *Process) Crash() {
-	p.unplug()
-	survives := p.CopyDisk()
+	survives := p.CutPower(vfs.CrashCloneCfg{})
 	p.Stop()
 	p.Disk = survives
+}
+
+// CutPower is the instant of a crash, for a goroutine of the process itself to choose. It returns what survives of
+// the disk, which the test must put in its place once it has stopped the process.
+func (p *Process) CutPower(unsynced vfs.CrashCloneCfg) *vfs.MemFS {
+	p.unplug()
+	return p.Disk.CrashClone(unsynced)
 }
 
 // CopyDisk returns what would be on the process's disk after a crash now.

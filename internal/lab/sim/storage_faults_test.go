@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+var storageFaults = []fault{
+	{"power cuts in merges", cutDuring(storefault.MergingBase, replacing), false},
+	{"power cuts in the migration", (*world).cutMigrations, false},
+
+	{"power cuts in merges of layers", cutDuring(storefault.MergingLayers, replacing), false},
+	{"rotten segments", (*world).rotSegments, false},
+
+	{"power cuts while slots are refilled", (*world).cutRefills, false},
+	{"power cuts while shares are staged", cutDuring(storefault.Staging, writing), false},
+
+	{"lost and short segments", (*world).loseSegments, false},
+	{"power cuts while slots move", (*world).cutMove, false},
+}
+
+// requireSoundStore fails if a node has taken its store for corrupt, although nothing damaged it.
+func (w *world) requireSoundStore(p *testcluster.Process) {
+	if storefault.WasSetAside(p.Disk, testcluster.Dir) {
+		w.Errorf("%s gave up a store that had only lost power", p.Name)
+	}
+}
+
+// cutDuring cuts the power of two nodes at each of the steps.
+func cutDuring(work storefault.Work, steps []step) func(*world) func() {
+	return func(w *world) func() {
+		w.settle()
+		for _, at := range slices.Repeat(steps, 2) {
+			w.layAmbush(w.Nodes, work, at, w.random.IntN(3))
+		}
+		w.awaitAmbushes()
+		return func() {}
+	}
+}
+
+// nodesOfTwoRegions returns a node of each, which is as many as may lose their data.
+func (w *world) nodesOfTwoRegions() (victims processes) {
+	w.settle()
+	for _, v := range w.some(2, w.Voters) {
+		victims = append(victims, pick(w.random, w.regionsOf(v)[1:]...))
+	}
+	return victims
+}
+
+// cutRefills empties nodes once the log cannot refill them, and cuts their power again and again while they copy.
+func (w *world) cutRefills() func() {
+	victims := w.nodesOfTwoRegions()
+	w.AwaitTrimmed(w.log.last())
+	restart := w.crash(victims...)
+	for _, p := range victims {
+		p.Disk = vfs.NewCrashableMem()
+	}
+	for i, at := range writing {
+		for _, p := range victims {
+			w.layAmbush(processes{p}, storefault.Receiving, at, w.random.IntN(2))
+		}
+		if i == 0 {
+			restart()
+		}
+		w.awaitAmbushes()
+	}
+	return func() {}
+}
+
+// cutMove cuts the power of a node that joins, and of one that is sending it slots.
+func (w *world) cutMove() func() {
+	w.settle()
+	v := pick(w.random, w.Voters...)
+	joiner := w.AddNode(v.Region+"-new", v.Region, placement.AnyCell)
+	w.layAmbush(processes{joiner}, storefault.Receiving, pick(w.random, writing...), 1)
+	w.layAmbush(w.Nodes, storefault.Sending, reading, w.random.IntN(8))
+	w.awaitAmbushes()
+	return func() {}
+}
+
+// cutMigrations gives nodes the stores that the last release would have left, and lets each fail to migrate them a few times.
+func (w *world) cutMigrations() func() {
+	for _, p := range w.nodesOfTwoRegions() {
+		p.Stop()
+		if err := storefault.Downgrade(w.Context(), p.Disk, testcluster.Dir); err != nil {
+			w.Fatal(err)
+		}
+		for _, at := range writing {
+			w.layAmbush(processes{p}, storefault.Migrating, at, 1+w.random.IntN(3))
+			if p.Start(); len(w.stopAmbushed()) == 0 {
+				w.Fatalf("%s started before its migration could be cut", p.Name)
+			}
+		}
+		p.Start()
+		w.requireSoundStore(p)
+	}
+	return func() {}
+}
+
+// rotSegments damages the files of running nodes. Each must find out and stop.
+func (w *world) rotSegments() func() {
+	for _, p := range w.nodesOfTwoRegions() {
+		w.Await(p.Name+" to stop for its damaged segments", func() bool {
+			// A merge that had already read some would replace them unharmed, so a node may need more.
+			w.damage(p, storefault.Rot)
+			time.Sleep(time.Second)
+			return p.Node.Err() != nil
+		})
+		if !store.IsCorrupt(p.Node.Err()) {
+			w.Errorf("%s stopped with %v", p.Name, p.Node.Err())
+		}
+		p.Stop()
+		w.restartDamaged(p)
+	}
+	return func() {}
+}
+
+func (w *world) loseSegments() func() {
+	for i, p := range w.nodesOfTwoRegions() {
+		w.Await(p.Name+" to merge", func() bool { return p.Node.Replica.Store().Layers().Memory().Depth > 0 })
+		p.Stop()
+		w.damage(p, []storefault.Damage{storefault.Lose, storefault.Shorten}[i])
+		w.restartDamaged(p)
+	}
+	return func() {}
+}
+
+func (w *world) damage(p *testcluster.Process, damage storefault.Damage) {
+	w.note("damage the segments of %s", p.Name)
+	if err := damage.Strike(p.Disk, testcluster.Dir, rand.New(rand.NewPCG(w.random.Uint64(), 0))); err != nil {
+		w.Fatal(err)
+	}
+}
+
+// restartDamaged requires a node to give up its store.
+func (w *world) restartDamaged(p *testcluster.Process) {
+	if p.Start(); !storefault.WasSetAside(p.Disk, testcluster.Dir) {
+		w.Errorf("P6: %s goes on with its damaged store", p.Name)
+	}
+	if err := storefault.RemoveSetAside(p.Disk, testcluster.Dir); err != nil {
+		w.Fatal(err)
+	}
+}
