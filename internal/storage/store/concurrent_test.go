@@ -42,8 +42,8 @@ func (n *node) follow(w *world, queue chan<- tuple.Revision) {
 	defer close(queue)
 	for at := n.store.Advanced() + 1; at <= n.head(); at++ {
 		if record := &n.log[at-1]; record.Kind == change.Import {
-			w.stageParts(n.source, must(loadOf(record)), n.parts[at])
-			w.stageParts(n.store, must(loadOf(record)), n.parts[at])
+			w.stageParts(n.source, must(LoadOf(record)), n.parts[at])
+			w.stageParts(n.store, must(LoadOf(record)), n.parts[at])
 		}
 		check(n.source.Apply(n.log[:at]))
 		check(n.store.Advance(n.log[:at]))
