@@ -1,18 +1,20 @@
 #!/bin/bash
 # One node on four cores. It is restarted before a run of the cold scenario.
-# With ON_DISK=1, its memory and page cache are capped at a tenth of RESIDENT_BYTES a tuple, plus 256 MB.
+# The kernel caps its memory and page cache: with CAP=memory at 512 MiB plus 20 B a tuple, and with CAP=disk at 256 MiB
+# plus 5 B. Each start is then after a SIGKILL, with none of its files in the page cache.
 # Flags that begin with FLOOD=RATE have a second key send that many checks a second, for 8 s from 3 s in.
 #
 #   scripts/measure/one-node.sh "--top --rate 100000" "--top --rate 400000 --bulk 50"
 source "$(dirname "$0")/common.sh"
-: "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}" "${RESIDENT_BYTES:=64}"
+: "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}"
 serve=("$PEMBA" serve --data "$WORK/node" --listen "127.0.0.1:$PORT" --key "$PEMBA_KEY" --keys "$WORK/keys")
 prefix=(taskset -c "$SERVER_CORES")
 echo "flood read-only flood-of-benchmark-checks" >"$WORK/keys"
 
 # cap makes later starts run in a memory cgroup below this script's own.
 cap() {
-	local bytes=$((TUPLES * RESIDENT_BYTES / 10 + 256000000))
+	local bytes=$((TUPLES * 20 + (512 << 20)))
+	if [[ $CAP == disk ]]; then bytes=$((TUPLES * 5 + (256 << 20))); fi
 	if [[ -d /sys/fs/cgroup/memory ]]; then
 		cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/pemba-on-disk-$$
 		mkdir "$cgroup"
@@ -21,13 +23,14 @@ cap() {
 	else
 		prefix=(systemd-run --quiet --scope -p "MemoryMax=$bytes" -p MemorySwapMax=0 "${prefix[@]}")
 	fi
-	serve+=(--memory "${MEMORY:-$((bytes / 2 >> 20))MiB}")
+	serve+=(--memory "${MEMORY:-$((bytes * 7 / 10 >> 20))MiB}")
 	echo "memory is capped at $((bytes / 1000000)) MB"
 }
 
 restart() {
+	if [[ -n ${CAP:-} && ${#started[@]} != 0 ]]; then kill -KILL "$pid"; fi
 	stop
-	if [[ -n ${ON_DISK:-} ]]; then
+	if [[ -n ${CAP:-} ]]; then
 		# Pages that are cached already would not count against the cap.
 		sync
 		find "$WORK/node" -type f -exec dd if={} iflag=nocache count=0 status=none \;
@@ -48,7 +51,7 @@ if ! loaded; then
 	sleep "${SETTLE:-45}"
 	stop
 fi
-if [[ -n ${ON_DISK:-} ]]; then cap; fi
+if [[ -n ${CAP:-} ]]; then cap; fi
 for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then restart; fi
 	flood=
