@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -25,6 +26,10 @@ const (
 func paceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
+	}
+	if os.Getenv("GOMEMLIMIT") == "" && config.MachineMemory() > 0 {
+		// Merges and imports leave garbage in bursts, which a ratio would let pass a container's limit.
+		debug.SetMemoryLimit(int64(config.MachineMemory()) / 10 * 9)
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)

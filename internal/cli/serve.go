@@ -50,7 +50,7 @@ func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 	flags.StringVar(&file.Clients.TLSCert, "tls-cert", "", "PEM `FILE` of the certificate for clients, which may change too")
 	flags.StringVar(&file.Clients.TLSKey, "tls-key", "", "PEM `FILE` of its private key")
 	flags.BoolVar(&file.Clients.Plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
-	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default a quarter of the machine's)")
+	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's)")
 }
 
 // runNode completes a node's config from the serving flags, and runs it until ctx ends or it fails.
