@@ -121,7 +121,9 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 		return nil, err
 	}
 	defer observer.Close()
-	faults, err := nemesis.Open(ctx, nemesis.Config{Cluster: cluster, Target: t, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, Progress: c.Progress})
+	faults, err := nemesis.Open(ctx, nemesis.Config{
+		Cluster: cluster, Target: t, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, WriteLarge: observer.WriteLarge, Progress: c.Progress,
+	})
 	if err != nil {
 		return nil, err
 	}

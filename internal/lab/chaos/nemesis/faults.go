@@ -49,7 +49,8 @@ func catalogue() (all []fault) {
 		fault{"lag", lag}, fault{"no-peers", cutFromPeers}, fault{"dead-node", deadNode}, fault{"split", split},
 		fault{"random-links", cutRandomLinks}, fault{"destroy-regions", destroyRegions},
 		fault{"amnesia-empty", amnesia(false)}, fault{"amnesia-rollback", amnesia(true)},
-		fault{"restart-all", restartAll}, fault{"churn", churn}, fault{"storm", storm})
+		fault{"restart-all", restartAll}, fault{"churn", churn}, fault{"storm", storm},
+		fault{"flood", flood}, fault{"hoard", hoard}, fault{"large-writes", largeWrites})
 }
 
 // Names lists the faults.

@@ -37,6 +37,8 @@ type Config struct {
 	Seed uint64
 	// Faults names those to draw from. Empty means all.
 	Faults []string
+	// WriteLarge sends a node the largest legal write. It is the caller's, who must be able to account for the log.
+	WriteLarge func(context.Context, *target.Node)
 	// Progress gets a line for each episode.
 	Progress io.Writer
 }

@@ -68,9 +68,17 @@ func (w *watcher) watch(ctx context.Context, node *target.Node) error {
 	})
 	// imported holds the rows so far of an import, which this stream must give whole, once each, before it moves on.
 	imported := map[tuple.Key]bool{}
+	// A large write comes in several messages, of which only the last has its revision.
+	var crates []*v1.RelationshipUpdate
 	return each(stream, err, func(reply *v1.WatchResponse) {
 		if time.Since(began) < stint {
 			timer.Reset(silence)
+		}
+		if updates := reply.GetUpdates(); len(updates) > 0 && isCrate(updates[0]) {
+			if crates = append(crates, abridged(updates)...); len(crates) < crateCount {
+				return
+			}
+			reply.Updates, crates = crates, nil
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()

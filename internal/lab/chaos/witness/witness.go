@@ -3,7 +3,7 @@
 // It adds a few types to the benchmark's schema. Registers take writes with preconditions and fully consistent
 // reads, and must be linearizable. Pages and teams form a small graph with cycles, bans and caveats that
 // changes all the time, and are checked, looked up and read in every consistency mode. Leases expire.
-// Parcels are bulk imports.
+// Parcels are bulk imports, and crates the largest writes.
 //
 // Two watchers follow the log throughout, and must agree. What they saw must be exactly the writes that were
 // acknowledged, plus whole writes whose outcome was unknown. Every answer is then compared with the reference
@@ -181,6 +181,10 @@ func (w *Witness) write(ctx context.Context, node *target.Node, updates []tuple.
 	if out.rejected = len(conditions) > 0 && status.Code(err) == codes.FailedPrecondition; !out.rejected {
 		w.answered("write", node, err)
 	}
+	return w.record(out)
+}
+
+func (w *Witness) record(out write) write {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	out.done = w.now()
