@@ -120,7 +120,7 @@ func (r *Report) verdict() string {
 	return fmt.Sprintf("%v %s (worst p99: %s, %v)", Target, held, worst.Name, worst.P99)
 }
 
-// recovery describes a flood, and how many seconds after it passed before every later one met the Target.
+// recovery describes a flood, how many seconds after it missed the Target before one met it, and the seconds after that.
 func (r *Report) recovery() string {
 	s := r.Settings
 	var answered uint64
@@ -128,15 +128,11 @@ func (r *Report) recovery() string {
 		answered += second.Answered
 	}
 	flood := fmt.Sprintf("of a flood of %.0f/s, %d/s answered", s.Flood, answered/uint64(s.Warmup))
-	after, slow := r.Checks.Series[s.Warmup:], s.Seconds
-	var worst Millis
-	for ; slow > 0 && after[slow-1].P99 <= targetMillis; slow-- {
-		worst = max(worst, after[slow-1].P99)
-	}
-	if slow == s.Seconds {
+	slow := slices.IndexFunc(r.Checks.Series[s.Warmup:], func(second Latency) bool { return second.Answered > 0 && second.P99 <= targetMillis })
+	if slow < 0 {
 		return flood + "; NOT RECOVERED"
 	}
-	return fmt.Sprintf("%s; recovered within %d s, with p99 at most %v in each later second", flood, slow, worst)
+	return fmt.Sprintf("%s; recovered within %d s, with %d slow seconds later", flood, slow, r.Checks.SlowSeconds-slow)
 }
 
 func (r *Report) verified() string {
