@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxProposals bounds a node's writes in flight.
-	maxProposals = 8192
 	// With busyProposals in flight more are sure to follow, so each waits up to proposalLinger to share a frame.
 	busyProposals  = 32
 	proposalLinger = 4 * time.Millisecond
@@ -36,9 +34,6 @@ func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision
 func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	defer c.proposals.Add(-1)
 	inFlight := c.proposals.Add(1)
-	if inFlight > maxProposals {
-		return change.Receipt{}, fault.Unavailable("this node already has %d writes in progress; nothing was written", maxProposals)
-	}
 	weight := voter.WeightBytes(&p)
 	lane := voter.LaneOf(weight)
 	bounded, cancel := context.WithTimeout(ctx, proposeTimeouts[lane])

@@ -36,12 +36,13 @@ const (
 	Imports
 	Lookups
 	Reads
+	Exports
 	Watches
 	Kinds
 )
 
 func (k Kind) String() string {
-	return [Kinds]string{"connections", "checks", "writes", "imports", "lookups", "reads", "watches"}[k]
+	return [Kinds]string{"connections", "checks", "writes", "imports", "lookups", "reads", "exports", "watches"}[k]
 }
 
 // Budget is one node's memory for requests. It is safe for concurrent use.

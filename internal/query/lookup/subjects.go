@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -106,6 +107,7 @@ func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 		return err
 	}
 	found := Found{ID: tuple.Wildcard, Result: everyone, Position: []byte(tuple.Wildcard)}
+	sizeBytes := s.chargedBytes
 	err = s.sift(ctx, hinders, tuple.Wildcard, 0, func(id string, result check.Result) error {
 		switch {
 		case result.Answer == check.Yes:
@@ -117,6 +119,9 @@ func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 			result.Answer = check.Yes
 		}
 		found.Excluded = append(found.Excluded, Found{ID: id, Result: result})
+		if sizeBytes += treeItemBytes + budget.Copies*len(id); sizeBytes > s.chargedBytes+treeStepBytes {
+			return s.charge(ctx, sizeBytes)
+		}
 		return nil
 	})
 	if err != nil {

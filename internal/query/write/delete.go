@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -47,7 +48,7 @@ const partialFlag = 1 << 31
 
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
-	m := matches{filter: d.Filter, limit: d.Limit}
+	m := matches{filter: d.Filter, limit: d.Limit, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	if m.limit == 0 {
 		m.limit = MaxDeleteCount
 	}
@@ -91,10 +92,14 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 
+// A match takes matchBytes beyond its names, as a row, an update and a key. They are charged chargeRows at a time.
+const matchBytes, chargeRows = 400, 32
+
 // matches holds as many of a filter's matches as one deletion may remove.
 type matches struct {
 	filter tuple.Filter
 	limit  int
+	held   budget.Part
 
 	found     []tuple.Tuple
 	sizeBytes int
@@ -107,13 +112,21 @@ type matches struct {
 // find brings the matches to a snapshot: from the log if they were too many to read at once, else by a scan.
 func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) error {
 	from, before := m.allAt, m.found
-	*m = matches{filter: m.filter, limit: m.limit}
+	*m = matches{filter: m.filter, limit: m.limit, held: m.held}
 	changed := map[tuple.Key]tuple.Update{}
 	note := func(u tuple.Update) bool {
 		if m.filter.Matches(u.Key) {
 			changed[u.Key] = u
 		}
 		return len(changed) <= MaxDeleteCount
+	}
+	add := func(t tuple.Tuple) error {
+		if len(m.found)%chargeRows == chargeRows-1 {
+			if err := m.held.Resize(ctx, len(m.found)*matchBytes+budget.Copies*m.sizeBytes); err != nil {
+				return err
+			}
+		}
+		return m.add(t)
 	}
 	if len(before) > pageRows && w.replay(ctx, from, snap, note) {
 		now := slices.DeleteFunc(before, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })
@@ -127,7 +140,7 @@ func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) e
 				break
 			}
 		}
-	} else if err := w.each(ctx, snap, m.filter, min(m.limit+1, pageRows), m.add); err != nil {
+	} else if err := w.each(ctx, snap, m.filter, min(m.limit+1, pageRows), add); err != nil {
 		return err
 	}
 	if !m.more {

@@ -175,6 +175,7 @@ func TestStalledExportsHoldLittle(t *testing.T) {
 			time.Sleep(10 * time.Second)
 		})
 		wantServed(t, node)
+		must(drain(client.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})))
 		time.Sleep(3 * time.Minute)
 		if got := len(everything(t, client)); got != 4002 {
 			t.Errorf("once they had been ended, an export had %d relationships", got)

@@ -47,6 +47,8 @@ func classify(method string) (kind budget.Kind, public bool) {
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
 		v1.PermissionsService_ExpandPermissionTree_FullMethodName:
 		return budget.Lookups, false
+	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
+		return budget.Exports, false
 	case v1.WatchService_Watch_FullMethodName:
 		return budget.Watches, false
 	default:

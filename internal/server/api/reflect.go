@@ -12,6 +12,9 @@ import (
 // ReflectSchema returns the definitions and caveats that match any of the filters.
 func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest) (*v1.ReflectSchemaResponse, error) {
 	snap, err := s.snapshot(ctx, req.GetConsistency())
+	if err == nil && snap.Schema != nil {
+		err = chargeSchema(ctx, snap.Schema.Text)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -24,6 +27,9 @@ func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest
 
 // DiffSchema returns what would change if the given schema were written.
 func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1.DiffSchemaResponse, error) {
+	if err := chargeSchema(ctx, req.GetComparisonSchema()); err != nil {
+		return nil, err
+	}
 	next, err := schema.Compile(req.GetComparisonSchema())
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // ReadSchema returns the newest schema, as it was written.
@@ -28,6 +29,9 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	if size := len(req.GetSchema()); size > maxSchemaBytes {
 		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
 	}
+	if err := chargeSchema(ctx, req.GetSchema()); err != nil {
+		return nil, err
+	}
 	compiled, err := schema.Compile(req.GetSchema())
 	if err == nil && !wire.IsRestoring(ctx) {
 		err = compiled.CheckArrows()
@@ -44,4 +48,12 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 		return nil, err
 	}
 	return &v1.WriteSchemaResponse{WrittenAt: s.token(rev)}, nil
+}
+
+// schemaBytes is about what each byte of a schema's text becomes, once it is compiled or described.
+const schemaBytes = 24
+
+// chargeSchema waits for the memory to compile or describe a schema, which the call then holds until it ends.
+func chargeSchema(ctx context.Context, text string) error {
+	return budget.FromContext(ctx).Await(ctx, budget.Excess(schemaBytes*len(text)))
 }

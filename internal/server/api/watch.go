@@ -153,6 +153,16 @@ func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
 	if err := w.authorize(); err != nil {
 		return err
 	}
+	// Each watcher decodes the records for itself, and holds them while its client stalls.
+	sizeBytes := 0
+	for i := range records {
+		sizeBytes += heldBytes(records[i].Updates)
+	}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	if err := held.Resize(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer held.Release()
 	for i := range records {
 		var err error
 		switch record := &records[i]; {
@@ -171,6 +181,15 @@ func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
 		return nil
 	}
 	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(records[len(records)-1].Revision), IsCheckpoint: true})
+}
+
+// heldBytes estimates the memory of a write's updates, and of the message that is made of some of them.
+func heldBytes(updates []tuple.Update) int {
+	textBytes := 0
+	for i := range updates {
+		textBytes += replyBytes(updates[i].Tuple)
+	}
+	return len(updates)*rowBytes + textBytes + min(textBytes, maxReplyBytes)
 }
 
 // commit sends the updates of one revision, as one message if they fit. Of several, only the last names the
@@ -223,8 +242,13 @@ func (w *watcher) sendImport(ctx context.Context, record *change.Record) error {
 		return err
 	}
 	c := commit{watcher: w, revision: record.Revision, metadata: load.Name().Metadata(), maxBytes: importMessageBytes}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
 	err = w.server.Replica.EachImported(ctx, record.Revision, w.filters, func(page []tuple.Update) error {
 		if err := w.authorize(); err != nil {
+			return err
+		}
+		if err := held.Resize(ctx, heldBytes(page)+heldBytes(c.updates)); err != nil {
 			return err
 		}
 		return c.add(page)
@@ -239,15 +263,6 @@ func (w *watcher) sendImport(ctx context.Context, record *change.Record) error {
 }
 
 func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {
-	ctx, sizeBytes := w.stream.Context(), 0
-	for i := range updates {
-		sizeBytes += rowBytes + replyBytes(updates[i].Tuple)
-	}
-	message := budget.Part{Grant: budget.FromContext(ctx)}
-	if err := message.Resize(ctx, sizeBytes); err != nil {
-		return err
-	}
-	defer message.Release()
 	messages, err := wire.Updates(updates)
 	if err != nil {
 		return err

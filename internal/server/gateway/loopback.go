@@ -66,6 +66,9 @@ func (l *loopback) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	if handler == nil {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %s", method)
 	}
+	if err := exchangeOf(ctx).grant.Take(queueLength(method) * queuedBytes); err != nil {
+		return nil, err
+	}
 	return startStream(ctx, method, handler), nil
 }
 

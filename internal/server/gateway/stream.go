@@ -14,6 +14,9 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
+// queuedBytes is a queued reply that is too small to be charged by itself, with its share of the output buffer.
+const queuedBytes = 1 << 10
+
 // queueLength is how many replies a method's handler may run ahead of the JSON encoder.
 func queueLength(method string) int {
 	if strings.Contains(method, "Export") || strings.Contains(method, "Watch") {
