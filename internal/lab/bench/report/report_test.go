@@ -54,9 +54,9 @@ func TestOneSlowClassInOneRegionMissesTheTarget(t *testing.T) {
 
 func TestRecoveryCountsTheSecondsBeforeTheFirstThatHolds(t *testing.T) {
 	m := NewMeter(Settings{Flood: 300, Warmup: 1, Seconds: 4, Generators: 1}, []string{"east"})
-	for second, ms := range []time.Duration{900, 500, 1, 20, 1} {
+	for second, ms := range []int{900, 500, 1, 20, 1} {
 		due := time.Duration(second) * time.Second
-		m.Answered(Call{Due: due}, due+ms*time.Millisecond, 100, 0)
+		m.Answered(Call{Due: due}, due+time.Duration(ms)*time.Millisecond, 100, 0)
 	}
 	if got := New(m.Measurement(0), nil).recovery(); got != "of a flood of 300/s, 100/s answered; recovered within 1 s, with 1 slow seconds later" {
 		t.Error(got)
