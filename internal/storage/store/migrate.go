@@ -60,7 +60,21 @@ func (s *Store) migrate() error {
 	if err != nil {
 		return err
 	}
-	return s.failure.Check(s.db.Compact(context.Background(), deltaStart, deltaEnd, true))
+	return s.compactDelta()
+}
+
+// compactDelta frees the space of the old rows. No compaction starts once the disk has failed, so it stops waiting then.
+func (s *Store) compactDelta() error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-s.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return s.failure.Check(s.db.Compact(ctx, deltaStart, deltaEnd, true))
 }
 
 // migrateShard makes a base of a shard's rows. It leaves out those past the applied revision, which the log will bring again.
