@@ -56,6 +56,17 @@ func (s *Scout) WalkFrom(l list.List, p *plan.Plan, groups bool) {
 	}
 }
 
+// hint returns a list, or what it was lately if that is quicker to find.
+func (s *Scout) hint(v *View, ref list.Ref) list.List {
+	if v.Layers != nil {
+		if l, ok := v.Layers.Hint(ref); ok {
+			return l
+		}
+	}
+	l, _ := s.source.Get(ref)
+	return l
+}
+
 // Run empties the queues, whose lists must have been named under the view's plan. Without groups, it keeps out of the usersets of relations that Nest.
 func (s *Scout) Run(v *View, groups bool) {
 	s.source.Reset(v)
@@ -69,8 +80,7 @@ func (s *Scout) Run(v *View, groups bool) {
 			if groups && v.Nests != nil && v.Nests.MayKnow(ref.ID) {
 				continue // A closure answers for what is below it, which would use up the whole limit.
 			}
-			l, _ := s.source.Get(ref)
-			s.WalkFrom(l, v.Plan, groups)
+			s.WalkFrom(s.hint(v, ref), v.Plan, groups)
 		}
 		next += len(level)
 	}

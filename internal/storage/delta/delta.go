@@ -27,7 +27,7 @@ type Edit struct {
 // stored is an Edit without its payload.
 type stored struct {
 	key, peer ident.ID
-	// word is the revision, and below it the flags.
+	// word is the revision, and below it the flags, and then the length of the chain that starts here.
 	word uint64
 	tag  plan.Tag
 	// previous is the number of the list's edit before this one. Edits are numbered from one.
@@ -35,9 +35,11 @@ type stored struct {
 }
 
 const (
-	removes = 1 << iota
-	hasPayload
-	flagBits = iota
+	// MaxLen is the length past which a chain's is not counted.
+	MaxLen     = 1<<6 - 1
+	removes    = 1 << 6
+	hasPayload = 1 << 7
+	flagBits   = 8
 
 	chunkEdits = 256
 	firstCells = 16
@@ -79,12 +81,23 @@ func (t *Table) at(number uint32) (*chunk, uint32) {
 	return (*t.chunks.Load())[(number-1)/chunkEdits], (number - 1) % chunkEdits
 }
 
-// Home returns the cell that a lookup of the key reads first, or nil.
+var emptyCell atomic.Uint64
+
+// Home returns the cell that a lookup of the key reads first, without loading it.
 func (t *Table) Home(key list.Key) *atomic.Uint64 {
 	if cells := t.cells.Load(); cells != nil {
 		return &(*cells)[hashOf(key)&uint64(len(*cells)-1)]
 	}
-	return nil
+	return &emptyCell
+}
+
+// Touch loads the edit that a key's Home points to, if it is likely to be the key's. The result means nothing.
+func (t *Table) Touch(home *atomic.Uint64, key list.Key) uint64 {
+	if word := home.Load(); word>>32 == hashOf(key) && word != 0 {
+		c, n := t.at(uint32(word))
+		return c.edits[n].key.Hi + c.edits[n].word
+	}
+	return 0
 }
 
 // find returns the key's cell, or the empty one that it would take, and the number of its newest edit.
@@ -122,6 +135,15 @@ type Chain struct {
 // Empty reports whether the chain has no edit left.
 func (c Chain) Empty() bool { return c.number == 0 }
 
+// Len returns the number of edits left, up to MaxLen.
+func (c Chain) Len() int {
+	if c.Empty() {
+		return 0
+	}
+	chunk, n := c.table.at(c.number)
+	return int(chunk.edits[n].word & MaxLen)
+}
+
 // Next takes the first edit off a chain that is not empty.
 func (c *Chain) Next(into *Edit) {
 	chunk, n := c.table.at(c.number)
@@ -148,6 +170,7 @@ func (t *Table) Add(e *Edit) {
 	}
 	c, n := t.at(number)
 	c.edits[n] = stored{key: e.Key, peer: e.ID, word: uint64(e.Revision) << flagBits, tag: e.Tag, previous: previous}
+	c.edits[n].word |= uint64(min(Chain{t, previous}.Len()+1, MaxLen))
 	if e.Remove {
 		c.edits[n].word |= removes
 	} else if e.Payload != (tuple.Payload{}) {

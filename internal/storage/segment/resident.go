@@ -12,7 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// Resident is a table's lists in memory. It is immutable, and has nothing for the collector to scan.
+// Resident is a table's lists in memory. It is immutable, and has nothing for the collector to scan. The zero value has none.
 //
 // The records lie as they do in the file, in order of ID. IDs are uniform within a slot, so an ID's value tells
 // which bucket of the directory it is in. A lookup is one load from the directory and one from the records.
@@ -126,26 +126,27 @@ func (r *Resident) filterBit(id ident.ID) uint32 {
 	return 1 << (uint32(uint16(id.Lo)) * r.spareBits >> 16)
 }
 
-// Entry returns the word of the directory that Locate reads first, or nil. It loads nothing that is likely to be cold.
-func (r *Resident) Entry(id ident.ID) *uint32 {
+var emptyBucket [2]uint32
+
+// Bucket returns the words of the directory that bound an anchor's bucket, without loading them.
+func (r *Resident) Bucket(id ident.ID) *[2]uint32 {
 	if bucket, ok := r.bucket(id); ok {
-		return &r.directory[bucket]
+		return (*[2]uint32)(r.directory[bucket:])
 	}
-	return nil
+	return &emptyBucket
 }
 
-// Locate returns the records among which the anchor's is, if it has one.
-func (r *Resident) Locate(id ident.ID) []byte {
-	bucket, ok := r.bucket(id)
-	if !ok || r.directory[bucket]&r.filterBit(id) == 0 {
+// Records returns those of an anchor's bucket, or nothing if its own is surely not among them.
+func (r *Resident) Records(bucket *[2]uint32, id ident.ID) []byte {
+	if bucket[0]&r.filterBit(id) == 0 {
 		return nil
 	}
-	return r.records[r.directory[bucket]>>r.spareBits : r.directory[bucket+1]>>r.spareBits]
+	return r.records[bucket[0]>>r.spareBits : bucket[1]>>r.spareBits]
 }
 
 // Get returns an anchor's list.
 func (r *Resident) Get(id ident.ID) list.List {
-	for records := r.Locate(id); len(records) > 0; {
+	for records := r.Records(r.Bucket(id), id); len(records) > 0; {
 		l, rest, _ := row.Cut(records[row.IDBytes:])
 		if le.Uint64(records) == id.Hi && le.Uint64(records[8:]) == id.Lo {
 			return l

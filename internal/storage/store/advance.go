@@ -100,9 +100,7 @@ func (s *Store) replan(record *change.Record) error {
 			v.earlier = nil
 		}
 		v.plan, v.schemaRevision = p, record.Revision
-		for i, l := range v.all {
-			v.all[i] = l.boundTo(p)
-		}
+		v.rebind()
 	})
 	return nil
 }

@@ -36,6 +36,8 @@ type layer struct {
 	segment *segment.Segment
 	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.
 	tables []boundTable
+	// residents holds, likewise, the lists that were in memory when the layer was bound. It spares a lookup some loads.
+	residents []*segment.Resident
 }
 
 type boundTable struct {
@@ -54,6 +56,8 @@ func (l *layer) rowsIn(slots ident.SlotSet) int {
 	return l.segment.Rows() * l.Slots.Intersect(slots).Len() / max(l.SlotCount, 1)
 }
 
+var noLists = new(segment.Resident)
+
 // boundTo returns the layer with its tables numbered by a plan.
 func (l layer) boundTo(p *plan.Plan) *layer {
 	l.tables = make([]boundTable, 2*len(p.Types))
@@ -68,6 +72,14 @@ func (l layer) boundTo(p *plan.Plan) *layer {
 		}
 		if !l.isBase() {
 			bound.filter, _ = t.Filter() // openSegment has read it.
+		}
+	}
+	l.residents = make([]*segment.Resident, len(l.tables))
+	for i, t := range l.tables {
+		if t.Table == nil {
+			l.residents[i] = noLists
+		} else if !t.stale {
+			l.residents[i] = t.Resident()
 		}
 	}
 	return &l

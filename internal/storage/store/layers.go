@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 // Slots are merged a shard at a time, so a merge needs a sixty-fourth of the store's memory and disk again.
@@ -60,10 +61,11 @@ type shardDelta struct {
 
 // stack is the layers of some slots of one shard, from the base up.
 type stack struct {
-	layers []*layer
-	delta  *delta.Table
-	// base is the base's revision, or zero.
-	base tuple.Revision
+	delta *delta.Table
+	// base and residents are the base's revision and lists, if there is one.
+	base      tuple.Revision
+	residents []*segment.Resident
+	layers    []*layer
 	// readable is set if the layers and the delta together give the slots' lists.
 	readable bool
 }
@@ -120,9 +122,24 @@ func (st *stack) with(l *layer) *stack {
 	next := *st
 	next.layers, st.layers = append(st.layers, l), slices.Clip(st.layers)
 	if l.isBase() {
-		next.base = l.Last
+		next.base, next.residents = l.Last, l.residents
 	}
 	return &next
+}
+
+// resident returns the base's table of a list, if that is in memory.
+func (st *stack) resident(ref list.Ref) *segment.Resident {
+	if st.residents == nil {
+		return nil
+	}
+	return st.residents[ref.Table]
+}
+
+// rebind numbers every layer's tables by the plan, and notes which are in memory.
+func (v *Layers) rebind() {
+	for i, l := range v.all {
+		v.all[i] = l.boundTo(v.plan)
+	}
 }
 
 // withdraw takes slots from the layers that are selected, and returns those that have none left.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync/atomic"
 
@@ -53,15 +54,24 @@ func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 func (v *Layers) Get(ref list.Ref, at tuple.Revision, scratch *Scratch) (_ list.List, from tuple.Revision, ok bool) {
 	st := v.stacks[ref.ID.Slot()]
 	chain := st.delta.Newest(ref.Key())
-	if len(st.layers) == 1 && chain.Empty() && st.readable && st.base != 0 && st.base <= at {
-		if t := &st.layers[0].tables[ref.Table]; t.Table == nil {
-			return nil, st.base, true
-		} else if resident := t.Resident(); resident != nil && !t.stale {
+	if len(st.layers) == 1 && chain.Empty() && st.readable && st.base <= at {
+		if resident := st.resident(ref); resident != nil {
 			return resident.Get(ref.ID), st.base, true
 		}
 	}
+	if chain.Len() > quickParts {
+		return nil, 0, false
+	}
 	l, from, ok, _ := v.assemble(ref, at, chain, scratch, nil)
 	return l, from, ok
+}
+
+// Hint returns a list as its base has it, if that is in memory. It may be out of date.
+func (v *Layers) Hint(ref list.Ref) (list.List, bool) {
+	if resident := v.stacks[ref.ID.Slot()].resident(ref); resident != nil {
+		return resident.Get(ref.ID), true
+	}
+	return nil, false
 }
 
 // Read is Get for a list of any cost, in memory or not. It reports false only if the list must be built from rows.
@@ -168,6 +178,8 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 const (
 	prefetchBatch  = 32
 	cacheLineBytes = 64
+	// prefetchLines is the most that is loaded for one list.
+	prefetchLines = 8
 )
 
 // Prefetch makes Get of each list quicker, if it follows soon. A lookup waits for memory twice, for the
@@ -175,41 +187,29 @@ const (
 // issued together, in loops that do nothing else, so that their waits overlap. The result means nothing:
 // it keeps the compiler from dropping the loads.
 func (v *Layers) Prefetch(refs []list.Ref) (sink uint64) {
-	for batch := range slices.Chunk(refs, prefetchBatch) {
-		var residents [prefetchBatch]*segment.Resident
-		var entries [prefetchBatch]*uint32
-		var cells [prefetchBatch]*atomic.Uint64
-		for i, ref := range batch {
-			st := v.stacks[ref.ID.Slot()]
-			if cells[i] = st.delta.Home(ref.Key()); len(st.layers) > 0 && st.layers[0].tables[ref.Table].Table != nil {
-				if residents[i] = st.layers[0].tables[ref.Table].Resident(); residents[i] != nil {
-					entries[i] = residents[i].Entry(ref.ID)
-				}
-			}
+	for ; len(refs) > prefetchBatch; refs = refs[prefetchBatch:] {
+		sink += v.Prefetch(refs[:prefetchBatch])
+	}
+	var residents [prefetchBatch]*segment.Resident
+	var buckets [prefetchBatch]*[2]uint32
+	var cells [prefetchBatch]*atomic.Uint64
+	for i, ref := range refs {
+		st := v.stacks[ref.ID.Slot()]
+		residents[i], cells[i] = cmp.Or(st.resident(ref), noLists), st.delta.Home(ref.Key())
+		buckets[i] = residents[i].Bucket(ref.ID)
+	}
+	for i := range refs {
+		sink += uint64(buckets[i][0]+buckets[i][1]) + cells[i].Load()
+	}
+	for i, ref := range refs {
+		records := residents[i].Records(buckets[i], ref.ID)
+		if records = records[:min(len(records), prefetchLines*cacheLineBytes)]; len(records) > 0 {
+			sink += uint64(records[len(records)-1])
 		}
-		for i := range batch {
-			if entries[i] != nil {
-				sink += uint64(*entries[i])
-			}
-			if cells[i] != nil {
-				sink += cells[i].Load()
-			}
+		for line := 0; line < len(records); line += cacheLineBytes {
+			sink += uint64(records[line])
 		}
-		var lines [3 * prefetchBatch]*byte
-		n := 0
-		for i, ref := range batch {
-			if residents[i] == nil {
-				continue
-			}
-			if records := residents[i].Locate(ref.ID); len(records) > 0 {
-				last := min(len(records)-1, 2*cacheLineBytes)
-				lines[n], lines[n+1], lines[n+2] = &records[0], &records[last/2], &records[last]
-				n += 3
-			}
-		}
-		for _, line := range lines[:n] {
-			sink += uint64(*line)
-		}
+		sink += v.stacks[ref.ID.Slot()].delta.Touch(cells[i], ref.Key())
 	}
 	return sink
 }

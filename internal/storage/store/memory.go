@@ -55,8 +55,13 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 // balance loads and unloads tables until those in memory are the ones that should be.
 func (s *Store) balance(ctx context.Context, level urgency) error {
 	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes)
+	changed := false
 	for _, c := range unwanted {
+		changed = changed || c.Resident() != nil
 		c.Unload()
+	}
+	if changed {
+		s.rebind()
 	}
 	size := 0
 	for _, c := range wanted {
@@ -67,12 +72,21 @@ func (s *Store) balance(ctx context.Context, level urgency) error {
 	if loading.SetLimit(1); level == overdue {
 		loading.SetLimit(2 * runtime.GOMAXPROCS(0))
 	}
+	wanted = slices.DeleteFunc(wanted, func(c candidate) bool { return c.Resident() != nil })
 	for _, c := range wanted {
-		if c.Resident() == nil {
-			loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
-		}
+		loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
 	}
-	return loading.Wait()
+	if err := loading.Wait(); err != nil || len(wanted) == 0 {
+		return err
+	}
+	s.rebind()
+	return nil
+}
+
+func (s *Store) rebind() {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.change((*Layers).rebind)
 }
 
 func (s *Store) loadTable(ctx context.Context, c candidate, pace func()) error {
