@@ -2,6 +2,7 @@ package resident
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"testing"
@@ -30,7 +31,7 @@ definition doc { relation banned: user }
 // follower feeds a cache as a replica that owns nothing would.
 type follower struct {
 	*Cache
-	t       *testing.T
+	t       testing.TB
 	cluster ident.Cluster
 	store   *store.Store
 	head    replica.Snapshot
@@ -39,14 +40,14 @@ type follower struct {
 func (f *follower) Cluster() *ident.Cluster { return &f.cluster }
 func (f *follower) Store() *store.Store     { return f.store }
 
-func follow(t *testing.T) *follower {
+func follow(t testing.TB) *follower {
 	s, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	f := &follower{t: t, store: s}
-	f.Cache = New(f, 1<<20, list.DefaultLimits)
+	f.Cache = New(f, 1<<30, list.DefaultLimits)
 	f.Reset(&replica.Snapshot{Plan: plan.Compile(nil)})
 	f.setSchema(groupsSchema)
 	return f
@@ -204,5 +205,32 @@ func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 	current, err := now.Advance(outdated)
 	if now.Adopt(false, current); !ok || err != nil || count(now, top) != longBytes-1 {
 		t.Errorf("after %v, %v it has %d, want %d", ok, err, count(now, top), longBytes-1)
+	}
+}
+
+func BenchmarkAddASubgroup(b *testing.B) {
+	for _, subgroups := range []int{1000, 200_000, 1_000_000} {
+		for _, closure := range []bool{false, true} {
+			b.Run(fmt.Sprintf("subgroups=%d/closure=%v", subgroups, closure), func(b *testing.B) {
+				f := follow(b)
+				start, top := f.tick(), f.id("group", "top")
+				member, builder := start.Plan.Type("group").Relation("member"), list.Builder{}
+				for i := range subgroups + 1 {
+					id := f.id("group", strconv.Itoa(i))
+					if start.Adopt(true, empty(id, start)); i > 0 {
+						builder.Add(list.Entry{Tag: member.Usersets[0].Tag, ID: id, Limit: math.MaxInt})
+					}
+				}
+				start.Adopt(true, Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
+				if root := (nest.Set{ID: top, Relation: member}); closure {
+					if start.Nests.Learn(root); !start.Nests.Knows(root) {
+						b.Fatal("the closure was not derived")
+					}
+				}
+				for remove := false; b.Loop(); remove = !remove {
+					f.write("group:top#member@group:0#member", remove)
+				}
+			})
+		}
 	}
 }

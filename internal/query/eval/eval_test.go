@@ -1,0 +1,262 @@
+package eval_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+const now tuple.Time = 1 << 50
+
+var (
+	cluster   = &ident.Cluster{HashKey: [16]byte{1}}
+	unbounded = eval.Effort{Steps: math.MaxInt32}
+)
+
+// graph holds lists in a map.
+type graph struct {
+	plan  *plan.Plan
+	lists map[list.Key]list.List
+	// atHand selects the lists that need no fetching. Nil means all.
+	atHand func(list.Key) bool
+	gets   int
+	pass   eval.Pass
+}
+
+func newGraph(s *schema.Schema, tuples []tuple.Tuple, limits list.Limits) *graph {
+	g := &graph{plan: plan.Compile(s), lists: map[list.Key]list.List{}, pass: eval.Pass{NestSteps: 512}}
+	edits := map[list.Key][]list.Edit{}
+	for _, t := range tuples {
+		c, _ := list.ChangeOf(&tuple.Update{Tuple: t}, g.plan, cluster)
+		for _, side := range []list.Side{list.Resource, list.Subject, list.Probe} {
+			if side.Holds(c.Kind) {
+				key, e := c.Edit(side, limits)
+				edits[key] = append(edits[key], e)
+			}
+		}
+	}
+	for key := range edits {
+		g.lists[key] = list.Apply(nil, nil, edits[key])
+	}
+	return g
+}
+
+func parseGraph(t *testing.T, text string, relationships ...string) *graph {
+	s, err := schema.Compile(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var tuples []tuple.Tuple
+	for _, r := range relationships {
+		tuples = append(tuples, tuple.MustParse(r))
+	}
+	return newGraph(s, tuples, list.DefaultLimits)
+}
+
+func (g *graph) get(key list.Key) (list.List, bool) {
+	if g.gets++; !g.Owns(key) {
+		return nil, false
+	}
+	return g.lists[key], true
+}
+
+func (g *graph) Get(ref list.Ref) (list.List, bool)     { return g.get(ref.Key()) }
+func (g *graph) Probe(name list.Name) (list.List, bool) { return g.get(name.Key()) }
+func (g *graph) Prefetch([]list.Ref)                    {}
+func (g *graph) Owns(id ident.ID) bool                  { return g.atHand == nil || g.atHand(id) }
+
+func (g *graph) resolve(q reference.Query) *eval.Query {
+	subject := g.plan.Type(q.Subject.Type)
+	return &eval.Query{
+		Resource: cluster.Of(q.Resource), Permission: g.plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
+		Subject: cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation), SubjectName: q.Subject.ID,
+	}
+}
+
+func (g *graph) parse(text string) *eval.Query {
+	k := tuple.MustParse(text).Key
+	return g.resolve(reference.Query{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject})
+}
+
+func (g *graph) run(q *eval.Query, fetched *eval.Fetched, effort eval.Effort) eval.Outcome {
+	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Revision: 1, Time: now}, fetched, effort)
+}
+
+// decide gives each pass what the one before it wanted. Where an owner's answer would do, and is plain, it gives that.
+func (g *graph) decide(t *testing.T, q *eval.Query, paths map[string]int) (out eval.Outcome, rounds int) {
+	var fetched eval.Fetched
+	for ; ; rounds++ {
+		if out = g.run(q, &fetched, unbounded); len(out.Wants) == 0 {
+			return out, rounds
+		}
+		if rounds > len(g.lists) {
+			t.Fatalf("it goes on wanting %v", out.Wants)
+		}
+		for _, want := range out.Wants {
+			if ask := want.Instead; ask != nil {
+				owner := &graph{plan: g.plan, lists: g.lists}
+				asked := &eval.Query{Resource: want.ID, Permission: ask.Relation, Subject: ask.Subject, SubjectType: ask.SubjectType, SubjectName: q.SubjectName, Blind: true}
+				if answer := owner.run(asked, new(eval.Fetched), unbounded); answer.Verdict != eval.Open {
+					fetched.Answer(want.ID, ask.Relation, answer.Verdict == eval.Yes)
+					paths["answer"]++
+					continue
+				}
+			}
+			paths[[...]string{list.Resource: "resource", list.Subject: "subject", list.Probe: "probe"}[want.Side]]++
+			fetched.Add(want.Key(), g.lists[want.Key()])
+		}
+	}
+}
+
+// describe gives an outcome and the reference's result one form.
+func describe(out eval.Outcome) string {
+	switch {
+	case out.Verdict != eval.Open:
+		return [...]string{eval.No: "no", eval.Yes: "yes"}[out.Verdict]
+	case len(out.Missing) > 0:
+		return fmt.Sprint("conditional", out.Missing)
+	case out.Err != nil || len(out.Cycle) > 0:
+		return "error"
+	}
+	return fmt.Sprintf("open for no reason: %+v", out)
+}
+
+func describeReference(result reference.Result, err error) string {
+	switch {
+	case err != nil:
+		return "error"
+	case result.Answer == reference.Conditional:
+		return fmt.Sprint("conditional", result.Missing)
+	}
+	return result.Answer.String()
+}
+
+func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
+	paths := map[string]int{}
+	for seed := range uint64(120) {
+		c := randomcase.Generate(seed, randomcase.Options{Now: now, FailingConditions: seed%3 == 0, Acyclic: seed%4 == 1})
+		history, at := c.History(), tuple.Revision(len(c.Steps))
+		truth := history.At(at, now)
+		g := newGraph(truth.Schema, history.Tuples(at, 0), []list.Limits{list.DefaultLimits, {Resource: 1, Subject: 1}}[seed/2%2])
+		g.pass.NestSteps = []int{512, 2}[seed%2]
+		for _, asked := range c.Queries {
+			if truth.Schema.CheckQuery(asked.Resource.Type, asked.Permission, asked.Subject.Type, asked.Subject.Relation) != nil {
+				continue
+			}
+			q, want := g.resolve(asked), describeReference(truth.Check(asked))
+			paths[want[:min(len(want), len("conditional"))]]++
+			expect := func(how string, out eval.Outcome) {
+				if got := describe(out); got != want {
+					t.Fatalf("%v, %s: got %s, want %s\n%s", asked, how, got, want, c.Describe(len(c.Steps)))
+				}
+			}
+			for _, g.atHand = range []func(list.Key) bool{func(list.Key) bool { return false }, func(k list.Key) bool { return k.Hi>>63 == 0 }, nil} {
+				for _, q.Trace = range []bool{true, false} {
+					out, _ := g.decide(t, q, paths)
+					expect(fmt.Sprint("with trace ", q.Trace), out)
+				}
+			}
+			// A pass that is held back may leave the answer open, but never gives another.
+			blind := *q
+			blind.Blind, blind.Context = true, nil
+			for how, run := range map[string]func() eval.Outcome{
+				"shallow": func() eval.Outcome {
+					return g.run(q, new(eval.Fetched), eval.Effort{Steps: unbounded.Steps, Shallow: true})
+				},
+				"short": func() eval.Outcome {
+					return g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)})
+				},
+				"blind": func() eval.Outcome { return g.run(&blind, new(eval.Fetched), unbounded) },
+			} {
+				if out := run(); out.Verdict != eval.Open {
+					expect(how, out)
+				} else if want == "yes" || want == "no" {
+					paths[how]++
+				}
+			}
+		}
+	}
+	for _, path := range []string{"yes", "no", "conditional", "error", "resource", "subject", "probe", "answer", "shallow", "short", "blind"} {
+		if paths[path] == 0 {
+			t.Errorf("%q never came up in %v", path, paths)
+		}
+	}
+}
+
+const folders = `definition user {}
+definition folder {
+	relation parent: folder
+	relation viewer: user
+	relation banned: user
+	permission view = (viewer + parent->view) - banned
+}`
+
+func chain(t *testing.T, length int) *graph {
+	relationships := []string{fmt.Sprintf("folder:%d#viewer@user:ana", length)}
+	for i := range length {
+		relationships = append(relationships, fmt.Sprintf("folder:%d#parent@folder:%d", i, i+1))
+	}
+	return parseGraph(t, folders, relationships...)
+}
+
+func TestAChainIsFollowedUpToTheLimitAndIsAnErrorPastIt(t *testing.T) {
+	for length, want := range map[int][2]string{eval.MaxDepth - 1: {"yes", "no"}, eval.MaxDepth + 1: {"error", "error"}} {
+		g := chain(t, length)
+		for i, user := range []string{"ana", "bo"} {
+			g.gets = 0
+			out := g.run(g.parse("folder:0#view@user:"+user), new(eval.Fetched), unbounded)
+			if describe(out) != want[i] || g.gets > 3*length {
+				t.Errorf("%s, under %d folders: %s after %d lists", user, length, describe(out), g.gets)
+			}
+		}
+	}
+}
+
+func TestABanListThatIsNotAtHandAllowsNothing(t *testing.T) {
+	g := parseGraph(t, `definition user {}
+		definition folder {
+			relation parent: folder
+			relation viewer: user
+			relation banned: user
+			permission barred = banned + parent->barred
+			permission view = viewer - barred
+		}`, "folder:a#viewer@user:ana", "folder:a#parent@folder:b", "folder:a#parent@folder:c")
+	q := g.parse("folder:a#view@user:ana")
+	g.atHand = func(key list.Key) bool { return key == q.Resource }
+	out := g.run(q, new(eval.Fetched), unbounded)
+	for _, id := range []string{"b", "c"} {
+		wanted := func(name list.Name) bool { return name.ID == cluster.Of(tuple.Object{Type: "folder", ID: id}) }
+		if out.Verdict != eval.Open || !slices.ContainsFunc(out.Wants, wanted) {
+			t.Fatalf("one pass should want both parents, and gave %+v", out)
+		}
+	}
+	if out, rounds := g.decide(t, q, map[string]int{}); out.Verdict != eval.Yes || rounds != 1 {
+		t.Fatalf("after %d rounds: %+v", rounds, out)
+	}
+}
+
+func TestALongPassEndsWhenItIsToldTo(t *testing.T) {
+	g, stop := chain(t, eval.MaxDepth-1), errors.New("stop")
+	q := g.parse("folder:0#view@user:ana")
+	for want, effort := range map[error]eval.Effort{eval.ErrTooLong: {Steps: 100}, stop: {Steps: unbounded.Steps, Pause: func() error { return stop }}} {
+		g.gets = 0
+		if out := g.run(q, new(eval.Fetched), effort); out.Verdict != eval.Open || !errors.Is(out.Err, want) || g.gets > eval.MaxDepth/2 {
+			t.Errorf("want %v, and got %+v after %d lists", want, out, g.gets)
+		}
+	}
+	if out := g.run(q, new(eval.Fetched), unbounded); out.Verdict != eval.Yes {
+		t.Errorf("the next pass gave %+v", out)
+	}
+}

@@ -1,0 +1,159 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// part is one block of a sound file.
+type part struct {
+	name string
+	extent
+}
+
+func partsOf(data []byte) (parts []part) {
+	for _, t := range must(open(data)).Tables {
+		for i := range t.rows.len() {
+			parts = append(parts, part{"rows", t.rows.extent(i)})
+		}
+		for i := range t.lists.len() {
+			parts = append(parts, part{"lists", t.lists.extent(i)})
+		}
+		parts = append(parts, part{"row index", t.RowIndex}, part{"list index", t.ListIndex}, part{"filter", t.description.Filter})
+	}
+	trailer := data[len(data)-trailerBytes:]
+	return append(parts, part{"footer", extent{Page: le.Uint32(trailer), Size: le.Uint32(trailer[4:])}})
+}
+
+// readings returns the result of each way to read a file, which is nil if all that it gave was right.
+func (m model) readings(ctx context.Context, data []byte, lists []anchorList) map[string]error {
+	s, err := open(data)
+	if err != nil {
+		return map[string]error{"Open": err}
+	}
+	results := map[string]error{"Verify": s.Verify(ctx), "Next": m.compareRows(s), "Get": compareLists(s, lists)}
+	for i := 0; i < len(m); i += 17 {
+		var c Cursor
+		c.Reset(s)
+		c.Seek(m[i].position)
+		results[fmt.Sprint("Seek ", i)] = m.at(&c, i)
+	}
+	for _, t := range s.Tables {
+		_, results[fmt.Sprintf("Filter %q", t.Prefix)] = t.Filter()
+		results[fmt.Sprintf("Load %q", t.Prefix)] = t.Load(ctx, func() {})
+	}
+	results["Get after Load"] = compareLists(s, lists)
+	return results
+}
+
+func TestDamageToAnyPartGivesAnErrorAndNeverAWrongAnswer(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	m := randomModel(r, 250)
+	sound, lists := m.encode(testLayout), m.lists(testLayout)
+	verify := func(what string, damage func([]byte) []byte) {
+		data := damage(bytes.Clone(sound))
+		if bytes.Equal(data, sound) {
+			return
+		}
+		results := m.readings(t.Context(), data, lists)
+		for reading, err := range results {
+			if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+				t.Errorf("%s, %s: %v", what, reading, err)
+			}
+		}
+		if results["Open"] == nil && results["Verify"] == nil {
+			t.Errorf("%s: it was not noticed", what)
+		}
+	}
+	parts := partsOf(sound)
+	for i, p := range parts {
+		what := fmt.Sprintf("%s at page %d", p.name, p.Page)
+		for _, at := range []int64{p.offset(), p.offset() + r.Int64N(int64(p.Size)), p.end() - 1} {
+			verify(what+", a bit flipped", func(data []byte) []byte { data[at] ^= 1 << r.IntN(8); return data })
+		}
+		verify(what+", zeroed", func(data []byte) []byte { clear(data[p.offset():p.end()]); return data })
+		verify(what+", cut off", func(data []byte) []byte { return data[:p.end()] })
+		verify(what+", overwritten by another", func(data []byte) []byte {
+			copy(data[p.offset():p.end()], sound[parts[(i+1)%len(parts)].offset():])
+			return data
+		})
+	}
+	for i := range trailerBytes {
+		verify(fmt.Sprint("byte ", i, " of the trailer"), func(data []byte) []byte { data[len(data)-1-i] ^= 1; return data })
+		verify(fmt.Sprint("only ", i, " bytes left"), func(data []byte) []byte { return data[:i] })
+	}
+}
+
+func TestAFileThatShrinksWhileOpenGivesAnError(t *testing.T) {
+	m := randomModel(rand.New(rand.NewPCG(1, 0)), 250)
+	s := must(open(m.encode(testLayout)))
+	s.file.(*memFile).Reset(nil)
+	for _, err := range []error{m.compareRows(s), compareLists(s, m.lists(testLayout)), s.Tables[0].Load(t.Context(), func() {})} {
+		if !errors.Is(err, disk.ErrCorrupt) {
+			t.Error(err)
+		}
+	}
+}
+
+// The fuzzer patches one block and mends its checksum. A segment may come from another node, so no content may
+// cause a panic, an endless loop or a list that cannot be read.
+func FuzzReader(f *testing.F) {
+	m := randomModel(rand.New(rand.NewPCG(3, 0)), 40)
+	sound, lists := m.encode(testLayout), m.lists(testLayout)
+	parts := partsOf(sound)
+	for i := range parts {
+		for at := range uint16(24) {
+			f.Add(uint8(i), at*at, []byte{0xff >> (at % 8), byte(at)}[:1+at%2])
+		}
+	}
+	f.Fuzz(func(t *testing.T, number uint8, at uint16, patch []byte) {
+		data, p := bytes.Clone(sound), parts[int(number)%len(parts)]
+		content := data[p.offset() : p.end()-crc32.Size]
+		copy(content[int(at)%(len(content)+1):], patch)
+		le.PutUint32(data[p.end()-crc32.Size:], checksum(content, p.Page))
+		s, err := open(data)
+		if err != nil {
+			return
+		}
+		var c Cursor
+		w := NewWriter(io.Discard, testLayout)
+		w.Like = s
+		for _, copying := range []bool{false, true} {
+			c.Reset(s)
+			for c.Seek(nil); c.Valid(); {
+				_, _ = row.DecodeTuple(c.Position(), c.Value())
+				if !copying || !w.Copy(&c) {
+					c.Next()
+				}
+			}
+		}
+		for _, r := range m {
+			c.Reset(s)
+			c.Seek(r.position)
+		}
+		for _, table := range s.Tables {
+			table.Suits(testLayout.Plan)
+			filter, _ := table.Filter()
+			for range 2 {
+				var reader ListReader
+				for _, l := range append(withAbsent(lists), anchorList{anchor: ident.ID{Hi: 1<<64 - 1}}) {
+					filter.MayHold(l.anchor)
+					if got, _ := reader.Get(table, l.anchor); !got.WellFormed() {
+						t.Fatalf("a malformed list was given: %x", got)
+					}
+				}
+				_ = table.Load(t.Context(), func() {})
+			}
+		}
+	})
+}

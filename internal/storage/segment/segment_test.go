@@ -1,0 +1,377 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
+
+// relations is more than a row's flags can number.
+const relations = runFollows + 9
+
+func layoutWith(extra string) Layout {
+	text := "definition user {}\ndefinition team { relation member: user | team#member }\ndefinition doc {\n" + extra + "\n"
+	for i := range relations {
+		text += fmt.Sprintf("relation rel%d: user | user:* | team#member\n", i)
+	}
+	return Layout{Cluster: &ident.Cluster{HashKey: [16]byte{1}}, Plan: plan.Compile(must(schema.Compile(text + "}"))), Limits: list.Limits{Resource: 400, Subject: 8}}
+}
+
+var testLayout = layoutWith("")
+
+// randomID returns one of any form, or one that narrowly misses a form.
+func randomID(r *rand.Rand) string {
+	text := func(alphabet string, n int) []byte {
+		b := make([]byte, n)
+		for i := range b {
+			b[i] = alphabet[r.IntN(len(alphabet))]
+		}
+		return b
+	}
+	length := pick(r, 1+r.IntN(8), 1+r.IntN(8), 1+r.IntN(40), uuidLength, pick(r, 31, 32, 127, 128, 1023, 1024))
+	id := text(pick(r, "0123456789abcdef", "0123456789abcdef", "0", "09afgAF/_|-=+"), length)
+	if length == uuidLength && r.IntN(4) > 0 {
+		id[8], id[13], id[18], id[23] = '-', '-', '-', '-'
+	}
+	if r.IntN(4) == 0 {
+		id[r.IntN(length)] = pick[byte](r, 'g', 'A', '-', '0')
+	}
+	return string(id)
+}
+
+type modelRow struct {
+	position row.Position
+	value    []byte
+	revision tuple.Revision
+	tuple.Tuple
+}
+
+// model is rows in order.
+type model []modelRow
+
+// randomModel puts about a quarter of its relationships on one document, and as many on one team.
+func randomModel(r *rand.Rand, count int) model {
+	ids := make([]string, 1+count/6)
+	for i := range ids {
+		ids[i] = randomID(r)
+	}
+	rows := map[string]modelRow{}
+	for range count {
+		t := tuple.Tuple{Key: tuple.Key{
+			Resource: tuple.Object{Type: "doc", ID: pick(r, ids[0], pick(r, ids...))}, Relation: fmt.Sprint("rel", pick(r, 0, 1, r.IntN(relations))),
+			Subject: tuple.Subject{Object: tuple.Object{Type: "user", ID: pick(r, randomID(r), pick(r, ids...))}},
+		}}
+		switch r.IntN(10) {
+		case 0:
+			t.Subject.ID = tuple.Wildcard
+		case 1:
+			t.Relation = "unknown"
+		case 2, 3, 4:
+			t.Resource.Type, t.Relation, t.Subject.ID = "team", "member", pick(r, ids[0], t.Subject.ID)
+		case 5, 6:
+			t.Subject.Type, t.Subject.Relation = "team", "member"
+		}
+		switch r.IntN(12) {
+		case 0:
+			t.Expires = tuple.Time(1 + r.IntN(1e6))
+		case 1:
+			t.Caveat, t.Context = "weekday", strings.Repeat("\x00x", pick(r, 0, 1, 9, r.IntN(count+1)))
+		}
+		revision := pick(r, 0, 7, 7, tuple.Revision(r.Uint64N(1<<48)))
+		for _, side := range row.Sides {
+			anchor, _ := side.Ends(&t.Key)
+			position := row.AppendPosition(nil, side, testLayout.Cluster.Of(*anchor), &t.Key)
+			rows[string(position)] = modelRow{position, row.AppendValue(nil, side, &t), revision, t}
+		}
+	}
+	return slices.SortedFunc(maps.Values(rows), func(a, b modelRow) int { return bytes.Compare(a.position, b.position) })
+}
+
+func (m model) encode(layout Layout) []byte {
+	var file bytes.Buffer
+	w := NewWriter(&file, layout)
+	for _, r := range m {
+		w.Add(r.position, r.value, r.revision)
+	}
+	check(w.Finish())
+	return file.Bytes()
+}
+
+// anchorList is what one anchor's list should be.
+type anchorList struct {
+	prefix []byte
+	anchor ident.ID
+	list   list.List
+}
+
+// lists derives them by edits, as the log does, where a writer uses a Builder.
+func (m model) lists(layout Layout) (lists []anchorList) {
+	for len(m) > 0 {
+		anchor, side := m[0].position[:row.AnchorLen(m[0].position)], list.SideOf(row.Side(m[0].position[0]))
+		var edits []list.Edit
+		for ; len(m) > 0 && bytes.HasPrefix(m[0].position, anchor); m = m[1:] {
+			if c, ok := list.ChangeOf(&tuple.Update{Tuple: m[0].Tuple}, layout.Plan, layout.Cluster); ok && side.Holds(c.Kind) {
+				_, e := c.Edit(side, layout.Limits)
+				edits = append(edits, e)
+			}
+		}
+		lists = append(lists, anchorList{anchor[:row.TableLen(anchor)], row.AnchorOf(anchor), list.Apply(nil, nil, edits)})
+	}
+	return lists
+}
+
+// sameList ignores the order of the runs.
+func sameList(got, want list.List) bool {
+	return got.WellFormed() && len(got) == len(want) && bytes.Equal(list.Apply(nil, nil, got.AppendEdits(nil, func(plan.Tag) int { return 1 << 30 })), want)
+}
+
+type memFile struct {
+	*bytes.Reader
+	reads, closes int
+}
+
+func (f *memFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads++
+	return f.Reader.ReadAt(p, offset)
+}
+
+func (f *memFile) Close() error {
+	f.closes++
+	return nil
+}
+
+func open(data []byte) (*Segment, error) {
+	return Open(&memFile{Reader: bytes.NewReader(data)}, int64(len(data)), testLayout.Cluster)
+}
+
+var errWrong = errors.New("wrong answer")
+
+// at returns an error unless the cursor is at row i, or has ended if there is none.
+func (m model) at(c *Cursor, i int) error {
+	switch {
+	case c.Err() != nil:
+		return c.Err()
+	case c.Valid() != (i < len(m)):
+		return fmt.Errorf("%w: at row %d of %d, Valid is %v", errWrong, i, len(m), c.Valid())
+	case c.Valid() && (!bytes.Equal(c.Position(), m[i].position) || !bytes.Equal(c.Value(), m[i].value) ||
+		c.Revision() != m[i].revision || c.Anchor() != row.AnchorOf(m[i].position)):
+		return fmt.Errorf("%w: row %d is %.99q at %d, and should be %.99q", errWrong, i, c.Position(), c.Revision(), m[i].position)
+	}
+	return nil
+}
+
+func (m model) compareRows(s *Segment) error {
+	var c Cursor
+	c.Reset(s)
+	c.Seek(nil)
+	for i := 0; ; i++ {
+		if err := m.at(&c, i); err != nil || i == len(m) {
+			return err
+		}
+		c.Next()
+	}
+}
+
+func compareLists(s *Segment, lists []anchorList) error {
+	var reader ListReader
+	for _, want := range lists {
+		table := s.Table(want.prefix)
+		got, err := reader.Get(table, want.anchor)
+		if err != nil {
+			return err
+		}
+		if !sameList(got, want.list) {
+			return fmt.Errorf("%w: a list of %q has %d entries, and should have %d", errWrong, want.prefix, got.Count(), want.list.Count())
+		}
+	}
+	return nil
+}
+
+// withAbsent adds the neighbours of each anchor, which have no list.
+func withAbsent(lists []anchorList) (all []anchorList) {
+	for _, l := range lists {
+		all = append(all, anchorList{l.prefix, ident.ID{Hi: l.anchor.Hi - 1, Lo: l.anchor.Lo}, nil}, l,
+			anchorList{l.prefix, ident.ID{Hi: l.anchor.Hi, Lo: l.anchor.Lo + 1}, nil}, anchorList{l.prefix, ident.ID{Hi: l.anchor.Hi + 1<<52, Lo: l.anchor.Lo}, nil})
+	}
+	return all
+}
+
+func eachModel(t *testing.T, test func(*testing.T, *rand.Rand, model, *Segment)) {
+	for seed, count := range []int{0, 1, 2, 10, 100, 100, 1000, 1000, 12_000} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(uint64(seed), 0))
+			m := randomModel(r, count)
+			s := must(open(m.encode(testLayout)))
+			if count > 1000 {
+				docs := s.Tables[0]
+				if last := docs.Runs; len(last) <= runFollows || !slices.ContainsFunc(last, func(r run) bool { return r.Overflows }) ||
+					s.SizeBytes < 4*extentBytes || !slices.ContainsFunc(m, func(r modelRow) bool { return len(r.value) > pageBytes }) {
+					t.Fatal("the largest model lacks many runs, an overflow, many extents or a row longer than a page")
+				}
+			}
+			test(t, r, m, s)
+		})
+	}
+}
+
+func TestSeekFindsTheFirstRowAtOrAfterAnyKey(t *testing.T) {
+	eachModel(t, func(t *testing.T, r *rand.Rand, m model, s *Segment) {
+		if err := errors.Join(m.compareRows(s), s.Verify(t.Context())); err != nil || s.Rows() != len(m) {
+			t.Fatalf("%d rows of %d: %v", s.Rows(), len(m), err)
+		}
+		var c Cursor
+		c.Reset(s)
+		for try, i := 0, 0; try < min(20*len(m)+1, 4000); try++ {
+			var key []byte
+			if len(m) > 0 {
+				key = bytes.Clone(m[pick(r, r.IntN(len(m)), min(max(i+r.IntN(9)-3, 0), len(m)-1))].position)
+				key = key[:pick(r, len(key), row.AnchorLen(key), 1+r.IntN(len(key)))]
+				key[len(key)-1] += pick[byte](r, 0, 0, 1, 0xff)
+			}
+			i = sort.Search(len(m), func(i int) bool { return bytes.Compare(m[i].position, key) >= 0 })
+			found := c.Seek(key)
+			if err := m.at(&c, i); err != nil || found != c.Valid() {
+				t.Fatalf("Seek(%.99q) gave %v: %v", key, found, err)
+			}
+			for ; c.Valid() && r.IntN(2) == 0; i++ {
+				if c.Next(); m.at(&c, i+1) != nil {
+					t.Fatalf("after Seek(%.99q): %v", key, m.at(&c, i+1))
+				}
+			}
+		}
+	})
+}
+
+func TestListsAreTheSameInTheFileAndInMemory(t *testing.T) {
+	eachModel(t, func(t *testing.T, r *rand.Rand, m model, s *Segment) {
+		lists := withAbsent(m.lists(testLayout))
+		shuffled := slices.Clone(lists)
+		r.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
+		if err := errors.Join(compareLists(s, lists), compareLists(s, shuffled)); err != nil {
+			t.Fatal("in the file:", err)
+		}
+		for _, table := range s.Tables {
+			check(table.Load(t.Context(), func() {}))
+			count, entries := 0, 0
+			for _, l := range table.Resident().All() {
+				count, entries = count+1, entries+l.Count()
+			}
+			if count != table.Lists || entries != table.Entries {
+				t.Errorf("%q has %d lists with %d entries, and claims %d with %d", table.Prefix, count, entries, table.Lists, table.Entries)
+			}
+		}
+		for _, r := range m {
+			table := s.Table(r.position[:row.TableLen(r.position)])
+			if !must(table.Filter()).MayHold(row.AnchorOf(r.position)) || r.Expires != 0 && (table.EarliestExpiry == 0 || table.EarliestExpiry > r.Expires) {
+				t.Fatalf("the filter or the earliest expiry leaves out %v", r.Tuple)
+			}
+		}
+		file := s.file.(*memFile)
+		s.Release()
+		reads := file.reads
+		if err := compareLists(s, shuffled); err != nil || file.reads != reads || file.closes != 1 || s.Acquire() {
+			t.Fatalf("in memory, with %d reads after %d closes: %v", file.reads-reads, file.closes, err)
+		}
+	})
+}
+
+func TestCopiedAnchorsEqualAddedOnes(t *testing.T) {
+	eachModel(t, func(t *testing.T, r *rand.Rand, m model, s *Segment) {
+		for _, moved := range []bool{false, true} {
+			layout := testLayout
+			if moved {
+				layout = layoutWith("relation shared: doc#rel0 | doc#rel1")
+			}
+			if r.IntN(2) == 0 && len(m) > 0 {
+				check(s.Tables[0].Load(t.Context(), func() {}))
+			}
+			var file bytes.Buffer
+			var c Cursor
+			var kept model
+			w, copied := NewWriter(&file, layout), 0
+			w.Like = s
+			c.Reset(s)
+			c.Seek(nil)
+			for rest := m; len(rest) > 0; {
+				n := 1
+				for n < len(rest) && row.AnchorOf(rest[n].position) == c.Anchor() && rest[n].position[0] == rest[0].position[0] {
+					n++
+				}
+				if r.IntN(2) == 0 && w.Copy(&c) {
+					kept, copied = append(kept, rest[:n]...), copied+1
+				} else {
+					for _, one := range rest[:n] {
+						if c.Next(); r.IntN(4) > 0 {
+							w.Add(one.position, one.value, one.revision)
+							kept = append(kept, one)
+						}
+					}
+				}
+				rest = rest[n:]
+				check(rest.at(&c, 0))
+			}
+			check(w.Finish())
+			merged := must(open(file.Bytes()))
+			if err := errors.Join(kept.compareRows(merged), compareLists(merged, kept.lists(layout))); err != nil || merged.Rows() != len(kept) {
+				t.Fatalf("with kinds moved %v, %d rows of %d: %v", moved, merged.Rows(), len(kept), err)
+			}
+			if len(m) > 100 && (copied == 0 || s.Tables[0].Suits(layout.Plan) == moved || !merged.Tables[0].Suits(layout.Plan)) {
+				t.Errorf("with kinds moved %v, %d anchors were copied, or a table suits the wrong plan", moved, copied)
+			}
+		}
+	})
+}
+
+func TestAColdListCostsOneRead(t *testing.T) {
+	m := randomModel(rand.New(rand.NewPCG(1, 0)), 3000)
+	s := must(open(m.encode(testLayout)))
+	file := s.file.(*memFile)
+	for _, l := range m.lists(testLayout) {
+		before := file.reads
+		if must(new(ListReader).Get(s.Table(l.prefix), l.anchor)); file.reads > before+1 {
+			t.Fatalf("a list of %d bytes took %d reads", len(l.list), file.reads-before)
+		}
+	}
+}
+
+func TestRowsOutOfPlaceAreRefused(t *testing.T) {
+	m := randomModel(rand.New(rand.NewPCG(1, 0)), 5)
+	misnamed := m[0]
+	misnamed.value = tuple.AppendString(nil, "another")
+	for name, rows := range map[string]model{"repeated": {m[0], m[0]}, "backwards": {m[1], m[0]}, "misnamed": {misnamed}} {
+		w := NewWriter(new(bytes.Buffer), testLayout)
+		for _, r := range rows {
+			w.Add(r.position, r.value, r.revision)
+		}
+		if err := w.Finish(); !errors.Is(err, errOrder) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
