@@ -404,7 +404,7 @@ func TestPartsLastAsLongAsTheirImportAndNoLonger(t *testing.T) {
 		}
 		wantShares := func(when string, any bool) {
 			t.Helper()
-			if shares := sharesOn(node); (shares > 0) != any {
+			if shares := node.Stagings(); (shares > 0) != any {
 				t.Fatalf("%s, there are %d shares", when, shares)
 			}
 		}
@@ -428,5 +428,3 @@ func TestPartsLastAsLongAsTheirImportAndNoLonger(t *testing.T) {
 		wantShares("after a run that did not resume", false)
 	})
 }
-
-func sharesOn(p *testcluster.Process) int { return p.Node.Replica.Store().Staged() }

@@ -63,15 +63,13 @@ func (w *world) cutRefills() func() {
 	for _, p := range victims {
 		p.Disk = vfs.NewCrashableMem()
 	}
-	for i, at := range writing {
+	for _, at := range writing {
 		for _, p := range victims {
-			w.layAmbush(processes{p}, storefault.Receiving, at, w.random.IntN(2))
+			w.layAmbush(processes{p}, storefault.Receiving, at, w.random.IntN(3))
 		}
-		if i == 0 {
-			restart()
-		}
-		w.awaitAmbushes()
 	}
+	restart()
+	w.awaitAmbushes()
 	return func() {}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -138,6 +139,15 @@ func (p *Process) Crash() {
 func (p *Process) CutPower(unsynced vfs.CrashCloneCfg) *vfs.MemFS {
 	p.unplug()
 	return p.Disk.CrashClone(unsynced)
+}
+
+// Stagings counts the files of a running node that are no layer of its store: shares, finished or not, and any that have leaked.
+func (p *Process) Stagings() int {
+	files, err := storefault.Segments(p.Disk, Dir)
+	if err != nil {
+		p.cluster.t.Fatal(err)
+	}
+	return len(files) - p.Node.Replica.Store().Layers().Len()
 }
 
 // CopyDisk returns what would be on the process's disk after a crash now.

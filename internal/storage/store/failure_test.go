@@ -90,24 +90,46 @@ func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
 	}
 }
 
-func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
-	sound := vfs.NewCrashableMem()
-	s := newStore(t, sound)
-	for range 12 {
-		check(grow(t, s))
-		check(s.db.Flush())
+// grownDisk has rows in Pebble's tables, in its write-ahead log and in segments.
+func grownDisk(t *testing.T) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	s := newStore(t, fs)
+	for i := range 13 {
+		if check(grow(t, s)); i < 10 {
+			check(s.db.Flush())
+		}
 	}
 	check(s.Close())
+	return fs
+}
+
+// pathsOn returns those of Pebble's files and of the segments.
+func pathsOn(fs vfs.FS) (paths []string) {
+	for _, dir := range []string{"data/tuples/", "data/segments/"} {
+		for _, name := range slices.Sorted(slices.Values(must(fs.List(dir)))) {
+			paths = append(paths, dir+name)
+		}
+	}
+	return paths
+}
+
+func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
+	sound := grownDisk(t)
 	random, detected := rand.New(rand.NewPCG(1, 2)), 0
-	for _, name := range must(sound.List("data/tuples")) {
+	for _, name := range pathsOn(sound) {
 		for try := range 20 {
-			fs, path := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}), "data/tuples/"+name
-			data, err := disk.ReadFile(fs, path)
-			if err != nil || len(data) == 0 || !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") && !strings.HasSuffix(name, ".log") {
+			fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+			data, err := disk.ReadFile(fs, name)
+			holdsData := func(part string) bool { return strings.Contains(name, part) }
+			if err != nil || len(data) == 0 || !slices.ContainsFunc([]string{".sst", "/MANIFEST", ".log", segmentSuffix}, holdsData) {
 				break
 			}
-			data[random.IntN(len(data))] ^= 0x10
-			file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
+			at := random.IntN(len(data))
+			for strings.HasSuffix(name, segmentSuffix) && data[at] == 0 { // Most of a small one is padding.
+				at = random.IntN(len(data))
+			}
+			data[at] ^= 0x10
+			file := must(fs.Create(name, vfs.WriteCategoryUnspecified))
 			must(file.Write(data))
 			check(file.Close())
 			s, err := Open(Config{FS: fs, Dir: "data"})
@@ -133,13 +155,7 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 
 // Pebble alone would open most of these with tables missing, or fail in a way that does not say why.
 func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
-	sound := vfs.NewCrashableMem()
-	s := newStore(t, sound)
-	for range 12 {
-		check(grow(t, s))
-		check(s.db.Flush())
-	}
-	check(s.Close())
+	sound := grownDisk(t)
 	find := func(part string) string {
 		names := slices.Sorted(slices.Values(must(sound.List("data/tuples"))))
 		return "data/tuples/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, part) })]
@@ -178,16 +194,10 @@ func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 }
 
 func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
-	sound := vfs.NewCrashableMem()
-	s := newStore(t, sound)
-	for range 13 {
-		check(grow(t, s))
-		check(s.db.Flush())
-	}
-	check(s.Close())
-	for _, name := range must(sound.List("data/tuples")) {
+	sound := grownDisk(t)
+	for _, name := range pathsOn(sound) {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
-		check(fs.Remove("data/tuples/" + name))
+		check(fs.Remove(name))
 		s, err := Open(Config{FS: fs, Dir: "data"})
 		if err != nil {
 			if !IsCorrupt(err) {

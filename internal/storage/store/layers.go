@@ -73,6 +73,9 @@ type stack struct {
 // Layers returns the store's present state, from which checks read.
 func (s *Store) Layers() *Layers { return s.layers.Load() }
 
+// Len returns the number of layers, each of which is one file.
+func (v *Layers) Len() int { return len(v.all) }
+
 // change publishes the layers as edit leaves a copy of them. The caller holds headMu.
 func (s *Store) change(edit func(*Layers)) {
 	next := *s.layers.Load()

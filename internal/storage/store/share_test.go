@@ -55,9 +55,24 @@ func TestAnImportIsAppliedOnlyToSlotsThatWereStaged(t *testing.T) {
 	}
 	s.Hold(slotsBelow(2000), ident.SlotSet{})
 	check(s.Apply(records))
+	wantBelow(t, s, tuples, 2000)
+}
+
+func TestAnImportIsAppliedOnlyToSlotsThatAreHeld(t *testing.T) {
+	s, tuples := newStore(t, vfs.NewMem()), viewers(200)
+	share := Share{ID: ImportID{1}, Slots: slotsBelow(2000), Expires: 9}
+	check(stage(t, s, share, tuples))
+	s.Hold(slotsBelow(1000), ident.SlotSet{})
+	check(s.Apply([]change.Record{{Revision: 2, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}}}))
+	wantBelow(t, s, tuples, 1000)
+}
+
+// wantBelow requires the store to have as many relationships as have their resources in the slots below end.
+func wantBelow(t *testing.T, s *Store, tuples []tuple.Tuple, end ident.Slot) {
+	t.Helper()
 	want := 0
 	for _, t := range tuples {
-		if testCluster.Of(t.Resource).Slot() < 2000 {
+		if testCluster.Of(t.Resource).Slot() < end {
 			want++
 		}
 	}

@@ -100,12 +100,10 @@ func TestAnImportIsWholeOrAbsent(t *testing.T) {
 			wantImported(t, far, prefix, rows)
 		}
 		for _, node := range cluster.Nodes {
-			cluster.Await("stagings to be removed", func() bool { return stagings(node) == 0 })
+			cluster.Await("stagings to be removed", func() bool { return node.Stagings() == 0 })
 		}
 	})
 }
-
-func stagings(node *testcluster.Process) int { return node.Node.Replica.Store().Staged() }
 
 func TestOfRacingCreatesExactlyOneWins(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3, Nodes: 1, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
@@ -195,7 +193,7 @@ func TestADeadCellCostsNoOtherNodeItsShare(t *testing.T) {
 		}
 		wantImported(t, c, "", 5*largeImport)
 		for node, before := range routes {
-			cluster.Await("stagings to be removed", func() bool { return stagings(node) == 0 })
+			cluster.Await("stagings to be removed", func() bool { return node.Stagings() == 0 })
 			if node.Node.Replica.Routes() != before {
 				t.Errorf("%s had to copy its slots again", before.Self.Name)
 			}

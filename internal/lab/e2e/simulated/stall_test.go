@@ -2,7 +2,6 @@ package simulated
 
 import (
 	"context"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -21,11 +20,12 @@ import (
 
 // checkOnAStalledDisk makes a check that needs the disk of its node, which has stopped answering reads.
 func checkOnAStalledDisk(t *testing.T, cells int) (reference.Result, error) {
-	var stalled atomic.Bool
+	var stalled, reached atomic.Bool
 	resumed := make(chan struct{})
 	defer close(resumed)
 	stall := errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".segment") && stalled.Load() {
+		if op.Kind == errorfs.OpFileReadAt && stalled.Load() {
+			reached.Store(true)
 			<-resumed
 		}
 		return nil
@@ -53,6 +53,9 @@ func checkOnAStalledDisk(t *testing.T, cells int) (reference.Result, error) {
 	defer cancel()
 	row := tuple.MustParse("doc:d7#viewer@user:7")
 	result, _, err := c.Check(ctx, wire.Latest(), reference.Query{Resource: row.Resource, Permission: row.Relation, Subject: row.Subject})
+	if !reached.Load() {
+		t.Error("the check did not need the disk")
+	}
 	return result, err
 }
 

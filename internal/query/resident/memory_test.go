@@ -1,0 +1,66 @@
+package resident
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {
+	const maxBytes = 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		f, next := follow(t), 0
+		// fill adopts twice as many lists as the whole cache could hold.
+		fill := func() (copyBytes int) {
+			now := f.tick()
+			for end := next + maxBytes/16; next < end; next++ {
+				now.Adopt(false, empty(f.id("group", strconv.Itoa(next)), now))
+			}
+			usage, _ := now.Usage()
+			return usage.Bytes
+		}
+		if copies := fill(); copies < maxBytes*3/4 {
+			t.Errorf("beside no lists of its own, a cache of %d bytes holds %d of copies", maxBytes, copies)
+		}
+		f.store = storeWithLists(t, 15_000)
+		if own, copies := f.store.ResidentBytes(), fill(); own < maxBytes/2 || own+copies > maxBytes+maxBytes/4 {
+			t.Errorf("a full cache of %d bytes holds %d of its own and %d of copies", maxBytes, own, copies)
+		}
+	})
+}
+
+// storeWithLists returns a store that has merged so many documents' bans, and loaded them.
+func storeWithLists(t *testing.T, docs int) *store.Store {
+	s, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data", MergeRows: 1, ColumnBlocks: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	bans := make([]tuple.Update, docs)
+	for i := range bans {
+		bans[i].Tuple = tuple.MustParse(fmt.Sprintf("doc:%d#banned@user:%d", i, i))
+	}
+	s.Hold(ident.AllSlots(), ident.SlotSet{})
+	err = s.Apply([]change.Record{
+		{Revision: 1, Body: change.Body{Kind: change.Genesis, Cluster: new(ident.Cluster)}},
+		{Revision: 2, Body: change.Body{Kind: change.Schema, Text: groupsSchema}},
+		{Revision: 3, Body: change.Body{Kind: change.Write, Updates: bans}},
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if ended := s.Run(ctx); err != nil || !errors.Is(ended, context.DeadlineExceeded) {
+		t.Fatal(err, ended)
+	}
+	return s
+}
