@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+var release = flag.String("release", "", "the binary of 96acf78: write "+releasedFile+" again with it, and check that it refuses what has been migrated")
+
+// releasedFile holds what 96acf78 wrote: the directory of `pemba serve` after SIGKILL, a backup, and its tokens.
+const releasedFile = "testdata/format1.zip"
+
+const releasedSchema = `use expiration
+caveat weekday(day int) { day < 6 }
+definition user {}
+definition doc { relation viewer: user | user with weekday | user with expiration }`
+
+// releasedSteps are writes, and imports that are too large to pass through the log. A minus deletes.
+func releasedSteps() [][]string {
+	imported := func(first int) (texts []string) {
+		for i := range 10_100 {
+			texts = append(texts, viewer(first+i/100, i%100))
+		}
+		return texts
+	}
+	return [][]string{
+		{viewer(1, 1), viewer(1, 2) + `[weekday:{"day":1}]`, viewer(1, 3) + "[expiration:2200-01-01T00:00:00Z]"},
+		imported(100),
+		{"-" + viewer(1, 1), "-" + viewer(100, 1), viewer(100, 2) + `[weekday:{"day":7}]`},
+		imported(300),
+		{"-" + viewer(300, 5), viewer(1, 1)},
+	}
+}
+
+func serveWith(t *testing.T, binary, dir string, port int) (*program, *testcluster.Client) {
+	p := startCommand(t, []string{binary, "serve", "--data", dir, "--listen", loopback(port), "--key", testcluster.Key})
+	client := testcluster.Connect(t, loopback(port), testcluster.Key)
+	p.awaitServing(client)
+	return p, client
+}
+
+func runWith(t *testing.T, binary string, port int, args ...string) {
+	t.Helper()
+	if output, code := startCommand(t, slices.Concat([]string{binary}, args, []string{"--endpoint", loopback(port), "--key", testcluster.Key})).wait(); code != 0 {
+		t.Fatalf("%v: %s", args, output)
+	}
+}
+
+func writeReleased(t *testing.T, port int) {
+	root := t.TempDir()
+	p, client := serveWith(t, *release, filepath.Join(root, "data"), port)
+	client.MustWriteSchema(releasedSchema)
+	var tokens []string
+	for _, step := range releasedSteps() {
+		if len(step) > 1000 {
+			file := filepath.Join(t.TempDir(), "relationships.txt")
+			must(t, os.WriteFile(file, []byte(strings.Join(step, "\n")), 0o600))
+			runWith(t, *release, port, "import", file)
+			step = step[:1] // Writing it again changes nothing, and gives a token.
+		}
+		updates := testcluster.Touch(strings.Split(strings.ReplaceAll(strings.Join(step, " "), "-doc", "doc"), " ")...)
+		for i := range updates {
+			updates[i].Delete = step[i][0] == '-'
+		}
+		if tokens = append(tokens, client.MustWrite(updates).Token); len(tokens) == 3 {
+			runWith(t, *release, port, "backup", filepath.Join(root, "backup"))
+		}
+	}
+	p.signal(syscall.SIGKILL)
+	encoded, err := json.Marshal(tokens)
+	must(t, errors.Join(err, os.WriteFile(filepath.Join(root, "tokens.json"), encoded, 0o600)))
+	out, err := os.Create(releasedFile)
+	must(t, err)
+	archive := zip.NewWriter(out)
+	must(t, errors.Join(archive.AddFS(os.DirFS(root)), archive.Close(), out.Close()))
+}
+
+// expectSteps fails unless the snapshot holds exactly what the first so many steps leave.
+func expectSteps(t *testing.T, client *testcluster.Client, at *v1.Consistency, steps int) {
+	t.Helper()
+	want := map[string]string{}
+	for _, text := range slices.Concat(releasedSteps()[:steps]...) {
+		key, _, _ := strings.Cut(strings.TrimPrefix(text, "-"), "[")
+		if want[key] = text; text[0] == '-' {
+			delete(want, key)
+		}
+	}
+	for _, key := range []string{viewer(1, 1), viewer(1, 2), viewer(1, 3), viewer(100, 1), viewer(100, 2), viewer(300, 5), viewer(400, 99)} {
+		if allowed := want[key] != "" && !strings.Contains(want[key], `"day":7`); client.MustAllow(at, key) != allowed {
+			t.Errorf("after %d steps, the check of %s should give %v", steps, key, allowed)
+		}
+	}
+	stream, err := client.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{Consistency: at, RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})
+	must(t, err)
+	for reply, err := stream.Recv(); !errors.Is(err, io.EOF); reply, err = stream.Recv() {
+		must(t, err)
+		got, err := wire.TupleOf(reply.Relationship)
+		if must(t, err); want[got.Key.String()] != got.String() {
+			t.Fatalf("after %d steps, %v is wrong or repeated", steps, got)
+		}
+		delete(want, got.Key.String())
+	}
+	if len(want) > 0 {
+		t.Errorf("after %d steps, %d relationships are missing", steps, len(want))
+	}
+}
+
+func TestWhatTheLastReleaseWroteOpensWhole(t *testing.T) {
+	t.Parallel()
+	base, root := freePorts(t), t.TempDir()
+	if *release != "" {
+		writeReleased(t, base)
+	}
+	archive, err := zip.OpenReader(releasedFile)
+	must(t, err)
+	must(t, errors.Join(os.CopyFS(root, archive), archive.Close()))
+	var tokens []string
+	encoded, err := os.ReadFile(filepath.Join(root, "tokens.json"))
+	must(t, errors.Join(err, json.Unmarshal(encoded, &tokens)))
+	self, err := os.Executable()
+	must(t, err)
+
+	data := filepath.Join(root, "data")
+	for start := range 2 {
+		p, client := serveWith(t, self, data, base+1+start)
+		for i, token := range tokens {
+			expectSteps(t, client, wire.Exactly(&v1.ZedToken{Token: token}), i+1)
+		}
+		expectSteps(t, client, wire.AtLeast(&v1.ZedToken{Token: tokens[len(tokens)-1]}), len(tokens))
+		next := client.MustWrite(testcluster.Touch(viewer(1, 1)))
+		if last := testcluster.Revision(&v1.ZedToken{Token: tokens[len(tokens)-1]}); testcluster.Revision(next) <= last {
+			t.Errorf("the log went back from revision %d to %d", last, testcluster.Revision(next))
+		}
+		p.signal(syscall.SIGKILL)
+		if *release != "" {
+			output, code := startCommand(t, []string{*release, "serve", "--data", data, "--listen", loopback(base), "--key", testcluster.Key}).wait()
+			if code == 0 || !strings.Contains(output, "newer release") {
+				t.Errorf("on migrated data, the release ended with code %d: %s", code, output)
+			}
+		}
+	}
+
+	_, client := serveWith(t, self, t.TempDir(), base+3)
+	runWith(t, self, base+3, "restore", filepath.Join(root, "backup"))
+	expectSteps(t, client, wire.Latest(), 3)
+}
