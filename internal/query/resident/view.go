@@ -159,34 +159,3 @@ func (v *View) CanKeep() bool {
 	_, can := v.Usage()
 	return can
 }
-
-// Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
-type Source struct {
-	view       *View
-	scratch    store.Scratch
-	prefetcher arena.Prefetcher
-}
-
-// Reset points the source at a view, and ends the life of the lists that it has given.
-func (s *Source) Reset(v *View) {
-	s.view = v
-	s.scratch.Reset()
-}
-
-// Get returns a list, if it is in memory.
-func (s *Source) Get(ref list.Ref) (list.List, bool) {
-	r, ok := s.view.Get(ref, &s.scratch)
-	return r.List, ok
-}
-
-// Probe returns a probe's list, if it is in memory.
-func (s *Source) Probe(name list.Name) (list.List, bool) {
-	r, ok := s.view.Find(&name, &s.scratch)
-	return r.List, ok
-}
-
-// Prefetch makes Get of each of the lists quicker.
-func (s *Source) Prefetch(refs []list.Ref) { s.view.Prefetch(&s.prefetcher, refs) }
-
-// Owns reports whether an object's lists are in this node's store.
-func (s *Source) Owns(id ident.ID) bool { return s.view.Owns(id) }

@@ -53,8 +53,7 @@ type chunk struct {
 
 // Table is a set of edits. One goroutine at a time may add to it, while any number read. The zero value is empty.
 type Table struct {
-	// cells is probed linearly. A cell is some bits of a key, which also give its home, and the number of its newest edit.
-	cells  atomic.Pointer[[]atomic.Uint64]
+	index  atomic.Pointer[index]
 	chunks atomic.Pointer[[]*chunk]
 	// Readers' fields end here, and the padding keeps the writer's out of their cache line.
 	_ [64]byte
@@ -69,8 +68,8 @@ func (t *Table) Len() int { return int(t.count.Load()) }
 // SizeBytes returns the memory that the table takes.
 func (t *Table) SizeBytes() int {
 	size := t.Len()*int(unsafe.Sizeof(stored{})) + int(t.payloadBytes.Load())
-	if cells := t.cells.Load(); cells != nil {
-		size += 8 * len(*cells)
+	if x := t.index.Load(); x != nil {
+		size += 8 * (len(x.cells) + len(x.filter))
 	}
 	return size
 }
@@ -81,23 +80,37 @@ func (t *Table) at(number uint32) (*chunk, uint32) {
 	return (*t.chunks.Load())[(number-1)/chunkEdits], (number - 1) % chunkEdits
 }
 
-var emptyCell atomic.Uint64
-
-// Home returns the cell that a lookup of the key reads first, without loading it.
-func (t *Table) Home(key list.Key) *atomic.Uint64 {
-	if cells := t.cells.Load(); cells != nil {
-		return &(*cells)[hashOf(key)&uint64(len(*cells)-1)]
-	}
-	return &emptyCell
+// index finds each list's newest edit.
+type index struct {
+	// cells is probed linearly. A cell is some bits of a key, which also give its home, and the number of its newest edit.
+	cells []atomic.Uint64
+	// filter has a bit set for each key. Most lists have no edit, and it is an eighth of the size of the cells.
+	filter []atomic.Uint64
 }
 
-// Touch loads the edit that a key's Home points to, if it is likely to be the key's. The result means nothing.
-func (t *Table) Touch(home *atomic.Uint64, key list.Key) uint64 {
-	if word := home.Load(); word>>32 == hashOf(key) && word != 0 {
-		c, n := t.at(uint32(word))
-		return c.edits[n].key.Hi + c.edits[n].word
+func (x *index) bit(hash uint64) (*atomic.Uint64, uint64) {
+	return &x.filter[hash>>6&uint64(len(x.filter)-1)], 1 << (hash & 63)
+}
+
+var emptyWord atomic.Uint64
+
+// FilterWord returns what a lookup of the key reads first, without loading it.
+func (t *Table) FilterWord(key list.Key) *atomic.Uint64 {
+	if x := t.index.Load(); x != nil {
+		word, _ := x.bit(hashOf(key))
+		return word
 	}
-	return 0
+	return &emptyWord
+}
+
+// Cell returns what a lookup of the key reads next, without loading it, or nil if the filter ends the lookup.
+func (t *Table) Cell(key list.Key) *atomic.Uint64 {
+	if x := t.index.Load(); x != nil {
+		if word, bit := x.bit(hashOf(key)); word.Load()&bit != 0 {
+			return &x.cells[hashOf(key)&uint64(len(x.cells)-1)]
+		}
+	}
+	return nil
 }
 
 // find returns the key's cell, or the empty one that it would take, and the number of its newest edit.
@@ -118,11 +131,14 @@ func (t *Table) find(cells []atomic.Uint64, key list.Key) (*atomic.Uint64, uint3
 
 // Newest returns the chain of a list's edits.
 func (t *Table) Newest(key list.Key) Chain {
-	cells := t.cells.Load()
-	if cells == nil {
+	x := t.index.Load()
+	if x == nil {
 		return Chain{}
 	}
-	_, number := t.find(*cells, key)
+	if word, bit := x.bit(hashOf(key)); word.Load()&bit == 0 {
+		return Chain{}
+	}
+	_, number := t.find(x.cells, key)
 	return Chain{t, number}
 }
 
@@ -156,8 +172,11 @@ func (c *Chain) Next(into *Edit) {
 
 // Add adds an edit. Those of one entry of one list must come in order of revision.
 func (t *Table) Add(e *Edit) {
-	cell, previous := t.find(t.reserve(), e.Key)
+	x := t.reserve()
+	cell, previous := t.find(x.cells, e.Key)
 	if previous == 0 {
+		word, bit := x.bit(hashOf(e.Key))
+		word.Or(bit)
 		t.keys++
 	}
 	number := uint32(t.count.Load()) + 1
@@ -192,28 +211,29 @@ func (t *Table) setPayload(c *chunk, n uint32, p tuple.Payload) {
 	t.payloadBytes.Add(int64(len(text)))
 }
 
-// reserve returns the cells, with room for one more key. Most lookups are of keys that are absent, and
-// those run to an empty cell, so half are kept empty.
-func (t *Table) reserve() []atomic.Uint64 {
-	var cells []atomic.Uint64
-	if old := t.cells.Load(); old != nil {
-		cells = *old
+// reserve returns the index, with room for one more key. A quarter of the cells are kept empty.
+func (t *Table) reserve() *index {
+	old := t.index.Load()
+	if old == nil {
+		old = new(index)
 	}
-	if 2*t.keys < len(cells) {
-		return cells
+	if 4*t.keys < 3*len(old.cells) {
+		return old
 	}
-	grown := hugepage.Make[atomic.Uint64](max(2*len(cells), firstCells))
-	mask := uint64(len(grown) - 1)
-	for i := range cells {
-		if word := cells[i].Load(); word != 0 {
-			home := word >> 32
-			for grown[home&mask].Load() != 0 {
+	size := max(2*len(old.cells), firstCells)
+	grown := &index{cells: hugepage.Make[atomic.Uint64](size), filter: hugepage.Make[atomic.Uint64](size / 8)}
+	for i := range old.cells {
+		if cell := old.cells[i].Load(); cell != 0 {
+			home := cell >> 32
+			word, bit := grown.bit(home)
+			word.Or(bit)
+			for grown.cells[home&uint64(size-1)].Load() != 0 {
 				home++
 			}
-			grown[home&mask].Store(word)
+			grown.cells[home&uint64(size-1)].Store(cell)
 		}
 	}
-	t.cells.Store(&grown)
+	t.index.Store(grown)
 	return grown
 }
 

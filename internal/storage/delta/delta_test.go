@@ -81,7 +81,7 @@ func TestReadersSeeEveryEarlierEditWhileTheTableGrows(t *testing.T) {
 		readers.Go(func() {
 			for last := range added {
 				key := edits[last].Key
-				_ = table.Home(key).Load()
+				_ = table.FilterWord(key).Load() + table.Cell(key).Load()
 				got := chainOf(&table, key)
 				if len(got) <= slices.Index(byKey[key], last) || !slices.EqualFunc(got, byKey[key][:len(got)], func(e Edit, i int) bool { return e == edits[i] }) {
 					t.Errorf("after edit %d its list has %v", last, got)

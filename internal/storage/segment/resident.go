@@ -22,10 +22,10 @@ type Resident struct {
 	// filter of the bucket's anchors, so that most lookups of an empty list end at the first load.
 	directory []uint32
 	spareBits uint32
-	// bases holds the first bucket of each slot from firstSlot on, and each slot has perSlot of them.
-	firstSlot ident.Slot
-	bases     []uint32
-	perSlot   uint64
+	// Each of so many slots from firstSlot on has perSlot buckets. If some have no list, bases holds each one's first bucket.
+	firstSlot, slots ident.Slot
+	perSlot          uint32
+	bases            []uint32
 }
 
 const (
@@ -81,7 +81,7 @@ func (t *Table) Load(ctx context.Context, pace func()) error {
 }
 
 func (r *Resident) index(slots ident.SlotSet, lists int, pace func()) {
-	r.perSlot = uint64(lists*bucketsPerThreeLists/3/max(slots.Len(), 1) + 1)
+	r.perSlot = uint32(lists*bucketsPerThreeLists/3/max(slots.Len(), 1) + 1)
 	buckets := uint32(0)
 	for slot := range slots.All() {
 		if r.bases == nil {
@@ -91,7 +91,10 @@ func (r *Resident) index(slots ident.SlotSet, lists int, pace func()) {
 		for len(r.bases) <= int(slot-r.firstSlot) {
 			r.bases = append(r.bases, buckets)
 		}
-		buckets += uint32(r.perSlot)
+		buckets += r.perSlot
+	}
+	if r.slots = ident.Slot(len(r.bases)); len(r.bases) == slots.Len() {
+		r.bases = nil
 	}
 	r.spareBits = uint32(32 - bits.Len(uint(len(r.records))))
 	r.directory = hugepage.Make[uint32](int(buckets) + 1)
@@ -114,11 +117,14 @@ func (r *Resident) index(slots ident.SlotSet, lists int, pace func()) {
 }
 
 func (r *Resident) bucket(id ident.ID) (uint32, bool) {
-	slot := uint(id.Slot() - r.firstSlot)
-	if slot >= uint(len(r.bases)) {
+	slot := id.Slot() - r.firstSlot
+	if slot >= r.slots {
 		return 0, false
 	}
-	within, _ := bits.Mul64(id.Hi*ident.Slots, r.perSlot)
+	within, _ := bits.Mul64(id.Hi*ident.Slots, uint64(r.perSlot))
+	if r.bases == nil {
+		return uint32(slot)*r.perSlot + uint32(within), true
+	}
 	return r.bases[slot] + uint32(within), true
 }
 

@@ -32,10 +32,16 @@ func (s *Store) GiveWay(busy bool) {
 
 // pacer returns what one piece of background work calls between its steps.
 func (s *Store) pacer(level urgency) func() {
-	if level == overdue {
+	givingWay := &s.busy
+	switch level {
+	case overdue:
 		return runtime.Gosched
+	case worthwhile:
+		givingWay = new(atomic.Bool)
+		givingWay.Store(true)
+	case unneeded, needed:
 	}
-	return (&pacer{givingWay: &s.busy}).pace
+	return (&pacer{givingWay: givingWay}).pace
 }
 
 // pacer paces one merge, flush or compaction.

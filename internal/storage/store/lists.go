@@ -49,16 +49,29 @@ func (v *Layers) SchemaRevision() tuple.Revision { return v.schemaRevision }
 // Holds reports whether the slot is whole.
 func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 
+// InPlace is Get for a list that is whole in one table, as most are. It leaves out the range.
+func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
+	st := v.stacks[ref.ID.Slot()]
+	resident := st.resident(ref)
+	if resident == nil || !st.readable || st.base > at || len(st.layers) > maxDepth || !st.delta.Newest(ref.Key()).Empty() {
+		return nil, false
+	}
+	for _, upper := range st.layers[1:] {
+		if t := &upper.tables[ref.Table]; t.Table != nil && t.filter.MayHold(ref.ID) {
+			return nil, false
+		}
+	}
+	return resident.Get(ref.ID), true
+}
+
 // Get returns a list at a revision, and one since which it has been the same, if it is in memory and takes
 // little work. Otherwise it reports false. It takes no lock and never waits.
 func (v *Layers) Get(ref list.Ref, at tuple.Revision, scratch *Scratch) (_ list.List, from tuple.Revision, ok bool) {
 	st := v.stacks[ref.ID.Slot()]
-	chain := st.delta.Newest(ref.Key())
-	if len(st.layers) == 1 && chain.Empty() && st.readable && st.base <= at {
-		if resident := st.resident(ref); resident != nil {
-			return resident.Get(ref.ID), st.base, true
-		}
+	if l, ok := v.InPlace(ref, at); ok {
+		return l, st.base, true
 	}
+	chain := st.delta.Newest(ref.Key())
 	if chain.Len() > quickParts {
 		return nil, 0, false
 	}
@@ -192,24 +205,36 @@ func (v *Layers) Prefetch(refs []list.Ref) (sink uint64) {
 	}
 	var residents [prefetchBatch]*segment.Resident
 	var buckets [prefetchBatch]*[2]uint32
-	var cells [prefetchBatch]*atomic.Uint64
+	var filters [prefetchBatch]*atomic.Uint64
 	for i, ref := range refs {
 		st := v.stacks[ref.ID.Slot()]
-		residents[i], cells[i] = cmp.Or(st.resident(ref), noLists), st.delta.Home(ref.Key())
+		residents[i], filters[i] = cmp.Or(st.resident(ref), noLists), st.delta.FilterWord(ref.Key())
 		buckets[i] = residents[i].Bucket(ref.ID)
 	}
 	for i := range refs {
-		sink += uint64(buckets[i][0]+buckets[i][1]) + cells[i].Load()
+		sink += uint64(buckets[i][0]+buckets[i][1]) + filters[i].Load()
 	}
+	var lines [prefetchBatch * prefetchLines]*byte
+	cells, n := filters[:0], 0
 	for i, ref := range refs {
-		records := residents[i].Records(buckets[i], ref.ID)
-		if records = records[:min(len(records), prefetchLines*cacheLineBytes)]; len(records) > 0 {
-			sink += uint64(records[len(records)-1])
+		if cell := v.stacks[ref.ID.Slot()].delta.Cell(ref.Key()); cell != nil {
+			cells = append(cells, cell)
 		}
-		for line := 0; line < len(records); line += cacheLineBytes {
-			sink += uint64(records[line])
+		if records := residents[i].Records(buckets[i], ref.ID); len(records) > 0 {
+			last := min(len(records)-1, (prefetchLines-1)*cacheLineBytes)
+			lines[n], lines[n+1], lines[n+2] = &records[0], &records[min(cacheLineBytes, last)], &records[last]
+			n += 3
+			for line := 2 * cacheLineBytes; line < last; line += cacheLineBytes {
+				lines[n] = &records[line]
+				n++
+			}
 		}
-		sink += v.stacks[ref.ID.Slot()].delta.Touch(cells[i], ref.Key())
+	}
+	for _, cell := range cells {
+		sink += cell.Load()
+	}
+	for _, line := range lines[:n] {
+		sink += uint64(*line)
 	}
 	return sink
 }

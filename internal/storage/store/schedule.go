@@ -18,9 +18,7 @@ const (
 	// DefaultMergeRows is the fewest rows above a shard's bases that are worth a merge.
 	DefaultMergeRows = 4096
 	// A shard is worth merging once the rows above its bases are a part of them, and must be once they are as many.
-	worthwhileShare = 32
-	// After a merge that could have waited, those that can wait do so for restFactor times as long.
-	restFactor = 9
+	worthwhileShare = 128
 	// Shards are merged into one file until it has smallFileRows.
 	smallFileRows = 1 << 18
 	// Imports are merged with each other into layers of up to maxLayerRows, and a slot should have at most maxDepth.
@@ -39,7 +37,7 @@ type urgency int
 
 const (
 	unneeded urgency = iota
-	// worthwhile merges take a tenth of a core at most, unless they follow a load on a node that is not busy.
+	// worthwhile merges take a tenth of a core at most.
 	worthwhile
 	// needed merges give way to checks, and do not rest.
 	needed
@@ -72,7 +70,8 @@ func (s *Store) keepMerging(ctx context.Context) error {
 			return err
 		}
 		if merged == worthwhile {
-			rested = time.Now().Add(restFactor * time.Since(began))
+			// It took a quarter of a core while it ran, so this makes it a tenth.
+			rested = time.Now().Add(time.Since(began) * 3 / 2)
 		}
 		if merged == unneeded {
 			select {

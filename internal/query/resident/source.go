@@ -1,0 +1,74 @@
+package resident
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/arena"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// hotUses is a power of two. One check may use a list several times.
+const hotUses = 8
+
+// Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
+type Source struct {
+	view       *View
+	scratch    store.Scratch
+	prefetcher arena.Prefetcher
+	// assembled holds some bits of the keys of lists that were put together lately, and in the lowest a count.
+	assembled [1 << 12]uint32
+}
+
+// Reset points the source at a view, and ends the life of the lists that it has given.
+func (s *Source) Reset(v *View) {
+	s.view = v
+	s.scratch.Reset()
+}
+
+// Get returns a list, if it is in memory. One that it has to put together again and again becomes a copy.
+func (s *Source) Get(ref list.Ref) (list.List, bool) {
+	v := s.view
+	if v.Layers != nil {
+		if l, ok := v.Layers.InPlace(ref, v.Revision); ok {
+			return l, true
+		}
+	}
+	key := ref.Key()
+	if v.state != nil {
+		if l, _, ok := v.state.copies.Get(key, v.Revision); ok {
+			return l, true
+		}
+	}
+	if !v.Owns(ref.ID) {
+		return nil, false
+	}
+	l, from, ok := v.Layers.Get(ref, v.Revision, &s.scratch)
+	// A check never waits for the lock: the list will be wanted again.
+	if ok && v.state != nil && s.isHot(key) && v.state.mu.TryLock() {
+		defer v.state.mu.Unlock()
+		v.state.adopt(Reading{Key: key, List: l, From: from, Through: v.Revision}, false)
+	}
+	return l, ok
+}
+
+// isHot counts a use of a list, and reports whether it has had hotUses before another took its place.
+func (s *Source) isHot(key list.Key) bool {
+	cell, tag := &s.assembled[key.Lo%uint64(len(s.assembled))], uint32(key.Lo>>32)&^(hotUses-1)
+	if *cell&^(hotUses-1) != tag {
+		*cell = tag
+	}
+	*cell++
+	return *cell%hotUses == 0
+}
+
+// Probe returns a probe's list, if it is in memory.
+func (s *Source) Probe(name list.Name) (list.List, bool) {
+	r, ok := s.view.Find(&name, &s.scratch)
+	return r.List, ok
+}
+
+// Prefetch makes Get of each of the lists quicker.
+func (s *Source) Prefetch(refs []list.Ref) { s.view.Prefetch(&s.prefetcher, refs) }
+
+// Owns reports whether an object's lists are in this node's store.
+func (s *Source) Owns(id ident.ID) bool { return s.view.Owns(id) }
