@@ -6,17 +6,23 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 var release = flag.String("release", "", "the binary of 96acf78: write "+releasedFile+" again with it, and check that it refuses what has been migrated")
@@ -51,6 +57,27 @@ func serveWith(t *testing.T, binary, dir string, port int) (*program, *testclust
 	client := testcluster.Connect(t, loopback(port), testcluster.Key)
 	p.awaitServing(client)
 	return p, client
+}
+
+// serveAllHistory runs the node of `pemba serve`, but keeps its snapshots however old they have grown.
+func serveAllHistory(t *testing.T, dir string, port int) (*node.Node, *testcluster.Client) {
+	keys, err := auth.NewKeyring(testcluster.Key, "")
+	must(t, err)
+	listener, err := net.Listen("tcp", loopback(port))
+	must(t, err)
+	n, err := node.StartSingle(node.Config{
+		Host:     node.Host{FS: vfs.Default, Dir: dir, Logger: slog.New(slog.DiscardHandler)},
+		Listener: listener, Keys: keys, MemoryBytes: 64 << 20, History: 40 * 365 * 24 * time.Hour,
+	})
+	must(t, err)
+	t.Cleanup(func() { _ = n.Close() })
+	client := testcluster.Connect(t, loopback(port), testcluster.Key)
+	for deadline := time.Now().Add(90 * time.Second); !n.API.Serving(); time.Sleep(20 * time.Millisecond) {
+		if n.Err() != nil || time.Now().After(deadline) {
+			t.Fatalf("the node does not serve: %v", n.Err())
+		}
+	}
+	return n, client
 }
 
 func runWith(t *testing.T, binary string, port int, args ...string) {
@@ -136,7 +163,7 @@ func TestWhatTheLastReleaseWroteOpensWhole(t *testing.T) {
 
 	data := filepath.Join(root, "data")
 	for start := range 2 {
-		p, client := serveWith(t, self, data, base+1+start)
+		n, client := serveAllHistory(t, data, base+1+start)
 		for i, token := range tokens {
 			expectSteps(t, client, wire.Exactly(&v1.ZedToken{Token: token}), i+1)
 		}
@@ -145,7 +172,7 @@ func TestWhatTheLastReleaseWroteOpensWhole(t *testing.T) {
 		if last := testcluster.Revision(&v1.ZedToken{Token: tokens[len(tokens)-1]}); testcluster.Revision(next) <= last {
 			t.Errorf("the log went back from revision %d to %d", last, testcluster.Revision(next))
 		}
-		p.signal(syscall.SIGKILL)
+		must(t, n.Close())
 		if *release != "" {
 			output, code := startCommand(t, []string{*release, "serve", "--data", data, "--listen", loopback(base), "--key", testcluster.Key}).wait()
 			if code == 0 || !strings.Contains(output, "newer release") {
