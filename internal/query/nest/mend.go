@@ -32,6 +32,7 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 	defer g.writing.Unlock()
 	g.forgetIfFull()
 	var changed, lost, spoiled []int32
+	var added [][2]int32
 	for _, e := range edges {
 		from, known := g.numbers[e.From]
 		if !known || !g.vertices[from].loaded {
@@ -43,20 +44,23 @@ func (g *Graph) Touch(revision tuple.Revision, edges []Edge) {
 			continue
 		}
 		to := g.number(e.To)
-		g.unlink(from, to) // The vertex may have been loaded with the change already made.
+		if g.linked(from, to) { // The vertex may have been loaded with the change already made.
+			g.unlink(from, to)
+		}
 		if e.Remove {
 			lost = append(lost, to)
 		} else {
 			g.link(from, to)
+			added = append(added, [2]int32{from, to})
 		}
 		g.vertices[from].from, changed = revision, append(changed, from)
 	}
 	if len(changed)+len(spoiled) > 0 {
-		g.mendAll(revision, changed, lost, spoiled)
+		g.mendAll(revision, added, changed, lost, spoiled)
 	}
 }
 
-func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32) {
+func (g *Graph) mendAll(revision tuple.Revision, added [][2]int32, changed, lost, spoiled []int32) {
 	// A nil closure is one that could not be mended.
 	mended := map[int32]*closure{}
 	for _, root := range g.rootsAbove(slices.Concat(changed, spoiled)) {
@@ -66,7 +70,7 @@ func (g *Graph) mendAll(revision tuple.Revision, changed, lost, spoiled []int32)
 			continue
 		}
 		if mended[root] = nil; !isSpoiled && !c.conditional {
-			mended[root] = g.mend(c, root, changed, lost)
+			mended[root] = g.mend(c, root, added, lost)
 		}
 	}
 	if len(mended) == 0 {
@@ -103,17 +107,15 @@ func (g *Graph) rootsAbove(changed []int32) (roots []int32) {
 	return roots
 }
 
-// mend returns a closure with what the changed vertices now lead to, and without what has lost its last way in.
+// mend returns a closure with what the added edges lead to, and without what has lost its last way in.
 //
 // A vertex stays if any member is above it. That is exact only if no cycle lies below the lost
 // edges, since the members of one would hold each other in.
-func (g *Graph) mend(old *closure, root int32, changed, lost []int32) *closure {
+func (g *Graph) mend(old *closure, root int32, added [][2]int32, lost []int32) *closure {
 	c := &closure{members: slices.Clone(old.members), size: old.size, open: slices.Clone(old.open)}
-	for _, from := range changed {
-		for _, n := range g.vertices[from].below {
-			if c.members.has(from) && !c.members.has(n) {
-				g.extend(c, n)
-			}
+	for _, edge := range added {
+		if from, to := edge[0], edge[1]; c.members.has(from) && !c.members.has(to) && g.linked(from, to) {
+			g.extend(c, to)
 		}
 	}
 	// An open member may have been loaded for another closure, with conditions that this one knows nothing of.

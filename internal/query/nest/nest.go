@@ -254,6 +254,15 @@ func (g *Graph) link(from, to int32) {
 	g.vertices[from].below, g.vertices[to].above = append(g.vertices[from].below, to), append(g.vertices[to].above, from)
 }
 
+// linked searches from the end that has fewer edges.
+func (g *Graph) linked(from, to int32) bool {
+	below, above := g.vertices[from].below, g.vertices[to].above
+	if len(below) < len(above) {
+		return slices.Contains(below, to)
+	}
+	return slices.Contains(above, from)
+}
+
 func (g *Graph) unlink(from, to int32) {
 	g.vertices[from].below = slices.DeleteFunc(g.vertices[from].below, func(n int32) bool { return n == to })
 	g.vertices[to].above = slices.DeleteFunc(g.vertices[to].above, func(n int32) bool { return n == from })

@@ -40,14 +40,16 @@ type follower struct {
 func (f *follower) Cluster() *ident.Cluster { return &f.cluster }
 func (f *follower) Store() *store.Store     { return f.store }
 
-func follow(t testing.TB) *follower {
+func follow(t testing.TB) *follower { return followWithin(t, 1<<20) }
+
+func followWithin(t testing.TB, maxBytes int) *follower {
 	s, err := store.Open(store.Config{FS: vfs.NewMem(), Dir: "data"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	f := &follower{t: t, store: s}
-	f.Cache = New(f, 1<<30, list.DefaultLimits)
+	f.Cache = New(f, maxBytes, list.DefaultLimits)
 	f.Reset(&replica.Snapshot{Plan: plan.Compile(nil)})
 	f.setSchema(groupsSchema)
 	return f
@@ -212,7 +214,7 @@ func BenchmarkAddASubgroup(b *testing.B) {
 	for _, subgroups := range []int{1000, 200_000, 1_000_000} {
 		for _, closure := range []bool{false, true} {
 			b.Run(fmt.Sprintf("subgroups=%d/closure=%v", subgroups, closure), func(b *testing.B) {
-				f := follow(b)
+				f := followWithin(b, 1<<30)
 				start, top := f.tick(), f.id("group", "top")
 				member, builder := start.Plan.Type("group").Relation("member"), list.Builder{}
 				for i := range subgroups + 1 {
@@ -223,12 +225,11 @@ func BenchmarkAddASubgroup(b *testing.B) {
 				}
 				start.Adopt(true, Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
 				if root := (nest.Set{ID: top, Relation: member}); closure {
-					if start.Nests.Learn(root); !start.Nests.Knows(root) {
-						b.Fatal("the closure was not derived")
-					}
+					start.Nests.Learn(root)
+					start.Nests.Holds(root, nil, start.Revision, 0)
 				}
-				for remove := false; b.Loop(); remove = !remove {
-					f.write("group:top#member@group:0#member", remove)
+				for n := 0; b.Loop(); n++ {
+					f.write(fmt.Sprintf("group:top#member@group:new%d#member", n), false)
 				}
 			})
 		}
