@@ -21,6 +21,8 @@ func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {
 	const maxBytes = 1 << 20
 	synctest.Test(t, func(t *testing.T) {
 		f, next := follow(t), 0
+		f.maxBytes = maxBytes
+		f.Reset(new(f.head))
 		// fill adopts twice as many lists as the whole cache could hold.
 		fill := func() (copyBytes int) {
 			now := f.tick()
