@@ -66,6 +66,18 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 	return nil, nil
 }
 
+// Prefetch has the operating system begin to read the block of an anchor's list, and does not wait for that.
+func (t *Table) Prefetch(anchor ident.ID) {
+	file, can := t.segment.file.(interface {
+		Prefetch(offset, length int64) error
+	})
+	if can && t.lists.len() > 0 {
+		_, last := t.lists.span(anchor.Hi)
+		e := t.lists.extent(last)
+		_ = file.Prefetch(e.offset(), int64(e.Size)) // The read that follows reports any error.
+	}
+}
+
 func cutList(records []byte) (anchor ident.ID, l list.List, rest []byte, ok bool) {
 	if len(records) <= row.IDBytes {
 		return anchor, nil, nil, false

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -184,6 +185,9 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 		return nil, false, nil
 	}
 	defer l.segment.Release()
+	// A goroutine that waits for the disk keeps its processor, so few reads would overlap. Others run meanwhile instead.
+	t.Prefetch(ref.ID)
+	runtime.Gosched()
 	part, err := reader.Get(t.Table, ref.ID)
 	return bytes.Clone(part), err == nil, err
 }

@@ -104,17 +104,19 @@ func (s *Store) loadTable(ctx context.Context, c candidate, pace func()) error {
 type candidate struct {
 	*segment.Table
 	layer *layer
-	// class is lower for lists that more checks share.
-	class int
+	// class is lower for lists that more checks share, and table is their list.Ref.Table.
+	class, table int
 }
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
+// Within each of those, the types that take least come first.
 func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
 	var all []candidate
+	sizes := make([]int, 2*len(v.plan.Types))
 	for _, l := range v.all {
 		for i, t := range l.tables {
-			c := candidate{Table: t.Table, layer: l}
+			c := candidate{Table: t.Table, layer: l, table: i}
 			if (list.Ref{Table: uint32(i)}).Side() == list.Subject {
 				c.class = 1
 			} else if !v.plan.Types[i/2].Inner {
@@ -123,13 +125,14 @@ func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
 			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
 				unwanted = append(unwanted, c)
 			} else if t.Table != nil {
-				all = append(all, c)
+				all, sizes[i] = append(all, c), sizes[i]+t.ListBytes
 			}
 		}
 	}
 	// The order does not depend on when a shard was last merged, so merges do not move lists in and out.
 	slices.SortStableFunc(all, func(a, b candidate) int {
-		return cmp.Or(a.class-b.class, cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
+		return cmp.Or(a.class-b.class, sizes[a.table]-sizes[b.table], a.table-b.table,
+			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
 	})
 	for i, c := range all {
 		if maxBytes -= c.ResidentBytes(); maxBytes < 0 {
