@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	// Each load empties every cache, so more of them would hide faults of lists that have been kept for long.
 	loadsPerSeed = 2
 	partsPerLoad = 3
 	docsPerLoad  = 20

@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -40,6 +41,8 @@ type audit struct {
 type report struct {
 	// Relations, in the first report, are those that the rows are of.
 	Relations []schema.Member
+	// Touched, in the first report, is the encoded set of the lists that they change.
+	Touched []byte
 	// Refusal says why the load cannot be committed, and Failure why this audit cannot tell.
 	Refusal *fault.Error
 	Failure string
@@ -60,8 +63,9 @@ type auditor struct {
 	followed atomic.Uint64
 	advanced chan struct{}
 
-	mu        sync.Mutex // guards relations while the shards are read
+	mu        sync.Mutex // guards relations and touched while the shards are read
 	relations map[schema.Member]bool
+	touched   *list.Touched
 }
 
 type shard struct {
@@ -108,7 +112,8 @@ func (a *auditor) run(ctx context.Context, asked <-chan tuple.Revision, send fun
 	if err != nil {
 		return err
 	}
-	if err := a.eachShard(ctx, func(ctx context.Context, s *shard) error { return a.read(ctx, s, snap.Schema) }); err != nil {
+	a.touched = list.NewTouched(snap.Plan, a.Replica.Cluster())
+	if err := a.eachShard(ctx, func(ctx context.Context, s *shard) error { return a.read(ctx, s, snap) }); err != nil {
 		return err
 	}
 	// The log is followed during the long search for existing rows, so that it need not be kept until that ends.
@@ -122,7 +127,7 @@ func (a *auditor) run(ctx context.Context, asked <-chan tuple.Revision, send fun
 		if err := a.search(ctx, snap); err != nil {
 			return err
 		}
-		for r := (report{Relations: slices.Collect(maps.Keys(a.relations))}); ; r = (report{}) {
+		for r := (report{Relations: slices.Collect(maps.Keys(a.relations)), Touched: a.touched.Encode()}); ; r = (report{}) {
 			if err := send(r); err != nil {
 				return err
 			}
@@ -181,14 +186,14 @@ func (a *auditor) current(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 // read checks a shard's rows against the schema and one another, and indexes them.
-func (a *auditor) read(ctx context.Context, s *shard, current *schema.Schema) error {
+func (a *auditor) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
 	var previous row.Position
-	relations := map[schema.Member]bool{}
+	relations, touched := map[schema.Member]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
 	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
-		if err := current.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
+		if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
 			return refusalError{fault.From(err).With("relationship", t.Key.String())}
 		}
-		if a.Overwrite {
+		if touched.Add(t.Key); a.Overwrite {
 			return nil
 		}
 		if bytes.Equal(position, previous) {
@@ -197,11 +202,14 @@ func (a *auditor) read(ctx context.Context, s *shard, current *schema.Schema) er
 		previous, relations[schema.Member{Type: t.Resource.Type, Name: t.Relation}] = append(previous[:0], position...), true
 		return s.index.add(position)
 	})
-	if err != nil || a.Overwrite {
+	if err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if a.touched.Join(touched.Encode()); a.Overwrite {
+		return nil
+	}
 	maps.Copy(a.relations, relations)
 	return s.index.flush()
 }

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -38,7 +39,9 @@ func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.S
 		a.close()
 		return nil, err
 	}
+	touched := list.NewTouched(snap.Plan, c.Replica.Cluster())
 	for _, r := range reports {
+		touched.Join(r.Touched)
 		for _, relation := range r.Relations {
 			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}
 			if !c.load.Overwrite && !slices.Contains(a.claims, claim) {
@@ -46,6 +49,7 @@ func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.S
 			}
 		}
 	}
+	c.load.Touched = touched.Encode()
 	return a, nil
 }
 

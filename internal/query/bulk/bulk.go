@@ -11,7 +11,8 @@
 //     since that snapshot, or if the schema or the placement has changed. The steps that this voids are
 //     then repeated.
 //
-// Applying the record makes a node's share visible. A node that missed its share refills from the others.
+// The record names the lists that the rows change, unless they are very many, so that nodes keep their other copies.
+// Applying it makes a node's share visible. A node that missed its share refills from the others.
 //
 // A load has each of its parts staged in the same way. load.go describes its commit.
 package bulk
@@ -32,6 +33,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -41,8 +43,9 @@ const (
 	MaxRelationships = 4_000_000
 	// MaxBytes is the most that their ids and caveat contexts may add up to.
 	MaxBytes = 4 << 30
-	// largeBytes is what a large import holds besides its spool and fingerprints: frames, and the buffers of tables.
-	largeBytes = 2 << 20
+	// largeBytes is what a large import holds besides its spool and fingerprints: frames, the buffers of tables,
+	// and the keys of the lists that it touches.
+	largeBytes = 7 << 20
 	// tupleBytes is what a row of a small import holds beyond its text.
 	tupleBytes = 256
 	// fingerprintBytes is each row's share of the proposal, with its copies.
@@ -147,6 +150,9 @@ func (im *Importer) withSpool(
 	}
 	tx := transaction{Importer: im, spool: im.Store.NewSpool(im.Replica.Cluster()), schemaRevision: snap.SchemaRevision}
 	defer tx.close(ctx)
+	if fingerprinted {
+		tx.touched = list.NewTouched(snap.Plan, im.Replica.Cluster())
+	}
 	for size := 0; err == nil; batch, err = next() {
 		if size, count = size+sizeOf(batch), count+len(batch); size > MaxBytes || count > MaxRelationships {
 			return 0, fault.New(codes.InvalidArgument, "TOO_MANY_UPDATES_IN_REQUEST",
@@ -165,6 +171,7 @@ func (im *Importer) withSpool(
 			}
 			if fingerprinted {
 				tx.fingerprints = append(tx.fingerprints, change.Fingerprint(batch[i].Key))
+				tx.touched.Add(batch[i].Key)
 			}
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -30,6 +31,8 @@ type transaction struct {
 	spool *store.Spool
 	// fingerprints is nil for a part of a load.
 	fingerprints []uint64
+	// touched is nil for a part of a load, too.
+	touched *list.Touched
 	// schemaRevision is that of the schema which admits every relationship in the spool.
 	schemaRevision tuple.Revision
 	// staging is nil until there is one, and again once it may have been committed.
@@ -97,7 +100,7 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	}
 	revision, err := tx.commitRecord(ctx, change.Proposal{
 		ReadAt: snap.Revision, Creates: tx.fingerprints,
-		Body: change.Body{Kind: change.Import, Data: tx.staging.id.RecordData()},
+		Body: change.Body{Kind: change.Import, Data: store.Load{Parts: []store.ImportID{tx.staging.id}, Touched: tx.touched.Encode()}.RecordData()},
 	})
 	if !errors.As(err, new(againError)) {
 		tx.staging = nil

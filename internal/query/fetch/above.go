@@ -42,7 +42,7 @@ func (f *Fetcher) keepWarm() {
 		if warm == served && !voided {
 			continue
 		}
-		// Each import voids the copies, so they are fetched once it seems to have been the last.
+		// Each import may void copies, so they are fetched once it seems to have been the last.
 		if voided = f.replica.Store().Loading(); !voided && served != ident.AllSlots() {
 			voided = !f.keepAbove()
 		}

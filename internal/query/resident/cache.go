@@ -2,8 +2,8 @@
 // copies of those that would cost more. Those are other nodes' lists, and own ones that are on disk or in many parts.
 //
 // Invariant: a list that the cache gives for revision r is the one that a disk would give for r.
-// Every node sees every change and applies it to its copies, so a check with a token one millisecond
-// old hits the same cache as one without.
+// Every node sees every write and applies it to its copies, so a check with a token one millisecond
+// old hits the same cache as one without. Of an import it sees only which lists change, and gives those up.
 package resident
 
 import (
@@ -79,7 +79,7 @@ func (c *Cache) Admits(key list.Key) bool { return !c.AdmitsNothing && c.wanted.
 // Lacking names lists for want of which a closure could not be derived, under the plan of that time.
 func (c *Cache) Lacking() <-chan list.Name { return c.lacking }
 
-// Emptied signals that the cache has started afresh.
+// Emptied signals that the cache has started afresh, or that an import has changed lists which others lead to.
 func (c *Cache) Emptied() <-chan struct{} { return c.emptied }
 
 // Reset ends the range of every copy.
@@ -117,8 +117,14 @@ func (c *Cache) layersOf(schemaRevision tuple.Revision) *store.Layers {
 // Apply edits the copies that the records touch.
 func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 	s, next := c.state.Load(), head.Plan
-	// An import's rows do not pass through the log, so it may have touched any list.
-	if records[len(records)-1].Kind == change.Import || next != s.plan && !s.outlasts(next) {
+	var touched *list.Touched
+	last := &records[len(records)-1]
+	if last.Kind == change.Import {
+		load, _ := store.LoadOf(last) // One that cannot be read names no lists.
+		touched, records = list.DecodeTouched(load.Touched, s.plan), records[:len(records)-1]
+	}
+	// An import that does not name its lists may have touched any.
+	if last.Kind == change.Import && touched == nil || next != s.plan && !s.outlasts(next) {
 		c.Reset(head)
 		return
 	}
@@ -126,14 +132,28 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 	for i := range records {
 		s.apply(&records[i], cluster, c.limits)
 	}
+	if touched != nil {
+		c.applyImport(s, last.Revision, touched)
+	}
 	s.limit(c.maxBytes - c.node.Store().ResidentBytes())
 	if next != s.plan {
 		changed := *s
-		last := &replica.Snapshot{Revision: head.SchemaRevision - 1, Time: head.Time, SchemaRevision: s.schemaRevision, Plan: s.plan}
-		changed.replaced = append(slices.Clone(s.replaced[max(0, len(s.replaced)+1-replacedKept):]), replacedPlan{next, last})
+		before := &replica.Snapshot{Revision: head.SchemaRevision - 1, Time: head.Time, SchemaRevision: s.schemaRevision, Plan: s.plan}
+		changed.replaced = append(slices.Clone(s.replaced[max(0, len(s.replaced)+1-replacedKept):]), replacedPlan{next, before})
 		changed.retired = slices.Concat(s.retired, next.Dropped(s.plan))
 		c.setPlan(&changed, next, head.SchemaRevision)
 		c.state.Store(&changed)
+	}
+}
+
+// applyImport ends the range of the copies that an import touches. Its rows do not pass through the log, so they cannot be edited.
+func (c *Cache) applyImport(s *state, revision tuple.Revision, touched *list.Touched) {
+	s.void(revision, touched)
+	s.nests.Spoil(revision, touched)
+	for kind := range touched.Kinds() {
+		if kind.Relation.Type.Inner && kind.Listed() {
+			pause.Wake(c.emptied)
+		}
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // check that wants it has it brought up to date. So a write costs the same on a list of any length.
 const longBytes = 16 << 10
 
-// ErrBehind reports a list that was read too long ago to be brought up to the wanted revision.
+// ErrBehind reports a list that was read too long ago to be brought up to the wanted revision, or before an import changed it.
 var ErrBehind = errors.New("the list's source is too far behind the log")
 
 // generation holds the copies over a stretch of the log in which it has seen every change.
@@ -26,6 +26,8 @@ type generation struct {
 	// edited holds, for each hash of a key, the last revision that edited a list with that hash.
 	// It shows without the lock that a list is unchanged, as nearly every fetched one is.
 	edited [1 << 15]atomic.Uint64
+	// imported is the revision of the last import, whose lists are too many to note in edited.
+	imported atomic.Uint64
 
 	// mu guards the rest, and writing to the copies. since <= recent.floor() <= applied.
 	mu      sync.Mutex
@@ -84,12 +86,31 @@ func (g *generation) edit(key list.Key, e list.Edit) {
 	}
 }
 
+// The arena finds copies by their short keys.
+const _ = uint(list.ShortKeyBits-arena.SuffixBits) + uint(arena.SuffixBits-list.ShortKeyBits)
+
+// void applies an import.
+func (g *generation) void(revision tuple.Revision, touched *list.Touched) {
+	g.begin(revision)
+	defer g.end()
+	g.recent.addImport(revision, touched)
+	g.imported.Store(uint64(revision))
+	g.copies.Outdate(touched.Keys(), revision)
+}
+
+// reaches reports whether the edits that are remembered can bring a list up to a later revision.
+func (g *generation) reaches(r *Reading, to tuple.Revision) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.recent.reaches(r, to)
+}
+
 func (g *generation) lastEdit(key list.Key) *atomic.Uint64 {
 	return &g.edited[key.Lo%uint64(len(g.edited))]
 }
 
 func (g *generation) unchanged(r *Reading) bool {
-	return r.Through >= g.since && g.lastEdit(r.Key).Load() <= uint64(r.Through)
+	return r.Through >= g.since && max(g.imported.Load(), g.lastEdit(r.Key).Load()) <= uint64(r.Through)
 }
 
 func (g *generation) end() {
@@ -119,7 +140,7 @@ func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
 		return r, nil
 	}
 	g.mu.Lock()
-	behind := r.Through < g.recent.floor()
+	behind := !g.recent.reaches(&r, to)
 	edits, last := g.recent.between(nil, r.Key, r.Through, to)
 	g.mu.Unlock()
 	if behind {
@@ -160,7 +181,7 @@ func (g *generation) adopt(r Reading, keep bool) {
 	}
 	if !g.unchanged(&r) && r.Through < g.applied {
 		var last tuple.Revision
-		if g.edits, last = g.recent.between(g.edits[:0], r.Key, r.Through, g.applied); r.Through < g.recent.floor() {
+		if g.edits, last = g.recent.between(g.edits[:0], r.Key, r.Through, g.applied); !g.recent.reaches(&r, g.applied) {
 			return
 		} else if last != 0 {
 			g.scratch = list.Apply(g.scratch[:0], r.List, g.edits)

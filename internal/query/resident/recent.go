@@ -31,7 +31,13 @@ type span struct {
 	last  *[spanHashes]int32
 	edits []pastEdit
 	// newest is the index of the first edit of the last revision.
-	newest int32
+	newest  int32
+	imports []pastImport
+}
+
+type pastImport struct {
+	*list.Touched
+	revision tuple.Revision
 }
 
 type pastEdit struct {
@@ -51,6 +57,18 @@ func newRecent(after tuple.Revision) recent {
 
 // floor returns the revision after which every edit is remembered.
 func (r *recent) floor() tuple.Revision { return r.older.after }
+
+// reaches reports whether every change to a list, from its reading up to a revision, is an edit that is remembered.
+func (r *recent) reaches(reading *Reading, to tuple.Revision) bool {
+	changed := func(i pastImport) bool {
+		return reading.Through < i.revision && i.revision <= to && i.MayHave(reading.Key)
+	}
+	return reading.Through >= r.floor() && !slices.ContainsFunc(r.older.imports, changed) && !slices.ContainsFunc(r.newer.imports, changed)
+}
+
+func (r *recent) addImport(revision tuple.Revision, touched *list.Touched) {
+	r.newer.imports = append(r.newer.imports, pastImport{touched, revision})
+}
 
 // age forgets the older span if the newer one is due to close. No edit is past applied.
 func (r *recent) age(applied tuple.Revision) {

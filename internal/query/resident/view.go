@@ -69,7 +69,7 @@ func (v *View) Outdated(key list.Key) (r Reading, ok bool) {
 	if r.Key = key; v.state != nil {
 		r.List, r.From, r.Through, ok = v.state.copies.Outdated(key, v.Revision)
 	}
-	return r, ok && v.Reaches(r.Through)
+	return r, ok && v.state.reaches(&r, v.Revision)
 }
 
 // Prefetch makes Get of each of the lists quicker, if it follows soon.
@@ -90,7 +90,7 @@ func (v *View) Prefetch(p *arena.Prefetcher, refs []list.Ref) {
 	}
 }
 
-// Reaches reports whether Advance can bring a list read at the given revision up to the view's.
+// Reaches reports whether Advance can bring a list read at the given revision up to the view's, if no import has changed it.
 func (v *View) Reaches(through tuple.Revision) bool {
 	if through == v.Revision || v.state == nil {
 		return through == v.Revision

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -20,6 +21,8 @@ type Load struct {
 	// ID is zero for an import of one stream.
 	ID    ImportID
 	Parts []ImportID
+	// Touched is an encoded list.Touched, or empty if the rows may be in any list.
+	Touched []byte
 }
 
 // Name returns the load's ID or, for one stream, that of its staging.
@@ -30,40 +33,52 @@ func (l Load) Name() ImportID {
 	return l.ID
 }
 
-// The first byte of an Import record's Data. A series of ids follows: one part's, or a load's and its parts'.
+// The first byte of an Import record's Data says what follows.
 const (
+	// The id of one part.
 	oneStreamRecord = 1
-	loadRecord      = 2
+	// The ids of a load and its parts.
+	loadRecord = 2
+	// The id of a load, the number of its parts, their ids, and Touched.
+	touchedRecord = 3
 )
 
-// RecordData returns the Data of the Import record that commits the staging alone.
+// RecordData returns the Data of the Import record that commits the staging alone, and says nothing of its lists.
 func (id ImportID) RecordData() []byte { return append([]byte{oneStreamRecord}, id[:]...) }
 
 // RecordData returns the Data of the Import record that commits the load.
 func (l Load) RecordData() []byte {
-	data := append([]byte{loadRecord}, l.ID[:]...)
+	data := binary.AppendUvarint(append([]byte{touchedRecord}, l.ID[:]...), uint64(len(l.Parts)))
 	for _, id := range l.Parts {
 		data = append(data, id[:]...)
 	}
-	return data
+	return append(data, l.Touched...)
 }
 
-// LoadOf returns what an Import record commits.
-func LoadOf(record *change.Record) (Load, error) {
+// LoadOf returns what an Import record commits. The result refers to the record.
+func LoadOf(record *change.Record) (load Load, _ error) {
 	const size = len(ImportID{})
-	if len(record.Data) > size && len(record.Data)%size == 1 {
-		var ids []ImportID
-		for id := range slices.Chunk(record.Data[1:], size) {
-			ids = append(ids, ImportID(id))
-		}
-		switch record.Data[0] {
+	var parts []byte
+	if data := record.Data; len(data) > size {
+		switch rest := data[1+size:]; data[0] {
 		case oneStreamRecord:
-			return Load{Parts: ids}, nil
+			parts = data[1:]
 		case loadRecord:
-			return Load{ID: ids[0], Parts: ids[1:]}, nil
+			load.ID, parts = ImportID(data[1:]), rest
+		case touchedRecord:
+			if count, n := binary.Uvarint(rest); n > 0 && count <= uint64((len(rest)-n)/size) {
+				end := n + int(count)*size
+				load.ID, parts, load.Touched = ImportID(data[1:]), rest[n:end], rest[end:]
+			}
 		}
 	}
-	return Load{}, fmt.Errorf("%w: the import at revision %d was made by a newer release", ErrFormat, record.Revision)
+	if len(parts) == 0 || len(parts)%size != 0 {
+		return Load{}, fmt.Errorf("%w: the import at revision %d was made by a newer release", ErrFormat, record.Revision)
+	}
+	for id := range slices.Chunk(parts, size) {
+		load.Parts = append(load.Parts, ImportID(id))
+	}
+	return load, nil
 }
 
 // loadMetadata is the protobuf encoding of a Struct with one field, up to the 32 characters of its value.

@@ -1,0 +1,139 @@
+package list
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// ShortKey is the low bits of a Key. They find a copy, and stand for another list too seldom to cost anything.
+type ShortKey = uint64
+
+// ShortKeyBits is their number.
+const ShortKeyBits = 40
+
+// Shorten returns a key's ShortKey.
+func Shorten(key Key) ShortKey { return key.Lo % (1 << ShortKeyBits) }
+
+// maxTouched keeps a log record within about 1 MiB. A relationship touches one to three lists.
+const maxTouched = 1 << 18
+
+// Touched names the lists that an import changes, under one plan. Its rows bypass the log, but this does not:
+//
+//	plan's fingerprint u64 | number of kinds | their indexes | each short key less the one before
+//
+// Numbers without a size are varints.
+type Touched struct {
+	plan    *plan.Plan
+	cluster *ident.Cluster
+	kinds   map[*plan.Kind]bool
+	// keys are sorted and distinct, except while Add or Join is being used.
+	keys []ShortKey
+	// unknown is set once the lists are too many to name, or some cannot be.
+	unknown bool
+}
+
+// NewTouched returns an empty set.
+func NewTouched(p *plan.Plan, cluster *ident.Cluster) *Touched {
+	return &Touched{plan: p, cluster: cluster, kinds: map[*plan.Kind]bool{}}
+}
+
+// Add adds the lists that hold a relationship.
+func (t *Touched) Add(key tuple.Key) {
+	if t.unknown {
+		return
+	}
+	c, allowed := ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key}}, t.plan, t.cluster)
+	if t.unknown = !allowed; t.unknown {
+		return
+	}
+	t.kinds[c.Kind] = true
+	for _, side := range [...]Side{Resource, Subject, Probe} {
+		if side.Holds(c.Kind) {
+			key, _ := c.Edit(side, Limits{})
+			t.keys = append(t.keys, Shorten(key))
+		}
+	}
+	t.bound(2 * maxTouched)
+}
+
+// Join adds the lists of an encoded set.
+func (t *Touched) Join(encoded []byte) {
+	other := DecodeTouched(encoded, t.plan)
+	if t.unknown = t.unknown || other == nil; !t.unknown {
+		maps.Copy(t.kinds, other.kinds)
+		t.keys = append(t.keys, other.keys...)
+		t.bound(2 * maxTouched)
+	}
+}
+
+// bound sorts the keys if there are more than so many, and gives up if too many are left.
+func (t *Touched) bound(unsorted int) {
+	if len(t.keys) > unsorted {
+		slices.Sort(t.keys)
+		if t.keys = slices.Compact(t.keys); len(t.keys) > maxTouched {
+			t.keys, t.unknown = nil, true
+		}
+	}
+}
+
+// Encode returns the set as bytes: none if it is unknown.
+func (t *Touched) Encode() []byte {
+	if t.bound(0); t.unknown {
+		return nil
+	}
+	b := binary.AppendUvarint(le.AppendUint64(nil, t.plan.Fingerprint), uint64(len(t.kinds)))
+	for _, kind := range t.plan.Kinds {
+		if t.kinds[kind] {
+			b = binary.AppendUvarint(b, uint64(kind.Index))
+		}
+	}
+	var previous ShortKey
+	for _, key := range t.keys {
+		b, previous = binary.AppendUvarint(b, key-previous), key
+	}
+	return b
+}
+
+// DecodeTouched returns nil unless the bytes are a set that was made under the same plan.
+func DecodeTouched(encoded []byte, p *plan.Plan) *Touched {
+	if len(encoded) < 8 || le.Uint64(encoded) != p.Fingerprint {
+		return nil
+	}
+	t, d := NewTouched(p, nil), tuple.NewDecoder(string(encoded[8:]))
+	for range d.Count() {
+		index := d.Uvarint()
+		if index >= uint64(len(p.Kinds)) {
+			return nil
+		}
+		t.kinds[p.Kinds[index]] = true
+	}
+	t.keys = make([]ShortKey, 0, d.Len()/3)
+	for key := ShortKey(0); d.Len() > 0; {
+		step := d.Uvarint()
+		if key += step; max(key, step) >= 1<<ShortKeyBits {
+			return nil
+		}
+		t.keys = append(t.keys, key)
+	}
+	if d.Finish() != nil {
+		return nil
+	}
+	return t
+}
+
+// Kinds returns the kinds of the relationships. The result must not be changed.
+func (t *Touched) Kinds() map[*plan.Kind]bool { return t.kinds }
+
+// Keys returns the short keys of a decoded set.
+func (t *Touched) Keys() []ShortKey { return t.keys }
+
+// MayHave reports false only for a list that a decoded set lacks.
+func (t *Touched) MayHave(key Key) bool {
+	_, found := slices.BinarySearch(t.keys, Shorten(key))
+	return found
+}
