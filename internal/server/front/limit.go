@@ -6,7 +6,7 @@ const (
 	// A client may have maxStreams calls open, and waits past that. So a burst of writes is not refused.
 	maxStreams = 4096
 	// A connection that has brought as many inline calls within streamsPeriod may have wideStreams open.
-	wideStreams   = 1 << 16
+	wideStreams   = 1 << 14
 	streamsPeriod = 2 * time.Second
 )
 
