@@ -31,7 +31,7 @@ A client that keeps 1,000 calls open and waits for each also has a standing queu
 unless that recurs. Our first version stayed in that mode while any call waited 8 ms, which one pause would have made permanent for such a client.
 
 Not shown: a flood from grpc-go clients. At 200,000 calls/s on a busy machine almost nothing was answered in time. Writes from the same process also took 195 ms, so the
-generator was probably the one overloaded, but we did not prove it.
+generator was probably the one overloaded, but we did not prove it. [A later look](grpc-go-floods.md) did, and found a deadlock too.
 
 ## Compactions
 
