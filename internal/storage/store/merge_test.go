@@ -218,3 +218,31 @@ func TestStagingsOfOneShareLeaveOneDurableFile(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverflowDoesNotPassToTheKindThatTakesItsTag(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	for i := range testLimits.Resource + 1 {
+		w.update(tuple.Update{Tuple: relationship(fmt.Sprint("doc:a#aux@docs:", i), 0)})
+	}
+	w.applyAll()
+	w.mergeAll()
+	w.setSchema("own", homes{absent, walked})
+	w.update(tuple.Update{Tuple: relationship("doc:a#"+optional[1]+"@docs:b", 0)})
+	w.applyAll()
+	w.compareAll()
+}
+
+func TestACursorThatAMergeOvertakesWhileItOpensSeesEveryRow(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	w.update(tuple.Update{Tuple: relationship("doc:a#own@doc:b", 0)})
+	w.applyAll()
+	overtake := sync.OnceFunc(w.mergeAll)
+	c := must(w.store.open(selection{at: w.head(), slots: &allSlots, delta: true, layers: func(v *Layers) []*layer {
+		overtake()
+		return v.all
+	}}))
+	c.seek(deltaStart)
+	if found := c.next(); c.close() != nil || !found {
+		t.Fatal("the row was in neither the layers nor the delta")
+	}
+}

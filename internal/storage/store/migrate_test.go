@@ -63,6 +63,9 @@ func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
 	if _, err := mem.Stat("data/shares"); err == nil || len(must(s.rangesOf(allSlots, deltaStart, deltaEnd))) > 0 {
 		t.Error("shares or rows of format 1 are left")
 	}
+	if depth := s.Layers().Memory().Depth; depth != 1 {
+		t.Errorf("a slot has %d bases", depth)
+	}
 	noStrayFiles(t, s)
 	w.compareAll()
 	w.applyAll()
