@@ -12,7 +12,7 @@
 //     then repeated.
 //
 // The record names the lists that the rows change, unless they are very many, so that nodes keep their other copies.
-// Applying it makes a node's share visible. A node that missed its share refills from the others.
+// Applying it makes a node's share visible. A node that missed its share fetches it from the others.
 //
 // A load has each of its parts staged in the same way. load.go describes its commit.
 package bulk

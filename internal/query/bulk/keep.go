@@ -74,7 +74,7 @@ func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, 
 }
 
 // survey renews the parts and finds who holds them all. It fails unless they are durable together: a node that
-// lacks one part has no use for the others, since it must then copy its slots again.
+// lacks one part cannot serve the others, or give them to anyone, until it has fetched that one.
 func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []store.ImportID) (holding, error) {
 	routes := im.Replica.Routes()
 	held, possible := holding{routes, map[string]ident.SlotSet{}}, holding{routes, map[string]ident.SlotSet{}}

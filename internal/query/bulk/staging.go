@@ -24,8 +24,8 @@ const (
 	stagingLife  = 20 * time.Minute
 	stagingGrace = 10 * time.Minute
 
-	// A node that misses its share must refill all its slots, so each gets a second chance. The third
-	// round is for those whose relay failed.
+	// A node that misses its share serves nothing until it has fetched it, so each gets a second chance.
+	// The third round is for those whose relay failed.
 	stageRounds   = 3
 	chancesToFail = 2
 )

@@ -47,14 +47,14 @@ type disk struct {
 	// store writes, so it is a semaphore: waiting for it can be cancelled.
 	turn *semaphore.Weighted
 	held holdings
-	// filling slots get every new record while their past is copied. They are a subset of held.Partial.
+	// filling slots get every new record while their past, or an import that they missed, is copied. They are a subset of held.Partial.
 	filling ident.SlotSet
 }
 
 func newDisk(s *store.Store, router *router, logger *slog.Logger) (*disk, error) {
 	held, err := loadHoldings(s)
 	return &disk{
-		store: s, router: router, logger: logger, held: held,
+		store: s, router: router, logger: logger, held: held, filling: held.lacking(),
 		room: semaphore.NewWeighted(queueCapacity), turn: semaphore.NewWeighted(1),
 	}, err
 }
@@ -134,9 +134,9 @@ func (d *disk) apply(records []change.Record) error {
 		if !ok {
 			return err
 		}
-		d.logger.Warn("this node missed its share of an import, so the slots will be copied from other nodes",
+		d.logger.Warn("this node missed its share of an import, and will fetch it from other nodes",
 			"revision", missing.Revision, "slots", missing.Slots.Len())
-		if err := d.withdraw(missing.Slots); err != nil {
+		if err := d.postpone(missing); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -23,6 +24,8 @@ type holdings struct {
 	Partial ident.SlotSet `cbor:"3,keyasint"`
 	// Enrolled is set once this disk has seen its node in the current placement.
 	Enrolled bool `cbor:"4,keyasint"`
+	// Missed names the Partial slots that lack only some imports, oldest first.
+	Missed []missed `cbor:"5,keyasint,omitempty"`
 }
 
 func loadHoldings(s *store.Store) (holdings, error) {
@@ -63,6 +66,7 @@ func (d *disk) announce() {
 func (d *disk) withdraw(slots ident.SlotSet) error {
 	d.held.Whole, d.held.Partial = d.held.Whole.Minus(slots), d.held.Partial.Union(slots)
 	d.filling = d.filling.Minus(slots)
+	d.held.forget(slots, func(tuple.Revision) bool { return true })
 	return d.save()
 }
 
@@ -94,10 +98,10 @@ func (r *Replica) Enrolled(ctx context.Context) (enrolled bool, err error) {
 	return enrolled, err
 }
 
-// tidy empties the given slots and every partial one. No fill may be in progress.
+// tidy empties the given slots and every partial one that cannot be mended. No fill may be in progress.
 func (d *disk) tidy(ctx context.Context, slots ident.SlotSet) error {
 	err := d.inTurn(ctx, func() error {
-		slots = slots.Union(d.held.Partial)
+		slots = slots.Union(d.held.Partial.Minus(d.held.lacking()))
 		return nil
 	})
 	if err != nil || slots.Empty() {

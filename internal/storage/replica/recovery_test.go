@@ -162,7 +162,7 @@ func TestADiskOfAnotherClusterIsRefused(t *testing.T) {
 	})
 }
 
-func TestANodeThatMissedAnImportRefills(t *testing.T) {
+func TestANodeThatMissedAnImportFetchesIt(t *testing.T) {
 	simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, func(t *testing.T, c *testcluster.Cluster) {
 		source, victim := c.Nodes[0], c.Nodes[1]
 		ledger := testcluster.NewLedger(source)

@@ -73,12 +73,17 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	if dropSurplus {
 		surplus = routes.served.Minus(wanted)
 	}
+	mendErr := r.mend(ctx, routes, wanted)
 	if err := r.disk.tidy(ctx, surplus); err != nil {
 		return err
 	}
 	timelineErr := r.fillTimeline(ctx, routes)
-	if missing := wanted.Minus(routes.served); !missing.Empty() {
-		return r.fill(ctx, routes, missing)
+	missing, err := r.disk.unserved(ctx, wanted)
+	if !missing.Empty() {
+		return errors.Join(mendErr, r.fill(ctx, routes, missing))
+	}
+	if err := cmp.Or(mendErr, err); err != nil {
+		return err
 	}
 	return errors.Join(timelineErr, r.collect(ctx, routes))
 }

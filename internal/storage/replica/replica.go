@@ -104,6 +104,7 @@ func Open(config Config) (*Replica, error) {
 	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.importedLocal)
+	config.Endpoint.HandleStream(gapService, r.serveGap)
 	config.Endpoint.HandleStream(exportService, r.export)
 	return r, nil
 }

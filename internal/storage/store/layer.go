@@ -32,6 +32,8 @@ type layer struct {
 	Last  tuple.Revision `cbor:"5,keyasint"`
 	// Staged is set if the segment was written before its revision was known, so that its rows have none.
 	Staged bool `cbor:"6,keyasint"`
+	// Part is a staged segment's place in its import, from one, or zero if that is not known.
+	Part int `cbor:"7,keyasint,omitempty"`
 
 	segment *segment.Segment
 	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.

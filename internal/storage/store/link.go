@@ -10,7 +10,7 @@ import (
 )
 
 // MissingShareError reports an Import whose rows for some slots were never staged on this node. Those
-// slots are no longer whole from Revision on: they must be refilled from a node that has applied it.
+// slots are no longer whole from Revision on: they must be mended (missed.go) or dropped.
 type MissingShareError struct {
 	Revision tuple.Revision
 	Slots    ident.SlotSet
@@ -55,10 +55,10 @@ func (s *Store) link(record *change.Record) error {
 		for _, share := range parts {
 			result.missing = result.missing.Union(needing.Minus(share.Slots))
 		}
-		v.blind, needing = v.blind.Union(result.missing), needing.Minus(result.missing)
+		v.blind = v.blind.Union(result.missing)
 		for _, share := range parts {
 			l := *share.Layer
-			if l.Slots, l.First, l.Last = needing, record.Revision, record.Revision; needing.Empty() {
+			if l.Slots, l.First, l.Last, l.Part = needing.Intersect(share.Slots), record.Revision, record.Revision, order[share.ID]; l.Slots.Empty() {
 				result.unused = append(result.unused, &l)
 			} else {
 				v.all = append(v.all, l.boundTo(v.plan))

@@ -132,7 +132,10 @@ func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) 
 	if err != nil {
 		return err
 	}
-	merged.First, merged.Last = layers[0].First, layers[len(layers)-1].Last
+	merged.First = layers[0].First
+	for _, l := range layers {
+		merged.Last = max(merged.Last, l.Last)
+	}
 	replaced := func(l *layer) bool {
 		return slices.ContainsFunc(layers, func(input *layer) bool { return input.File == l.File })
 	}

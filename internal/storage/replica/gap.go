@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// A node that has missed imports sends a gapRequest. Its peer replies with the slots that it serves of those, and
+// then the store's frames. An empty frame in their place means errCannotGive.
+const gapService = "replica.gap"
+
+type gapRequest struct {
+	store.Gap
+	// GentleRate and Busy are as in exportRequest.
+	GentleRate int
+	Busy       bool
+}
+
+// fetchGap fills the gap for as many of its slots as the peer serves, and returns those.
+func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap, gentleRate int) (offered ident.SlotSet, _ error) {
+	opening, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, gapService)
+	if err != nil {
+		return offered, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, stream.Close)()
+	stalled := time.AfterFunc(stallTimeout, stream.Close)
+	defer stalled.Stop()
+	if err := cmp.Or(stream.SendValue(gapRequest{gap, gentleRate, r.config.Busy()}), stream.RecvValue(&offered)); err != nil {
+		return offered, err
+	}
+	if gap.Slots = gap.Slots.Intersect(offered); gap.Slots.Empty() {
+		return gap.Slots, nil
+	}
+	return gap.Slots, r.store.IngestGap(ctx, gap, func() ([]byte, error) {
+		stalled.Reset(stallTimeout)
+		frame, err := stream.Recv()
+		if err == nil && len(frame) == 0 {
+			return nil, errCannotGive
+		}
+		return frame, err
+	})
+}
+
+func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
+	var request gapRequest
+	if stream.RecvValue(&request) != nil || len(request.Revisions) == 0 || r.AwaitDisk(ctx, slices.Max(request.Revisions)) != nil {
+		return
+	}
+	routes := r.Routes()
+	if request.Slots = request.Slots.Intersect(routes.served); stream.SendValue(request.Slots) != nil {
+		return
+	}
+	pace := r.exportLimits.forTransfer(exportRequest{GentleRate: request.GentleRate, Busy: request.Busy}, r.config.Busy)
+	var packed mesh.Packed
+	err := r.store.ExportGap(ctx, request.Gap, func(frame []byte) error {
+		if !r.router.keptAll(routes, request.Slots) {
+			return ErrNotServed
+		}
+		packed.Set(frame)
+		sentBytes, err := stream.SendPacked(&packed)
+		return cmp.Or(err, pace(ctx, sentBytes))
+	})
+	if errors.Is(err, store.ErrCompacted) {
+		_ = stream.Send(nil) // If that fails, the other end has gone.
+	}
+}

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func TestMendedSlotsStayUnreadIfTheHeadHasMetAnotherMissedImport(t *testing.T) {
+	source, s := newStore(t, vfs.NewMem()), newStore(t, vfs.NewMem())
+	first := importTuples(t, source, viewers(40))
+	records := []change.Record{
+		{Revision: first, Body: change.Body{Kind: change.Import, Data: ImportID{1}.RecordData()}},
+		{Revision: first + 1, Body: change.Body{Kind: change.Import, Data: ImportID{2}.RecordData()}},
+	}
+	missing, _ := errors.AsType[*MissingShareError](s.Apply(records[:1]))
+	s.Hold(ident.SlotSet{}, allSlots)
+	s.Postpone(missing)
+	check(s.Apply(records[:1]))
+	check(s.Advance(records[1:]))
+
+	var frames pipe
+	gap := s.Lacking(allSlots, []tuple.Revision{first})
+	check(source.ExportGap(t.Context(), gap, frames.send))
+	check(s.IngestGap(t.Context(), gap, frames.recv))
+	s.Mended(allSlots)
+	s.Hold(allSlots, ident.SlotSet{})
+	if n := must(count(t, s)); n != 40 || s.Layers().stacks[0].readable {
+		t.Errorf("the store has %d of 40 rows, or gives lists without the second import", n)
+	}
+	if again := s.Lacking(allSlots, []tuple.Revision{first}); !again.Slots.Empty() {
+		t.Error("after a crash it would fetch the import again")
+	}
+}
