@@ -58,7 +58,7 @@ func (w *world) layAmbush(among processes, work storefault.Work, at step, passes
 }
 
 // spring is called by the node's own goroutine, before each step.
-func (all *ambushes) spring(name string, kind errorfs.OpKind, stack func() string) {
+func (all *ambushes) spring(name string, op errorfs.Op, stack func() string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if slices.ContainsFunc(all.sprung, func(a *ambush) bool { return a.victim.Name == name }) {
@@ -66,11 +66,15 @@ func (all *ambushes) spring(name string, kind errorfs.OpKind, stack func() strin
 	}
 	for i, a := range all.laid {
 		victim := slices.IndexFunc(a.among, func(p *testcluster.Process) bool { return p.Name == name })
-		if kind != a.at.kind || victim < 0 || !a.work.In(stack()) {
+		if op.Kind != a.at.kind || victim < 0 || !a.work.In(stack()) {
 			continue
 		}
 		if a.passes--; a.passes < 0 {
 			a.victim, a.survives = a.among[victim], a.among[victim].CutPower(a.unsynced)
+			if op.Kind == errorfs.OpRemove {
+				// A real disk may make a removal durable ahead of earlier writes, and this one never would.
+				_ = a.survives.Remove(op.Path) // The file may never have been durable.
+			}
 			all.laid, all.sprung = slices.Delete(all.laid, i, i+1), append(all.sprung, a)
 			return
 		}

@@ -21,7 +21,7 @@ var storageFaults = []fault{
 	{"rotten segments", (*world).rotSegments, false},
 
 	{"power cuts while slots are refilled", (*world).cutRefills, false},
-	{"power cuts while shares are staged", cutDuring(storefault.Staging, writing), false},
+	{"power cuts in imports", (*world).cutImports, false},
 
 	{"lost and short segments", (*world).loseSegments, false},
 	{"power cuts while slots move", (*world).cutMove, false},
@@ -44,6 +44,26 @@ func cutDuring(work storefault.Work, steps []step) func(*world) func() {
 		w.awaitAmbushes()
 		return func() {}
 	}
+}
+
+// cutImports strikes while shares are staged, and then when they have just become layers, which no merge has yet written again.
+func (w *world) cutImports() func() {
+	cutDuring(storefault.Staging, writing)(w)
+	for _, p := range w.some(2, w.Nodes) {
+		replica := p.Node.Replica
+		staged := replica.Store().Staged()
+		w.Await(p.Name+" to commit an import", func() bool {
+			before := staged
+			staged = replica.Store().Staged()
+			return staged < before
+		})
+		err := replica.AwaitDisk(w.Context(), replica.Head().Revision)
+		if _, syncErr := replica.Store().Sync(); err != nil || syncErr != nil {
+			w.Fatal(err, syncErr)
+		}
+		w.crash(p)()
+	}
+	return func() {}
 }
 
 // nodesOfTwoRegions returns a node of each, which is as many as may lose their data.
@@ -105,10 +125,10 @@ func (w *world) cutMigrations() func() {
 
 // rotSegments damages the files of running nodes. Each must find out and stop.
 func (w *world) rotSegments() func() {
-	for _, p := range w.nodesOfTwoRegions() {
+	for i, p := range w.nodesOfTwoRegions() {
 		w.Await(p.Name+" to stop for its damaged segments", func() bool {
 			// A merge that had already read some would replace them unharmed, so a node may need more.
-			w.damage(p, storefault.Rot)
+			w.damage(p, []storefault.Damage{storefault.RotRecords, storefault.RotChecksums}[i])
 			time.Sleep(time.Second)
 			return p.Node.Err() != nil
 		})

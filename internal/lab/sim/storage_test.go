@@ -47,7 +47,7 @@ func (s *storage) configure(c *node.Config) {
 	name := c.Self.Name
 	watcher := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if storefault.IsSegment(op.Path) {
-			s.watch(name, op.Kind)
+			s.watch(name, op)
 		}
 		return nil
 	})
@@ -55,19 +55,19 @@ func (s *storage) configure(c *node.Config) {
 }
 
 // watch is called before each thing that a node does to a segment.
-func (s *storage) watch(name string, kind errorfs.OpKind) {
+func (s *storage) watch(name string, op errorfs.Op) {
 	stack := sync.OnceValue(func() string { return string(debug.Stack()) })
 	switch {
-	case kind == errorfs.OpRemove && storefault.MergingBase.In(stack()):
+	case op.Kind == errorfs.OpRemove && storefault.MergingBase.In(stack()):
 		s.baseMerges.Add(1)
-	case kind == errorfs.OpRemove && storefault.MergingLayers.In(stack()):
+	case op.Kind == errorfs.OpRemove && storefault.MergingLayers.In(stack()):
 		s.layerMerges.Add(1)
-	case kind == errorfs.OpFileReadAt && s.listReads.Load() == 0 && storefault.ReadingList.In(stack()):
+	case op.Kind == errorfs.OpFileReadAt && s.listReads.Load() == 0 && storefault.ReadingList.In(stack()):
 		s.listReads.Add(1)
 	}
-	s.ambushes.spring(name, kind, stack)
+	s.ambushes.spring(name, op, stack)
 	// Without this no record would arrive during a merge. A store that migrates follows no log.
-	if kind == errorfs.OpFileSyncData && !storefault.Migrating.In(stack()) {
+	if op.Kind == errorfs.OpFileSyncData && !storefault.Migrating.In(stack()) {
 		time.Sleep(segmentSyncTime)
 	}
 }

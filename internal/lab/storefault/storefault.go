@@ -5,14 +5,18 @@
 package storefault
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // Work is something that a store does with segments. It is named by a function that is on the stack meanwhile,
@@ -44,6 +48,28 @@ func Segments(fs vfs.FS, dir string) (paths []string, _ error) {
 		paths = append(paths, fs.PathJoin(dir, name))
 	}
 	return paths, disk.IgnoreNotExist(err)
+}
+
+// WatchSegments returns what waits until a node on a real disk has begun n more segments than it has now, and
+// reports false if the context ends first.
+func WatchSegments(dir string) (await func(ctx context.Context, n int) bool) {
+	seen := map[string]bool{}
+	look := func() int {
+		paths, _ := Segments(vfs.Default, dir) // The next look may do better.
+		for _, path := range paths {
+			seen[path] = true
+		}
+		return len(seen)
+	}
+	before := look()
+	return func(ctx context.Context, n int) bool {
+		for look() < before+n {
+			if !pause.For(ctx, time.Millisecond) {
+				return false
+			}
+		}
+		return true
+	}
 }
 
 func setAsidePath(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "store.corrupt") }
@@ -95,10 +121,20 @@ func Shorten(fs vfs.FS, path string, random *rand.Rand) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// Rot flips a bit near the start of each page, in place. That is seldom padding, and mostly an object's ID: the
-// block stays well formed, and only its checksum shows that a list has gone.
-func Rot(fs vfs.FS, path string, random *rand.Rand) error {
-	const pageBytes, idBytes = 4 << 10, 16
+// RotRecords flips a bit in the first record of each page, in place. A node that used it would give wrong answers.
+func RotRecords(fs vfs.FS, path string, random *rand.Rand) error {
+	const idBytes = 16
+	return rot(fs, path, random, func([]byte) int { return random.IntN(idBytes) })
+}
+
+// RotChecksums flips a bit in the last byte before each page's padding, in place. The records stay well formed,
+// so a node notices only if it verifies what it reads.
+func RotChecksums(fs vfs.FS, path string, random *rand.Rand) error {
+	return rot(fs, path, random, func(page []byte) int { return max(len(bytes.TrimRight(page, "\x00"))-1, 0) })
+}
+
+func rot(fs vfs.FS, path string, random *rand.Rand, choose func(page []byte) int) error {
+	const pageBytes = 4 << 10
 	data, err := disk.ReadFile(fs, path)
 	if err != nil {
 		return err
@@ -107,8 +143,8 @@ func Rot(fs vfs.FS, path string, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
-	for page := 0; page+idBytes <= len(data) && err == nil; page += pageBytes {
-		at := page + random.IntN(idBytes)
+	for page := 0; page+pageBytes <= len(data) && err == nil; page += pageBytes {
+		at := page + choose(data[page:page+pageBytes])
 		_, err = file.WriteAt([]byte{data[at] ^ 1<<random.IntN(8)}, int64(at))
 	}
 	return errors.Join(err, file.Sync(), file.Close())
