@@ -104,11 +104,43 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	t, err := connect(cluster)
+	trial, err := Open(ctx, c, &cluster.Manifest, cluster.Key)
 	if err != nil {
 		return nil, err
 	}
-	defer t.Close()
+	defer trial.Close()
+	faults, err := nemesis.Open(ctx, nemesis.Config{
+		Cluster: cluster, Target: trial.Target, Writer: trial.Witness, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, Progress: c.Progress,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, faults.Close()) }()
+	return trial.Drive(ctx, func(ctx context.Context, origin time.Time) ([]nemesis.Episode, error) {
+		return faults.Run(ctx, origin, c.Length-lastEpisode)
+	})
+}
+
+// Trial is a run's data and clients, without its cluster and its faults.
+type Trial struct {
+	Target  *target.Target
+	Witness *witness.Witness
+
+	config Config
+	world  *workload.World
+}
+
+// Open loads the data into an empty cluster that is running.
+func Open(ctx context.Context, c Config, cluster *local.Manifest, key string, further ...grpc.DialOption) (_ *Trial, err error) {
+	t, err := connect(cluster, key, further)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			t.Close()
+		}
+	}()
 	session, err := bench.Open("", workload.Spec{Workload: "quillhouse", Seed: c.Seed, Tuples: c.Tuples}, t, c.Progress)
 	if err != nil {
 		return nil, err
@@ -120,35 +152,36 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer observer.Close()
-	faults, err := nemesis.Open(ctx, nemesis.Config{
-		Cluster: cluster, Target: t, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, WriteLarge: observer.WriteLarge, Progress: c.Progress,
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, faults.Close()) }()
-	return c.drive(ctx, session, faults, observer)
+	return &Trial{Target: t, Witness: observer, config: c, world: session.World}, nil
 }
 
-func connect(cluster *local.Cluster) (*target.Target, error) {
+// Close stops the clients.
+func (t *Trial) Close() {
+	t.Witness.Close()
+	t.Target.Close()
+}
+
+func connect(cluster *local.Manifest, key string, further []grpc.DialOption) (*target.Target, error) {
 	const redialEvery = 100 * time.Millisecond // so that a node is asked the moment that it is back
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(cluster.Key)),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(key)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: redialEvery, MaxDelay: redialEvery, Multiplier: 1}, MinConnectTimeout: witness.CallTimeout,
 		}),
 	}
+	options = append(options, further...)
 	var nodes []*target.Node
 	for _, p := range cluster.Nodes {
 		if p.Role == local.RoleNode {
 			nodes = append(nodes, &target.Node{Name: p.Name, Region: p.Region, Addr: p.API, Options: options})
 		}
 	}
-	return target.Open(nodes, cluster.Key)
+	return target.Open(nodes, key)
 }
 
-func (c Config) drive(ctx context.Context, session *bench.Session, faults *nemesis.Nemesis, observer *witness.Witness) (*Report, error) {
+// Drive runs the load beside some faults, which must leave the cluster converged, and judges the record.
+func (t *Trial) Drive(ctx context.Context, faults func(ctx context.Context, origin time.Time) ([]nemesis.Episode, error)) (*Report, error) {
+	c, observer := t.config, t.Witness
 	var (
 		episodes []nemesis.Episode
 		faultErr error
@@ -159,11 +192,11 @@ func (c Config) drive(ctx context.Context, session *bench.Session, faults *nemes
 		var calling sync.WaitGroup
 		converged := make(chan struct{})
 		calling.Go(func() { observer.Run(ctx, origin, c.Seed, converged) })
-		episodes, faultErr = faults.Run(ctx, origin, c.Length-lastEpisode)
+		episodes, faultErr = faults(ctx, origin)
 		close(converged)
 		calling.Wait()
 	}
-	result, err := driver.Run(ctx, session.World, session.Target, load)
+	result, err := driver.Run(ctx, t.world, t.Target, load)
 	r := newReport(c.Seed, episodes)
 	if err = errors.Join(faultErr, err); err != nil {
 		return r, err
@@ -172,6 +205,6 @@ func (c Config) drive(ctx context.Context, session *bench.Session, faults *nemes
 	r.measure(result)
 	var witnessErr error
 	r.Witness, witnessErr = observer.Judge(ctx, result.Record)
-	r.Bench, err = verify.Run(session.World, &history.State{Spec: session.World.Spec()}, result.Record)
+	r.Bench, err = verify.Run(t.world, &history.State{Spec: t.world.Spec()}, result.Record)
 	return r, errors.Join(witnessErr, err)
 }

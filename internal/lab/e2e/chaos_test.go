@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/chaos"
@@ -12,9 +13,18 @@ import (
 
 // TestChaos asserts only safety and convergence, which hold however slow the machine is.
 func TestChaos(t *testing.T) {
+	runChaos(t, "empty-leader,rollback-node,cut-region-leader")
+}
+
+// Each of these faults goes on until it has caught its victim at that work.
+func TestChaosOnSegments(t *testing.T) {
+	runChaos(t, "kill-merging,kill-staging,kill-layering,kill-copying,kill-migrating,rot-segments,lose-segments")
+}
+
+func runChaos(t *testing.T, faults string) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "report.json")
-	output, code := start(t, "chaos", "--seed", "1", "--for", "20s", "--fault", "empty-leader,rollback-node,cut-region-leader",
+	output, code := start(t, "chaos", "--seed", "1", "--for", "20s", "--fault", faults,
 		"--regions", "3", "--nodes", "2", "--cells", "1", "--tuples", "10000", "--rate", "50", "--write-rate", "10",
 		"--dir", filepath.Join(dir, "cluster"), "--base-port", strconv.Itoa(freePorts(t)), "--json", path).wait()
 	if code != 0 {
@@ -24,7 +34,7 @@ func TestChaos(t *testing.T) {
 	must(t, err)
 	var r chaos.Report
 	must(t, json.Unmarshal(text, &r))
-	if len(r.Episodes) == 0 || r.Bench.Compared() == 0 || r.Witness.Logged == 0 || r.Witness.Linearized == 0 {
+	if len(r.Episodes) <= strings.Count(faults, ",") || r.Bench.Compared() == 0 || r.Witness.Logged == 0 || r.Witness.Linearized == 0 {
 		t.Errorf("the run tested nothing:\n%s", output)
 	}
 }

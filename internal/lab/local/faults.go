@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -30,6 +31,13 @@ func (c *Cluster) Signal(name string, signal syscall.Signal) error {
 
 // End ends the process with a signal, and waits for it.
 func (c *Cluster) End(name string, signal syscall.Signal) { c.children[c.index(name)].end(signal) }
+
+// Quit ends the process as abruptly as SIGKILL does, and returns the stacks of its goroutines at that moment.
+func (c *Cluster) Quit(name string) (stacks string, _ error) {
+	c.End(name, syscall.SIGQUIT)
+	logged, err := os.ReadFile(c.Nodes[c.index(name)].Output)
+	return string(logged[max(0, bytes.LastIndex(logged, []byte("SIGQUIT"))):]), err
+}
 
 // Ended reports whether the process has ended. If it did so unasked, reason is the last that it logged.
 func (c *Cluster) Ended(name string) (ended bool, reason string) {

@@ -113,7 +113,7 @@ func largeWrites(ctx context.Context, n *Nemesis) {
 	var writers sync.WaitGroup
 	for range largeWriters {
 		node := n.Target.Nodes[n.random.IntN(len(n.Target.Nodes))]
-		writers.Go(func() { n.WriteLarge(ctx, node) })
+		writers.Go(func() { n.Writer.WriteLarge(ctx, node) })
 	}
 	writers.Wait()
 	n.hold(ctx, longLeast, longMost)
@@ -122,7 +122,7 @@ func largeWrites(ctx context.Context, n *Nemesis) {
 func (n *Nemesis) strikeNode() *target.Node {
 	p := n.aNode()
 	n.strike(p)
-	return n.Target.Nodes[slices.IndexFunc(n.Target.Nodes, func(node *target.Node) bool { return node.Name == p.Name })]
+	return n.apiOf(p)
 }
 
 // dial returns nil if the harness has failed.

@@ -21,7 +21,8 @@ type fault struct {
 
 type victim func(*Nemesis) local.Process
 
-func catalogue() (all []fault) {
+func catalogue() []fault {
+	all := slices.Clone(storageFaults)
 	for _, who := range []struct {
 		name string
 		pick victim

@@ -32,15 +32,24 @@ const DeadAfter = 15 * time.Second
 type Config struct {
 	Cluster *local.Cluster
 	Target  *target.Target
+	Writer  Writer
 	// Dir is a folder for copies of disks.
 	Dir  string
 	Seed uint64
 	// Faults names those to draw from. Empty means all.
 	Faults []string
-	// WriteLarge sends a node the largest legal write. It is the caller's, who must be able to account for the log.
-	WriteLarge func(context.Context, *target.Node)
 	// Progress gets a line for each episode.
 	Progress io.Writer
+}
+
+// Writer makes the changes that some faults need. It is the caller's, who must be able to account for the log.
+type Writer interface {
+	// WriteLarge sends the largest legal write.
+	WriteLarge(context.Context, *target.Node)
+	// Import makes one import that becomes a layer.
+	Import(context.Context, *target.Node)
+	// Reshape changes which lists hold some relationships, so that every store must merge all of its slots.
+	Reshape(context.Context, *target.Node)
 }
 
 // Episode is one fault. Its times count from the run's origin.
@@ -112,15 +121,16 @@ func (n *Nemesis) Close() error {
 	return os.RemoveAll(filepath.Join(n.Dir, copiesName))
 }
 
-// Run starts episodes for as long as given: each fault once in a random order, then each again. It ends
-// early if the cluster does not converge. An error is a failure of the harness, not a broken promise.
+// Run starts episodes for as long as given: each fault once in a random order, then each again. Faults that
+// were named are all played, however long that takes. It ends early if the cluster does not converge.
+// An error is a failure of the harness, not a broken promise.
 func (n *Nemesis) Run(ctx context.Context, origin time.Time, length time.Duration) (episodes []Episode, err error) {
 	n.origin, n.episode = origin, &Episode{}
 	if !n.converge(ctx) || len(n.episode.Broken) > 0 {
 		return nil, errors.Join(n.err, fmt.Errorf("the cluster was unsound before any fault: %v", n.episode.Broken))
 	}
 	var deck []int
-	for converged := true; converged && (len(episodes) == 0 || n.now() < length); deck = deck[1:] {
+	for converged := true; converged && (len(episodes) < max(1, len(n.Faults)) || n.now() < length); deck = deck[1:] {
 		if len(deck) == 0 {
 			deck = n.random.Perm(len(n.faults))
 		}
@@ -139,6 +149,7 @@ func (n *Nemesis) play(ctx context.Context, f fault) (converged bool) {
 	n.heal(ctx)
 	converged = n.converge(ctx)
 	e.Converged = n.now()
+	n.requireSoundStores()
 	if n.err == nil {
 		fmt.Fprintf(n.Progress, "%6.1fs %s %v: converged %.1fs after its repair\n", e.Struck.Seconds(), e.Fault, e.Victims, (e.Converged - e.Repaired).Seconds())
 	}

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -55,6 +56,8 @@ type Witness struct {
 	stop      context.CancelFunc
 	registers [registerCount]register
 	origin    time.Time
+	// reshapes counts the calls of Reshape.
+	reshapes atomic.Int64
 
 	mu sync.Mutex // guards everything below
 	// writes is in the order of their ends.

@@ -1,0 +1,198 @@
+package nemesis
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/local"
+	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+var storageFaults = []fault{
+	{"kill-merging", killMerging}, {"kill-staging", killStaging}, {"kill-layering", killLayering},
+	{"kill-copying", killCopying}, {"kill-migrating", killMigrating},
+	{"rot-segments", rotSegments}, {"lose-segments", loseSegments},
+}
+
+func killMerging(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	n.killDuring(ctx, storefault.MergingBase, p, provocation{nth: 1, trigger: func() { n.Writer.Reshape(ctx, n.besides(p)) }})
+}
+
+func killStaging(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	n.killDuring(ctx, storefault.Staging, p, provocation{nth: 1, trigger: func() { n.Writer.Import(ctx, n.besides(p)) }})
+}
+
+// killLayering imports until the node merges the layers. An import's first segment is its share.
+func killLayering(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	n.killDuring(ctx, storefault.MergingLayers, p, provocation{nth: 2, trigger: func() { n.Writer.Import(ctx, n.besides(p)) }})
+}
+
+func killCopying(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	n.killDuring(ctx, storefault.Receiving, p, provocation{nth: 3, prepare: func() { empty(ctx, n, p) }, trigger: func() { n.awaitSegments(ctx, p) }})
+}
+
+// killMigrating gives a node the store that the last release would have left.
+func killMigrating(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	downgrade := func() {
+		n.end(syscall.SIGTERM, p)
+		n.do(func() error { return storefault.Downgrade(ctx, vfs.Default, p.Data) })
+		n.start(p)
+	}
+	n.killDuring(ctx, storefault.Migrating, p, provocation{nth: 2 + n.random.IntN(20), prepare: downgrade, trigger: func() { n.awaitSegments(ctx, p) }})
+}
+
+// awaitSegments waits until a node that has just started with none has begun one.
+func (n *Nemesis) awaitSegments(ctx context.Context, p local.Process) {
+	n.await(ctx, "give "+p.Name+" a segment", func(context.Context) error {
+		paths, err := storefault.Segments(vfs.Default, p.Data)
+		if err == nil && len(paths) == 0 {
+			return errors.New("it has none")
+		}
+		return err
+	})
+}
+
+// rotSegments damages the files of a running node, which must stop once it has read them.
+func rotSegments(ctx context.Context, n *Nemesis) {
+	p, random := n.aNodeWithSegments(ctx), n.fork()
+	n.strike(p)
+	damage := []storefault.Damage{storefault.RotRecords, storefault.RotChecksums}[random.IntN(2)]
+	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
+	n.await(ctx, "stop "+p.Name+" for its damaged segments", func(ctx context.Context) error {
+		if ended, _ := n.Cluster.Ended(p.Name); ended {
+			return nil
+		}
+		return errors.Join(errors.New("it runs on"), n.readImports(ctx, p))
+	})
+	n.Cluster.End(p.Name, syscall.SIGKILL)
+	n.restartDamaged(ctx, p)
+}
+
+func loseSegments(ctx context.Context, n *Nemesis) {
+	p, random := n.aNodeWithSegments(ctx), n.fork()
+	n.end(syscall.SIGTERM, p)
+	damage := []storefault.Damage{storefault.Lose, storefault.Shorten}[random.IntN(2)]
+	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
+	n.restartDamaged(ctx, p)
+}
+
+// restartDamaged requires a node to give up its store.
+func (n *Nemesis) restartDamaged(ctx context.Context, p local.Process) {
+	n.start(p)
+	n.await(ctx, "set the store of "+p.Name+" aside", func(context.Context) error {
+		if !storefault.WasSetAside(vfs.Default, p.Data) {
+			return errors.New("it goes on with damaged segments")
+		}
+		return storefault.RemoveSetAside(vfs.Default, p.Data)
+	})
+}
+
+// requireSoundStores reports the nodes that took their stores for corrupt, although nothing damaged those.
+func (n *Nemesis) requireSoundStores() {
+	for _, p := range n.all(local.RoleNode) {
+		if !n.excused[p.Name] && storefault.WasSetAside(vfs.Default, p.Data) {
+			n.broken("%s gave up a store that nothing had damaged", p.Name)
+			n.do(func() error { return storefault.RemoveSetAside(vfs.Default, p.Data) })
+		}
+	}
+}
+
+// aSoundNode returns a node, and first refills it if an earlier fault may have left damage on its disk.
+func (n *Nemesis) aSoundNode(ctx context.Context) local.Process {
+	p := n.aNode()
+	if n.excused[p.Name] {
+		empty(ctx, n, p)
+		n.converge(ctx)
+	}
+	return p
+}
+
+// aNodeWithSegments returns a sound node whose disk has applied an import.
+func (n *Nemesis) aNodeWithSegments(ctx context.Context) local.Process {
+	p := n.aSoundNode(ctx)
+	n.Writer.Import(ctx, n.apiOf(p))
+	n.await(ctx, "export through "+p.Name, func(ctx context.Context) error { return n.readImports(ctx, p) })
+	return p
+}
+
+// readImports has a node read what the Writer has imported, which is in every slot.
+func (n *Nemesis) readImports(ctx context.Context, p local.Process) error {
+	stream, err := v1.NewPermissionsServiceClient(n.apiOf(p).Conn()).ExportBulkRelationships(ctx, &v1.ExportBulkRelationshipsRequest{
+		Consistency: wire.Latest(), OptionalRelationshipFilter: &v1.RelationshipFilter{ResourceType: "parcel"},
+	})
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+func (n *Nemesis) apiOf(p local.Process) *target.Node {
+	return n.Target.Nodes[slices.IndexFunc(n.Target.Nodes, func(node *target.Node) bool { return node.Name == p.Name })]
+}
+
+// besides returns a node of another region.
+func (n *Nemesis) besides(p local.Process) *target.Node {
+	return n.Target.Nodes[slices.IndexFunc(n.Target.Nodes, func(node *target.Node) bool { return node.Region != p.Region })]
+}
+
+// provocation gives a node work. Prepare may be nil. Trigger runs while the node is watched.
+type provocation struct {
+	prepare, trigger func()
+	// nth is the segment, counting from the trigger, at whose beginning the node is to end.
+	nth int
+}
+
+// killDuring provokes a node and ends it, again and again until it is caught at the work.
+func (n *Nemesis) killDuring(ctx context.Context, work storefault.Work, p local.Process, how provocation) {
+	n.strike(p)
+	for began := time.Now(); n.err == nil; {
+		if how.prepare != nil {
+			how.prepare()
+		}
+		var stacks string
+		var quitErr error
+		var watcher sync.WaitGroup
+		watching, stop := context.WithCancel(ctx)
+		awaitSegment := storefault.WatchSegments(p.Data)
+		watcher.Go(func() {
+			if awaitSegment(watching, how.nth) {
+				stacks, quitErr = n.Cluster.Quit(p.Name)
+			}
+		})
+		how.trigger()
+		time.AfterFunc(workBeginsWithin, stop)
+		watcher.Wait()
+		if n.do(func() error { return cmp.Or(quitErr, ctx.Err()) }); stacks != "" {
+			n.start(p)
+		}
+		if work.In(stacks) || !n.converge(ctx) {
+			return
+		}
+		if time.Since(began) > patience {
+			n.do(func() error { return fmt.Errorf("%s was never caught in %s", p.Name, work) })
+		}
+	}
+}
+
+// workBeginsWithin is how long a node is watched after its trigger.
+const workBeginsWithin = time.Second
