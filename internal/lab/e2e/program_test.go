@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -23,6 +24,8 @@ import (
 // asProgram makes the test binary act as pemba, for itself and for the processes that it starts.
 const asProgram = "PEMBA_E2E_AS_PROGRAM"
 
+var firstPort = flag.Int("ports", 31000, "the first of the 1,500 loopback ports to use")
+
 func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr))
@@ -40,9 +43,15 @@ type program struct {
 
 func start(t *testing.T, args ...string) *program {
 	t.Helper()
-	self, err := os.Executable()
+	return startCommand(t, append([]string{self(t)}, args...))
+}
+
+// self returns the path of this commit's pemba.
+func self(t *testing.T) string {
+	t.Helper()
+	path, err := os.Executable()
 	must(t, err)
-	return startCommand(t, append([]string{self}, args...))
+	return path
 }
 
 func startCommand(t *testing.T, argv []string) *program {
@@ -99,8 +108,13 @@ func (p *program) awaitServing(client *testcluster.Client) {
 // startLocal runs `pemba local` until it has written a manifest.
 func startLocal(t *testing.T, dir string, args ...string) (*program, *local.Manifest) {
 	t.Helper()
+	return startLocalOf(t, self(t), dir, args...)
+}
+
+func startLocalOf(t *testing.T, binary, dir string, args ...string) (*program, *local.Manifest) {
+	t.Helper()
 	os.Remove(filepath.Join(dir, "cluster.json"))
-	p := start(t, append([]string{"local", "--dir", dir, "--key", testcluster.Key, "--memory", "64MiB"}, args...)...)
+	p := startCommand(t, append([]string{binary, "local", "--dir", dir, "--key", testcluster.Key, "--memory", "64MiB"}, args...))
 	var manifest *local.Manifest
 	p.await("cluster.json appeared", func() bool {
 		manifest, _ = local.ReadManifest(dir)
@@ -114,9 +128,9 @@ func startLocal(t *testing.T, dir string, args ...string) (*program, *local.Mani
 // base, so that other tests on the machine choose another.
 func freePorts(t *testing.T) int {
 	t.Helper()
-	const first, stride, ranges = 31000, 30, 16
+	const stride, ranges = 30, 16
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		base := first + stride*rand.IntN(ranges)
+		base := *firstPort + stride*rand.IntN(ranges)
 		if claim, err := net.Listen("tcp", loopback(base-1)); err == nil {
 			t.Cleanup(func() { claim.Close() })
 			return base
