@@ -134,7 +134,7 @@ func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
 func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	gentle := gentleRate(min(len(sources), maxSources), nodesOnMachine(f.routes))
 	// One transfer keeps about one thread busy at each end, so a node that has few sources takes several from each.
-	lanes := max(1, min(runtime.GOMAXPROCS(0)/2, maxSources)/len(sources))
+	lanes := max(1, min(runtime.GOMAXPROCS(0), maxSources)/len(sources))
 	var machines errgroup.Group
 	machines.SetLimit(maxSources)
 	for _, onMachine := range sources {

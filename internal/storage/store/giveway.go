@@ -41,12 +41,16 @@ func (s *Store) pacer(level urgency) func() {
 		givingWay.Store(true)
 	case unneeded, needed:
 	}
-	return (&pacer{givingWay: givingWay}).pace
+	// Rests shorten as the edits grow past their budget, so merges find the pace that the writes need.
+	haste := min(max(float64(s.layers.Load().DeltaBytes())/float64(s.deltaBytes)-1, 0), 1)
+	return (&pacer{givingWay: givingWay, spared: time.Duration(haste * float64(restSlice))}).pace
 }
 
 // pacer paces one merge, flush or compaction.
 type pacer struct {
 	givingWay *atomic.Bool
+	// spared is taken off each rest.
+	spared time.Duration
 	// resumed is when the work last ended a rest, or had no need of one.
 	resumed time.Time
 }
@@ -54,7 +58,7 @@ type pacer struct {
 func (p *pacer) pace() {
 	if time.Since(p.resumed) > workSlice {
 		if p.givingWay.Load() {
-			time.Sleep(restSlice)
+			time.Sleep(restSlice - p.spared)
 		}
 		p.resumed = time.Now()
 	}
