@@ -41,6 +41,10 @@ func (h *holdings) forget(slots ident.SlotSet, selected func(tuple.Revision) boo
 // The caller has the turn.
 func (d *disk) postpone(missing *store.MissingShareError) error {
 	h := &d.held
+	if !h.Enrolled {
+		// A new disk has missed every import in the log, and whole segments come several times as fast as their rows.
+		return d.withdraw(missing.Slots)
+	}
 	slots := missing.Slots.Intersect(h.Whole.Union(h.lacking()))
 	h.Whole, h.Partial, d.filling = h.Whole.Minus(slots), h.Partial.Union(slots), d.filling.Union(slots)
 	// After a crash the import may be met again.
