@@ -40,8 +40,7 @@ func (s *Session) importEvery(ctx context.Context, stop <-chan struct{}, gap tim
 	for imports := 1; ; imports++ {
 		customer, err := workload.New(workload.Spec{Workload: s.World.Spec().Workload, Seed: rand.Uint64(), Tuples: tuples})
 		if err == nil {
-			// One at a time, and each about as large as one stream of a load.
-			load := target.Load{World: customer, Part: target.Part{Of: 1}, Streams: 1, FewStreams: true, Progress: func(int) {}}
+			load := target.Load{World: customer, Part: target.Part{Of: 1}, Streams: 4, FewStreams: true, Progress: func(int) {}}
 			err = s.Target.Import(ctx, load)
 		}
 		if err != nil {

@@ -35,5 +35,16 @@ func (f Filter) MayHold(anchor ident.ID) bool {
 	return le.Uint64(word)&mask == mask
 }
 
+var noWord byte
+
+// Word returns what MayHold reads, without loading it.
+func (f Filter) Word(anchor ident.ID) *byte {
+	if len(f) < 8 {
+		return &noWord
+	}
+	word, _ := f.probe(anchor.Lo)
+	return &word[0]
+}
+
 // Filter reads the table's filter, which then stays in memory.
 func (t *Table) Filter() (Filter, error) { return t.filter() }

@@ -195,8 +195,8 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 const (
 	prefetchBatch  = 32
 	cacheLineBytes = 64
-	// prefetchLines is the most that is loaded for one list.
-	prefetchLines = 8
+	// So much at most is loaded for one list: lines of its base, and the filters of the largest layers above.
+	prefetchLines, prefetchLayers = 8, 4
 )
 
 // Prefetch makes Get of each list quicker, if it follows soon. A lookup waits for memory twice, for the
@@ -218,11 +218,17 @@ func (v *Layers) Prefetch(refs []list.Ref) (sink uint64) {
 	for i := range refs {
 		sink += uint64(buckets[i][0]+buckets[i][1]) + filters[i].Load()
 	}
-	var lines [prefetchBatch * prefetchLines]*byte
+	var lines [prefetchBatch * (prefetchLines + prefetchLayers)]*byte
 	cells, n := filters[:0], 0
 	for i, ref := range refs {
 		if cell := v.stacks[ref.ID.Slot()].delta.Cell(ref.Key()); cell != nil {
 			cells = append(cells, cell)
+		}
+		if layers := v.stacks[ref.ID.Slot()].layers; len(layers) > 1 {
+			for _, upper := range layers[1:min(len(layers), 1+prefetchLayers)] {
+				lines[n] = upper.tables[ref.Table].filter.Word(ref.ID)
+				n++
+			}
 		}
 		if records := residents[i].Records(buckets[i], ref.ID); len(records) > 0 {
 			last := min(len(records)-1, (prefetchLines-1)*cacheLineBytes)

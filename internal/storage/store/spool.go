@@ -28,6 +28,10 @@ type Spool struct {
 	// limit is spoolBytes, except in tests.
 	limit int
 
+	// steps counts rows and comparisons, so that sorting gives way to checks.
+	steps int
+	pace  func()
+
 	rows []byte
 	// byType indexes rows by the start of their keys: the side and the anchor's type.
 	byType     map[string]*[]spooledRow
@@ -50,7 +54,13 @@ func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
 	return &Spool{
 		store: s, cluster: cluster, limit: spoolBytes,
 		tables: tableWriter{store: s},
-		byType: map[string]*[]spooledRow{},
+		byType: map[string]*[]spooledRow{}, pace: s.pacer(needed),
+	}
+}
+
+func (p *Spool) step() {
+	if p.steps++; p.steps%rowsPerPace == 0 {
+		p.pace()
 	}
 }
 
@@ -60,6 +70,7 @@ func (p *Spool) Add(t *tuple.Tuple) error {
 		p.rows = append(make([]byte, 0, min(max(2*cap(p.rows), 1<<20), p.limit+p.limit/16)), p.rows...)
 	}
 	for _, side := range row.Sides {
+		p.step()
 		anchor, _ := side.Ends(&t.Key)
 		id := p.cluster.Of(*anchor)
 		p.key = appendVersion(row.AppendPosition(p.key[:0], side, id, &t.Key), maxVersion-tuple.Revision(p.added))
@@ -85,7 +96,7 @@ func (p *Spool) spill() error {
 	for _, anchorType := range slices.Sorted(maps.Keys(p.byType)) {
 		index := p.byType[anchorType]
 		slices.SortFunc(*index, func(a, b spooledRow) int {
-			if a.anchorHi != b.anchorHi {
+			if p.step(); a.anchorHi != b.anchorHi {
 				return cmp.Compare(a.anchorHi, b.anchorHi)
 			}
 			keyA, _, _ := row.Cut(p.rows[a.offset:])
@@ -93,6 +104,7 @@ func (p *Spool) spill() error {
 			return bytes.Compare(keyA, keyB)
 		})
 		for _, spooled := range *index {
+			p.step()
 			key, value, _, _ := cutRow(p.rows[spooled.offset:])
 			if err := p.tables.add(key, value); err != nil {
 				return err
@@ -112,6 +124,7 @@ func (p *Spool) read(upper []byte, visit func(row.Position, []byte) error) error
 	p.rows = nil
 	clear(p.byType)
 	return p.store.readTables(p.tables.paths, upper, func(key, value []byte) error {
+		p.step()
 		position, _ := splitVersion(key)
 		return visit(position, value)
 	})

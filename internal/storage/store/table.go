@@ -26,7 +26,8 @@ func (w *tableWriter) add(key, value []byte) error {
 			return w.store.failure.Check(err)
 		}
 		options := w.store.options.MakeWriterOptions(0, w.store.tableFormat)
-		options.DisableValueBlocks = true
+		// They are read once, in order, and mostly from the page cache.
+		options.DisableValueBlocks, options.Compression, options.FilterPolicy, options.BlockSize = true, sstable.NoCompression, nil, 64<<10
 		w.current = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 		w.paths = append(w.paths, path)
 	}
