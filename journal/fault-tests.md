@@ -365,3 +365,62 @@ a cut-off region was unhealthy within 4.6 s, and a killed leader paused writes f
 In 9404, which pauses and kills the nodes that clients call, 9.2% of checks failed, against 9.0% in 9304.
 
 In both commits, the two earlier cases of `TestSilentOwnersAreBypassed` keep their assertions, limits, timing and workload. No other test changed since 837082f.
+
+## 2027-01-05: faults for segments
+
+Model-made, by an author of none of the store. The old runs said little about it: their stores never had the 4,096 rows in a shard that a merge
+needs, and on a simulated clock a merge takes no time, so no fault could fall inside one.
+
+| Question | Tried or weighed | Chosen |
+|---|---|---|
+| How to strike inside some work | Hooks in the store would put test code on its paths. A random time never hits in the simulation, and proves nothing in `pemba chaos` | The stack. The simulated disk looks at it before each step on a segment. A real node gets SIGQUIT as it begins a file, and its dump says what it was doing |
+| Who is struck | Fixed victims waited over 90 s for a merge of layers, since a node with little memory merges them into its base first | The first node to reach the step |
+| How to see a crash bug | Answers alone miss most: the node finds its store corrupt, refills, and is right again | Giving up an undamaged store is a failure, in every run |
+| A store of format 1 in the middle of a run | The old release cannot run inside the simulation | `storefault.Downgrade` rewrites a stopped node's rows, with tags. It loses staged shares. `TestRollingUpgrade` has the real thing |
+| Enough to merge in `pemba chaos` | A flag for the threshold | None: a change of layout merges every base, and six imports merge their layers |
+
+### Planted bugs
+
+Each was built in with `go build -overlay`, and run once. The simulation ran `TestStorageSeeds` 0 to 3, and `pemba chaos` ran the one or two faults concerned for 15 s.
+
+| Part | Bug | Seeds that failed | `pemba chaos` |
+|---|---|---|---|
+| Merge | Rows that arrive during a merge are dropped | All four | Lost writes |
+| Merge | Replaced files are removed before the manifest is synced | **None**, then 0 and 1 (of those two) | |
+| Merge | A segment's folder is not synced | 0, 1, 2 | |
+| Layer | A merged layer starts at its last import | All four | |
+| Layer | An import's commit does not store the manifest | **None**, then 2 (the one rerun) | Lost writes |
+| Copy | The last of the history is dropped | All four | |
+| Copy | Slots count as whole on disk while they fill | 2 | Lost writes |
+| Migration | It is marked as done before it starts | 0 | Wrong answers |
+| Migration | Imported rows are left out | 0 | |
+| Damage | Checksums are not verified | **None**, then 1 (the one rerun) | |
+| Damage | A missing segment is skipped | 3 | **Missed** when it drew only short segments; caught now that it plays both |
+| Schema | Edits are kept when a kind moves | 1, 3 | |
+| Schema | Lists of the old layout are read | 0, 1, 2 | |
+
+The three misses changed the faults. Pebble's disk in memory never makes a removal durable before its folder is synced, so the cut now does.
+Merges stored the manifest again too soon after each import, so two nodes now lose power in between. And a flipped bit in every block made some
+record malformed, which was noticed without a checksum, so one node's damage is now to checksums alone.
+
+### Runs
+
+Seeds 0 to 90 ran once, before those three changes, and found no fault in the store. Three failed by mistakes in the new faults, and pass since:
+in 13 and 18 the harness's own removal of a damaged store was undone by a later cut, and in 80 a node's second ambush never struck.
+It had been laid only after another node's first, so all are now laid before the refill starts. `pemba chaos` with only the seven new faults, for 100 s on 9 nodes: 23 faults, 24,212 checks judged, no promise broken.
+
+`TestRollingUpgrade` from 96acf78, on 12 nodes with 100,000 relationships: 23,079 checks judged and 7,164 writes, no promise broken, and both old snapshots and the old backup whole.
+Old and new nodes cannot copy slots from each other. An emptied node in the first upgraded cell, or in the last old one, stays `copying`, and its cell refuses checks after 5 s
+instead of asking the other release. The status then says "Nothing needs doing", and the documented wait for a clean one would never end. The steps now say how to go on.
+
+### Are the tests that changed with the store as strict?
+
+| Test | Verdict |
+|---|---|
+| The simulation's `verifyListing` | Yes. It expects more documents, and any other row still fails |
+| `debut_test.go` | Yes: the same count, from its new place |
+| `stall_test.go` | No: Pebble's tables no longer stalled. Now every read does, and the check must have met one |
+| `import_test.go`, `sharesOn` | No: they asked the store's own list, which cannot show a leaked or unfinished file. They count files again |
+| `failure_test.go` | No: a flush after every write left the write-ahead log empty, and imported rows had moved to files that were neither flipped nor removed in turn. Both are covered again |
+| `share_test.go` | No: nothing checked that an import skips staged slots which the node does not hold. A new test does |
+| `arena`, `resident` | The removed tests went with their features (weights, complete slots), but for one: copies must still leave the own lists their memory. It is back |

@@ -23,7 +23,19 @@ import (
 var storageFaults = []fault{
 	{"kill-merging", killMerging}, {"kill-staging", killStaging}, {"kill-layering", killLayering},
 	{"kill-copying", killCopying}, {"kill-migrating", killMigrating},
-	{"rot-segments", rotSegments}, {"lose-segments", loseSegments},
+	{"rot-segments", inTurn(rotSegments, storefault.RotRecords, storefault.RotChecksums)},
+	{"lose-segments", inTurn(loseSegments, storefault.Lose, storefault.Shorten)},
+}
+
+// inTurn plays a fault with each kind of damage.
+func inTurn(play func(context.Context, *Nemesis, storefault.Damage), damages ...storefault.Damage) func(context.Context, *Nemesis) {
+	return func(ctx context.Context, n *Nemesis) {
+		for i, damage := range damages {
+			if i == 0 || n.converge(ctx) {
+				play(ctx, n, damage)
+			}
+		}
+	}
 }
 
 func killMerging(ctx context.Context, n *Nemesis) {
@@ -70,10 +82,9 @@ func (n *Nemesis) awaitSegments(ctx context.Context, p local.Process) {
 }
 
 // rotSegments damages the files of a running node, which must stop once it has read them.
-func rotSegments(ctx context.Context, n *Nemesis) {
+func rotSegments(ctx context.Context, n *Nemesis, damage storefault.Damage) {
 	p, random := n.aNodeWithSegments(ctx), n.fork()
 	n.strike(p)
-	damage := []storefault.Damage{storefault.RotRecords, storefault.RotChecksums}[random.IntN(2)]
 	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
 	n.await(ctx, "stop "+p.Name+" for its damaged segments", func(ctx context.Context) error {
 		if ended, _ := n.Cluster.Ended(p.Name); ended {
@@ -85,10 +96,9 @@ func rotSegments(ctx context.Context, n *Nemesis) {
 	n.restartDamaged(ctx, p)
 }
 
-func loseSegments(ctx context.Context, n *Nemesis) {
+func loseSegments(ctx context.Context, n *Nemesis, damage storefault.Damage) {
 	p, random := n.aNodeWithSegments(ctx), n.fork()
 	n.end(syscall.SIGTERM, p)
-	damage := []storefault.Damage{storefault.Lose, storefault.Shorten}[random.IntN(2)]
 	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
 	n.restartDamaged(ctx, p)
 }
