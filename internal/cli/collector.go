@@ -29,7 +29,7 @@ func paceCollector(ctx context.Context, budgetBytes int64) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" && config.MachineMemory() > 0 {
 		// Merges and imports leave garbage in bursts, which a ratio would let pass a container's limit.
-		debug.SetMemoryLimit(int64(config.MachineMemory()) / 10 * 9)
+		debug.SetMemoryLimit(int64(config.MachineMemory()) / 8 * 7)
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)

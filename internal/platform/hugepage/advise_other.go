@@ -2,4 +2,4 @@
 
 package hugepage
 
-func advise(_, _ uintptr) {}
+func back([]byte) {}

@@ -7,11 +7,11 @@ import "unsafe"
 // leastBytes is the size below which a block is not worth a system call.
 const leastBytes = 256 << 10
 
-// Make is make, with the advice to back the memory by huge pages.
+// Make is make, for a type without pointers, with the memory backed by huge pages where it can be.
 func Make[T any](n int) []T {
 	block := make([]T, n)
 	if size := uintptr(n) * unsafe.Sizeof(*new(T)); size >= leastBytes {
-		advise(uintptr(unsafe.Pointer(unsafe.SliceData(block))), size)
+		back(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(block))), size))
 	}
 	return block
 }
