@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -35,7 +34,7 @@ func (s *Store) pacer(level urgency) func() {
 	givingWay := &s.busy
 	switch level {
 	case overdue:
-		return runtime.Gosched
+		return func() {} // Work that yielded at each step would starve on a node that is overloaded for want of it.
 	case worthwhile:
 		givingWay = new(atomic.Bool)
 		givingWay.Store(true)
