@@ -457,25 +457,27 @@ func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Obje
 	w.paths.note("a list needs rows", !ok)
 }
 
-// sameList compares all that a check can see of a list: the entries of the plan's kinds that have not expired.
+// sameList compares a list with the model, as strictly as same does. Only an optional relation is ever dropped,
+// so only its entries may linger: under a tag that the plan lacks, or expired.
 func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *list.Name, l list.List) {
 	w.Helper()
 	if !l.WellFormed() {
 		w.Fatalf("%s at %d: the list is malformed", what, at)
 	}
-	unmatched := 0
+	unmatched, collectedBy := 0, w.time(w.store.Oldest())
 	for rest := l; len(rest) > 0; {
 		var run list.Run
 		run, rest = rest.Next()
 		w.paths.note("a run has overflowed", run.Overflowed())
 		for i := range run.Len() {
-			if p.Tagged(run.Tag()) != nil && !run.Payload(i).ExpiredAt(w.time(at)) {
+			if !optionalTags()[run.Tag()] || p.Tagged(run.Tag()) != nil && !run.Payload(i).ExpiredAt(w.time(at)) {
 				unmatched++
 			}
 		}
 	}
 	for key, payload := range w.snapshots[at] {
-		if anchor, _ := name.Side.Rows().Ends(&key); payload.ExpiredAt(w.time(at)) || testCluster.Of(*anchor) != name.ID {
+		lingering := slices.Contains(optional[:], key.Relation) && payload.ExpiredAt(w.time(at))
+		if anchor, _ := name.Side.Rows().Ends(&key); lingering || testCluster.Of(*anchor) != name.ID {
 			continue
 		}
 		c, _ := list.ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key, Payload: payload}}, p, testCluster)
@@ -486,7 +488,7 @@ func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *lis
 		run := l.Find(want.Tag)
 		if i, found := run.Search(want.ID); found && run.Payload(i) == payload {
 			unmatched--
-		} else if !run.Overflowed() || want.Limit == math.MaxInt {
+		} else if !payload.ExpiredAt(collectedBy) && (!run.Overflowed() || want.Limit == math.MaxInt) {
 			w.Fatalf("%s at %d: %v is missing or wrong", what, at, key)
 		}
 	}
@@ -494,6 +496,15 @@ func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *lis
 		w.Fatalf("%s at %d: the list has %d entries that do not exist", what, at, unmatched)
 	}
 }
+
+// optionalTags holds the tags of the optional relations, which have different ones only when both are present.
+var optionalTags = sync.OnceValue(func() map[plan.Tag]bool {
+	tags, doc := map[plan.Tag]bool{}, must(compileAfresh(1, schemaWith("own", homes{listed, listed}))).Type("doc")
+	for _, name := range optional {
+		tags[doc.Relation(name).Direct[0].Tag] = true
+	}
+	return tags
+})
 
 // mergeable returns the slots that the schedule could merge.
 func mergeable(s *Store) (slots ident.SlotSet) {
@@ -590,7 +601,7 @@ func scanAll(t testing.TB, s *Store, slots ident.SlotSet, at tuple.Revision) (al
 	return all, err
 }
 
-var seeds = flag.Uint64("seeds", 16, "how many histories the model test tries")
+var seeds = flag.Uint64("seeds", 24, "how many histories the model test tries")
 
 func TestEveryReadEqualsTheModel(t *testing.T) {
 	t.Parallel()
@@ -599,7 +610,7 @@ func TestEveryReadEqualsTheModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, paths)
-			for range 250 {
+			for range 300 {
 				w.step()
 			}
 			w.applyAll()
