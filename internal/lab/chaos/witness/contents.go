@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
@@ -25,6 +26,25 @@ type parcel struct {
 }
 
 func (p parcel) key(i int) tuple.Key { return touch("parcel:p%x_%d#holder@user:w0", p.id, i).Key }
+
+// isParcel reports whether the updates touch each row of one parcel, once.
+func isParcel(updates []*v1.RelationshipUpdate) bool {
+	var p parcel
+	id, _, _ := strings.Cut(updates[0].GetRelationship().GetResource().GetObjectId(), "_")
+	if _, err := fmt.Sscanf(id, "p%x", &p.id); err != nil {
+		return false
+	}
+	touched := map[tuple.Key]bool{}
+	for _, u := range updates {
+		touched[keyOf(u.GetRelationship())] = u.GetOperation() == v1.RelationshipUpdate_OPERATION_TOUCH
+	}
+	for i := range parcelSize {
+		if !touched[p.key(i)] {
+			return false
+		}
+	}
+	return len(updates) == parcelSize
+}
 
 func (w *Witness) importParcels(ctx context.Context, random *rand.Rand, node *target.Node) {
 	p := parcel{id: random.Uint64()}

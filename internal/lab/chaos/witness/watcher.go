@@ -66,42 +66,61 @@ func (w *watcher) watch(ctx context.Context, node *target.Node) error {
 		OptionalStartCursor: tokenOf(w.at), // Only this goroutine changes it.
 		OptionalUpdateKinds: []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_RELATIONSHIP_UPDATES, v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS},
 	})
-	// imported holds the rows so far of an import, which this stream must give whole, once each, before it moves on.
-	imported := map[tuple.Key]bool{}
-	// A large write comes in several messages, of which only the last has its revision.
-	var crates []*v1.RelationshipUpdate
+	var begun unfinished
 	return each(stream, err, func(reply *v1.WatchResponse) {
 		if time.Since(began) < stint {
 			timer.Reset(silence)
 		}
-		if updates := reply.GetUpdates(); len(updates) > 0 && isCrate(updates[0]) {
-			if crates = append(crates, abridged(updates)...); len(crates) < crateCount {
-				return
-			}
-			reply.Updates, crates = crates, nil
+		if err := w.take(&begun, reply); err != nil {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.err = fmt.Errorf("%s %w", node.Name, err)
 		}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		through := target.SnapshotOf(reply.GetChangesThrough())
-		moved, rows := through.Revision > w.at.Revision, len(imported)
-		isImport := target.IsImport(reply)
-		for i := 0; isImport && i < len(reply.GetUpdates()); i++ {
-			imported[keyOf(reply.GetUpdates()[i].GetRelationship())] = true
-		}
-		partial := isImport && len(imported) < parcelSize
-		switch {
-		case through.Revision < w.at.Revision || len(reply.GetUpdates()) > 0 && !moved && !partial:
-			w.err = fmt.Errorf("%s sent revision %d after %d", node.Name, through.Revision, w.at.Revision)
-		case len(imported) != rows+len(reply.GetUpdates()) && isImport || len(imported) > parcelSize || rows > 0 && (!isImport || partial && moved):
-			w.err = fmt.Errorf("%s did not send each row of an import once, by revision %d", node.Name, through.Revision)
-		case isImport && !partial:
-			w.entries = append(w.entries, entry{revision: through.Revision})
-			clear(imported)
-		case !isImport && len(reply.GetUpdates()) > 0:
-			w.entries = append(w.entries, entry{through.Revision, reply.GetUpdates()})
-		}
-		w.at = through
 	})
+}
+
+// unfinished is what one stream has sent of an import or a large write, which come in several messages.
+type unfinished struct {
+	updates  []*v1.RelationshipUpdate
+	isImport bool
+}
+
+// take adds a message to the log. A commit's messages must come together, and only the last may name its revision.
+func (w *watcher) take(begun *unfinished, reply *v1.WatchResponse) error {
+	updates, isImport := reply.GetUpdates(), target.IsImport(reply)
+	whole := len(updates)
+	switch {
+	case isImport:
+		whole = parcelSize
+	case len(updates) > 0 && isCrate(updates[0]):
+		updates, whole = abridged(updates), crateCount
+	}
+	continues := len(begun.updates) > 0
+	interrupts := continues && (begun.isImport != isImport || whole <= len(begun.updates))
+	updates = append(begun.updates, updates...)
+	partial := len(updates) < whole
+	if *begun = (unfinished{}); partial {
+		*begun = unfinished{updates, isImport}
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	before := w.at.Revision
+	w.at = target.SnapshotOf(reply.GetChangesThrough())
+	switch through := w.at.Revision; {
+	case through < before || through == before && len(updates) > 0 && !partial:
+		return fmt.Errorf("sent revision %d after %d", through, before)
+	case interrupts || continues && partial && through > before:
+		return fmt.Errorf("went on to revision %d in the middle of a commit", through)
+	case partial || len(updates) == 0:
+	case !isImport:
+		w.entries = append(w.entries, entry{through, updates})
+	case isParcel(updates):
+		w.entries = append(w.entries, entry{revision: through})
+	default:
+		return fmt.Errorf("did not send each row of an import once, at revision %d", through)
+	}
+	return nil
 }
 
 // through waits until the watcher has passed a revision, and returns the log up to it. With an error, it
