@@ -86,7 +86,11 @@ func watchThrough(t *testing.T, p *testcluster.Process, request *v1.WatchRequest
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	watch := must(p.Client().Watch(ctx, request))
+	return wantCommits(t, p, must(p.Client().Watch(ctx, request)), wanted, commits)
+}
+
+func wantCommits(t *testing.T, p *testcluster.Process, watch v1.WatchService_WatchClient, wanted func(tuple.Key) bool, commits []committed) (inside *v1.ZedToken) {
+	t.Helper()
 	for _, commit := range commits {
 		var got, want []string
 		for _, u := range commit.updates {
@@ -112,7 +116,7 @@ func watchThrough(t *testing.T, p *testcluster.Process, request *v1.WatchRequest
 			}
 		}
 		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
-			t.Fatalf("%s: the %d updates of revision %d are not the %d that match %v", p.Name, len(got), revision, len(want), request)
+			t.Fatalf("%s: the %d updates of revision %d are not the %d that match", p.Name, len(got), revision, len(want))
 		}
 	}
 	return inside
@@ -174,6 +178,42 @@ func watchImports(t *testing.T, cluster *testcluster.Cluster, merged bool) {
 	}}, func(k tuple.Key) bool {
 		return k.Subject.ID == "7" || k.Resource.Type == "doc" && (k.Resource.ID[0] == '7' || k.Resource.ID == "31")
 	}, commits)
+}
+
+func TestWatchNeverSkipsAnImport(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		p, c := cluster.Nodes[0], cluster.Nodes[0].Client()
+		c.MustWriteSchema(importsSchema)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		live := must(c.Watch(ctx, &v1.WatchRequest{}))
+		must(live.Header())
+		small, large := numbered("doc:small%d#viewer@user:ana", 20), numbered("doc:large%d#viewer@user:ana", largeImport)
+		last := testcluster.Touch("doc:last#viewer@user:ana")
+		commits := []committed{
+			{importRows(t, c, small...), testcluster.Touch(small...)},
+			{importRows(t, c, large...), testcluster.Touch(large...)},
+			{c.MustWrite(last), last},
+		}
+		wantCommits(t, p, live, anyKey, commits)
+		watchThrough(t, p, &v1.WatchRequest{OptionalStartCursor: commits[1].token}, anyKey, commits[2:])
+	})
+}
+
+func TestWatchEndsAtAnImportThatTheHistoryHasDropped(t *testing.T) {
+	simulate(t, testcluster.Options{Configure: func(c *node.Config) { c.MergeRows = 1 }}, func(t *testing.T, cluster *testcluster.Cluster) {
+		replica, c := cluster.Nodes[0].Node.Replica, cluster.Nodes[0].Client()
+		start, rows := c.MustWriteSchema(importsSchema), numbered("doc:%d#viewer@user:ana", largeImport)
+		importRows(t, c, rows...)
+		c.MustWrite(testcluster.Delete(rows[:200]...))
+		time.Sleep(time.Minute)
+		if err := replica.Store().CollectGarbage(t.Context(), replica.DiskRevision()); err != nil {
+			t.Fatal(err)
+		}
+		if message, err := must(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: start})).Recv(); status.Code(err) != codes.OutOfRange {
+			t.Fatalf("got %d updates and %v", len(message.GetUpdates()), err)
+		}
+	})
 }
 
 func TestWatchEndsAtAnImportThatItCannotListWhole(t *testing.T) {
