@@ -102,17 +102,18 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 		bar, start := newRowsBar(cmd.ErrOrStderr(), "importing", rows), time.Now()
 		f.importer.Nodes, f.importer.LedgerDir = nodes, filepath.Join(cache, "pemba")
 		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
-		totals, err := do(&f.importer)
-		_ = bar.Finish()
-		if err != nil {
+		f.importer.Report = func(t archive.Totals) error {
+			_ = bar.Finish()
+			report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, time.Since(start).Round(100*time.Millisecond))
+			if t.Resumed > 0 {
+				report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
+			}
+			_, err := io.WriteString(cmd.OutOrStdout(), report)
 			return err
 		}
-		out := cmd.OutOrStdout()
-		fmt.Fprintf(out, "Imported %d relationships in %v.\n", totals.Rows, time.Since(start).Round(100*time.Millisecond))
-		if totals.Resumed > 0 {
-			fmt.Fprintf(out, "An earlier run had staged %d of them.\n", totals.Resumed)
-		}
-		return nil
+		_, err := do(&f.importer)
+		_ = bar.Finish()
+		return err
 	})
 }
 

@@ -43,6 +43,8 @@ type Importer struct {
 	LedgerDir string
 	// Progress, if set, is given the totals so far after each chunk, one call at a time.
 	Progress func(Totals)
+	// Report, if set, tells the user that the import has landed. Until it has, a resumed run does not commit again.
+	Report func(Totals) error
 
 	// keepEvery replaces keepInterval in tests.
 	keepEvery time.Duration
@@ -109,6 +111,9 @@ func (im *Importer) importThen(ctx context.Context, files []File, last func() er
 	keeper.Wait()
 	if err == nil {
 		err = last()
+	}
+	if err == nil && im.Report != nil {
+		err = im.Report(totals)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
