@@ -78,8 +78,9 @@ An empty node refilled 40 million from an idle peer, with four threads at each e
 The first attempt, at 20,000 writes and 20,000 checks a second on four cores under the 10.5 GB cap, found three faults that no short run had.
 
 - **Merges at a fixed quarter of a core were too slow.** A shard takes 4.7 core-seconds, so a cycle took 22 minutes, and the edits grew to twice their budget, where merges take half of the cores. Rests now shorten as the edits grow.
-- **The kernel killed the node after 19 minutes,** with the collector a gigabyte under its limit. Advice to use huge pages stays on a range, so the kernel refilled what the collector had given back. It is now withdrawn once
-  a block is backed. A build with cgo also keeps about 1 GB of Pebble's outside the heap.
+- **The kernel killed the node after 19 minutes,** with the collector's limit a gigabyte below the cap. We blamed our advice to use huge pages, which stays on a range and lets the kernel refill what the collector
+  has given back, and now withdraw it. That was a guess, and the gap stayed. The process's map then showed 1.1 GB in C's heap, which is Pebble's in a build with cgo, and is enough alone. The limit now leaves out
+  whatever the process holds that the collector does not see.
 - **The restart took 223 s,** because the clients kept sending and the loader yielded after every block. [Warming](storage-layout.md#warming) had taught that once already.
 
 The four cores were full throughout, and about an eighth of the writes timed out. The writes alone take about two: a goroutine and a call for each, and 0.4 for Pebble's compactions of the delta.

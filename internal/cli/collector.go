@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -28,8 +30,7 @@ func paceCollector(ctx context.Context, budgetBytes int64) {
 		return
 	}
 	if os.Getenv("GOMEMLIMIT") == "" && config.MachineMemory() > 0 {
-		// Merges and imports leave garbage in bursts, which a ratio would let pass a container's limit.
-		debug.SetMemoryLimit(int64(config.MachineMemory()) / 8 * 7)
+		go limitHeap(ctx, int64(config.MachineMemory())/10*9)
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)
@@ -66,4 +67,29 @@ func afterEachCollection(ctx context.Context, collected chan<- struct{}) {
 			afterEachCollection(ctx, collected)
 		}
 	}, struct{}{})
+}
+
+// limitHeap has the collector keep the whole process under a size, until ctx ends. Merges and imports leave garbage
+// in bursts, which a ratio alone would let pass a container's limit. The collector does not see all that the
+// process holds: in a build with cgo, Pebble's buffers take up to a gigabyte beside the heap.
+func limitHeap(ctx context.Context, maxBytes int64) {
+	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	for limit, ok := int64(0), true; ok; ok = pause.For(ctx, paceInterval) {
+		metrics.Read(samples)
+		unseen := max(residentBytes()-int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()), 0)
+		if want := max(maxBytes-unseen, maxBytes/2); max(want-limit, limit-want) > maxBytes/64 {
+			limit = want
+			debug.SetMemoryLimit(limit)
+		}
+	}
+}
+
+// residentBytes returns the memory that the process holds, or zero on a system that has no /proc.
+func residentBytes() int64 {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	stat, _ := self.Stat()
+	return int64(stat.ResidentMemory())
 }
