@@ -67,7 +67,16 @@ func killMigrating(ctx context.Context, n *Nemesis) {
 		n.do(func() error { return storefault.Downgrade(ctx, vfs.Default, p.Data) })
 		n.start(p)
 	}
-	n.killDuring(ctx, storefault.Migrating, p, provocation{nth: 2 + n.random.IntN(20), prepare: downgrade, trigger: func() { n.awaitSegments(ctx, p) }})
+	// The node is watched for the whole migration, which on a busy machine takes seconds to reach a late segment.
+	migrate := func() {
+		n.await(ctx, "migrate "+p.Name, func(ctx context.Context) error {
+			if ended, _ := n.Cluster.Ended(p.Name); ended || healthy(ctx, n.apiOf(p)) {
+				return nil
+			}
+			return errors.New("it does not serve")
+		})
+	}
+	n.killDuring(ctx, storefault.Migrating, p, provocation{nth: 2 + n.random.IntN(20), prepare: downgrade, trigger: migrate})
 }
 
 // awaitSegments waits until a node that has just started with none has begun one.
