@@ -424,3 +424,66 @@ instead of asking the other release. The status then says "Nothing needs doing",
 | `failure_test.go` | No: a flush after every write left the write-ahead log empty, and imported rows had moved to files that were neither flipped nor removed in turn. Both are covered again |
 | `share_test.go` | No: nothing checked that an import skips staged slots which the node does not hold. A new test does |
 | `arena`, `resident` | The removed tests went with their features (weights, complete slots), but for one: copies must still leave the own lists their memory. It is back |
+
+## 2027-01-05: the check repeated after keys, one-commit imports and segments
+
+A model-made check, by an author of none of the code. Seeds were fixed beforehand, and runs shared 14 overloaded cores. It began on d24921a,
+and was repeated on b6b6a2c with 0fc410a's change to the harness. **P1 to P6 held. A resumed import could undo a revocation, which is fixed.
+`TestRollingUpgrade` fails, and was left failing.**
+
+### The new promises
+
+| Promise | Judged by |
+|---|---|
+| For 5 minutes a keyed repeat applies nothing and gives the first token and count, through any node and across elections. Another body is refused | The simulation, and the `keys` client below |
+| One `pemba import` is one commit. Resumed after its commit, it is not made again | The `imports` client |
+| Watch lists an import whole and once, also when resumed inside it. Only a commit's last message has its token | The witness, and the `imports` client |
+| A node that missed an import serves none of its slots until it has fetched it | The `imports` client: checks with tokens at every node, and every node's export |
+| A crash in a merge, an import, a copy or the migration loses nothing. A damaged segment is an error, and a sound store is never given up | `pemba chaos` and `TestStorageSeeds` |
+| Floods, hoarders and large writes stop no node and unseat no leader | `pemba chaos` |
+| The last release upgrades cell by cell | `TestRollingUpgrade` |
+
+Not covered here: `pemba restore` under faults, the removal of client keys, cursors against newer tokens, the budget's figures in bytes,
+power cuts on real disks, cells wider than two on real processes, and the race detector.
+
+### Runs
+
+| Seed | Commit | Run | Faults | Checks judged | Writes | Result |
+|---|---|---|---|---|---|---|
+| 12001 | d24921a | `pemba chaos`, 15 minutes, single calls, all 51 faults | 64 | 488,697 | 96,057 | Passed |
+| 12002 | d24921a | Bulk calls, all but `large-writes` | | | | **Not judged**: the harness gave up, see below |
+| 12003 | d24921a | The Go client, 20 faults of storage, floods and leaders | 60 | 511,567 | 96,430 | Passed |
+| 12002 | b6b6a2c | The same arguments again | 100 | 488,277 | 97,036 | Passed |
+| 12006 | b6b6a2c | 14 minutes, the Go client, all 51 | 79 | 478,202 | 90,758 | Passed |
+| 12011 | d24921a | `keys`, 9 minutes | 48 | 32,293 | 26,083 | Passed |
+| 12012 | d24921a | `imports`: four of 1.1 million rows, 10 kills of the command | 27 | 89,994 bulk calls | | Passed |
+| 12013 | d24921a | `imports`: forty of 40,000 rows, 79 kills, 23 of them after the commit | 19 | 182,431 bulk calls | | The record held. `destroy-regions` twice waited in vain for a trim, since this client kept the log's default tail |
+| 12012 | b6b6a2c | The same arguments again, 12 kills | 27 | 96,452 bulk calls | | Passed |
+
+The simulation passed 69 seeds on d24921a (the first few from 120000, 121000, 122000 and 123000) and 48 on b6b6a2c (from 125000 to 129000, likewise), each in all three of its forms.
+In `pemba chaos`, spared regions refused 86 of 1,257,720 checks.
+
+Both clients were throwaway programs, on a local cluster under the faults of `pemba chaos`:
+
+- `keys` shared and revoked, two tries at once through random nodes, and replayed the earlier request up to 290 s later, with the log trimmed to 20 s.
+  40,004 repeats gave the first answer, 1,123 of them in the fifth minute, and 32,216 other bodies were refused. The log held each request once.
+- `imports` put bans and their grants at opposite ends of a file, killed and resumed the command, and revoked a row before resuming. No banned user was allowed,
+  no snapshot had a part of an import, Watch gave each once, and all exports agreed. Nodes missed imports, and fetched them.
+
+### Found
+
+| Found | Cause | Outcome |
+|---|---|---|
+| **`pemba import --overwrite --resume` undid a revocation** | The command removed its progress before it printed its result. One that died in between, as of SIGPIPE, left nothing to resume, so the next run was a new import. Random kills never hit that; reading the code did | 0eb2cd9 reports first. `TestAnImportThatCouldNotReportIsNotMadeAgain` failed before it. Refusing `--resume` without progress would break scripts that always pass it, and keeping the progress for good would make their next import do nothing |
+| **In a mixed cluster, a large import stream through a new node stops every old node** | Since 217de2f a stream's record names the lists that it touches, in a format that 96acf78 refuses. CHANGELOG.md warns of it, but `TestRollingUpgrade` and docs/testing.md expect such imports to work | **Open.** With the old record built in by `-overlay`, the test passes (22,647 checks), but each stream then voids all copies. A fix needs to know when every node is upgraded |
+| `kill-migrating` could miss for two minutes, which ends a run unjudged | It watched for 1 s after the first segment, and a loaded node took longer to reach the chosen one | 0fc410a watches until the node serves. Nobody else has checked that change |
+
+### Are the changed tests as strict?
+
+| Test | Verdict |
+|---|---|
+| The store's model test | No. It excused expired entries and unknown tags in every list, and compared about 680 times where the old one did 1,140. Since 4760dc1 only the relations that get dropped are excused, over 24 seeds of 300 steps. It passes |
+| The witness's watcher | No. It skipped the tokens of a large write's earlier messages, and only counted an import's rows. 9c0298f checks both, and a test spoils a stream in ten ways. Runs on d24921a had the looser one |
+| `TestWatchNeverSkipsAnImport`'s successors | No. They lost a watch that is open before the import, a small import, and resuming from an import's token. 1bf6053 restores those, and adds an import that the history has dropped |
+| `wantMended` | Yes. The older test remains beside it, and a planted refill in place of the fetch fails all four cases |
+| The order of faults | Yes. Each is still played once before any is repeated, and named ones are now all played. But a seed from before 3452600 names another schedule, and on a loaded machine ten minutes may not reach all 51 |
