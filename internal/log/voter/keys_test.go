@@ -34,9 +34,13 @@ func TestAKeyOutlastsTrimsRestartsAndRefills(t *testing.T) {
 			g.start(h)
 			g.awaitServing(h)
 			time.Sleep(2 * time.Second)
-			if start, _ := h.log.FirstIndex(); start <= 2 {
-				g.Fatalf("%s was not refilled from a snapshot", h.member.Name)
-			}
+			_, err := h.await(g.Context(), func(c *core, w waiter) {
+				if start, _ := c.log.FirstIndex(); start <= 2 {
+					g.Errorf("%s was not refilled from a snapshot", h.member.Name)
+				}
+				w.answer(0, nil)
+			})
+			g.must(err)
 		}
 		time.Sleep(time.Until(sent.Add(change.KeyWindow)))
 		for _, h := range g.hosts {
