@@ -6,7 +6,10 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -48,6 +51,9 @@ func (im *Importer) Stage(ctx context.Context, next func() ([]tuple.Tuple, error
 	_, err := im.withSpool(ctx, nil, next, false, func(tx *transaction) error {
 		if err := tx.persist(ctx, func() error { return tx.restage(ctx, partLife+renewalStep) }); err != nil {
 			return err
+		}
+		if name := tx.staging.outdated; name != "" {
+			return fault.New(codes.FailedPrecondition, "", "nothing was imported: node %s runs an older release, so finish the upgrade first", name)
 		}
 		part, tx.staging = tx.staging.id, nil
 		return nil

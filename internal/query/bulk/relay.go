@@ -17,6 +17,10 @@ const stageService = "bulk.stage"
 // receipt maps each target that has durably staged its share to the slots that it serves.
 type receipt map[string]ident.SlotSet
 
+// readsLoads, after a target's name, is a further key of a receipt. It says that the target can apply the record
+// of a store.Load. The first release cannot, but its relays pass the key on.
+const readsLoads = "\x00loads"
+
 func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
 	if err := im.relay(ctx, stream); err != nil && ctx.Err() == nil {
 		im.Logger.Warn("import: could not stage a share", "error", err)
@@ -44,7 +48,7 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	if err != nil {
 		return err
 	}
-	staged := receipt{self.Name: im.Replica.Routes().Served()}
+	staged := receipt{self.Name: im.Replica.Routes().Served(), self.Name + readsLoads: {}}
 	for _, b := range out.finish() {
 		if b.err != nil {
 			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,

@@ -46,6 +46,8 @@ type staging struct {
 	deadline tuple.Time
 	// dealt is set once every slot is staged in a majority of regions.
 	dealt bool
+	// outdated names a holder, if there is one, that would stop at the record of a store.Load.
+	outdated string
 }
 
 func newStaging(routes *replica.Routes, deadline tuple.Time) *staging {
@@ -167,15 +169,31 @@ func (tx *transaction) deal(ctx context.Context, orders []order, failures map[st
 			failures[b.order.Targets[0].Name]++
 			continue
 		}
-		for _, t := range b.order.Targets {
-			if served, staged := b.receipt[t.Name]; staged {
-				tx.staging.holders[t.Name] = served.Intersect(t.Slots)
-			} else {
-				failures[t.Name]++
-			}
-		}
+		tx.staging.note(b.order.Targets, b.receipt, failures)
 	}
 	return ctx.Err()
+}
+
+func (s *staging) note(targets []target, r receipt, failures map[string]int) {
+	for _, t := range targets {
+		served, staged := r[t.Name]
+		if !staged {
+			failures[t.Name]++
+			continue
+		}
+		s.holders[t.Name] = served.Intersect(t.Slots)
+		if _, current := r[t.Name+readsLoads]; !current {
+			s.outdated = t.Name
+		}
+	}
+}
+
+// recordData returns the Data of an Import record that commits the staging, in a form that every holder can apply.
+func (s *staging) recordData(touched []byte) []byte {
+	if s.outdated != "" {
+		return s.id.RecordData()
+	}
+	return store.Load{Parts: []store.ImportID{s.id}, Touched: touched}.RecordData()
 }
 
 // checkDurable fails unless every slot is staged, on a node that serves it, in a majority of regions.

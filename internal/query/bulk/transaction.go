@@ -100,7 +100,7 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	}
 	revision, err := tx.commitRecord(ctx, change.Proposal{
 		ReadAt: snap.Revision, Creates: tx.fingerprints,
-		Body: change.Body{Kind: change.Import, Data: store.Load{Parts: []store.ImportID{tx.staging.id}, Touched: tx.touched.Encode()}.RecordData()},
+		Body: change.Body{Kind: change.Import, Data: tx.staging.recordData(tx.touched.Encode())},
 	})
 	if !errors.As(err, new(againError)) {
 		tx.staging = nil
