@@ -475,7 +475,7 @@ Both clients were throwaway programs, on a local cluster under the faults of `pe
 | Found | Cause | Outcome |
 |---|---|---|
 | **`pemba import --overwrite --resume` undid a revocation** | The command removed its progress before it printed its result. One that died in between, as of SIGPIPE, left nothing to resume, so the next run was a new import. Random kills never hit that; reading the code did | 0eb2cd9 reports first. `TestAnImportThatCouldNotReportIsNotMadeAgain` failed before it. Refusing `--resume` without progress would break scripts that always pass it, and keeping the progress for good would make their next import do nothing |
-| **In a mixed cluster, a large import stream through a new node stops every old node** | Since 217de2f a stream's record names the lists that it touches, in a format that 96acf78 refuses. CHANGELOG.md warns of it, but `TestRollingUpgrade` and docs/testing.md expect such imports to work | **Open.** With the old record built in by `-overlay`, the test passes (22,647 checks), but each stream then voids all copies. A fix needs to know when every node is upgraded |
+| **In a mixed cluster, a large import stream through a new node stops every old node** | Since 217de2f a stream's record names the lists that it touches, in a format that 96acf78 refuses. CHANGELOG.md warns of it, but `TestRollingUpgrade` and docs/testing.md expect such imports to work | With the old record built in by `-overlay`, the test passed, but each stream then voids all copies. Since f66e173 each node's receipt for its share says that it reads the new record, which costs no round trip, and the old one is written unless all do. The unchanged test passes (22,989 checks). An old node that is down throughout the import can still stop at it |
 | `kill-migrating` could miss for two minutes, which ends a run unjudged | It watched for 1 s after the first segment, and a loaded node took longer to reach the chosen one | 0fc410a watches until the node serves. Nobody else has checked that change |
 
 ### Are the changed tests as strict?

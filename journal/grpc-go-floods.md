@@ -52,4 +52,23 @@ and with 16,384 we answered 37,000 to 46,000.
 | **A higher limit for any connection that is busy with checks** | Chosen |
 | 65,536 for that | It lengthens the collapse of a client that has overloaded itself, so we took 16,384 |
 
-**The goal of 1 s is met only while the client can send its flood.** A generator with more cores would show where that ends for 4 and 64 connections.
+### On a quiet machine
+
+96acf78 and d24921a alternately, three times each, with the server on one core, and no wrong answer in the samples. Seconds until p99 was under 10 ms:
+
+| Flood | Connections | 96acf78 | d24921a |
+|---|---|---|---|
+| `library`, 52,000/s | 1 | Never, 4, 3 | 0, 1, 0 |
+| | 4 | 2, 1, 1 | 0, 0, 1 |
+| | 64 | 1, 1, 1 | 1, 1, 1 |
+| `quillhouse`, 140,000/s | 1 | Never, never, 5 | Never, three times |
+| | 4 | Never, three times | Never, three times |
+| | 64 | 1, 1, 1 | 1, 1, 1 |
+
+"Never" means not before the run ended. In those runs the generator was itself 3 s late, so they alone do not say whose backlog it was; the profile and the server that does no work do. One run of each commit
+on 64 connections had a further slow second later. More cores for the generator mended 64 connections, and made 4 worse.
+
+When the 140,000 came from a second key, the first key's 5,000 held in every run, at a p99 of 5.3 to 5.9 ms against 4.5 to 4.6. But only 89,000 to 113,000 of the flood were answered, against
+130,000 to 138,000. We have not separated what segments cost there from what refusing sooner does.
+
+**The goal of 1 s is met only while the client can send its flood.**

@@ -40,6 +40,17 @@ In bulk at 20 million, checks for each CPU-second. The arena's lookup was one ta
 We spent two rounds on the delta, whose probes were a tenth of the profile, for a gain that the noise hides. The clearest loss was elsewhere: `default.pgo` names functions by package, so moving the
 packages had silently turned it off.
 
+On a quiet machine, alternating with 96acf78 three times, the loss was plainer. Four cores, 20 million, commit 62434fa:
+
+| Traffic | p99 ms, 96acf78 | With segments | Checks a CPU-second, medians |
+|---|---|---|---|
+| 160,000/s | 2.0, 2.8, 1.9 | 3.1, 2.2, 3.2 | 53,100 and 49,500 |
+| 200,000/s | 13, 6.1, 3.1 | 35, 7.5, 14 | 61,300 and 58,400 |
+| 260,000/s in calls of 50 | 5.2, 4.8, 4.3 | 54, 5.6, 35 | 94,000 and 78,100 |
+| 126,000/s with `onboarding` | | 24, 8.6, 69 | 35,300 |
+
+So segments have cost the top rate, and that is not yet won back. The second repeat was much the best in every row, with 88,000 in bulk, and we do not know why.
+
 ## Reads from disk
 
 With documents on disk, a node of 500 million answered 42,000 of 80,000 checks a second on 2.6 of its 4 cores. It made 24,000 reads a second of a disk that gave `fio` 100,000. A goroutine in a read keeps its
