@@ -487,3 +487,9 @@ Both clients were throwaway programs, on a local cluster under the faults of `pe
 | `TestWatchNeverSkipsAnImport`'s successors | No. They lost a watch that is open before the import, a small import, and resuming from an import's token. 1bf6053 restores those, and adds an import that the history has dropped |
 | `wantMended` | Yes. The older test remains beside it, and a planted refill in place of the fetch fails all four cases |
 | The order of faults | Yes. Each is still played once before any is repeated, and named ones are now all played. But a seed from before 3452600 names another schedule, and on a loaded machine ten minutes may not reach all 51 |
+
+### A second look
+
+Another model-made review, at f66e173. Seed 13001 ran for six minutes and passed, with 200,281 checks judged, and reached 33 of the 51 faults, but not `kill-migrating`. It found 0fc410a as strict as before, and the
+three tightened tests stricter. It reproduced the failures of storage seeds 13, 18 and 80, and found the test at fault in each: twice a removal that the harness had not synced, and once an ambush laid too late.
+The last correction (b33b3be) also changed a random draw from one in two to one in three.
