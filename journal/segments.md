@@ -96,3 +96,17 @@ The first attempt, at 20,000 writes and 20,000 checks a second on four cores und
 
 The four cores were full throughout, and about an eighth of the writes timed out. The writes alone take about two: a goroutine and a call for each, and 0.4 for Pebble's compactions of the delta.
 
+
+The second attempt had those fixes, 40,000 checks and 20,000 writes a second, and eight cores, which other work shared. **Memory was flat and latency was not.** The process stayed between 9.1 and 9.3 GB.
+The edits rose to 0.9 GB, where merges take half of the cores, and stayed there. But 16% of the checks failed, the median took 45 ms, and some writes timed out. None of the 31,313 answers that could be compared was wrong.
+The node got 3 to 7 cores, so this does not say what a quiet machine would do.
+
+What a store does afterwards matters too. These runs followed it, on four quiet cores, each start after a SIGKILL with an empty page cache:
+
+| Cap | Edits to merge | Serves after | Traffic | Result |
+|---|---|---|---|---|
+| 10.5 GB | 0.42 GB | 17 s | 50,000/s for 15 s | p99 of 68 ms, none failed |
+| | 0.40 GB | | Then for 30 s | p99 of 7.7 ms, but on 3.2 cores |
+| 2.8 GB | 0.36 GB, three times this cap's budget | 5 s | 20,000/s for 30 s | Four fifths failed, while merges took half of the cores |
+
+So the rates under "Reads from disk" are those of a merged store. After heavy writes a node is much slower until its merges have caught up.
