@@ -4,9 +4,9 @@ import (
 	"maps"
 	"math/bits"
 
-	"github.com/google/cel-go/common/ast"
-	"github.com/google/cel-go/common/overloads"
-	"github.com/google/cel-go/common/types"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/overloads"
+	"cel.dev/cel-go/common/types"
 )
 
 // Work is an upper bound on time, in units of about 100 ns. Unlike CEL's cost, which decides whether

@@ -8,9 +8,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/google/cel-go/cel"
-	"github.com/google/cel-go/common/types"
-	"github.com/google/cel-go/common/types/ref"
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
 )
 
 // Type is the type of a parameter. Elem is set for a list, and for a map, whose keys are strings.
