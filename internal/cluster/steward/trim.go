@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -67,7 +67,7 @@ type mark struct {
 }
 
 // Apply counts each record and each update as one change.
-func (t *tail) Apply(records []change.Record, _ *replica.Snapshot) {
+func (t *tail) Apply(records []list.Resolved, _ *replica.Snapshot) {
 	n := len(records)
 	for i := range records {
 		n += len(records[i].Updates)

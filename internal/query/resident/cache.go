@@ -23,7 +23,6 @@ import (
 
 // Node is what the cache needs to know of the node that it is on.
 type Node interface {
-	Cluster() *ident.Cluster
 	Store() *store.Store
 }
 
@@ -115,12 +114,12 @@ func (c *Cache) layersOf(schemaRevision tuple.Revision) *store.Layers {
 }
 
 // Apply edits the copies that the records touch.
-func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
+func (c *Cache) Apply(records []list.Resolved, head *replica.Snapshot) {
 	s, next := c.state.Load(), head.Plan
 	var touched *list.Touched
 	last := &records[len(records)-1]
 	if last.Kind == change.Import {
-		load, _ := store.LoadOf(last) // One that cannot be read names no lists.
+		load, _ := store.LoadOf(last.Record) // One that cannot be read names no lists.
 		touched, records = list.DecodeTouched(load.Touched, s.plan), records[:len(records)-1]
 	}
 	// An import that does not name its lists may have touched any.
@@ -128,9 +127,8 @@ func (c *Cache) Apply(records []change.Record, head *replica.Snapshot) {
 		c.Reset(head)
 		return
 	}
-	cluster := c.node.Cluster()
 	for i := range records {
-		s.apply(&records[i], cluster, c.limits)
+		s.apply(&records[i], c.limits)
 	}
 	if touched != nil {
 		c.applyImport(s, last.Revision, touched)
@@ -163,12 +161,12 @@ func (s *state) outlasts(next *plan.Plan) bool {
 	return next.Keeps(s.plan) && !slices.ContainsFunc(slices.Concat(s.retired, next.Dropped(s.plan)), reused)
 }
 
-func (s *state) apply(record *change.Record, cluster *ident.Cluster, limits list.Limits) {
+func (s *state) apply(record *list.Resolved, limits list.Limits) {
 	var renested []nest.Edge
 	s.begin(record.Revision)
-	for i := range record.Updates {
-		c, allowed := list.ChangeOf(&record.Updates[i], s.plan, cluster)
-		if !allowed {
+	for i := range record.Changes {
+		c := &record.Changes[i]
+		if c.Kind == nil {
 			continue
 		}
 		for _, side := range [...]list.Side{list.Resource, list.Subject, list.Probe} {

@@ -37,8 +37,7 @@ type follower struct {
 	head    replica.Snapshot
 }
 
-func (f *follower) Cluster() *ident.Cluster { return &f.cluster }
-func (f *follower) Store() *store.Store     { return f.store }
+func (f *follower) Store() *store.Store { return f.store }
 
 func follow(t testing.TB) *follower { return followWithin(t, 1<<20) }
 
@@ -58,7 +57,7 @@ func followWithin(t testing.TB, maxBytes int) *follower {
 func (f *follower) commit(body change.Body) *View {
 	f.head.Revision++
 	head := f.head
-	f.Apply([]change.Record{{Revision: head.Revision, Body: body}}, &head)
+	f.Apply([]list.Resolved{list.Resolve(&change.Record{Revision: head.Revision, Body: body}, head.Plan, &f.cluster, nil)}, &head)
 	view := f.View(&head)
 	return &view
 }

@@ -56,17 +56,15 @@ func KindOf(p *plan.Plan, e *row.Edge, wildcard bool) *plan.Kind {
 // Change is an update, with its names resolved.
 type Change struct {
 	*tuple.Update
+	// Kind is nil for the removal of a relationship that the plan no longer allows.
 	Kind                  *plan.Kind
 	ResourceID, SubjectID ident.ID
 }
 
-// ChangeOf resolves an update. It reports false for the removal of a relationship that the plan no longer allows.
+// ChangeOf resolves an update. It reports whether the change has a Kind.
 func ChangeOf(u *tuple.Update, p *plan.Plan, cluster *ident.Cluster) (Change, bool) {
 	kind := p.Type(u.Resource.Type).Relation(u.Relation).Kind(u.Subject.Type, u.Subject.Relation, u.Subject.ID == tuple.Wildcard)
-	if kind == nil {
-		return Change{}, false
-	}
-	return Change{Update: u, Kind: kind, ResourceID: cluster.Of(u.Resource), SubjectID: cluster.Of(u.Subject.Object)}, true
+	return Change{Update: u, Kind: kind, ResourceID: cluster.Of(u.Resource), SubjectID: cluster.Of(u.Subject.Object)}, kind != nil
 }
 
 // Edit returns what the change does to the list of a side that Holds its kind, and that list's key.

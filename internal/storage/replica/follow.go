@@ -11,13 +11,15 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // Observer hears of every record, whoever owns it. Calls never overlap, and each comes before its head is
 // published. They must be quick, and must not modify the records.
 type Observer interface {
-	// Apply gives the next records in order. A Schema, Import or Placement record is always the last of its call.
-	Apply(records []change.Record, head *Snapshot)
+	// Apply gives the next records in order. A Schema, Import or Placement record is always the last of its call,
+	// so all its changes were resolved under the plan of the head before.
+	Apply(records []list.Resolved, head *Snapshot)
 	// Reset is called first, as soon as the node has a head, and after any gap in the records.
 	Reset(head *Snapshot)
 }
@@ -193,10 +195,11 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		}
 		batch := records[start : i+1]
 		start = i + 1
-		if err := f.store.Advance(batch); err != nil {
+		resolved, err := f.store.Follow(batch)
+		if err != nil {
 			return err
 		}
-		f.publish(batch)
+		f.publish(resolved)
 		if err := f.disk.enqueue(ctx, batch); err != nil {
 			return err
 		}
@@ -222,7 +225,7 @@ func (f *follower) place(revision tuple.Revision, encoded []byte) error {
 }
 
 // publish tells the observers of the records that led to f.at, or of a gap if there are none, and makes it the head.
-func (f *follower) publish(records []change.Record) {
+func (f *follower) publish(records []list.Resolved) {
 	if f.Routes().Placement == nil {
 		return
 	}

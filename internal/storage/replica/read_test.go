@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -126,7 +127,7 @@ type recorder struct {
 
 func (o *recorder) Reset(head *replica.Snapshot) { o.at = head.Revision }
 
-func (o *recorder) Apply(records []change.Record, head *replica.Snapshot) {
+func (o *recorder) Apply(records []list.Resolved, head *replica.Snapshot) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if published := o.replica.Head().Revision; published != o.at {

@@ -49,15 +49,28 @@ func following(revision tuple.Revision, records []change.Record) ([]change.Recor
 // Advance shows records to the readers of Layers. It touches no disk, so a slow one delays no check. The records
 // must continue from the last that it was given; any that it has had are ignored. Apply must follow.
 func (s *Store) Advance(records []change.Record) error {
+	_, err := s.Follow(records)
+	return err
+}
+
+// Follow is Advance, and returns the records that were new, resolved.
+func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 	s.headMu.Lock()
 	defer s.headMu.Unlock()
 	records, err := following(s.advanced, records)
+	updates := 0
+	for i := range records {
+		updates += len(records[i].Updates)
+	}
+	resolved, room := make([]list.Resolved, len(records)), make([]list.Change, updates)
 	for i := 0; i < len(records) && err == nil; i++ {
-		switch record := &records[i]; record.Kind {
+		v, record := s.layers.Load(), &records[i]
+		resolved[i], room = list.Resolve(record, v.plan, &v.cluster, room), room[len(record.Updates):]
+		switch record.Kind {
 		case change.Genesis:
 			s.change(func(v *Layers) { v.cluster = *record.Cluster })
 		case change.Write:
-			s.layers.Load().note(record)
+			v.note(&resolved[i])
 		case change.Schema:
 			err = s.replan(record)
 		case change.Import:
@@ -68,15 +81,15 @@ func (s *Store) Advance(records []change.Record) error {
 			s.advanced = records[i].Revision
 		}
 	}
-	return err
+	return resolved, err
 }
 
 // note adds a write's edits to the deltas.
-func (v *Layers) note(record *change.Record) {
-	for i := range record.Updates {
-		c, allowed := list.ChangeOf(&record.Updates[i], v.plan, &v.cluster)
+func (v *Layers) note(record *list.Resolved) {
+	for i := range record.Changes {
+		c := &record.Changes[i]
 		for _, side := range [...]list.Side{list.Resource, list.Subject} {
-			if !allowed || !side.Holds(c.Kind) {
+			if !side.Holds(c.Kind) {
 				continue
 			}
 			e := delta.Edit{Revision: record.Revision}
