@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -29,7 +30,9 @@ const (
 type Status struct {
 	// Placement is the revision of that node's placement.
 	Placement tuple.Revision
-	Regions   []RegionStatus
+	// Format is the level in force.
+	Format  format.Level
+	Regions []RegionStatus
 }
 
 // RegionStatus is the state of one region's nodes.
@@ -77,6 +80,8 @@ type NodeStatus struct {
 	Load                  meter.Load
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string
+	// Format is the highest level that it says it reads.
+	Format format.Level
 }
 
 // FetchStatus returns the Status of the node at a mesh address.
@@ -90,7 +95,7 @@ func (s *Steward) Status(ctx context.Context) (*Status, error) {
 	if routes.Placement == nil {
 		return nil, fault.Unavailable("node %s has not yet reached the log", routes.Self.Name)
 	}
-	status := &Status{Placement: routes.Revision, Regions: make([]RegionStatus, len(routes.Placement.Regions()))}
+	status := &Status{Placement: routes.Revision, Format: routes.Placement.Format(), Regions: make([]RegionStatus, len(routes.Placement.Regions()))}
 	heardAt := make([]time.Time, len(status.Regions))
 	var asking sync.WaitGroup
 	for i, region := range routes.Placement.Regions() {
@@ -205,7 +210,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
-				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors,
+				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Format: r.Format,
 			}
 		}
 		status.Nodes = append(status.Nodes, node)

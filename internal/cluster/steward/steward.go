@@ -1,5 +1,5 @@
 // Package steward looks after a cluster without an operator: it enrols nodes, completes slot moves,
-// replaces dead nodes' copies and trims the log.
+// replaces dead nodes' copies, trims the log and raises the cluster's format after an upgrade.
 //
 // Every node runs one, but in each region only one at a time surveys the region's nodes, so the work grows
 // in step with the cluster. Nothing depends on there being exactly one. A steward remembers no reports from
@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -49,7 +50,8 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	Log      Log
 	// Self is the node as configured. Its Cell may be placement.AnyCell.
-	Self placement.Member
+	Self   placement.Member
+	Format format.Limit
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
 	// Cold returns the slots that it has on disk and has yet to read into memory.
@@ -105,6 +107,7 @@ func (s *Steward) Run(ctx context.Context) error {
 	defer cancel()
 	loops.Go(func() { every(ctx, surveyInterval, s.tendRegion) })
 	loops.Go(func() { every(ctx, min(trimInterval, max(s.config.LogTail, surveyInterval)), s.tendLog) })
+	loops.Go(func() { s.tendFormat(ctx) })
 	if err := s.stayEnrolled(ctx); ctx.Err() == nil {
 		return err
 	}

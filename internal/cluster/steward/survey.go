@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -49,6 +50,7 @@ type report struct {
 	Load      meter.Load
 	Retention replica.Retention
 	KeyErrors string
+	Format    format.Level
 
 	// heardAt is when the asker got the report.
 	heardAt time.Time
@@ -71,7 +73,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
-		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(),
+		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(),
 	}, err
 }
 

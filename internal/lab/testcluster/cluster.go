@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -39,6 +40,8 @@ type Options struct {
 	Delays bool
 	// Loopback gives each node a real port for clients, for programs outside the test.
 	Loopback bool
+	// OldFormat holds the cluster at format.Level1 until RaiseFormat.
+	OldFormat bool
 	// Configure may adjust a node's config each time that it starts.
 	Configure func(*node.Config)
 	// LogLevel is the least that reaches the test's output. The default shows only errors.
@@ -163,6 +166,20 @@ func (c *Cluster) AwaitSettled() {
 			return self != nil && self.State == placement.Active && !routes.Placement.CellOf(self).Moving() &&
 				routes.Placement.Slots(p.Name).Minus(routes.Served()).Empty()
 		})
+	}
+}
+
+// RaiseFormat ends Options.OldFormat, with no restart, and waits until the newest format is in force on every node.
+// Every process must be running.
+func (c *Cluster) RaiseFormat() {
+	c.t.Helper()
+	c.options.OldFormat = false
+	for _, p := range c.Processes() {
+		p.Outdated.Store(false)
+	}
+	c.Await("the format to be raised", func() bool { return c.Nodes[0].Node.Steward.RaiseFormat(c.t.Context()) == nil })
+	for _, p := range c.Nodes {
+		c.Await(p.Name+" to have the newest format", func() bool { return p.Node.Replica.Head().Format == format.Newest })
 	}
 }
 

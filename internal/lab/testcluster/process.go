@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -29,6 +30,9 @@ type Process struct {
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
 	Skew atomic.Int64
 
+	// Outdated makes the process say that it reads only format.Level1. Any goroutine may set it.
+	Outdated atomic.Bool
+
 	cluster *Cluster
 	isVoter bool
 	plug    *plug
@@ -42,7 +46,9 @@ func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
 			c.Network.Delay(other.Name, m.Name, delay)
 		}
 	}
-	return &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
+	p := &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
+	p.Outdated.Store(c.options.OldFormat)
+	return p
 }
 
 // Running reports whether the process has been started, and not stopped or crashed since.
@@ -56,7 +62,7 @@ func (p *Process) Start() {
 		return
 	}
 	p.plug = &plug{Network: c.Network.Host(p.Name)}
-	host := node.Host{FS: p.Disk, Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name)}
+	host := node.Host{FS: p.Disk, Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
 	var err error
 	if p.isVoter {
 		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock})
@@ -66,6 +72,13 @@ func (p *Process) Start() {
 	if err != nil {
 		c.t.Fatalf("start %s: %v", p.Name, err)
 	}
+}
+
+func (p *Process) reads() format.Level {
+	if p.Outdated.Load() {
+		return format.Level1
+	}
+	return format.Newest
 }
 
 func (p *Process) clock() time.Time { return time.Now().Add(time.Duration(p.Skew.Load())) }

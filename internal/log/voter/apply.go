@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -24,11 +25,10 @@ type applied struct {
 	markedIndex uint64
 }
 
-const snapshotVersion = 1
-
 // snapshot is the state in a mark.
 type snapshot struct {
-	Version int
+	// Version is the cluster's format, so that a voter which is too old for it cannot start from here.
+	Version format.Level
 	State   sequence.State
 	Members roster
 }
@@ -38,8 +38,8 @@ func decodeSnapshot(data []byte) (*snapshot, error) {
 	if err := decode(data, s); err != nil {
 		return nil, fmt.Errorf("read a snapshot of the log: %w", err)
 	}
-	if s.Version != snapshotVersion {
-		return nil, fmt.Errorf("the log's snapshot is of version %d, but this program reads only version %d: upgrade it", s.Version, snapshotVersion)
+	if s.Version < format.Level1 || s.Version > format.Newest {
+		return nil, fmt.Errorf("the log's snapshot is of version %d, but this program reads only up to version %d: upgrade it", s.Version, format.Newest)
 	}
 	return s, nil
 }
@@ -48,7 +48,7 @@ func (c *core) mark() *raftlog.Mark {
 	c.markedIndex = c.appliedIndex
 	return &raftlog.Mark{
 		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
-		State: encode(snapshot{Version: snapshotVersion, State: c.machine.State, Members: c.members}),
+		State: encode(snapshot{Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members}),
 	}
 }
 

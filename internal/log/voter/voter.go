@@ -23,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -39,6 +40,7 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// Clock is the wall clock. The default is time.Now.
 	Clock  func() time.Time
+	Format format.Limit
 	Logger *slog.Logger
 }
 
@@ -134,11 +136,17 @@ func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Rece
 	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
 		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
 	}
-	id, r := p.ID, request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
+	id, level, r := p.ID, p.Format(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
 	if v.status.Load().Leader == v.config.Name {
 		r.prepareFrom(&p)
 	}
-	return v.await(ctx, func(c *core, w waiter) { c.submit(id, r, w) })
+	return v.await(ctx, func(c *core, w waiter) {
+		if err := c.checkFormat(level); err != nil {
+			w.answer(0, err)
+			return
+		}
+		c.submit(id, r, w)
+	})
 }
 
 // Trim discards the records through a revision, on every voter. It returns change.ErrConflict if the

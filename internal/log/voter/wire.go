@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -67,6 +68,8 @@ type report struct {
 	Followed tuple.Revision
 	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
 	Hauling bool
+	// Format is the highest level that the voter reads.
+	Format format.Level
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {

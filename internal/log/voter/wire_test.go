@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // FuzzFrames checks that whatever a voter can decode from a peer, it can encode and decode again unchanged.
@@ -19,7 +21,7 @@ func FuzzFrames(f *testing.F) {
 		Runs: []incarnation{{Voter: 1, Run: 2}}, Raft: [][]byte{heartbeat}, Requests: []request{{Trim: &trim{Through: 7}}},
 		Ping: &ping{Incarnation: 2}, Report: &report{Roster: members},
 	}))
-	f.Add(encode(snapshot{Version: snapshotVersion, Members: members}))
+	f.Add(encode(snapshot{Version: format.Newest, Members: members}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if e, err := decodeEnvelope(frame); err == nil {
 			if again, err := decodeEnvelope(encode(e)); err != nil || !bytes.Equal(encode(again), encode(e)) {

@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // The first byte of every encoded record and proposal is version, or keyedVersion for a proposal with a key.
+// A proposal of a placement above format.Level1 has gatedVersion, so that no voter which would not check it takes it.
 const (
 	version      = 1
 	keyedVersion = 2
+	gatedVersion = 3
 )
 
 // MaxProposalBytes is the size of the largest encoded proposal that the log takes.
@@ -83,10 +86,13 @@ func (p *Proposal) SizeBytes() int {
 // AppendProposal appends a proposal.
 func AppendProposal(b []byte, p *Proposal) []byte {
 	b = slices.Grow(b, p.SizeBytes())
-	if p.Keyed() {
+	switch {
+	case p.Keyed():
 		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
 		b = binary.AppendUvarint(b, uint64(p.Result))
-	} else {
+	case p.Format() > format.Level1:
+		b = append(b, gatedVersion)
+	default:
 		b = append(b, version)
 	}
 	b = append(b, p.ID[:]...)
@@ -103,7 +109,7 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 func DecodeProposal(b []byte) (Proposal, error) {
 	var p Proposal
 	d := decoder{Decoder: tuple.NewDecoder(string(b))}
-	v, err := d.version(keyedVersion)
+	v, err := d.version(gatedVersion)
 	if err != nil {
 		return p, err
 	}

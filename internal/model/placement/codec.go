@@ -5,31 +5,32 @@ import (
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
-// formatVersion covers both the encoding and the way that tables are derived from members.
-const formatVersion = 1
-
-// Encode returns the placement as the log stores it: a version byte, then the members in CBOR.
+// Encode returns the placement as the log stores it: a byte for the cluster's format, then the members in CBOR.
+// The format also covers this encoding, and the way that tables are derived from members.
 func (p *Placement) Encode() ([]byte, error) {
 	members, err := cbor.Marshal(p.members)
-	return append([]byte{formatVersion}, members...), err
+	return append([]byte{byte(p.format)}, members...), err
 }
 
-// Decode is the inverse of Encode.
+// Decode is the inverse of Encode. It is where a node finds that it is too old for its cluster.
 func Decode(data []byte) (*Placement, error) {
 	if len(data) == 0 {
 		return nil, errors.New("the placement is empty")
 	}
-	if data[0] != formatVersion {
-		return nil, fmt.Errorf("the placement has format %d, but this version of pemba reads only format %d: upgrade it",
-			data[0], formatVersion)
+	level := format.Level(data[0])
+	if level < format.Level1 || level > format.Newest {
+		return nil, fmt.Errorf("the cluster has format %d, but this version of pemba reads only up to format %d: upgrade it",
+			level, format.Newest)
 	}
 	var members []Member
 	if err := cbor.Unmarshal(data[1:], &members); err != nil {
 		return nil, fmt.Errorf("decode the placement: %w", err)
 	}
-	return New(members)
+	return build(level, members)
 }
 
 // Count returns how many members an encoded placement has.

@@ -3,6 +3,8 @@ package placement
 import (
 	"fmt"
 	"slices"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // AnyCell asks Join to choose the cell.
@@ -17,7 +19,14 @@ func (p *Placement) edit(change func(*Member) (keep bool), added ...Member) (*Pl
 			members = append(members, m)
 		}
 	}
-	return New(members)
+	return build(p.format, members)
+}
+
+// WithFormat returns the placement with another format in force. The log takes none that lowers it.
+func (p *Placement) WithFormat(level format.Level) *Placement {
+	next := *p
+	next.format = level
+	return &next
 }
 
 // Join adds a node to its cell's target table. If the node is a member already, Join records where it runs

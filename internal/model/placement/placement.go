@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 )
 
@@ -55,8 +56,10 @@ type Member struct {
 	State State  `cbor:"7,keyasint,omitempty"`
 }
 
-// Placement is the membership of a cluster. Neither it nor anything that it returns may be modified.
+// Placement is the membership of a cluster, and the format that all its members read. Neither it nor anything that it
+// returns may be modified.
 type Placement struct {
+	format  format.Level
 	members []*Member // by region, cell and name
 	byName  map[string]*Member
 	regions []*Region
@@ -69,12 +72,14 @@ type Region struct {
 	Cells   []*Cell   // by number
 }
 
-// New returns the placement of the given members, in whatever order they come.
-func New(members []Member) (*Placement, error) {
+// New returns the placement of the given members, in whatever order they come, with the newest format.
+func New(members []Member) (*Placement, error) { return build(format.Newest, members) }
+
+func build(level format.Level, members []Member) (*Placement, error) {
 	if len(members) == 0 {
 		return nil, errors.New("a cluster needs at least one node")
 	}
-	p := &Placement{byName: make(map[string]*Member, len(members))}
+	p := &Placement{format: level, byName: make(map[string]*Member, len(members))}
 	for _, m := range members {
 		switch {
 		case m.Name == "" || m.Region == "":
@@ -115,6 +120,9 @@ func runs[K comparable](members []*Member, key func(*Member) K) [][]*Member {
 	}
 	return all
 }
+
+// Format returns the level in force.
+func (p *Placement) Format() format.Level { return p.format }
 
 // Members returns every member, ordered by region, cell and name.
 func (p *Placement) Members() []*Member { return p.members }

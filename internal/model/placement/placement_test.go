@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 )
 
@@ -65,7 +66,7 @@ func TestAJoinMovesFewSlots(t *testing.T) {
 	}
 }
 
-// Nodes of different versions must agree on the tables, so they may change only with formatVersion.
+// Nodes of different versions must agree on the tables, so they may change only with byte(format.Level1).
 func TestTablesAreFixedByTheFormat(t *testing.T) {
 	table := firstCell(must(New(nodes("n", 5)))).Current()
 	var owners []string
@@ -145,7 +146,7 @@ func TestRefusals(t *testing.T) {
 		"at least one node": func() (*Placement, error) { return p.RemoveRegion("east") },
 		"two nodes":         func() (*Placement, error) { return New(append(nodes("n", 1), nodes("n", 1)...)) },
 		"use more cells":    func() (*Placement, error) { return New(nodes("n", MaxCellWidth+1)) },
-		"upgrade":           func() (*Placement, error) { return Decode([]byte{formatVersion + 1}) },
+		"upgrade":           func() (*Placement, error) { return Decode([]byte{byte(format.Newest + 1)}) },
 	} {
 		if _, err := edit(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error about %q", err, want)
@@ -159,7 +160,7 @@ func FuzzDecode(f *testing.F) {
 		f.Fatal(err)
 	}
 	f.Add(seed)
-	f.Add([]byte{formatVersion, 0x81, 0xf6})
+	f.Add([]byte{byte(format.Level1), 0x81, 0xf6})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, err := Decode(data)
 		if err != nil {

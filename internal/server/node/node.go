@@ -101,7 +101,7 @@ func (n *Node) assemble(c Config) error {
 	n.Budget = budget.New(c.MemoryBytes)
 	sizes, listBytes := c.divideMemory()
 	n.Replica, err = replica.Open(replica.Config{
-		Self: c.Self, Initial: c.Initial, FS: c.FS, Dir: c.Dir, Store: sizes,
+		Self: c.Self, Initial: c.Initial, Format: c.Format, FS: c.FS, Dir: c.Dir, Store: sizes,
 		History: c.History, Endpoint: endpoint, Log: n.Feed, Busy: n.isBusy, Logger: c.Logger,
 	})
 	if err != nil {
@@ -124,7 +124,7 @@ func (n *Node) assemble(c Config) error {
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
 	})
 	n.Steward = steward.New(steward.Config{
-		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Load: n.Meter.Load,
+		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
 	})

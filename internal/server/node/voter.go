@@ -11,11 +11,12 @@ import (
 
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
-// Host is the disk, network and log that a process runs on.
+// Host is the disk, network and log that a process runs on, and the formats that it reads.
 type Host struct {
 	FS  vfs.FS
 	Dir string
@@ -24,6 +25,7 @@ type Host struct {
 	Credentials mesh.Credentials
 	Bind        string
 	Logger      *slog.Logger
+	Format      format.Limit
 }
 
 // listen joins the mesh for as long as the process lives.
@@ -72,7 +74,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 		c.Clock = time.Now
 	}
 	v.Log, err = voter.Open(voter.Config{
-		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
+		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Format: c.Format, Logger: c.Logger,
 	})
 	if err != nil {
 		return err

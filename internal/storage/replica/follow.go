@@ -153,7 +153,7 @@ func (f *follower) startOver(ctx context.Context) error {
 
 // jump moves to a checkpoint without the records that led to it.
 func (f *follower) jump(to change.Checkpoint) error {
-	at := Snapshot{Revision: to.Revision, Time: to.Time}
+	at := Snapshot{Revision: to.Revision, Time: to.Time, Format: to.Format()}
 	if err := f.schemas.set(&at, to.SchemaRevision, to.SchemaText); err != nil {
 		return err
 	}
@@ -180,6 +180,7 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		case change.Schema:
 			err = f.schemas.set(&f.at, record.Revision, record.Text)
 		case change.Placement:
+			f.at.Format = record.Format()
 			first := f.Routes().Placement == nil
 			if err = f.place(record.Revision, record.Data); err == nil && first {
 				err = f.disk.begin(ctx, f.Routes().Placement.Slots(f.config.Self.Name))

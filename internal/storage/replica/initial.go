@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	initial = initial.WithFormat(r.config.Format.Reads())
 	turn := min(max(0, slices.Index(initial.Members(), initial.Member(r.config.Self.Name))), lastTurn)
 	for delay := time.Duration(turn) * proposalTurn; ; delay = retryPause {
 		checkpoint, err := persist(ctx, r.log.Checkpoint)
@@ -36,8 +38,8 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 		if !pause.For(ctx, delay) || r.Routes().Placement != nil {
 			return ctx.Err()
 		}
-		if _, err := r.ProposePlacement(ctx, initial, checkpoint.Revision); err != nil {
-			r.logger.Debug("the first placement was not accepted", "error", err)
+		if _, err := r.ProposePlacement(ctx, initial, checkpoint.Revision); err != nil && !errors.Is(err, change.ErrConflict) && ctx.Err() == nil {
+			r.logger.Warn("the cluster's first placement was not accepted", "error", err)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -46,8 +47,10 @@ type Config struct {
 	Self placement.Member
 	// Initial is proposed as the placement if the log has none yet.
 	Initial []placement.Member
-	FS      vfs.FS
-	Dir     string
+	// Format is the level that it is proposed with.
+	Format format.Limit
+	FS     vfs.FS
+	Dir    string
 	// Store holds the store's sizes. The replica sets the rest.
 	Store store.Config
 	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.

@@ -10,7 +10,9 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -28,6 +30,8 @@ type Snapshot struct {
 	Schema         *schema.Schema
 	SchemaRevision tuple.Revision
 	Plan           *plan.Plan
+	// Format is the level in force. What belongs to it may be written to the log, and sent to any peer.
+	Format format.Level
 }
 
 // Head returns the newest snapshot that this node has applied: revision 0 until it has reached the log.
@@ -91,13 +95,18 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 	if err := r.AwaitDisk(ctx, revision); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan}
+	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format}
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
 		var text string
 		if snapshot.SchemaRevision, text, err = r.store.SchemaAt(revision); err == nil {
 			err = r.schemas.set(snapshot, snapshot.SchemaRevision, text)
 		}
+	}
+	if err == nil && revision < r.Routes().Revision {
+		var then change.Checkpoint
+		_, then.Placement, err = r.store.PlacementAt(revision)
+		snapshot.Format = then.Format()
 	}
 	switch {
 	case revision < max(1, r.store.Oldest(), r.history.horizon()):

@@ -12,13 +12,16 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // A log's batches are of batchVersion until it meets its first idempotency key, and of keyedVersion from then on.
+// From the one that raises the cluster's format they are of level2Version, at which a voter that is too old stops.
 const (
-	batchVersion = 2
-	keyedVersion = 3
+	batchVersion  = 2
+	keyedVersion  = 3
+	level2Version = 4
 )
 
 // The bits of the byte after the version.
@@ -29,6 +32,8 @@ const (
 
 // Batch is the content of one Raft entry.
 type Batch struct {
+	// Format is the level in force after the batch. Below format.Level2 it is not stored.
+	Format format.Level
 	// After is the revision before the batch's first record.
 	After tuple.Revision
 	// Time is that of the batch's last record, or of the one before it. Plain is set if no record changes any more of the State.
@@ -89,7 +94,11 @@ func (b *Batch) Encode() []byte {
 	for _, v := range b.Verdicts {
 		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Refusal)), uint64(v.Revision))
 	}
-	if b.Uptime != 0 {
+	switch {
+	case b.Format >= format.Level2:
+		data[0] = level2Version
+		data = b.appendKeys(data)
+	case b.Uptime != 0:
 		data[0] = keyedVersion
 		data = b.appendKeys(data)
 	}
@@ -113,8 +122,8 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	if version != batchVersion && version != keyedVersion && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d and %d", version, batchVersion, keyedVersion)
+	if (version < batchVersion || version > level2Version) && !r.short {
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level2Version)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -128,8 +137,11 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	for i := range b.Verdicts {
 		b.Verdicts[i] = Verdict{ID: r.id(), Refusal: change.Refusal(r.take(1)[0]), Receipt: change.Receipt{Revision: tuple.Revision(r.number())}}
 	}
-	if version == keyedVersion {
+	if version >= keyedVersion {
 		b.readKeys(&r)
+	}
+	if version == level2Version {
+		b.Format = format.Level2
 	}
 	if r.short || version == keyedVersion && b.Uptime == 0 {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)

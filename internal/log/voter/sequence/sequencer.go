@@ -62,6 +62,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 // Finish returns the batch, encoded.
 func (s *Sequencer) Finish() []byte {
 	s.batch.Time, s.batch.Horizon, s.batch.Trimmed, s.batch.Uptime = s.state.Time, s.state.Horizon, s.state.Trimmed, s.state.Uptime
+	s.batch.Format = s.state.Format()
 	return s.batch.Encode()
 }
 
@@ -122,6 +123,9 @@ func (s *Sequencer) committed(p *change.Proposal) (first Keyed, found bool) {
 
 func (s *Sequencer) conflicts(p *Prepared) bool {
 	if p.Kind != change.Placement && s.state.SchemaRevision > p.ReadAt {
+		return true
+	}
+	if p.Kind == change.Placement && p.Format() < s.state.Format() {
 		return true
 	}
 	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {

@@ -1,0 +1,93 @@
+package simulated
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+// wantFormat gives the stewards time to act, and then looks at every running process.
+func wantFormat(t *testing.T, cluster *testcluster.Cluster, want format.Level, when string) {
+	t.Helper()
+	time.Sleep(20 * time.Second)
+	for _, p := range cluster.Processes() {
+		got := want
+		if p.Node != nil {
+			got = p.Node.Replica.Head().Format
+		} else if p.Voter != nil {
+			checkpoint := p.Voter.Log.Checkpoint()
+			got = checkpoint.Format()
+		}
+		if got != want {
+			t.Fatalf("%s, %s has format %d, want %d", when, p.Name, got, want)
+		}
+	}
+}
+
+func TestANewClusterHasTheNewestFormatFromItsFirstSnapshot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		replica := testcluster.Start(t, testcluster.Options{Regions: 3}).Nodes[0].Node.Replica
+		if got := replica.Head().Format; got != format.Newest {
+			t.Errorf("it serves with format %d", got)
+		}
+	})
+}
+
+func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{Regions: 3, Nodes: 2, OldFormat: true})
+		before := testcluster.Revision(cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema))
+		last := cluster.Nodes[5]
+		for _, old := range []*testcluster.Process{cluster.Voters[0], cluster.Voters[2], last} {
+			old.Outdated.Store(true)
+			time.Sleep(time.Second)
+			for _, p := range cluster.Processes() {
+				p.Outdated.Store(p == old)
+			}
+			wantFormat(t, cluster, format.Level1, "while "+old.Name+" is old")
+			old.Stop()
+			wantFormat(t, cluster, format.Level1, "while "+old.Name+" is down")
+			if old != last {
+				old.Start()
+			}
+		}
+
+		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
+		defer endpoint.Close()
+		if err := steward.Leave(t.Context(), endpoint, cluster.Nodes[0].Addr, steward.Departure{Nodes: []string{last.Name}}); err != nil {
+			t.Fatal(err)
+		}
+		wantFormat(t, cluster, format.Newest, "once the dead node has been removed")
+		if then := must(cluster.Nodes[0].Node.Replica.At(t.Context(), before)).Format; then != format.Level1 {
+			t.Errorf("a snapshot from before has format %d", then)
+		}
+
+		cluster.Nodes = cluster.Nodes[:5]
+		cluster.CrashAll()
+		for _, p := range cluster.Processes() {
+			p.Start()
+		}
+		cluster.AddNode("late", last.Region, 0)
+		cluster.AwaitSettled()
+		wantFormat(t, cluster, format.Newest, "after a restart and a join")
+	})
+}
+
+func TestTheLogDoesNotLowerTheFormat(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{OldFormat: true})
+		cluster.RaiseFormat()
+		replica := cluster.Nodes[0].Node.Replica
+		if _, err := replica.ProposePlacement(t.Context(), replica.Routes().Placement.WithFormat(format.Level1), replica.Head().Revision); err == nil {
+			t.Error("the log took a lower format")
+		}
+	})
+}

@@ -1,0 +1,34 @@
+// Package format numbers the sets of formats in which a cluster's processes write to the log and to each other.
+//
+// A program reads every level up to its own. A cluster has one level in force, which is part of its placement: it
+// changes at one revision for everybody, only upwards, and only once every voter and node has said that it reads
+// the new one. So whatever belongs to a level may be written or sent as soon as that level is in force, and not before.
+//
+// What a process keeps on its own disk has versions of its own, and needs no level until it is sent to a peer.
+package format
+
+// Level is one set of formats. Its values are stored. The zero value, as before a cluster's first placement or in
+// a message from a program that says nothing, is below them all.
+type Level uint8
+
+// The levels.
+const (
+	// Level1 is that of the first two releases.
+	Level1 Level = iota + 1
+	// Level2 is that of the third.
+	Level2
+
+	// Newest is the highest level that this program reads.
+	Newest = Level2
+)
+
+// Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.
+type Limit func() Level
+
+// Reads returns the limit's level, or Newest if there is no limit.
+func (l Limit) Reads() Level {
+	if l == nil {
+		return Newest
+	}
+	return l()
+}
