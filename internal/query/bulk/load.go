@@ -146,10 +146,11 @@ func (c *committer) prepare(ctx context.Context, auditors *auditors) (p change.P
 	if err != nil {
 		return p, err
 	}
+	keptUntil := after(snap.Time, stagingGrace) // Even if another call abandons the parts.
 	if snap, err = c.sync(ctx); err != nil {
 		return p, err
 	}
-	p = change.Proposal{ReadAt: snap.Revision, Absent: auditors.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
+	p = change.Proposal{ReadAt: snap.Revision, Until: keptUntil, Absent: auditors.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
 	if err := auditors.catchUp(ctx, p.ReadAt); err != nil {
 		return p, err
 	}

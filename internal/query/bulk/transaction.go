@@ -99,7 +99,7 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 		return 0, err
 	}
 	revision, err := tx.commitRecord(ctx, change.Proposal{
-		ReadAt: snap.Revision, Creates: tx.fingerprints,
+		ReadAt: snap.Revision, Creates: tx.fingerprints, Until: after(tx.staging.deadline, stagingGrace),
 		Body: change.Body{Kind: change.Import, Data: tx.staging.recordData(tx.touched.Encode())},
 	})
 	if !errors.As(err, new(againError)) {
@@ -108,7 +108,8 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	return revision, err
 }
 
-// commitRecord proposes an Import record. Any error but an againError leaves the outcome unknown.
+// commitRecord proposes an Import record, whose Until must not be later than its shares expire: the log's time can step.
+// Any error but an againError leaves the outcome unknown.
 func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
