@@ -104,5 +104,7 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	if r.List, err = node.BuildList(view.Plan, name, at); err != nil {
 		return r, err
 	}
-	return view.Advance(r)
+	r, err = view.Advance(r)
+	r.From = max(r.From, view.SchemaRevision) // It lacks any kind that the schema dropped after the disk's revision.
+	return r, err
 }

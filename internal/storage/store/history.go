@@ -26,7 +26,8 @@ type archiver struct {
 	out *segment.Writer
 	// history takes keys and values that appendRow has joined.
 	history func(rows []byte) error
-	// oldest is the store's, and a row that has expired by its time is left out.
+	// oldest is the store's. A row that had been written by then, and had expired by its time, is left out. One that
+	// came later stays though it came expired: a node that missed its import needs it, to replace what it has.
 	oldest     tuple.Revision
 	oldestTime tuple.Time
 	rows, key  []byte
@@ -35,7 +36,7 @@ type archiver struct {
 
 // add takes a row's versions, newest first.
 func (a *archiver) add(position row.Position, versions []rankedVersion) error {
-	if newest := &versions[0]; len(newest.value) > 0 && !a.hasExpired(newest.value) {
+	if newest := &versions[0]; len(newest.value) > 0 && (newest.revision > a.oldest || !a.hasExpired(newest.value)) {
 		a.out.Add(position, newest.value, newest.revision)
 	}
 	for i := 1; i < len(versions) && versions[i-1].revision > a.oldest; i++ {

@@ -77,7 +77,7 @@ const rowsPerImportScan = 1 << 17
 // ScanImport visits what the import at a revision wrote in the slots, as Scan visits a snapshot. It may stop early
 // by itself, and returns the position to go on after: nil at the end.
 //
-// A row that came already expired may have been merged away. If it replaced another, it is visited as that one's deletion.
+// An earlier release merged away a row that came expired. If that replaced another, it is visited as that one's deletion.
 func (s *Store) ScanImport(
 	ctx context.Context, f tuple.Filter, slots ident.SlotSet, revision tuple.Revision, after row.Position, visit func(ident.Slot, *tuple.Update) bool,
 ) (next row.Position, _ error) {

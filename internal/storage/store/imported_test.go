@@ -47,7 +47,7 @@ func TestAnImportIsListedUntilItsHistoryGoes(t *testing.T) {
 	if _, err := listImport(t, s, first); !errors.Is(err, ErrCompacted) {
 		t.Errorf("without its history, a merged import gave %v", err)
 	}
-	if got, want := must(listImport(t, s, second)), []tuple.Update{{Tuple: viewers(1)[0], Delete: true}}; !slices.Equal(got, want) {
+	if got, want := must(listImport(t, s, second)), []tuple.Update{{Tuple: expired[0]}}; !slices.Equal(got, want) {
 		t.Errorf("a row that came expired gave %v, want %v", got, want)
 	}
 }

@@ -70,7 +70,7 @@ func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
 func (v *Layers) Get(ref list.Ref, at tuple.Revision, scratch *Scratch) (_ list.List, from tuple.Revision, ok bool) {
 	st := v.stacks[ref.ID.Slot()]
 	if l, ok := v.InPlace(ref, at); ok {
-		return l, st.base, true
+		return l, v.since(st), true
 	}
 	chain := st.delta.Newest(ref.Key())
 	if chain.Len() > quickParts {
@@ -79,6 +79,10 @@ func (v *Layers) Get(ref list.Ref, at tuple.Revision, scratch *Scratch) (_ list.
 	l, from, ok, _ := v.assemble(ref, at, chain, scratch, nil)
 	return l, from, ok
 }
+
+// since returns the earliest revision that the stack's lists can be exact for. A layer is laid out by the plan of the day
+// that it is written, whatever its revisions, so it may lack a kind that an earlier schema had.
+func (v *Layers) since(st *stack) tuple.Revision { return max(st.base, v.schemaRevision) }
 
 // Hint returns a list as its base has it, if that is in memory. It may be out of date.
 func (v *Layers) Hint(ref list.Ref) (list.List, bool) {
@@ -107,7 +111,7 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 	if !st.readable || quick && len(st.layers) > maxDepth {
 		return nil, 0, false, nil
 	}
-	from, uppers, size := st.base, scratch.uppers[:0], 0
+	from, uppers, size := v.since(st), scratch.uppers[:0], 0
 	for _, layer := range st.layers {
 		if layer.First > at {
 			break
@@ -122,7 +126,7 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 		case layer.isBase():
 			l = part
 		case len(part) > 0:
-			uppers, from = append(uppers, upperList{part, layer.Last}), layer.Last
+			uppers, from = append(uppers, upperList{part, layer.Last}), max(from, layer.Last)
 		}
 		size += len(part)
 	}

@@ -63,6 +63,7 @@ func (s *Store) Lacking(slots ident.SlotSet, revisions []tuple.Revision) Gap {
 	return gap
 }
 
+// errExpiredRow is met only in a base that an earlier release merged.
 var errExpiredRow = fmt.Errorf("%w: a row of the import has expired, and has been removed", ErrCompacted)
 
 // ExportGap sends what another node lacks, as frames for IngestGap. Send must not keep a frame.

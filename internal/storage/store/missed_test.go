@@ -37,3 +37,28 @@ func TestMendedSlotsStayUnreadIfTheHeadHasMetAnotherMissedImport(t *testing.T) {
 		t.Error("after a crash it would fetch the import again")
 	}
 }
+
+func TestAMissedPartReplacesAHeldOnesRowThoughItCameExpiredAndThePeerHasMerged(t *testing.T) {
+	w, s := newWorld(t, 1, nil), openStore(t, vfs.NewMem())
+	w.write()
+	w.applyAll()
+	check(s.Apply(w.log))
+	check(w.store.CollectGarbage(t.Context(), w.head()))
+	parts := [][]tuple.Tuple{{relationship("doc:a#own@doc:granted", 0)}, {relationship("doc:a#own@doc:granted", 1)}}
+	w.load(parts, w.store)
+	w.applyAll()
+	w.mergeAll()
+
+	w.stageParts(s, must(LoadOf(&w.log[w.head()-1])), parts[:1])
+	missing, _ := errors.AsType[*MissingShareError](s.Apply(w.log))
+	s.Hold(ident.SlotSet{}, allSlots)
+	s.Postpone(missing)
+	check(s.Apply(w.log))
+	var frames pipe
+	gap := s.Lacking(allSlots, []tuple.Revision{w.head()})
+	check(w.store.ExportGap(t.Context(), gap, frames.send))
+	check(s.IngestGap(t.Context(), gap, frames.recv))
+	s.Mended(allSlots)
+	s.Hold(allSlots, ident.SlotSet{})
+	w.same("Scan", w.head(), must(scanAll(t, s, allSlots, w.head())), func(tuple.Key) bool { return true })
+}

@@ -102,9 +102,8 @@ type world struct {
 	store     *Store
 	log       []change.Record
 	snapshots []map[tuple.Key]tuple.Payload
-	// homes is the state of the optional relations at the end of the log, and reshaped the last revision that changed it.
-	homes    homes
-	reshaped tuple.Revision
+	// homes is the state of the optional relations at the end of the log.
+	homes homes
 	// paths counts how often each rare thing has happened.
 	paths *tally
 }
@@ -204,9 +203,8 @@ func (w *world) setSchema(permission string, next homes) {
 		w.update(deletions...)
 		w.paths.note("a kind with relationships is dropped", true)
 	}
-	if w.record(change.Body{Kind: change.Schema, Text: schemaWith(permission, next)}, nil); next != w.homes {
-		w.homes, w.reshaped = next, w.head()
-	}
+	w.record(change.Body{Kind: change.Schema, Text: schemaWith(permission, next)}, nil)
+	w.homes = next
 	w.paths.note("two tags clash", next[0] != absent && next[1] != absent)
 }
 
@@ -444,7 +442,7 @@ func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Obje
 	l, from, inMemory := v.Get(name.Ref(), at, new(Scratch))
 	if inMemory {
 		w.sameList("Get", v.plan, at, &name, l)
-		w.sameList("Get, at the start of its range", v.plan, max(from, w.store.Oldest(), min(w.reshaped, at)), &name, l)
+		w.sameList("Get, at the start of its range", v.plan, max(from, w.store.Oldest()), &name, l)
 	}
 	l, _, ok, err := w.store.Read(v, name.Ref(), at, new(segment.ListReader))
 	if check(err); ok {
