@@ -17,6 +17,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 // guard registers services with each handler wrapped, so that no call can skip authentication, whichever
@@ -49,10 +50,21 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 	return func(impl any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (resp any, err error) {
 		defer count(calls, time.Now(), &err)
 		defer s.finish(method, &err)
-		if err := s.admit(ctx, method); err != nil {
+		key, err := s.admit(ctx, method)
+		if err != nil {
 			return nil, err
 		}
-		return handler(impl, ctx, decode, interceptor)
+		resp, err = handler(impl, ctx, func(request any) error {
+			if err := decode(request); err != nil {
+				return err
+			}
+			return permit(key, method, request)
+		}, interceptor)
+		if err != nil {
+			return nil, conceal(key, method, err)
+		}
+		confine(key, resp)
+		return resp, nil
 	}
 }
 
@@ -62,16 +74,17 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 	calls := s.Meter.Method(method)
 	return func(impl any, stream grpc.ServerStream) (err error) {
 		defer count(calls, time.Now(), &err)
-		if err := s.admit(stream.Context(), method); err != nil {
+		key, err := s.admit(stream.Context(), method)
+		if err != nil {
 			return err
 		}
-		timed := &timedStream{ServerStream: s.keyed(stream, method, !desc.ServerStreams)}
+		timed := &timedStream{ServerStream: s.keyed(stream, method, desc)}
 		done := make(chan error, 1)
 		go func() {
 			var err error
 			defer func() { done <- err }()
 			defer s.finish(method, &err)
-			err = desc.Handler(impl, timed)
+			err = conceal(key, method, desc.Handler(impl, timed))
 		}()
 		idle, err := timed.await(done)
 		switch {
@@ -90,25 +103,25 @@ func count(calls *meter.Method, start time.Time, err *error) {
 }
 
 // admit decides whether a call may begin, and sets the version header if the caller asked for it.
-func (s *Server) admit(ctx context.Context, method string) error {
-	if err := s.authorize(ctx, method); err != nil {
-		return err
+func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
+	key, err := s.authorize(ctx, method)
+	if err != nil {
+		return nil, err
 	}
 	if len(metadata.ValueFromIncomingContext(ctx, string(requestmeta.RequestServerVersion))) > 0 {
 		// The build suffix keeps zed from comparing the version with SpiceDB's releases.
 		if err := grpc.SetHeader(ctx, metadata.Pairs(string(responsemeta.ServerVersion), s.Version+"+pemba")); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if s.Replica.Cluster() == nil {
-		return fault.Unavailable("this node is starting, and has not yet heard from the log")
+		return nil, fault.Unavailable("this node is starting, and has not yet heard from the log")
 	}
-	return nil
+	return key, nil
 }
 
-func (s *Server) authorize(ctx context.Context, method string) error {
-	_, err := s.Keys.Authorize(authorizationOf(ctx), method)
-	return err
+func (s *Server) authorize(ctx context.Context, method string) (*auth.Key, error) {
+	return s.Keys.Authorize(authorizationOf(ctx), method)
 }
 
 func authorizationOf(ctx context.Context) string {

@@ -107,6 +107,13 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if err != nil || request.Load == (loading.ID{}) || (rows > 0) == (len(request.Parts) > 0) || rows > loading.SmallRelationships {
 		return loading.Outcome{}, fault.New(codes.InvalidArgument, "", "a load needs a name, and either parts or 1 to %d relationships", loading.SmallRelationships)
 	}
+	key, err := s.authorize(ctx, loading.CommitMethod)
+	if err == nil {
+		err = permit(key, loading.CommitMethod, &batch)
+	}
+	if err != nil {
+		return loading.Outcome{}, err
+	}
 	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load), Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: request.Overwrite}
 	if load.Small, err = importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err

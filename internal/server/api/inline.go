@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -29,9 +30,9 @@ const (
 	maxInlineContextBytes = 32 << 10
 )
 
-// Identify names the key in an authorization header. Any key may check.
+// Identify names the key in an authorization header.
 func (s *Server) Identify(authorization string) (client string, ok bool) {
-	key, err := s.Keys.Authorize(authorization, v1.PermissionsService_CheckPermission_FullMethodName)
+	key, err := s.Keys.Authorize(authorization, "")
 	if err != nil {
 		return "", false
 	}
@@ -63,6 +64,7 @@ type inlineMethod struct {
 type inlineCall struct {
 	*inlineMethod
 	call     *front.Call
+	key      *auth.Key
 	started  time.Time
 	snapshot *replica.Snapshot
 	message  wire.Checks
@@ -79,6 +81,7 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		return true
 	}
 	c := m.calls.Get().(*inlineCall)
+	c.key = m.server.Keys.Named(call.Client())
 	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
 		m.calls.Put(c)
 		return false
@@ -103,7 +106,7 @@ func requestOf(item *wire.Check, client string) check.Request {
 // accept reads the message and picks the snapshot.
 func (c *inlineCall) accept(message string) bool {
 	r := c.server.Replica
-	if !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
+	if c.key == nil || !c.key.May(auth.Check) || !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
 		return false
 	}
 	if c.snapshot = r.Head(); !c.server.readyFor(c.message.Token, c.snapshot) {
@@ -112,7 +115,7 @@ func (c *inlineCall) accept(message string) bool {
 	contextBytes := 0
 	for i := range c.message.Items {
 		item := &c.message.Items[i]
-		if contextBytes += len(item.Context); contextBytes > maxInlineContextBytes || !prepare(item) {
+		if contextBytes += len(item.Context); contextBytes > maxInlineContextBytes || !c.key.Covers(item.Resource.Type) || !prepare(item) {
 			return false
 		}
 	}
@@ -191,6 +194,7 @@ func (c *inlineCall) encode() error {
 			return o.Err // It is the call's, and not one item's.
 		}
 		c.server.count(o)
+		o.Err = conceal(c.key, v1.PermissionsService_CheckPermission_FullMethodName, o.Err)
 		if err := c.appendOutcome(&c.message.Items[i], o); err != nil {
 			return err
 		}

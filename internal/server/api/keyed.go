@@ -1,27 +1,37 @@
 package api
 
-import "google.golang.org/grpc"
+import (
+	"google.golang.org/grpc"
 
-// keyedStream fails once its caller's key is withdrawn, since a client can keep a stream open for as long as it likes.
+	"quillhouse.example/pemba/internal/server/auth"
+)
+
+// keyedStream fails once its caller's key is withdrawn or no longer permits it, since a client can keep a
+// stream open for as long as it likes.
 type keyedStream struct {
 	grpc.ServerStream
 	server         *Server
 	header, method string
-	// oneReply is set if the call's only reply reports what is already done, and so must go out.
-	oneReply bool
+	desc           grpc.StreamDesc
+	// request is the call's only request, if it has just one, and permitted the last key that was found to permit it.
+	request   any
+	permitted *auth.Key
 }
 
-func (s *Server) keyed(stream grpc.ServerStream, method string, oneReply bool) grpc.ServerStream {
-	return &keyedStream{stream, s, authorizationOf(stream.Context()), method, oneReply}
-}
-
-func (k *keyedStream) authorize() error {
-	_, err := k.server.Keys.Authorize(k.header, k.method)
-	return err
+func (s *Server) keyed(stream grpc.ServerStream, method string, desc grpc.StreamDesc) grpc.ServerStream {
+	return &keyedStream{ServerStream: stream, server: s, header: authorizationOf(stream.Context()), method: method, desc: desc}
 }
 
 func (k *keyedStream) SendMsg(m any) error {
-	if err := k.authorize(); err != nil && !k.oneReply {
+	if !k.desc.ServerStreams {
+		return k.ServerStream.SendMsg(m) // The call's only reply reports what is already done.
+	}
+	key, err := k.server.Keys.Authorize(k.header, k.method)
+	if err == nil && k.request != nil && key != k.permitted {
+		k.permitted, err = key, permit(key, k.method, k.request)
+	}
+	if err != nil {
+		k.permitted = nil
 		return err
 	}
 	return k.ServerStream.SendMsg(m)
@@ -30,8 +40,14 @@ func (k *keyedStream) SendMsg(m any) error {
 // RecvMsg looks at the key after the wait, and hides the stream's end too, which would commit an import.
 func (k *keyedStream) RecvMsg(m any) error {
 	received := k.ServerStream.RecvMsg(m)
-	if err := k.authorize(); err != nil {
+	key, err := k.server.Keys.Authorize(k.header, k.method)
+	switch {
+	case err != nil:
 		return err
+	case received != nil:
+		return received
+	case !k.desc.ClientStreams:
+		k.request = m
 	}
-	return received
+	return permit(key, k.method, m)
 }

@@ -109,10 +109,11 @@ func (c *checkStream) read() (err error) {
 		if size := len(message.GetValue()); size > 2*checkstream.BatchBytes {
 			return invalidf("a batch of checks is %d bytes, but the maximum is %d", size, 2*checkstream.BatchBytes)
 		}
-		if err := c.authorize(c.ctx, checkstream.Method); err != nil { // The key may have been withdrawn.
+		key, err := c.authorize(c.ctx, checkstream.Method) // It may have changed.
+		if err != nil {
 			return err
 		}
-		if err := c.startBatch(message.GetValue()); err != nil {
+		if err := c.startBatch(key, message.GetValue()); err != nil {
 			return err
 		}
 		c.awaitOpenBelow(maxStreamChecks)

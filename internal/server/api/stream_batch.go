@@ -2,11 +2,9 @@ package api
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -15,11 +13,13 @@ import (
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 // streamBatch is the checks of one message on a stream.
 type streamBatch struct {
 	*checkStream
+	key     *auth.Key
 	arrived time.Time
 	// token names the snapshot of the checks that could start at once.
 	token string
@@ -37,7 +37,7 @@ type asked struct {
 
 // startBatch starts the valid checks that need not wait at the node's head, without a goroutine.
 // CheckPermission gets all others, as it does from inline.go.
-func (c *checkStream) startBatch(message []byte) error {
+func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 	c.queries = c.queries[:0]
 	if err := checkstream.ReadQueries(message, func(q *checkstream.Query) { c.queries = append(c.queries, *q) }); err != nil {
 		return invalid(err)
@@ -52,7 +52,7 @@ func (c *checkStream) startBatch(message []byte) error {
 	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
 	head := c.Replica.Head()
-	b := &streamBatch{checkStream: c, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
+	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
 	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
 	batch := c.Checker.NewBatch()
 	defer batch.Flush()
@@ -62,7 +62,9 @@ func (c *checkStream) startBatch(message []byte) error {
 			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
 		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
-		if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
+		if err := key.RequireType(q.Resource.Type); err != nil {
+			b.answer(b.asked[i], 0, nil, "", err)
+		} else if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
 			request := requestOf(&item, c.client)
 			batch.Start(head, &request, b, i)
 		} else if err := c.grant.Take(slowBytes(q)); err != nil {
@@ -110,13 +112,8 @@ func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permiss
 	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
 	switch {
 	case err != nil:
-		status := statusOf(err)
-		r = checkstream.Reply{ID: to.id, Code: status.Code(), Message: status.Message()}
-		for _, detail := range status.Details() {
-			if info, ok := detail.(*errdetails.ErrorInfo); ok {
-				r.Reason = strings.TrimPrefix(info.GetReason(), "ERROR_REASON_")
-			}
-		}
+		status := statusOf(conceal(b.key, checkstream.Method, err))
+		r = checkstream.Reply{ID: to.id, Code: status.Code(), Reason: reasonOf(status), Message: status.Message()}
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
 		r.Outcome = checkstream.Allowed
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:

@@ -146,7 +146,8 @@ func (w *watcher) wants(k tuple.Key) bool {
 
 // authorize is repeated because a watch may outlive the key that began it.
 func (w *watcher) authorize() error {
-	return w.server.authorize(w.stream.Context(), v1.WatchService_Watch_FullMethodName)
+	_, err := w.server.authorize(w.stream.Context(), v1.WatchService_Watch_FullMethodName)
+	return err
 }
 
 func (w *watcher) deliver(ctx context.Context, records []change.Record) error {

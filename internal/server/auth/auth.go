@@ -1,4 +1,4 @@
-// Package auth decides which calls a client's key may make.
+// Package auth decides which calls a client's key may make, and on which types.
 package auth
 
 import (
@@ -6,19 +6,17 @@ import (
 	"hash/maphash"
 	"strings"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/loading"
 )
 
 // Key is one client credential. It is immutable, and is replaced when the key file changes.
 type Key struct {
 	// Name identifies the key in logs and metrics.
-	Name     string
-	ReadOnly bool
-	secret   string
+	Name string
+	access
+	secret string
 }
 
 // String returns the name, so that printing a key never shows its secret.
@@ -27,13 +25,18 @@ func (k *Key) String() string { return k.Name }
 // table finds a key by a hash of its secret under a random seed, so that the time taken depends neither
 // on the number of keys nor on how nearly right a guess is.
 type table struct {
-	seed maphash.Seed
-	keys map[uint64]*Key
+	seed  maphash.Seed
+	keys  map[uint64]*Key
+	named map[string]*Key
 }
 
-func newTable() *table { return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}} }
+func newTable() *table {
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string]*Key{}}
+}
 
-func (t *table) add(key *Key) { t.keys[maphash.String(t.seed, key.secret)] = key }
+func (t *table) add(key *Key) {
+	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, key
+}
 
 func (t *table) find(secret string) *Key {
 	key := t.keys[maphash.String(t.seed, secret)]
@@ -44,33 +47,45 @@ func (t *table) find(secret string) *Key {
 }
 
 // Authorize returns the key in an authorization header if it may call the gRPC method, given by its full
-// name. For anything else that only reads, such as a status page, the method is empty.
+// name. Any key may call the empty one.
 func (r *Keyring) Authorize(header, method string) (*Key, error) {
 	scheme, secret, _ := strings.Cut(strings.TrimSpace(header), " ")
 	if secret == "" || !strings.EqualFold(scheme, "bearer") {
 		return nil, fault.New(codes.Unauthenticated, "", `missing key: send the header "authorization: Bearer KEY"`)
 	}
 	key := r.table.Load().find(strings.TrimSpace(secret))
-	switch {
-	case key == nil:
+	if key == nil {
 		return nil, fault.New(codes.PermissionDenied, "", "invalid key: it is not one of this server's keys")
-	case key.ReadOnly && writes(method):
-		return nil, fault.New(codes.PermissionDenied, "", "the key %q is read-only, and %s writes", key.Name, method)
+	}
+	if err := key.Require(Needs(method)); err != nil {
+		return nil, err
 	}
 	return key, nil
 }
 
-func writes(method string) bool {
-	switch method {
-	case v1.PermissionsService_WriteRelationships_FullMethodName,
-		v1.PermissionsService_DeleteRelationships_FullMethodName,
-		v1.PermissionsService_ImportBulkRelationships_FullMethodName,
-		loading.StageMethod, loading.KeepMethod, loading.CommitMethod,
-		v1.SchemaService_WriteSchema_FullMethodName,
-		v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		v1.ExperimentalService_ExperimentalRegisterRelationshipCounter_FullMethodName,
-		v1.ExperimentalService_ExperimentalUnregisterRelationshipCounter_FullMethodName:
-		return true
+// Named returns the key that has a name now, or nil.
+func (r *Keyring) Named(name string) *Key { return r.table.Load().named[name] }
+
+// Require refuses a kind of call that the key does not have.
+func (k *Key) Require(kind Calls) error {
+	switch {
+	case k.May(kind):
+		return nil
+	case k.calls == readOnly:
+		return fault.New(codes.PermissionDenied, "", "the key %q is read-only, and this call needs %s access", k.Name, kind)
+	default:
+		return fault.New(codes.PermissionDenied, "", "the key %q lacks the %s access that this call needs", k.Name, kind)
 	}
-	return false
+}
+
+// RequireType refuses a resource type that the key does not have. The empty one stands for all.
+func (k *Key) RequireType(resourceType string) error {
+	switch {
+	case k.Covers(resourceType):
+		return nil
+	case resourceType == "":
+		return fault.New(codes.PermissionDenied, "", "the key %q is limited to some types, so the call and each of its filters must name a resource type", k.Name)
+	default:
+		return fault.New(codes.PermissionDenied, "", "the key %q has no access to the type %.140q", k.Name, resourceType)
+	}
 }

@@ -56,8 +56,15 @@ func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 	for text, cause := range map[string]string{
 		"hunter2":                                   "line 1: expected",
 		"\nweb hunter2 read-only":                   "line 2: expected",
-		"a read-only hunter2\na read-only x":        "same name",
+		"a read-only hunter2\na read-only x\n":      "same name",
 		"a read-only hunter2\nb read-write hunter2": "same secret",
+		"a read-write s":                            "cut short",
+		"a check: hunter2\n":                        "expected types",
+		"a check:* hunter2\n":                       "expected types",
+		"a check:doc, hunter2\n":                    "expected types",
+		"a check:doc, user hunter2\n":               "no space",
+		"a check,hunter2 x\n":                       "list of calls",
+		"a write-schema:doc hunter2\n":              "write-schema",
 		"# nothing":                                 "no client key",
 		strings.Repeat("\n", maxFileBytes+1):        "larger than",
 	} {
@@ -70,7 +77,7 @@ func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 
 func TestKeysChangeWithoutRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-only old")
+		path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-only old\n")
 		keys, err := NewKeyring("", path)
 		if err != nil {
 			t.Fatal(err)
@@ -78,11 +85,11 @@ func TestKeysChangeWithoutRestart(t *testing.T) {
 		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
 		time.Sleep(pollInterval / 2)
 
-		save(t, path, "web read-write n")
+		save(t, path, "web read-write n\n")
 		time.Sleep(pollInterval)
 		expect(t, keys, "Bearer n", read, codes.PermissionDenied) // Half written.
 
-		save(t, path, "web read-write new")
+		save(t, path, "web read-write new\n")
 		time.Sleep(2 * pollInterval)
 		expect(t, keys, "Bearer old", read, codes.PermissionDenied)
 		expect(t, keys, "Bearer new", write, codes.OK)
@@ -103,7 +110,7 @@ func TestRemovalTakesEffectWhateverElseIsWrong(t *testing.T) {
 		"a wrong comment":   {stays + "// old read-write hunter2", "line 2: expected", codes.OK},
 		"a misspelt demote": {stays + "old readonly hunter2", "line 2: expected", codes.OK},
 		"a repeated name":   {stays + "web read-write hunter2", "same name", codes.OK},
-		"a repeated secret": {stays + "new read-write stays", "same secret", codes.OK},
+		"a repeated secret": {stays + "new read-write stays\n", "same secret", codes.OK},
 		"many bad lines":    {stays + strings.Repeat("x\n", 1000), "line 4: expected", codes.OK},
 		"CR line ends":      {"# Keys.\rweb read-only stays\rx", "line 3: expected", codes.OK},
 		"too large":         {stays + strings.Repeat("\n", maxFileBytes), "larger than", codes.PermissionDenied},

@@ -17,6 +17,8 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// describedErrors bounds how many of a file's errors are spelt out.
 	describedErrors = 3
+	// minUnendedSecretBytes is the shortest new secret that is believed with nothing after it.
+	minUnendedSecretBytes = 6
 )
 
 // Keyring holds the keys that a node accepts. It is safe for concurrent use.
@@ -24,9 +26,11 @@ type Keyring struct {
 	secret string
 	path   string
 	// first is the file at the start; Run tracks it from there.
-	first  keyFile
-	table  atomic.Pointer[table]
-	errors atomic.Pointer[FileErrors]
+	first keyFile
+	// secrets holds the last secret that the file gave each name. Only load uses it.
+	secrets map[string]string
+	table   atomic.Pointer[table]
+	errors  atomic.Pointer[FileErrors]
 }
 
 // FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
@@ -51,10 +55,9 @@ func (e *FileErrors) add(description string) {
 // NewKeyring accepts secret as a read-write key, and the keys in the file at path. One may be empty.
 // It fails on any error in the file.
 //
-// Each line of the file is "NAME read-only SECRET" or "NAME read-write SECRET". Blank lines and lines
-// that start with # are ignored.
+// Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
 func NewKeyring(secret, path string) (*Keyring, error) {
-	r := &Keyring{secret: strings.TrimSpace(secret), path: path}
+	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]string{}}
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -101,35 +104,51 @@ func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 
 // load replaces the keys with those of the file's good lines.
 func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
-	next, names := newTable(), map[string]bool{}
+	next := newTable()
 	if r.secret != "" {
-		next.add(&Key{Name: DefaultName, secret: r.secret})
-		names[DefaultName] = true
+		next.add(&Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret})
 	}
 	if file.failure != "" {
 		bad.add(file.failure)
 	}
-	for i, line := range file.lines() {
-		fields := strings.Fields(line)
-		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-			continue
+	lines := file.lines()
+	for i, line := range lines {
+		if err := r.addLine(next, line, i == len(lines)-1); err != nil {
+			bad.add(fmt.Sprintf("key file %s, line %d: %v", r.path, i+1, err))
 		}
-		var problem string
-		switch {
-		case len(fields) != 3 || (fields[1] != "read-only" && fields[1] != "read-write"):
-			problem = `expected "NAME read-only SECRET" or "NAME read-write SECRET"`
-		case names[fields[0]]:
-			problem = "another key has the same name"
-		case next.find(fields[2]) != nil:
-			problem = "another key has the same secret"
-		default:
-			next.add(&Key{Name: fields[0], ReadOnly: fields[1] == "read-only", secret: fields[2]})
-			names[fields[0]] = true
-			continue
-		}
-		bad.add(fmt.Sprintf("key file %s, line %d: %s", r.path, i+1, problem))
 	}
 	r.table.Store(next)
 	r.errors.Store(&bad)
 	return len(next.keys), bad
+}
+
+// addLine adds a line's key. The secret comes last, so that a cut anywhere else leaves no key at all.
+func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
+	fields := strings.Fields(line)
+	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
+		return nil
+	}
+	if len(fields) != 3 {
+		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc`)
+	}
+	key := &Key{Name: fields[0], secret: fields[2]}
+	switch key.access, err = parseAccess(fields[1]); {
+	case err != nil:
+		return err
+	case unended && strings.HasSuffix(line, key.secret) && r.looksCut(key):
+		return errors.New("the file seems to be cut short inside this secret; if the secret is whole, end the line")
+	case to.named[key.Name] != nil:
+		return errors.New("another key has the same name")
+	case to.find(key.secret) != nil:
+		return errors.New("another key has the same secret")
+	}
+	to.add(key)
+	r.secrets[key.Name] = key.secret
+	return nil
+}
+
+// looksCut judges a secret at the very end of the file: it is short enough to guess, or a part of the last that the key had.
+func (r *Keyring) looksCut(key *Key) bool {
+	rest, isPart := strings.CutPrefix(r.secrets[key.Name], key.secret)
+	return isPart && rest != "" || !isPart && len(key.secret) < minUnendedSecretBytes
 }

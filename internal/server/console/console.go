@@ -51,7 +51,7 @@ func New(c Config) http.Handler {
 		"POST /explain":     c.explain,
 		"GET /metrics":      c.metrics().ServeHTTP,
 	} {
-		mux.Handle(pattern, c.guard(false, handler))
+		mux.Handle(pattern, c.guard(auth.Status, handler))
 	}
 	// pprof's page of the command line is left out, since that may hold a key.
 	for pattern, handler := range map[string]http.HandlerFunc{
@@ -59,13 +59,13 @@ func New(c Config) http.Handler {
 		"GET /debug/pprof/profile": pprof.Profile,
 		"GET /debug/pprof/trace":   pprof.Trace,
 	} {
-		mux.Handle(pattern, c.guard(true, handler))
+		mux.Handle(pattern, c.guard(auth.Administer, handler))
 	}
 	return mux
 }
 
-// guard admits any key or, for what can slow the node down, only one that may write.
-func (c Config) guard(costly bool, next http.HandlerFunc) http.HandlerFunc {
+// guard admits the keys that have a kind of call.
+func (c Config) guard(needs auth.Calls, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if _, password, ok := r.BasicAuth(); ok {
 			r.Header.Set("Authorization", "Bearer "+password)
@@ -78,8 +78,8 @@ func (c Config) guard(costly bool, next http.HandlerFunc) http.HandlerFunc {
 		case err != nil:
 			header.Set("WWW-Authenticate", `Basic realm="Pemba: any user name, and a key as the password"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
-		case costly && key.ReadOnly:
-			http.Error(w, "profiles need a read-write key", http.StatusForbidden)
+		case !key.May(needs):
+			http.Error(w, key.Require(needs).Error(), http.StatusForbidden)
 		default:
 			next(w, r)
 		}

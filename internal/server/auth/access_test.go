@@ -1,0 +1,64 @@
+package auth
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestNoCutOfTheFileMakesANewKey(t *testing.T) {
+	const secret = "s3cr3t-of-some-length"
+	const text = "web check:docs/*,doc " + secret
+	keys, err := NewKeyring("", save(t, filepath.Join(t.TempDir(), "keys"), text))
+	if err != nil {
+		t.Fatalf("a file without a final newline: %v", err)
+	}
+	for cut := range len(text) {
+		if n, _ := keys.load(keyFile{text: text[:cut]}); n > 0 {
+			t.Errorf("on a reload, %q gave a key", text[:cut])
+		}
+		_, err := NewKeyring("", save(t, keys.path, text[:cut]))
+		if guessable := cut-len(text)+len(secret) < minUnendedSecretBytes; guessable && err == nil {
+			t.Errorf("at a start, %q gave a key", text[:cut])
+		}
+	}
+	for _, whole := range []string{text, "web read-only s3cr3t\n", "web read-only s3cr3t", "web read-only s3 ", "web read-only s\r"} {
+		if n, bad := keys.load(keyFile{text: whole}); n != 1 {
+			t.Errorf("%q gave no key: %s", whole, bad.Summary)
+		}
+	}
+}
+
+func TestAccess(t *testing.T) {
+	for text, want := range map[string]struct {
+		calls     Calls
+		has, lack string
+	}{
+		"read-write":                     {readWrite, "doc any/thing", ""},
+		"explain,watch":                  {Check | Explain | Watch, "doc", ""},
+		"read-only,write":                {readOnly | Write, "doc", ""},
+		"read-only:doc":                  {readOnly &^ ReadSchema &^ Status, "doc", "docs do doc/page"},
+		"check,read-schema:people/*,doc": {Check | ReadSchema, "doc people/team people/eu/team", "people peoplex/team"},
+		"delete:people_*":                {Delete, "people_team", "people/team"},
+	} {
+		a, err := parseAccess(text)
+		if err != nil || a.calls != want.calls || a.Covers("") != (want.lack == "") {
+			t.Errorf("%s gave %+v, %v", text, a, err)
+		}
+		for _, name := range strings.Fields(want.has + " " + want.lack) {
+			if has := strings.Contains(" "+want.has+" ", " "+name+" "); a.Covers(name) != has {
+				t.Errorf("%s covers %s: %v", text, name, !has)
+			}
+		}
+	}
+}
+
+func FuzzAccess(f *testing.F) {
+	f.Add("read-write,status:people/*,doc")
+	f.Fuzz(func(t *testing.T, text string) {
+		a, err := parseAccess(text)
+		if err == nil && (a.calls == 0 || strings.Contains(text, ":") && (a.Covers("") || a.calls&(WriteSchema|Administer) != 0)) {
+			t.Errorf("%q gave %+v", text, a)
+		}
+	})
+}
