@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -172,7 +173,7 @@ func newBenchCPUCommand() *cobra.Command {
 			if !slices.Contains([]string{report.RoleNode, report.RoleOther}, role) {
 				return fmt.Errorf("--role is %s or %s", report.RoleNode, report.RoleOther)
 			}
-			result, err := bench.MachineCPU(cmd.Context(), time.Unix(start, 0).Add(f.warmup), f.duration, role)
+			result, err := bench.MachineCPU(cmd.Context(), time.Unix(start, 0).Add(f.warmup), f.measured(), role)
 			if err != nil {
 				return err
 			}
@@ -212,7 +213,7 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Float64Var(&f.rate, "rate", 5_000, "checks a second")
 	flags.Float64Var(&f.flood, "flood", 0, "send this `RATE` of checks during the warm-up, and report how soon p99 recovers")
-	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks")
+	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks, or 20,000 in the heavy-writes scenario")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
@@ -228,7 +229,14 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 
 func (f *benchFlags) registerTimes(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.warmup, "warmup", 5*time.Second, "time before measuring starts; none in the cold scenario")
-	cmd.Flags().DurationVar(&f.duration, "duration", 15*time.Second, "time to measure")
+	cmd.Flags().DurationVar(&f.duration, "duration", 0, "time to measure (default 15s, or 10m in the heavy-writes scenario)")
+}
+
+func (f *benchFlags) measured() time.Duration {
+	if slices.Contains(f.scenarios, workload.HeavyWrites) {
+		return cmp.Or(f.duration, 10*time.Minute)
+	}
+	return cmp.Or(f.duration, 15*time.Second)
 }
 
 // config returns the description of a new run at the given rate.
@@ -236,7 +244,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 	c := driver.Config{
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
-			Warmup: int(f.warmup / time.Second), Seconds: int(f.duration / time.Second), Generators: f.part.Of,
+			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: f.part.Of,
 			Flood: f.flood, Failover: f.failover, Retry: f.retry,
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
@@ -245,7 +253,9 @@ func (f *benchFlags) config(rate float64) driver.Config {
 	if c.Connections == 0 {
 		c.Connections = c.UsualConnections()
 	}
-	if c.WriteRate < 0 {
+	if c.WriteRate < 0 && slices.Contains(c.Scenarios, workload.HeavyWrites) {
+		c.WriteRate = 20_000
+	} else if c.WriteRate < 0 {
 		c.WriteRate = rate / 100
 	}
 	if slices.Contains(c.Scenarios, workload.Cold) {

@@ -71,7 +71,7 @@ func (f *benchFlags) registerData(cmd *cobra.Command) {
 	flags.StringVar(&f.spec.Workload, "workload", "quillhouse", "one of "+strings.Join(workload.Names(), ", "))
 	flags.Int64Var(&f.spec.Tuples, "tuples", 1_000_000, "size of the data set")
 	flags.Uint64Var(&f.spec.Seed, "seed", 1, "seed of the data set")
-	flags.StringSliceVar(&f.scenarios, "scenario", nil, "any of huge-group, hot-folder, deep, new-enemy, cold")
+	flags.StringSliceVar(&f.scenarios, "scenario", nil, "any of huge-group, hot-folder, deep, new-enemy, wide-group, cold, heavy-writes, onboarding")
 }
 
 func (f *benchFlags) registerState(cmd *cobra.Command) {

@@ -3,11 +3,13 @@
 # With SPREAD=1, checks go to every region and all servers share SERVER_CORES.
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
+# With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
 #
 #   scripts/measure/cluster.sh "--top --rate 100000" "--rate 140000 --scenario deep,new-enemy"
 source "$(dirname "$0")/common.sh"
-: "${NODES:=8}"
-cluster=("$PEMBA" local --dir "$WORK/cluster" --regions 5 --nodes "$NODES" --base-port "$PORT")
+: "${REGIONS:=5}" "${NODES:=8}" "${CELLS:=2}"
+manifest=$WORK/cluster/cluster.json
+cluster=("$PEMBA" local --dir "$WORK/cluster" --regions "$REGIONS" --nodes "$NODES" --cells "$CELLS" --base-port "$PORT")
 if [[ -n ${SPREAD:-} ]]; then
 	: "${SERVER_CORES:=0-25}" "${GENERATOR_CORES:=26-$last_core}"
 	OTHER_CORES=$SERVER_CORES pins=() regions=()
@@ -15,28 +17,51 @@ else
 	: "${SERVER_CORES:=0-15}" "${OTHER_CORES:=16-27}" "${GENERATOR_CORES:=28-$last_core}"
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
+if [[ -n ${SPREAD:-} ]] || ((REGIONS > 1)); then pins+=(--pin "all=$OTHER_CORES"); fi
+if [[ -n ${CAP:-} ]]; then
+	cap us-east-1 $((TUPLES * CELLS / NODES))
+	pins+=(--memory "$memory")
+	echo "each node's memory is capped at $cap_mb MB"
+fi
 
 start() {
 	stop
 	since=$SECONDS
-	rm -f "$WORK/cluster/cluster.json"
+	rm -f "$manifest"
 	launch cluster.log "$@"
-	await test -f "$WORK/cluster/cluster.json"
+	await test -f "$manifest"
+}
+
+# confine_nodes kills the nodes, and starts each again under its cap with none of its files in the page cache.
+confine_nodes() {
+	local nodes='.nodes[] | select(.role == "node")' name api command
+	kill -KILL $(jq "$nodes.pid" "$manifest")
+	sleep 1
+	uncache "$WORK/cluster"
+	since=$SECONDS
+	for name in $(jq -r "$nodes.name" "$manifest"); do
+		cap "$name" $((TUPLES * CELLS / NODES))
+		mapfile -t command < <(jq -r "$nodes | select(.name == \"$name\").command[]" "$manifest")
+		launch "cluster/$name.log" "${confine[@]}" "${command[@]}"
+		jq "($nodes | select(.name == \"$name\").pid) = $pid" "$manifest" >"$scratch/manifest" && cp "$scratch/manifest" "$manifest"
+	done
+	for api in $(jq -r "$nodes.api" "$manifest"); do await curl -sf "http://$api/healthz"; done
 }
 
 if ! loaded; then
 	start "${cluster[@]}"
-	GENERATOR_CORES=0-$last_core bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
+	GENERATOR_CORES=$(taskset -cp $$ | cut -d: -f2 | xargs) bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
 	sleep "${SETTLE:-90}"
 	stop
 fi
 for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
-		start taskset -c "$OTHER_CORES" "${cluster[@]}" "${pins[@]}" --pin "all=$OTHER_CORES"
+		start taskset -c "$OTHER_CORES" "${cluster[@]}" "${pins[@]}"
+		if [[ -n ${CAP:-} ]]; then confine_nodes; fi
 		echo "serving after $((SECONDS - since)) s"
 	fi
 	if [[ $flags =~ ^(STOP|KILL)(.*) ]]; then
-		victim=$(grep -A3 '"name": "us-east-3"' "$WORK/cluster/cluster.json" | grep -oP '"pid": \K\d+')
+		victim=$(grep -A3 '"name": "us-east-3"' "$manifest" | grep -oP '"pid": \K\d+')
 		(sleep 5 && kill "-${BASH_REMATCH[1]}" "$victim" && sleep 3 && kill -CONT "$victim" 2>/dev/null) &
 		flags="${BASH_REMATCH[2]} --avoid us-east-3"
 	fi

@@ -5,7 +5,7 @@ set -euo pipefail
 : "${TUPLES:=20000000}" "${SEED:=1}" "${WORKLOAD:=quillhouse}" "${PORT:=17500}"
 export PEMBA_KEY=benchmark
 last_core=$(($(nproc --all) - 1))
-started=()
+started=() cgroups=()
 
 # WORK keeps the loaded data for the next time. Without it, everything is removed at the end.
 scratch=$(mktemp -d)
@@ -37,7 +37,7 @@ stop() {
 
 finish() {
 	stop
-	if [[ -d ${cgroup:-} ]]; then rmdir "$cgroup"; fi
+	if ((${#cgroups[@]} > 0)); then rmdir "${cgroups[@]}"; fi
 	rm -rf "$scratch"
 }
 trap finish EXIT
@@ -52,6 +52,28 @@ await() {
 	echo "the server did not start; its log ends:" >&2
 	tail -n 5 "$WORK"/*.log >&2
 	exit 1
+}
+
+# cap NAME OWNED leaves in $confine the prefix of a command that runs a node under the kernel's cap on its memory and page
+# cache, and in $memory its --memory. The cap is 512 MiB plus 40 B for each of the OWNED tuples, or with CAP=disk 256 MiB plus 5 B.
+cap() {
+	local bytes=$(($2 * 40 + (512 << 20)))
+	if [[ $CAP == disk ]]; then bytes=$(($2 * 5 + (256 << 20))); fi
+	if [[ -d /sys/fs/cgroup/memory ]]; then
+		local cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/pemba-$$-$1
+		if [[ ! -d $cgroup ]]; then mkdir "$cgroup" && cgroups+=("$cgroup"); fi
+		echo "$bytes" >"$cgroup/memory.limit_in_bytes"
+		confine=(sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' "$cgroup")
+	else
+		confine=(systemd-run --quiet --scope -p "MemoryMax=$bytes" -p MemorySwapMax=0)
+	fi
+	cap_mb=$((bytes / 1000000)) memory=${MEMORY:-$((bytes * 7 / 10 >> 20))MiB}
+}
+
+# uncache DIR drops its files from the page cache, where they would not count against a cap.
+uncache() {
+	sync -f "$1"
+	find "$1" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 }
 
 listening() { (exec 3<>"/dev/tcp/127.0.0.1/$1"); }

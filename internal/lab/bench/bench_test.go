@@ -92,7 +92,11 @@ func TestEveryWorkloadIsVerifiedThroughEveryClient(t *testing.T) {
 	for _, name := range workload.Names() {
 		t.Run(name, func(t *testing.T) {
 			f := start(t, name)
-			for _, client := range driver.Clients() {
+			clients := driver.Clients()
+			if strings.Contains(name, "-") { // A variant of another.
+				clients = []string{driver.Lean}
+			}
+			for _, client := range clients {
 				config := f.config(client)
 				config.Consistent = 0.1
 				f.clean(config)

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,6 +25,8 @@ type Report struct {
 	Writes          Row     `json:"writes"`
 	RegionWrites    []Row   `json:"region_writes"`
 	AllowedShare    float64 `json:"allowed_share"`
+	// Minutes repeats the checks and the writes for each minute of a run that measures over one.
+	Minutes []Minute `json:"minutes,omitempty"`
 	// Moved repeats, for each region, those of its checks that went to another.
 	Moved []Row `json:"moved"`
 	// Retried holds, for each region, the second tries of its failed checks, timed from when the first was due.
@@ -60,6 +63,12 @@ type Row struct {
 	SlowSeconds int `json:"slow_seconds"`
 	// Series holds each second, the warm-up's first.
 	Series []Latency `json:"series,omitempty"`
+}
+
+// Minute summarizes one minute, or what is left of the run.
+type Minute struct {
+	Checks Row `json:"checks"`
+	Writes Row `json:"writes"`
 }
 
 // CPU summarizes the CPU time taken.
@@ -107,6 +116,12 @@ func New(m *Measurement, verification *verify.Result) *Report {
 			add(&r.RegionClasses, m.row(region+", "+class.String(), region, is(Series(class))))
 		}
 	}
+	for first := 0; m.Settings.Seconds > 60 && first < m.Settings.Seconds; first += 60 {
+		minute := m.between(first, min(first+60, m.Settings.Seconds))
+		checks, writes := minute.row(fmt.Sprint("checks, minute ", first/60+1), "", local), minute.row(fmt.Sprint("writes, minute ", first/60+1), "", is(Writes))
+		checks.Series, writes.Series = nil, nil
+		r.Minutes = append(r.Minutes, Minute{checks, writes})
+	}
 	r.Nodes, r.Rounds = m.Nodes, m.rounds()
 	r.AllowedShare = float64(allowed) / float64(max(1, r.Checks.Answered))
 	r.Held = r.Checks.Answered > 0 && r.Worst().P99 <= targetMillis
@@ -136,6 +151,18 @@ func (r *Report) FailedAfterRetry() uint64 {
 
 // local reports whether the series is of checks that stay in their region.
 func local(s Series) bool { return s < Series(history.FullyConsistent) }
+
+// between returns the latencies of some of the measured seconds, as if they were a run of their own.
+func (m *Measurement) between(first, end int) *Measurement {
+	part := &Measurement{Settings: Settings{Seconds: end - first}}
+	for _, c := range m.Cells {
+		if c.Second >= first && c.Second < end {
+			c.Second -= first
+			part.Cells = append(part.Cells, c)
+		}
+	}
+	return part
+}
 
 // row summarizes the chosen series in one region, or in all if region is empty.
 func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {

@@ -62,3 +62,17 @@ func TestRecoveryCountsTheSecondsBeforeTheFirstThatHolds(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestALongRunReportsEachMinute(t *testing.T) {
+	m := NewMeter(Settings{Warmup: 5, Seconds: 150, Generators: 1}, []string{"east"})
+	for second := range 155 {
+		due := time.Duration(second) * time.Second
+		m.Answered(Call{Due: due}, due+time.Millisecond, 100, 0)
+		m.Answered(Call{Due: due, Series: Writes}, due+time.Millisecond, 1+max(0, second-5)/60, 0)
+	}
+	m.Failed(Call{Due: 65 * time.Second}, "east-1", codes.Unavailable, 7)
+	minutes := New(m.Measurement(0), nil).Minutes
+	if len(minutes) != 3 || minutes[0].Checks.Failed != 0 || minutes[1].Checks.Failed != 7 || minutes[2].Checks.PerSecond != 100 || minutes[2].Writes.PerSecond != 3 {
+		t.Errorf("got %+v", minutes)
+	}
+}

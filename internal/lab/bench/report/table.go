@@ -25,7 +25,11 @@ func (r *Report) WriteTable(w io.Writer) {
 		strings.Join(append([]string{s.Workload}, s.Scenarios...), " + "), s.Tuples, s.Seed, s.Rate, s.Seconds, calls, s.Client, s.Connections)
 	const layout = "%-22s %11v %9v %8v %8v %8v %12v\n"
 	fmt.Fprintf(w, layout, "", "answered/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "worst second")
-	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites)) {
+	var checks, writes []Row
+	for _, minute := range r.Minutes {
+		checks, writes = append(checks, minute.Checks), append(writes, minute.Writes)
+	}
+	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites), checks, writes) {
 		if row.Answered+row.Failed > 0 {
 			fmt.Fprintf(w, layout, row.Name, fmt.Sprintf("%.0f", row.PerSecond), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
 		}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -146,12 +147,41 @@ func appendFates(fates []fate, versions []version, m moment) []fate {
 
 // fate returns what became of one tuple.
 func (o *overlay) fate(t workload.Tuple, m moment) fate {
-	for _, f := range appendFates(nil, ofUser(o.versions(t.Resource), o.userOf(t)), m) {
-		if f.Tuple == t {
-			return f
-		}
+	versions := ofUser(o.versions(t.Resource), o.userOf(t))
+	order := func(i int) int {
+		return cmp.Or(cmp.Compare(versions[i].Subject, t.Subject), cmp.Compare(versions[i].Form, t.Form))
+	}
+	first := sort.Search(len(versions), func(i int) bool { return order(i) >= 0 })
+	end := sort.Search(len(versions), func(i int) bool { return order(i) > 0 })
+	return o.fateOf(t, versions[first:end], m)
+}
+
+// fateOf returns what its own versions made of a tuple.
+func (o *overlay) fateOf(t workload.Tuple, versions []version, m moment) fate {
+	var room [1]fate
+	if fates := appendFates(room[:0], versions, m); len(fates) > 0 {
+		return fates[0]
 	}
 	return fate{Tuple: t, present: o.world.InBase(t)}
+}
+
+// histories yields the versions of each tuple that has any.
+func (o *overlay) histories() iter.Seq[[]version] {
+	return func(yield func([]version) bool) {
+		for _, shard := range o.shards {
+			for _, versions := range shard {
+				for first, end := 0, 1; first < len(versions); end++ {
+					if end < len(versions) && versions[end].Tuple == versions[first].Tuple {
+						continue
+					}
+					if !yield(versions[first:end]) {
+						return
+					}
+					first = end
+				}
+			}
+		}
+	}
 }
 
 // settle makes the state describe the moment.

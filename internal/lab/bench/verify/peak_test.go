@@ -62,3 +62,25 @@ func BenchmarkPeak(b *testing.B) {
 		b.Logf("%d writes left %d tuples changed; %d of %d checks are denied", result.Writes, len(state.Changed), result.Broken(), result.Compared())
 	}
 }
+
+func BenchmarkMesh(b *testing.B) {
+	w, err := workload.New(workload.Spec{Workload: "mesh-tangled", Seed: 7, Tuples: 20_000_000})
+	if err != nil {
+		b.Fatal(err)
+	}
+	traffic, _ := w.Traffic([]string{workload.WideGroup}, 1)
+	record, streams := &history.Record{Spec: w.Spec()}, traffic.Streams(1)
+	for i := range uint64(150_000) {
+		record.End.Revision++
+		edit := workload.Edit{Draw: i, Action: streams[i%uint64(len(streams))].Action}
+		record.Writes = append(record.Writes, history.Write{Edit: edit, Revision: record.End.Revision})
+		record.Checks = append(record.Checks, history.Check{Query: traffic.Query(i), Revision: record.End.Revision, Answer: history.Allowed})
+	}
+	for b.Loop() {
+		result, err := Run(w, &history.State{}, record)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.Logf("%d of %d checks are denied", result.Broken(), result.Compared())
+	}
+}

@@ -89,6 +89,8 @@ type verifier struct {
 	start   tuple.Revision
 	acks    []*acks
 	overlay *overlay
+	// containment is nil if the workload has no containers.
+	containment *containment
 
 	mu     sync.Mutex // guards result while answers are compared
 	result *Result
@@ -112,8 +114,11 @@ func Run(w *workload.World, state *history.State, records ...*history.Record) (*
 	}
 	inParallel(len(records), func(i int) { v.acks[i] = newAcks(records[i]) })
 	v.placeWrites(state)
+	v.containment = newContainment(v.overlay, records)
 	for i, r := range records {
 		v.checkReads(r)
+		// Neighbouring users have the same groups above them, which then stay in the processor's cache.
+		slices.SortFunc(r.Checks, func(x, y history.Check) int { return cmp.Compare(x.Query.Subject, y.Query.Subject) })
 		inParallel(len(r.Checks), func(j int) { v.checkAnswer(&r.Checks[j], v.acks[i]) })
 	}
 
@@ -192,6 +197,10 @@ func (v *verifier) momentOf(c *history.Check, told *acks) (moment, bool) {
 }
 
 func (v *verifier) evaluate(data *view, q workload.Query) (history.Answer, error) {
+	if v.containment != nil {
+		data.above = v.containment.climb(v.overlay, data.user, data.moment)
+		defer v.containment.release(data.above)
+	}
 	evaluator := reference.Evaluator{Schema: v.schema, Source: data}
 	result, err := evaluator.Check(reference.Query{
 		Resource: v.world.Name(q.Resource), Permission: v.world.Permission(q),

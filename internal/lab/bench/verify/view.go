@@ -14,6 +14,8 @@ type view struct {
 	moment
 	// user is the check's subject.
 	user workload.Object
+	// above holds the user's containers. It is nil if the workload has none.
+	above *climb
 	// unsure is set once the evaluator has asked for a tuple whose fate is not known.
 	unsure bool
 }
@@ -22,7 +24,7 @@ type view struct {
 func (v *view) Subjects(name tuple.Object, relation string, subject tuple.Subject) iter.Seq[tuple.Tuple] {
 	return func(yield func(tuple.Tuple) bool) {
 		resource, known := v.world.Parse(name)
-		if !known {
+		if !known || v.above != nil && v.throughContainers(resource, name, relation, subject, yield) {
 			return
 		}
 		var room [16]fate
@@ -48,4 +50,26 @@ func (v *view) Subjects(name tuple.Object, relation string, subject tuple.Subjec
 			}
 		}
 	}
+}
+
+// throughContainers yields what the user's containers make of a relation, and reports false if they do not decide it.
+// A container shows the user as a direct member however deep they are, and a gate shows only the user's containers.
+func (v *view) throughContainers(resource workload.Object, name tuple.Object, relation string, subject tuple.Subject, yield func(tuple.Tuple) bool) bool {
+	if c, ok := v.world.Container(resource, relation); ok {
+		holds, unsure := v.above.holds(c)
+		if v.unsure = v.unsure || unsure; holds {
+			yield(tuple.Tuple{Key: tuple.Key{Resource: name, Relation: relation, Subject: subject}})
+		}
+		return true
+	}
+	tupleTo, gated := v.world.Gate(resource, relation)
+	for i := 0; gated && i < len(v.above.found); i++ {
+		if t, possible := tupleTo(v.above.found[i]); possible {
+			f := v.fate(t, v.moment)
+			if v.unsure = v.unsure || f.unsure; f.present && !yield(v.world.Spell(t)) {
+				break
+			}
+		}
+	}
+	return gated
 }

@@ -53,7 +53,9 @@ type action struct {
 	// made is the kind, with no loaded objects, that create and fill make, and inside is fill's link.
 	made   *kind
 	inside *link
-	// An action takes a share of the ordinary writes, or is a scenario's and has its own rate.
+	// single keeps an ordinary write to one tuple.
+	single bool
+	// An action takes a share of the ordinary writes, or has its own rate, and may then be a scenario's.
 	share, perSecond float64
 	scenario         string
 }
@@ -62,7 +64,7 @@ type action struct {
 type Stream struct {
 	Action    uint8
 	PerSecond float64
-	// Undone says whether its edits are to be undone, and Ordinary that they are no scenario's.
+	// Undone says whether its edits are to be undone, and Ordinary that they count towards the rate of writes.
 	Undone, Ordinary bool
 }
 
@@ -71,11 +73,11 @@ func (t *Traffic) Streams(perSecond float64) []Stream {
 	var streams []Stream
 	for i, a := range t.actions {
 		rate := a.share * perSecond
-		if t.Has(a.scenario) {
-			rate = a.perSecond
+		if a.scenario == "" || t.Has(a.scenario) {
+			rate += a.perSecond
 		}
 		if rate > 0 {
-			streams = append(streams, Stream{uint8(i), rate, a.made == nil, a.scenario == ""})
+			streams = append(streams, Stream{uint8(i), rate, a.made == nil, a.share > 0})
 		}
 	}
 	return streams
@@ -133,7 +135,7 @@ func (w *World) change(r *random, a *action, q Query) (Write, bool) {
 		return Write{}, false
 	}
 	n := 1
-	for a.scenario == "" && a.operation != move && n < maxUpdates && r.chance(0.4) {
+	for a.share > 0 && !a.single && a.operation != move && n < maxUpdates && r.chance(0.4) {
 		n++
 	}
 	var updates []Update
@@ -182,5 +184,5 @@ func fleeting(r *random, k *kind) Object {
 
 // madeLike returns the kind of the objects that writes make on the model of k.
 func madeLike(k *kind) *kind {
-	return &kind{typeName: k.typeName, uuid: k.uuid, count: perDivision(0)}
+	return &kind{typeName: k.typeName, ids: k.ids, count: perDivision(0)}
 }

@@ -8,13 +8,13 @@ var librarySchema string
 // library has many parents and users in thousands of groups. An asset is in about four collections, each
 // under two or three more, so a check reaches about 50. One user in 250 is on the staff, and a
 // direct member of about 3,000 circles; the staff make about a third of the checks.
-func library(Spec) design {
+func library(spec Spec) design {
 	const manage, withdraw = edit, edit << 1
 	user := &kind{typeName: "user", count: perUser(1)}
 	staff := &kind{typeName: "user", count: perUser(0.004)}
 	circle := &kind{typeName: "circle", count: perUser(4)}
 	collection := &kind{typeName: "collection", count: perUser(2)}
-	asset := &kind{typeName: "asset", uuid: true, count: perUser(6)}
+	asset := &kind{typeName: "asset", ids: uuids, count: perUser(6)}
 
 	nesting := newLevels(80, 15, 5)
 	members := &link{relation: "member", to: user, size: some(1, 4), grants: anyPermission, weight: 2}
@@ -35,11 +35,11 @@ func library(Spec) design {
 	checks := &source{resources: asset, allowed: 0.7, strangers: user, apart: 0.85}
 	staffChecks := &source{resources: asset, share: 0.35, allowed: 0.7, strangers: staff, apart: 1}
 	return design{
-		schema:        librarySchema,
-		tuplesPerUser: 70,
-		permissions:   []permission{{"view", 0.8}, {"manage", 0.15}, {"withdraw", 0.05}},
-		kinds:         []*kind{user, staff, circle, collection, asset, newAsset},
-		sources:       []*source{checks, staffChecks},
+		schema:      librarySchema,
+		divisions:   organizations(spec.Tuples / 70),
+		permissions: []permission{{"view", 0.8}, {"manage", 0.15}, {"withdraw", 0.05}},
+		kinds:       []*kind{user, staff, circle, collection, asset, newAsset},
+		sources:     []*source{checks, staffChecks},
 		actions: []*action{
 			{operation: create, source: checks, on: asset, made: newAsset, share: 0.2},
 			{operation: add, source: checks, on: asset, links: append([]*link{shelves}, shares...), share: 0.25},
@@ -51,6 +51,5 @@ func library(Spec) design {
 			{operation: move, source: checks, on: collection, links: []*link{parents}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: circle, links: []*link{subcircles}, pass: 0.2, share: 0.01},
 		},
-		scenarios: []string{Cold, Onboarding},
 	}
 }

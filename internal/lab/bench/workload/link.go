@@ -26,6 +26,8 @@ type link struct {
 	even bool
 	// like makes the list start with the same subjects as another link's, as a ban does.
 	like *link
+	// gated marks a link to containers, each of which bears only on checks of its own members.
+	gated bool
 
 	// grants holds the permissions that the link bears on. A walk that looks for an allowed user takes
 	// the link in proportion to weight, and goes on looking for then, if that is set.
@@ -127,7 +129,7 @@ func (s *list) has(subject Object) bool {
 }
 
 // levels divides each division's objects of a kind, by index, into the levels of a hierarchy.
-// Links only ever lead to the level before, so no write makes a cycle.
+// Links that are walked or written only ever lead to the level before, so no write makes a cycle.
 type levels struct {
 	// starts[l] is the weight of the levels before l, and of[x] the level that holds weight x.
 	starts []int

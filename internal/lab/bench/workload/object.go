@@ -1,10 +1,7 @@
 package workload
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"strconv"
-	"strings"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -44,43 +41,32 @@ func shuffle(x, factor uint64) uint64 {
 // Type returns the object's type in the schema.
 func (w *World) Type(o Object) string { return w.kinds[o.kind()].typeName }
 
-// AppendID appends the object's id to dst: a version 4 UUID, or 16 hexadecimal digits.
+// AppendID appends the object's id to dst.
 func (w *World) AppendID(dst []byte, o Object) []byte {
 	if o.index() == everyone {
 		return append(dst, tuple.Wildcard...)
 	}
 	code := shuffle((uint64(o)^w.key)&objectMask, multiplier)
-	var raw [16]byte
-	binary.BigEndian.PutUint64(raw[8:], 0xa<<60|code)
-	if !w.kinds[o.kind()].uuid {
-		return hex.AppendEncode(dst, raw[8:])
-	}
-	binary.BigEndian.PutUint64(raw[:8], mix(code)&^0xf000|0x4000)
-	dst = append(hex.AppendEncode(dst, raw[:4]), '-')
-	dst = append(hex.AppendEncode(dst, raw[4:6]), '-')
-	dst = append(hex.AppendEncode(dst, raw[6:8]), '-')
-	dst = append(hex.AppendEncode(dst, raw[8:10]), '-')
-	return hex.AppendEncode(dst, raw[10:])
+	return w.kinds[o.kind()].ids.append(dst, code, mix(w.key+uint64(o.division()/2)))
 }
 
 // Name returns the object as a server knows it.
 func (w *World) Name(o Object) tuple.Object {
-	var id [36]byte
+	var id [maxIDBytes]byte
 	return tuple.Object{Type: w.Type(o), ID: string(w.AppendID(id[:0], o))}
 }
 
 // Parse is the inverse of Name. It reports false for the wildcard and for another data set's objects.
 func (w *World) Parse(name tuple.Object) (Object, bool) {
-	digits := strings.ReplaceAll(name.ID, "-", "")
-	code, err := strconv.ParseUint(digits[max(0, len(digits)-15):], 16, 64)
-	if err != nil {
+	like := slices.IndexFunc(w.kinds, func(k *kind) bool { return k.typeName == name.Type })
+	if like < 0 {
 		return 0, false
 	}
-	o := Object((shuffle(code, inverse) ^ w.key) & objectMask)
-	if o.kind() >= len(w.kinds) {
+	o := Object((shuffle(w.kinds[like].ids.code(name.ID), inverse) ^ w.key) & objectMask)
+	if o.kind() >= len(w.kinds) || o.index() == everyone {
 		return 0, false
 	}
-	var id [36]byte
+	var id [maxIDBytes]byte
 	return o, w.Type(o) == name.Type && string(w.AppendID(id[:0], o)) == name.ID
 }
 

@@ -84,7 +84,7 @@ func (l *link) next(want mask) mask {
 }
 
 // user walks from o to a user who has want there in the loaded data, exclusions aside. The walk ends,
-// since links never make a cycle. It reports false if it gets stuck or ends at the wildcard.
+// since the links that it takes never make a cycle. It reports false if it gets stuck or ends at the wildcard.
 func (w *World) user(r *random, o Object, want mask) (Object, bool) {
 	for ok := true; ok; o, want, ok = w.step(r, o, want) {
 		if w.IsUser(o) {

@@ -25,11 +25,16 @@ type documents struct {
 // quillhouse is a document-sharing service. For each user it has 10 documents of 4.1 tuples, 4 folders
 // of 3.75, 2 groups of 8.85 and a membership of an organization.
 func quillhouse(spec Spec) design {
+	d, _ := documentService(spec)
+	return d
+}
+
+func documentService(spec Spec) (design, documents) {
 	user := &kind{typeName: "user", count: perUser(1)}
 	org := &kind{typeName: "org", count: perOrg}
 	group := &kind{typeName: "group", count: perUser(2)}
 	folder := &kind{typeName: "folder", count: perUser(4)}
-	doc := &kind{typeName: "doc", uuid: true, count: perUser(10)}
+	doc := &kind{typeName: "doc", ids: uuids, count: perUser(10)}
 
 	org.links = []*link{
 		{relation: "admin", to: user, size: size{chance: 1, least: 1, ofPool: 0.002, tail: 1}, grants: view | edit, weight: 1},
@@ -67,11 +72,11 @@ func quillhouse(spec Spec) design {
 	newDoc := madeLike(doc)
 	checks := &source{resources: doc, allowed: 0.7, strangers: user, apart: 0.75}
 	d := design{
-		schema:        quillhouseSchema,
-		tuplesPerUser: 75,
-		permissions:   []permission{{"view", 0.8}, {"edit", 0.2}},
-		kinds:         []*kind{user, org, group, folder, doc, newDoc},
-		sources:       []*source{checks},
+		schema:      quillhouseSchema,
+		divisions:   organizations(spec.Tuples / 75),
+		permissions: []permission{{"view", 0.8}, {"edit", 0.2}},
+		kinds:       []*kind{user, org, group, folder, doc, newDoc},
+		sources:     []*source{checks},
 		actions: []*action{
 			{operation: create, source: checks, on: doc, made: newDoc, share: 0.2},
 			{operation: add, source: checks, on: doc, links: docShares, share: 0.24},
@@ -83,7 +88,7 @@ func quillhouse(spec Spec) design {
 			{operation: move, source: checks, on: folder, links: []*link{folderParent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: group, links: []*link{subgroups}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold, NewEnemy, Onboarding},
+		scenarios: []string{NewEnemy},
 	}
 	base := documents{user, group, folder, doc, newDoc, folderShares[0], docParent}
 	scale := min(1, float64(spec.Tuples)/fullScaleTuples)
@@ -91,6 +96,16 @@ func quillhouse(spec Spec) design {
 	base.hotFolder(&d)
 	base.deep(&d, scale)
 	base.newEnemy(&d)
+	return d, base
+}
+
+// longNames is quillhouse's graph with ids as long as an application's may be.
+func longNames(spec Spec) design {
+	d := quillhouse(spec)
+	styles := map[string]idStyle{"user": addresses, "group": paths, "folder": paths, "doc": digests}
+	for _, k := range d.kinds {
+		k.ids = styles[k.typeName]
+	}
 	return d
 }
 

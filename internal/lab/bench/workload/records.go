@@ -7,7 +7,7 @@ var recordsSchema string
 
 // records has intersections and exclusions over nested groups, at every level. A record needs both a
 // grant and the clearance for its label, which nine in ten of a division hold through large nested teams.
-func records(Spec) design {
+func records(spec Spec) design {
 	const read, write = view, edit
 	user := &kind{typeName: "user", count: perUser(1)}
 	company := &kind{typeName: "company", count: perOrg}
@@ -16,7 +16,7 @@ func records(Spec) design {
 	tier := &kind{typeName: "team", count: perDivision(6)}
 	label := &kind{typeName: "label", count: perDivision(8)}
 	project := &kind{typeName: "project", count: perUser(2)}
-	record := &kind{typeName: "record", uuid: true, count: perUser(8)}
+	record := &kind{typeName: "record", ids: uuids, count: perUser(8)}
 
 	active := func(relation string, n size, grants mask, weight int) *link {
 		l := share(relation, team, n, grants, weight)
@@ -62,11 +62,11 @@ func records(Spec) design {
 	newRecord := madeLike(record)
 	checks := &source{resources: record, allowed: 0.8, strangers: user, apart: 0.5}
 	return design{
-		schema:        recordsSchema,
-		tuplesPerUser: 55,
-		permissions:   []permission{{"read", 0.8}, {"write", 0.2}},
-		kinds:         []*kind{user, company, team, cohort, tier, label, project, record, newRecord},
-		sources:       []*source{checks},
+		schema:      recordsSchema,
+		divisions:   organizations(spec.Tuples / 55),
+		permissions: []permission{{"read", 0.8}, {"write", 0.2}},
+		kinds:       []*kind{user, company, team, cohort, tier, label, project, record, newRecord},
+		sources:     []*source{checks},
 		actions: []*action{
 			{operation: create, source: checks, on: record, made: newRecord, share: 0.2},
 			{operation: add, source: checks, on: record, links: readers, share: 0.23},
@@ -78,6 +78,5 @@ func records(Spec) design {
 			{operation: move, source: checks, on: project, links: []*link{parent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: team, links: []*link{subteams}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold, Onboarding},
 	}
 }

@@ -7,13 +7,13 @@ var rolesSchema string
 
 // roles is a cloud provider's access control. Customers define roles, and bind them to principals on a
 // resource or on any scope above it. A check meets about 15 bindings, each an intersection under an arrow.
-func roles(Spec) design {
+func roles(spec Spec) design {
 	user := &kind{typeName: "user", count: perUser(1)}
 	group := &kind{typeName: "group", count: perUser(1)}
 	role := &kind{typeName: "role", count: perDivision(24)}
-	binding := &kind{typeName: "binding", uuid: true, count: perUser(6)}
+	binding := &kind{typeName: "binding", ids: uuids, count: perUser(6)}
 	scope := &kind{typeName: "scope", count: perUser(1)}
-	resource := &kind{typeName: "resource", uuid: true, count: perUser(15)}
+	resource := &kind{typeName: "resource", ids: uuids, count: perUser(15)}
 
 	nesting := newLevels(65, 25, 10)
 	members := &link{relation: "member", to: user, size: some(1, 9), grants: anyPermission, weight: 1}
@@ -37,11 +37,11 @@ func roles(Spec) design {
 	newResource := madeLike(resource)
 	checks := &source{resources: resource, allowed: 0.8, strangers: user, apart: 0.75}
 	return design{
-		schema:        rolesSchema,
-		tuplesPerUser: 56,
-		permissions:   []permission{{"get", 0.7}, {"update", 0.22}, {"delete", 0.08}},
-		kinds:         []*kind{user, group, role, binding, scope, resource, newResource},
-		sources:       []*source{checks},
+		schema:      rolesSchema,
+		divisions:   organizations(spec.Tuples / 56),
+		permissions: []permission{{"get", 0.7}, {"update", 0.22}, {"delete", 0.08}},
+		kinds:       []*kind{user, group, role, binding, scope, resource, newResource},
+		sources:     []*source{checks},
 		actions: []*action{
 			{operation: create, source: checks, on: resource, made: newResource, share: 0.25},
 			{operation: add, source: checks, on: resource, links: []*link{onResource}, share: 0.13},
@@ -54,6 +54,5 @@ func roles(Spec) design {
 			{operation: move, source: checks, on: scope, links: []*link{parent}, pass: 0.5, share: 0.01},
 			{operation: move, source: checks, on: group, links: []*link{subgroups}, pass: 0.3, share: 0.01},
 		},
-		scenarios: []string{Cold, Onboarding},
 	}
 }

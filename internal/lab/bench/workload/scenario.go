@@ -4,12 +4,14 @@ import "slices"
 
 // The scenarios. Each one's data is new objects in the largest organization, so it can be loaded at any time.
 const (
-	HugeGroup  = "huge-group"
-	HotFolder  = "hot-folder"
-	Deep       = "deep"
-	NewEnemy   = "new-enemy"
-	Cold       = "cold"
-	Onboarding = "onboarding"
+	HugeGroup   = "huge-group"
+	HotFolder   = "hot-folder"
+	Deep        = "deep"
+	NewEnemy    = "new-enemy"
+	Cold        = "cold"
+	Onboarding  = "onboarding"
+	HeavyWrites = "heavy-writes"
+	WideGroup   = "wide-group"
 )
 
 // fullScaleTuples is the size of data set below which the scenarios' data shrinks in proportion.
@@ -17,7 +19,7 @@ const fullScaleTuples = 10_000_000
 
 // extra returns a kind of a scenario, with n objects in each of the first divisions.
 func extra(scenario string, like *kind, n, divisions int) *kind {
-	return &kind{typeName: like.typeName, uuid: like.uuid, scenario: scenario, count: func(division, _ int) int {
+	return &kind{typeName: like.typeName, ids: like.ids, scenario: scenario, count: func(division, _ int) int {
 		if division >= divisions {
 			return 0
 		}

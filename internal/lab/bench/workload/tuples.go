@@ -75,12 +75,9 @@ func (w *World) Base(resource Object, relation string, subject *Object) iter.Seq
 
 // InBase reports whether the tuple is among the loaded ones.
 func (w *World) InBase(t Tuple) bool {
-	for base := range w.Base(t.Resource, w.forms[t.Form].relation, &t.Subject) {
-		if base == t {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(w.kinds[t.Resource.kind()].links, func(l *link) bool {
+		return l.form == t.Form && new(w.list(t.Resource, l)).has(t.Subject)
+	})
 }
 
 // Fleeting reports whether the object was made by a write. No later run asks about it.

@@ -121,6 +121,41 @@ func TestQuillhouseHasItsStatedShape(t *testing.T) {
 	near(t, "hottest document's share", slices.Max(slices.Collect(maps.Values(asked)))/checks, 0.0046, 0.0004)
 }
 
+func TestLongNamesIsQuillhouseRenamed(t *testing.T) {
+	short, long := newWorld(t, "quillhouse", 30_000), newWorld(t, "long-names", 30_000)
+	tuples := slices.Collect(long.Part("", 0, 1))
+	if !slices.Equal(tuples, slices.Collect(short.Part("", 0, 1))) {
+		t.Fatal("the graphs differ")
+	}
+	for _, tup := range tuples {
+		name := long.Name(tup.Resource)
+		if n := len(name.ID); !tuple.ValidID(name.ID) || name.Type == "doc" && n != 44 || name.Type != "org" && (n < 30 || n > 50) {
+			t.Fatalf("%s has %d characters, or one that is not allowed", name, n)
+		}
+	}
+}
+
+func TestMeshHasItsStatedShape(t *testing.T) {
+	w := newWorld(t, "mesh-tangled", 400_000)
+	count := map[string]int{}
+	for tup := range w.Part("", 0, 1) {
+		switch {
+		case w.Type(tup.Resource) != "group":
+		case w.IsUser(tup.Subject):
+			count["users"]++
+		case tup.Subject.division() != tup.Resource.division():
+			count["between"]++
+		case tup.Subject.index()/500 == tup.Resource.index()/500-1:
+			count["down"]++
+		default:
+			count["up"]++
+		}
+	}
+	if want := map[string]int{"users": 2 * 30 * 500 * 4, "down": 2 * 29 * 500 * 3, "up": 2 * 3, "between": 1}; !maps.Equal(count, want) {
+		t.Errorf("got %v, want %v", count, want)
+	}
+}
+
 func TestWritesChangeSomethingAndAreUndone(t *testing.T) {
 	for _, name := range Names() {
 		w := newWorld(t, name, minTuples)

@@ -28,8 +28,9 @@ type Spec struct {
 
 // design describes a workload: its schema, its kinds of object and its traffic.
 type design struct {
-	schema        string
-	tuplesPerUser int64
+	schema string
+	// divisions holds the number of users in each division.
+	divisions []int
 	// permissions are asked about in the given shares. Bit i of a mask stands for permissions[i].
 	permissions []permission
 	// contexts, if any, are the caveat contexts that checks carry, and payload gives a tuple's caveat.
@@ -40,8 +41,10 @@ type design struct {
 	// sources starts with the ordinary checks.
 	sources []*source
 	actions []*action
-	// scenarios are those that need no data or traffic of their own.
+	// scenarios are the workload's own that need no data.
 	scenarios []string
+	// containers, if set, names each type of container, and its relation that holds the members.
+	containers map[string]string
 }
 
 type permission struct {
@@ -52,7 +55,8 @@ type permission struct {
 // kind is a population of objects whose tuples are drawn alike. Several kinds may share a type.
 type kind struct {
 	typeName string
-	uuid     bool
+	// ids is the same for all kinds of a type.
+	ids idStyle
 	// scenario is the scenario whose data this is, or empty for the base data.
 	scenario string
 	// count is the population in one division.
@@ -60,6 +64,8 @@ type kind struct {
 	links []*link
 
 	id int
+	// firstContainer numbers the kind's first object among all containers.
+	firstContainer int
 	// starts[d] is the population of all divisions before d.
 	starts []int
 	// walks holds each link as often as its weight.
@@ -91,10 +97,11 @@ func perOrg(division, _ int) int { return 1 - division%2 }
 // as well connected as an allowed user, and usually denied.
 type World struct {
 	design
-	spec    Spec
-	key     uint64
-	forms   []form
-	strides [256]int
+	spec           Spec
+	key            uint64
+	forms          []form
+	strides        [256]int
+	containerCount int
 }
 
 const (
@@ -106,6 +113,9 @@ const (
 func designs() map[string]func(Spec) design {
 	return map[string]func(Spec) design{
 		"quillhouse": quillhouse, "conditional": conditional, "records": records, "roles": roles, "library": library,
+		"long-names": longNames, "broadcast": broadcast, "bindings": bindings,
+		"mesh": mesh{}.design, "mesh-cycles": mesh{cycles: true}.design, "mesh-linked": mesh{linked: true}.design,
+		"mesh-tangled": mesh{cycles: true, linked: true}.design,
 	}
 }
 
@@ -122,12 +132,14 @@ func New(spec Spec) (*World, error) {
 		return nil, fmt.Errorf("a data set has from %d to %d tuples, not %d", minTuples, int64(maxTuples), spec.Tuples)
 	}
 	w := &World{design: build(spec), spec: spec, key: mix(mix(spec.Seed) + uint64(spec.Tuples))}
-	divisions := divisionSizes(int(spec.Tuples / w.tuplesPerUser))
 	for id, k := range w.kinds {
 		k.id = id
-		k.starts = make([]int, len(divisions)+1)
-		for d, users := range divisions {
+		k.starts = make([]int, len(w.divisions)+1)
+		for d, users := range w.divisions {
 			k.starts[d+1] = k.starts[d] + k.count(d, users)
+		}
+		if w.containers[k.typeName] != "" {
+			k.firstContainer, w.containerCount = w.containerCount, w.containerCount+k.total()
 		}
 		for i, l := range k.links {
 			l.salt = mix(w.key + uint64(i))
@@ -149,8 +161,9 @@ func New(spec Spec) (*World, error) {
 	return w, nil
 }
 
-// divisionSizes splits the users into organizations by Zipf's law, largest first, and each in two.
-func divisionSizes(users int) []int {
+// organizations splits the users into organizations by Zipf's law, largest first, and each in two divisions.
+func organizations(total int64) []int {
+	users := int(total)
 	largest := float64(users) / (1 + math.Log(max(1, float64(users)/1000)))
 	var sizes []int
 	for rank := 1.0; len(sizes) == 0 || users >= minOrgUsers; rank++ {
@@ -161,6 +174,13 @@ func divisionSizes(users int) []int {
 	return sizes
 }
 
+// alike splits a data set into an even number of divisions of about the given size, and returns how
+// many there are and how large each is in proportion to that.
+func alike(spec Spec, tuples float64) (divisions int, scale float64) {
+	divisions = 2 * max(1, int(math.Round(float64(spec.Tuples)/tuples/2)))
+	return divisions, float64(spec.Tuples) / tuples / float64(divisions)
+}
+
 // Spec returns what the world was made from.
 func (w *World) Spec() Spec { return w.spec }
 
@@ -169,7 +189,7 @@ func (w *World) Schema() string { return w.schema }
 
 // Scenarios lists the scenarios that can be added to the world's traffic.
 func (w *World) Scenarios() []string {
-	names := slices.Clone(w.scenarios)
+	names := append([]string{Cold, HeavyWrites, Onboarding}, w.scenarios...)
 	for _, k := range w.kinds {
 		if k.scenario != "" && !slices.Contains(names, k.scenario) {
 			names = append(names, k.scenario)
