@@ -9,13 +9,25 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-// version is replaced by the linker in a release build.
+// version is replaced by the linker in a release build. Any other adds its commit, if Go has recorded that.
 var version = "0.1.0-dev"
+
+func init() {
+	if info, ok := debug.ReadBuildInfo(); ok && strings.HasSuffix(version, "-dev") {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				version += fmt.Sprintf("+%.7s", setting.Value)
+			}
+		}
+	}
+}
 
 // Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
 // cancels the command's context, so that it can stop cleanly; a second one ends the process.

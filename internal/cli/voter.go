@@ -38,7 +38,7 @@ func newVoterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file)}
+			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), Version: version}
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
 			}

@@ -8,6 +8,8 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/change"
 )
 
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
@@ -122,7 +124,7 @@ func TestWhetherAVoterCanStop(t *testing.T) {
 					t.Errorf("after the restart the node serves: %v", !c.recovers)
 				}
 				if !c.recovers {
-					report(t, from, "does not end by itself", "or else run `pemba voter override`", "until the log works again", "!ends by itself", "!Safe to stop")
+					report(t, from, "does not end by itself", "run `pemba voter override`, which can lose", "until the log works again", "!ends by itself", "!Safe to stop")
 				}
 			})
 		})
@@ -146,5 +148,97 @@ func TestVoterThatLinksTheOthersCannotStop(t *testing.T) {
 				t.Errorf("%s, led by %s, is safe to stop: %v", v.Name, leader, safe)
 			}
 		}
+	})
+}
+
+func TestANodeWithSlowLinksDoesNotBlameTheOthers(t *testing.T) {
+	for name, ownVoterToo := range map[string]bool{"to other regions": false, "to every voter": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, testcluster.Options{Regions: 3, Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+				slow := cluster.Nodes[0]
+				for _, p := range cluster.Processes() {
+					if p.Region != slow.Region || ownVoterToo && p != slow {
+						cluster.Network.Delay(p.Name, slow.Name, 1600*time.Millisecond)
+					}
+				}
+				for range 5 {
+					time.Sleep(3100 * time.Millisecond)
+					report(t, slow, "The log works", "ask another node", "!writes fail", "!does not answer", "!region is down", "!lacks a majority", "!Safe to stop")
+				}
+			})
+		})
+	}
+}
+
+func TestNoOverrideIsAdvisedDuringAnOrdinaryRecovery(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		from, advice := cluster.Nodes[0], "voter override"
+		watch := func(span time.Duration) {
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+				report(t, from, "!"+advice)
+			}
+		}
+		for _, v := range cluster.Voters {
+			v.Stop()
+		}
+		for _, v := range cluster.Voters[:3] {
+			v.Start()
+			watch(3 * time.Second)
+		}
+		time.Sleep(voter.StartingTime)
+		report(t, from, advice, "start or reconnect")
+
+		// The fourth is enough, once the others hear from it.
+		late := cluster.Voters[3]
+		for _, v := range cluster.Voters[:3] {
+			cluster.Network.Cut(v.Name, late.Name)
+		}
+		late.Start()
+		watch(2 * voter.StartingTime)
+		for _, v := range cluster.Voters[:3] {
+			cluster.Network.Heal(v.Name, late.Name)
+		}
+		watch(10 * time.Second)
+		cluster.AwaitServing()
+	})
+}
+
+func TestVersionsShowAndSoDoesWhoHoldsTheFormatBack(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		oldVoter, oldNode := cluster.Voters[1], cluster.Nodes[1]
+		for _, p := range cluster.Processes() {
+			p.Outdated.Store(p == oldVoter || p == oldNode)
+		}
+		time.Sleep(time.Second)
+		r := report(t, cluster.Nodes[0], "keeps format 1", "removed: "+oldVoter.Name+", "+oldNode.Name+".", "Nothing is wrong")
+		for _, region := range r.Regions {
+			if region.Voter.Version != "0.0.0-test" || region.Nodes[0].Version != "0.0.0-test" {
+				t.Errorf("the versions in %s are %q and %q", region.Name, region.Voter.Version, region.Nodes[0].Version)
+			}
+		}
+		cluster.RaiseFormat()
+		report(t, cluster.Nodes[0], "!format", "0.0.0-test")
+		oldNode.Outdated.Store(true)
+		report(t, cluster.Nodes[0], oldNode.Name+": Running a version that is too old")
+	})
+}
+
+func TestAStoredBanThatMatchesNothingIsNamed(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const text = `definition user {}
+			definition folder { relation banned: user }
+			definition doc {
+				relation parent: folder
+				relation viewer: user
+				permission view = viewer - parent->baned
+			}`
+		node := cluster.Nodes[0]
+		_, err := node.Node.Feed.Propose(t.Context(), change.Proposal{ReadAt: node.Node.Replica.Head().Revision, Body: change.Body{Kind: change.Schema, Text: text}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		report(t, node, "excludes nobody", "`parent->baned` in `doc#view`")
+		node.Client().MustWriteSchema(strings.Replace(text, "baned", "banned", 1))
+		report(t, node, "Nothing is wrong")
 	})
 }

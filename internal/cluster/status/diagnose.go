@@ -6,7 +6,9 @@ import (
 	"strings"
 
 	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/schema"
 )
 
 const (
@@ -24,12 +26,16 @@ type symptom struct {
 }
 
 // symptoms lists the worst first. A node is reported under the first that it shows.
-func symptoms(logWorks bool) []symptom {
+func symptoms(logWorks bool, inForce format.Level) []symptom {
 	const silent = "No answer: down, paused or cut off"
 	return []symptom{
 		{
 			func(n Node) bool { return !n.Reachable && !logWorks },
 			silent,
+		},
+		{
+			func(n Node) bool { return n.Reachable && max(n.Format, format.Level1) < inForce },
+			"Running a version that is too old for the cluster's format. Upgrade it",
 		},
 		{
 			func(n Node) bool { return !n.Fresh && !logWorks },
@@ -84,8 +90,12 @@ func symptoms(logWorks bool) []symptom {
 
 // diagnose returns what is wrong, worst first.
 func diagnose(r *Report) []string {
-	problems := append(diagnoseLog(r), diagnoseKeys(r)...)
-	all := symptoms(r.quorum().works())
+	if r.farFromLog() {
+		return []string{fmt.Sprintf("The log works, but most voters take over %v to answer %s: its network is slow, or it is overloaded. "+
+			"What it shows as not answering may be well, so ask another node.", voterTimeout, r.SeenFrom)}
+	}
+	problems := append(diagnoseLog(r), slices.Concat(diagnoseSchema(r.schema), diagnoseKeys(r))...)
+	all := symptoms(r.quorum().works(), r.Format)
 	affected := make([][]string, len(all))
 	for _, region := range r.Regions {
 		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable }) {
@@ -136,6 +146,24 @@ func diagnoseLog(r *Report) []string {
 		return problems
 	}
 	return slices.Insert(problems, 0, summary)
+}
+
+// diagnoseSchema names the bans that match nothing. WriteSchema refuses them, but an old or a restored schema may have some.
+func diagnoseSchema(s *schema.Schema) []string {
+	if s == nil {
+		return nil
+	}
+	var arrows []string
+	for _, d := range s.DeadArrows() {
+		if d.Widening() {
+			arrows = append(arrows, fmt.Sprintf("`%s->%s` in `%s#%s`", d.Arrow.Name, d.Arrow.Target, d.In.Type, d.In.Name))
+		}
+	}
+	if len(arrows) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("The schema has an exclusion that excludes nobody, since no type on an arrow's left has the name on its right: %s. "+
+		"Correct the name, or write `nil` in place of the arrow.", list(arrows))}
 }
 
 func diagnoseKeys(r *Report) (problems []string) {

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 const (
@@ -27,6 +28,7 @@ type Config struct {
 	Name     string
 	Endpoint *mesh.Endpoint
 	Steward  *steward.Steward
+	Head     func() *replica.Snapshot
 	// Voters are the first to ask. A voter that has been swapped since is learned from the others.
 	Voters []voter.Member
 }
@@ -62,10 +64,15 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		nodes, nodesErr = g.config.Steward.Status(ctx)
 		surveyedAt = time.Now()
 	})
+	before := g.config.Head()
 	log := g.Log(ctx)
+	head := g.config.Head()
 	surveying.Wait()
 
-	report := &Report{SeenFrom: g.config.Name, Leader: log.Leader}
+	report := &Report{
+		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema,
+		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
+	}
 	regions := map[string]Region{}
 	for name, v := range log.Voters {
 		regions[name] = Region{Name: name, Voter: v, Nodes: []Node{}}
@@ -83,7 +90,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
 	report.measureLags()
 	report.judgeStops()
-	report.Problems, report.Stops = diagnose(report), report.describeStops()
+	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
 	if nodesErr != nil {
 		report.Problems = append(report.Problems, "The nodes are unknown: "+nodesErr.Error()+".")
 	}
@@ -96,6 +103,9 @@ func nodeOf(n steward.NodeStatus, surveyedAt time.Time) Node {
 		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
 		progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
+	}
+	if n.Alive {
+		node.Program = Program{cmp.Or(n.Version, silentVersion), n.Format}
 	}
 	node.Condition = node.condition()
 	return node
@@ -169,6 +179,8 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.Reachable, v.Serving, v.Problem, v.Unvouched = true, s.Serving, s.Problem, s.Unvouched
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
+	v.Program = Program{cmp.Or(s.Version, silentVersion), s.Format}
+	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	for _, peer := range s.Peers {
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
@@ -36,17 +37,38 @@ func (q quorum) works() bool { return q.serving() >= q.majority() }
 // remedy says what a log that lacks a majority is waiting for.
 func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
-	able := q.names(func(v *Voter) bool { return v.Reachable && !v.Unvouched })
+	able := q.names(func(v *Voter) bool { return v.Reachable && (!v.Unvouched || q.couldVouchFor(v)) })
 	switch {
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
 	case len(able) >= q.majority():
-		return "Enough of them answer, so that ends once they have recovered and elected a leader."
+		return "Enough of them answer, so that ends once they have reached each other, recovered and elected a leader."
+	case slices.ContainsFunc(q, func(v *Voter) bool { return v.starting }):
+		return "Some have only just started, and are waiting for the others: start any that are not running."
 	case len(silent) == 0:
-		return "That does not end by itself: see why each is not voting, and run `pemba voter override` if their data is lost for good."
+		return "That does not end by itself: see why each is not voting, and bring back the disks that have their data. " + voter.OverrideAdvice
 	default:
-		return fmt.Sprintf("That does not end by itself: start or reconnect %s, or else run `pemba voter override`.", list(silent))
+		return fmt.Sprintf("That does not end by itself: start or reconnect %s. %s", list(silent), voter.OverrideAdvice)
 	}
+}
+
+// couldVouchFor reports whether a voter will recover once it has heard from the others that answer.
+func (q quorum) couldVouchFor(suspect *Voter) bool {
+	survey := q.rules()
+	survey.Self = suspect.testimony
+	for _, v := range q {
+		if v.Reachable && v != suspect {
+			survey.Others = append(survey.Others, v.testimony)
+		}
+	}
+	return suspect.Format != 0 && survey.Verdict() != recovery.Wait // Earlier releases give no testimony.
+}
+
+// farFromLog reports whether the log works although most voters have not answered in time. The fault is then in the
+// links of the node that asks, and no other silence that it meets means anything.
+func (r *Report) farFromLog() bool {
+	q := r.quorum()
+	return r.logMoves && len(q.names(func(v *Voter) bool { return v.Reachable })) < q.majority()
 }
 
 // ifStopped returns the harm that stopping a voter would do now, or "" if the log would carry on.
@@ -79,7 +101,9 @@ func (q quorum) ifStopped(stopped *Voter) string {
 func (r *Report) judgeStops() {
 	q := r.quorum()
 	for _, v := range r.voters() {
-		v.IfStopped = q.ifStopped(v)
+		if v.IfStopped = q.ifStopped(v); r.farFromLog() {
+			v.IfStopped = r.SeenFrom + " hears from too few voters to judge"
+		}
 		v.SafeToStop = v.IfStopped == ""
 	}
 }

@@ -3,6 +3,9 @@ package status
 
 import (
 	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/platform/meter"
 )
 
@@ -11,13 +14,28 @@ type Report struct {
 	// SeenFrom names the node that gathered the report.
 	SeenFrom string `json:"seen_from"`
 	// Leader is empty if no voter that could be reached leads the log.
-	Leader   string   `json:"leader"`
-	Revision uint64   `json:"revision"`
-	Regions  []Region `json:"regions"`
+	Leader   string `json:"leader"`
+	Revision uint64 `json:"revision"`
+	// Format is the level in force.
+	Format  format.Level `json:"format"`
+	Regions []Region     `json:"regions"`
 	// Problems is empty when all is well. The worst comes first.
 	Problems []string `json:"problems"`
 	// Stops says in words which voters can be stopped now.
 	Stops []string `json:"stops"`
+	// Upgrade says what keeps the cluster from the newest format. That is no problem, since an upgrade waits for there to be none.
+	Upgrade string `json:"upgrade,omitempty"`
+
+	// logMoves says that records went on reaching this node while it waited for the voters.
+	logMoves bool
+	schema   *schema.Schema
+}
+
+// Program is what a process runs. It is unknown unless the process answers.
+type Program struct {
+	Version string `json:"version,omitempty"`
+	// Format is the highest level that it says it reads.
+	Format format.Level `json:"format,omitempty"`
 }
 
 // Voter returns the named voter, or nil.
@@ -53,7 +71,8 @@ type Voter struct {
 	// Condition sums up the rest in a word or two.
 	Condition string `json:"condition"`
 	Reachable bool   `json:"reachable"`
-	Serving   bool   `json:"serving"`
+	Program
+	Serving bool `json:"serving"`
 	// Problem is the voter's own account of why it does not serve.
 	Problem string `json:"problem,omitempty"`
 	// Learner says that it is new, and does not vote yet.
@@ -71,6 +90,9 @@ type Voter struct {
 	progress progress
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
+	// starting says that it has only just started.
+	starting  bool
+	testimony recovery.Report
 }
 
 // Node is one node. Only what the placement knows is set unless it is Reachable.
@@ -83,6 +105,7 @@ type Node struct {
 	// Condition sums up the rest in a word or two.
 	Condition string `json:"condition"`
 	Reachable bool   `json:"reachable"`
+	Program
 	// Fresh says that it can prove its data recent enough to answer checks.
 	Fresh bool `json:"fresh"`
 	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.

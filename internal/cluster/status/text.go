@@ -11,11 +11,11 @@ import (
 func (r *Report) Print(out io.Writer) error {
 	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "nobody"), r.SeenFrom)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "REGION\tNAME\tSTATE\tREVISION\tCELL\tSLOTS\tLAG\tCHECKS/S\tP99\tWRITES/S\tREFUSED/S\tDISK")
-	const blanks = "\t\t\t\t\t\t\t\t\n"
+	fmt.Fprintln(table, "REGION\tNAME\tSTATE\tREVISION\tCELL\tSLOTS\tLAG\tCHECKS/S\tP99\tWRITES/S\tREFUSED/S\tDISK\tVERSION")
+	const blanks = "\t\t\t\t\t\t\t\t\t\n"
 	for _, region := range r.Regions {
 		if v := region.Voter; v != nil && v.Reachable {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t\t\t%d ms\t\t\t\t\t\n", region.Name, v.Name, v.Condition, v.Revision, v.LagMillis)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t\t\t%d ms\t\t\t\t\t\t%s\n", region.Name, v.Name, v.Condition, v.Revision, v.LagMillis, v.Version)
 		} else if v != nil {
 			fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, v.Name, v.Condition)
 		}
@@ -24,9 +24,9 @@ func (r *Report) Print(out io.Writer) error {
 				fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, n.Name, n.Condition)
 				continue
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d ms\t%.0f\t%.2f ms\t%.0f\t%.0f\t%d MiB\n",
+			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d ms\t%.0f\t%.2f ms\t%.0f\t%.0f\t%d MiB\t%s\n",
 				region.Name, n.Name, n.Condition, n.Revision, n.Cell, n.Slots, n.LagMillis,
-				n.ChecksPerSecond, n.P99Millis, n.WritesPerSecond, n.RefusalsPerSecond, n.StoreBytes>>20)
+				n.ChecksPerSecond, n.P99Millis, n.WritesPerSecond, n.RefusalsPerSecond, n.StoreBytes>>20, n.Version)
 		}
 	}
 	if err := table.Flush(); err != nil {
@@ -34,6 +34,9 @@ func (r *Report) Print(out io.Writer) error {
 	}
 	for _, sentence := range r.Stops {
 		fmt.Fprint(out, "\n", sentence)
+	}
+	if r.Upgrade != "" {
+		fmt.Fprint(out, "\n", r.Upgrade)
 	}
 	fmt.Fprintln(out)
 	if len(r.Problems) == 0 {

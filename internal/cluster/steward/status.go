@@ -81,7 +81,8 @@ type NodeStatus struct {
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string
 	// Format is the highest level that it says it reads.
-	Format format.Level
+	Format  format.Level
+	Version string
 }
 
 // FetchStatus returns the Status of the node at a mesh address.
@@ -137,12 +138,15 @@ func (s *Status) judgeCover(p *placement.Placement) {
 
 func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, region *placement.Region) RegionStatus {
 	if region.Name == routes.Self.Region {
-		return s.describeRegion(ctx, routes)
+		return s.describeRegion(ctx, routes, region.Name)
 	}
 	if contact := s.contact(ctx, region); contact != nil {
+		if contact.Format == 0 { // It would leave out which of its neighbours have been upgraded.
+			return s.describeRegion(ctx, routes, region.Name)
+		}
 		ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
 		defer cancel()
-		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, contact.Addr, regionMethod, struct{}{})
+		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, routes.Placement.Member(contact.Name).Addr, regionMethod, struct{}{})
 		if err == nil && status.Name == region.Name {
 			return status
 		}
@@ -154,33 +158,29 @@ func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, regi
 	return status
 }
 
-// contact returns the first fresh node to answer from among a few of the region's, or else any that answers.
+// contact returns the report of the first fresh node to answer from among a few of the region's, or else any that answers.
 // It prefers the region's first steward, because any other would have to connect to all its nodes as well.
-func (s *Steward) contact(ctx context.Context, region *placement.Region) (contact *placement.Member) {
+func (s *Steward) contact(ctx context.Context, region *placement.Region) (contact *report) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		member *placement.Member
-		report *report
-	}
 	n := min(contacts, len(region.Members))
 	firstAsked, askOthers := context.WithCancel(ctx)
 	defer askOthers()
-	answers := make(chan answer, n)
+	answers := make(chan *report, n)
 	for i := range n {
 		m := region.Members[i*len(region.Members)/n]
 		asking.Go(func() {
 			if i > 0 {
 				pause.For(firstAsked, headStart)
 			}
-			answers <- answer{m, s.ask(ctx, m, nil)}
+			answers <- s.ask(ctx, m, nil)
 		})
 	}
 	for range n {
-		if a := <-answers; a.report != nil {
-			if contact = a.member; a.report.Fresh {
+		if r := <-answers; r != nil {
+			if contact = r; r.Fresh {
 				break
 			}
 		}
@@ -194,11 +194,11 @@ func (s *Steward) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus
 	if len(routes.Region()) == 0 {
 		return RegionStatus{}, fault.Unavailable("node %s does not know its region's nodes", routes.Self.Name)
 	}
-	return s.describeRegion(ctx, routes), nil
+	return s.describeRegion(ctx, routes, routes.Self.Region), nil
 }
 
-func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) RegionStatus {
-	survey := s.survey(ctx, routes, nil)
+func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes, region string) RegionStatus {
+	survey := s.survey(ctx, routes, region, nil)
 	status := RegionStatus{
 		Name: survey.region.Name, Reachable: true, Placement: survey.placement,
 		Durable: survey.durable(), Retention: survey.retention(), Uncovered: survey.uncovered(),
@@ -210,7 +210,7 @@ func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes) Re
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
-				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Format: r.Format,
+				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Format: r.Format, Version: r.Version,
 			}
 		}
 		status.Nodes = append(status.Nodes, node)

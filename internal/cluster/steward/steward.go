@@ -52,6 +52,8 @@ type Config struct {
 	// Self is the node as configured. Its Cell may be placement.AnyCell.
 	Self   placement.Member
 	Format format.Limit
+	// Version is the program's, for Status.
+	Version string
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
 	// Cold returns the slots that it has on disk and has yet to read into memory.
@@ -150,7 +152,7 @@ func (s *Steward) tendRegion(ctx context.Context) {
 	s.mu.Lock()
 	advice := &advice{From: routes.Self.Name, Retention: s.retention.Merge(s.remote)}
 	s.mu.Unlock()
-	survey := s.survey(ctx, routes, advice)
+	survey := s.survey(ctx, routes, routes.Self.Region, advice)
 	s.retention = survey.retention()
 
 	var next *placement.Placement

@@ -51,6 +51,7 @@ type report struct {
 	Retention replica.Retention
 	KeyErrors string
 	Format    format.Level
+	Version   string
 
 	// heardAt is when the asker got the report.
 	heardAt time.Time
@@ -73,7 +74,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
-		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(),
+		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(), Version: s.config.Version,
 	}, err
 }
 
@@ -102,8 +103,8 @@ type survey struct {
 	reports   map[string]*report
 }
 
-func (s *Steward) survey(ctx context.Context, routes *replica.Routes, a *advice) *survey {
-	result := &survey{region: routes.Placement.Region(routes.Self.Region), placement: routes.Revision, reports: map[string]*report{}}
+func (s *Steward) survey(ctx context.Context, routes *replica.Routes, region string, a *advice) *survey {
+	result := &survey{region: routes.Placement.Region(region), placement: routes.Revision, reports: map[string]*report{}}
 	reports := make([]*report, len(result.region.Members))
 	var asking sync.WaitGroup
 	wave := max(surveyWave, 1+len(reports)/int(surveySpread/waveGap))

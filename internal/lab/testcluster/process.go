@@ -19,6 +19,8 @@ import (
 // Dir is where each process keeps its data, on its own disk.
 const Dir = "data"
 
+const version = "0.0.0-test"
+
 // Process is a voter or a node, across its restarts. Its methods are for one goroutine at a time.
 type Process struct {
 	placement.Member
@@ -65,7 +67,7 @@ func (p *Process) Start() {
 	host := node.Host{FS: p.Disk, Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
 	var err error
 	if p.isVoter {
-		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock})
+		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock, Version: version})
 	} else {
 		p.Node, err = p.startNode(host)
 	}
@@ -101,7 +103,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	}
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
-		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: "0.0.0-test",
+		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: version,
 		ColumnBlocks: isSimulated(),
 	}
 	if c.options.Configure != nil {

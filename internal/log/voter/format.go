@@ -13,16 +13,36 @@ func (c *core) checkFormat(level format.Level) error {
 	if level <= max(c.machine.Format(), format.Level1) {
 		return nil
 	}
-	for _, s := range c.roster.Seats {
-		reads := c.config.Format.Reads()
-		if p := c.peers[s.id()]; p != nil && p.report != nil {
-			reads = p.report.Format
-		} else if p != nil && c.machine.PlacementRevision != 0 {
-			reads = 0
-		}
-		if reads < level {
-			return fault.New(codes.FailedPrecondition, "", "voter %s has not said that it reads format %d: upgrade it, start it or remove it", s.Name, level)
-		}
+	if name := c.olderThan(level, c.machine.PlacementRevision != 0); name != "" {
+		return fault.New(codes.FailedPrecondition, "", "voter %s has not said that it reads format %d: upgrade it, start it or remove it", name, level)
 	}
 	return nil
+}
+
+// checkKey refuses a log's first idempotency key while a voter of the first release would stop at it. Those that this
+// voter has never heard from are a minority, which it does not wait for.
+func (c *core) checkKey() error {
+	if c.machine.Uptime != 0 || c.machine.Format() > format.Level1 {
+		return nil
+	}
+	if name := c.olderThan(format.Level1, false); name != "" {
+		return fault.New(codes.Unimplemented, "", "nothing was written: an Idempotency-Key cannot be used until voter %s has been upgraded", name)
+	}
+	return nil
+}
+
+// olderThan names a voter that does not read a level, or returns "".
+func (c *core) olderThan(level format.Level, countUnheard bool) string {
+	for _, s := range c.roster.Seats {
+		older := c.config.Format.Reads() < level
+		if p := c.peers[s.id()]; p != nil && p.report != nil {
+			older = p.report.Format < level
+		} else if p != nil {
+			older = countUnheard
+		}
+		if older {
+			return s.Name
+		}
+	}
+	return ""
 }

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // maxPastRuns bounds the incarnations that are remembered of each peer.
@@ -81,6 +83,9 @@ func (c *core) open(in *inbound, e *envelope) {
 		c.enqueue(r)
 	}
 	if e.Report != nil {
+		if e.Report.Format == 0 && !in.stream.FromFirstRelease() {
+			e.Report.Format = format.Level1
+		}
 		c.hearReport(p, e.Report)
 	}
 	if e.Ping != nil {

@@ -20,6 +20,12 @@ const (
 	complainTicks = 100
 )
 
+// StartingTime is how long after a voter's start nobody is told OverrideAdvice, since the others may be starting too.
+const StartingTime = 15 * time.Second
+
+// OverrideAdvice follows the advice to bring back the voters that are missing.
+const OverrideAdvice = "Only if they are lost for good, or never held data, run `pemba voter override`, which can lose acknowledged writes."
+
 // recovering is this voter's progress through package recovery.
 type recovering struct {
 	standing recovery.Standing
@@ -78,7 +84,7 @@ func (c *core) survey() {
 	switch lingered := verdict == recovery.Linger && c.ticks >= c.lingerTicks; {
 	case verdict < recovery.Rejoin && !lingered && (!c.overridden || s.Present() < s.Quorum()):
 		if c.ticks%complainTicks == complainTicks-1 {
-			c.config.Logger.Warn(c.problem())
+			c.complain()
 		}
 	case c.raft == nil:
 		c.rejoin(term, floor, s.IsVoter && !recovery.Founding.Before(floor))
@@ -86,6 +92,14 @@ func (c *core) survey() {
 		c.floor = floor
 	}
 	c.checkCaughtUp()
+}
+
+func (c *core) complain() {
+	problem := c.problem()
+	if c.raft == nil && c.uptime() >= StartingTime {
+		problem += "; start or reconnect the others. " + OverrideAdvice
+	}
+	c.config.Logger.Warn(problem)
 }
 
 // rejoin starts Raft, in a term in which this voter will not vote, since it may have done so already.
@@ -234,11 +248,11 @@ func (c *core) problem() string {
 	case !seated:
 		return fmt.Sprintf("voter %s is not a member of the log; `pemba voter add` makes it one", c.self.Name)
 	case c.raft == nil && c.appliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
-		return fmt.Sprintf("voter %s has no data, and a first start needs all %d voters, with the same list of voters, but %d answer; "+
-			"if the others never held data, `pemba voter override` starts without them", c.self.Name, s.Voters, s.Present())
+		return fmt.Sprintf("voter %s has no data, and a first start needs all %d voters, with the same list of voters, but %d answer",
+			c.self.Name, s.Voters, s.Present())
 	case c.raft == nil:
-		return fmt.Sprintf("voter %s has restarted and needs %d other voters with their data to vouch for it, but %d do; "+
-			"start the others or, if they are lost for good, run `pemba voter override`", c.self.Name, s.Needed(), s.Witnesses(recovery.Suspect))
+		return fmt.Sprintf("voter %s has restarted and needs %d other voters with their data to vouch for it, but %d do",
+			c.self.Name, s.Needed(), s.Witnesses(recovery.Suspect))
 	case c.standing != recovery.Sound:
 		return fmt.Sprintf("voter %s has restarted and is catching up: it has entry %d of %d", c.self.Name, c.lastPosition().Index, c.floor.Index)
 	case c.leader == raft.None:

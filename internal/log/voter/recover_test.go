@@ -2,7 +2,6 @@ package voter
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -147,8 +146,8 @@ func TestColdStart(t *testing.T) {
 					return
 				}
 				g.mustStayDown(present...)
-				if problem := present[0].Status().Problem; !strings.Contains(problem, "pemba voter override") {
-					g.Fatalf("the voter does not name the remedy: %s", problem)
+				if status := present[0].Status(); !status.Unvouched || status.Problem == "" {
+					g.Fatalf("the voter does not say that it needs the operator: %+v", status)
 				}
 			})
 		})

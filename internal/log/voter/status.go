@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -11,6 +12,11 @@ import (
 type Status struct {
 	// Member is the voter itself.
 	Member
+	Version string
+	// Format is the highest level that it reads.
+	Format format.Level
+	// Uptime is how long ago it started.
+	Uptime time.Duration
 	// Leader is the leader's name, or empty if there is none.
 	Leader string
 	// Serving is set if proposals and reads can succeed here. Otherwise Problem says why not.
@@ -20,6 +26,8 @@ type Status struct {
 	Recovering bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
+	// Testimony is what it tells a voter that has restarted.
+	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
 	// Time is the log's time for Revision.
@@ -55,7 +63,8 @@ func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait,
+		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait, Testimony: c.ownReport(),
+		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
 	}
 	s.Serving = s.Problem == ""
 	for _, seat := range c.roster.Seats {

@@ -41,7 +41,9 @@ type Config struct {
 	// Clock is the wall clock. The default is time.Now.
 	Clock  func() time.Time
 	Format format.Limit
-	Logger *slog.Logger
+	// Version is the program's, for Status.
+	Version string
+	Logger  *slog.Logger
 }
 
 // Voter is one running member of the log. Its methods may be called concurrently.
@@ -136,12 +138,16 @@ func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Rece
 	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
 		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
 	}
-	id, level, r := p.ID, p.Format(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
+	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
 	if v.status.Load().Leader == v.config.Name {
 		r.prepareFrom(&p)
 	}
 	return v.await(ctx, func(c *core, w waiter) {
-		if err := c.checkFormat(level); err != nil {
+		err := c.checkFormat(level)
+		if keyed {
+			err = c.checkKey()
+		}
+		if err != nil {
 			w.answer(0, err)
 			return
 		}

@@ -13,7 +13,8 @@ type Level uint8
 
 // The levels.
 const (
-	// Level1 is that of the first two releases.
+	// Level1 is that of the second release. A cluster of the first has it too, though its members lack idempotency keys
+	// and imports in parts: voters and importers find that out for themselves.
 	Level1 Level = iota + 1
 	// Level2 is that of the third.
 	Level2

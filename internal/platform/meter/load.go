@@ -13,7 +13,7 @@ type Load struct {
 	WritesPerSecond float64 `json:"writes_per_second"`
 	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE or ran out of time.
 	RefusalsPerSecond float64 `json:"refusals_per_second"`
-	// P99Millis is of calls that check, as timed inside the node. It is estimated within a bucket.
+	// P99Millis is of calls that check, as timed inside the node. It is rounded down, by a fifth at most.
 	P99Millis float64 `json:"p99_ms"`
 }
 
@@ -40,7 +40,7 @@ func loadBetween(before, after Totals, elapsed time.Duration) Load {
 	for i := range after.ByRounds {
 		l.ChecksPerSecond += rate(before.ByRounds[i], after.ByRounds[i])
 	}
-	var checkCalls [len(Bounds) + 1]uint64
+	var checkCalls [len(Bounds)*parts + 1]uint64
 	for name, to := range after.Methods {
 		from := before.Methods[name]
 		for _, code := range []codes.Code{codes.Unavailable, codes.DeadlineExceeded} {
@@ -51,27 +51,25 @@ func loadBetween(before, after Totals, elapsed time.Duration) Load {
 			l.WritesPerSecond += rate(from.ByCode[codes.OK], to.ByCode[codes.OK])
 		case strings.HasSuffix(name, "/CheckPermission"), strings.HasSuffix(name, "/CheckBulkPermissions"):
 			for i := range checkCalls {
-				checkCalls[i] += to.ByBucket[i] - from.ByBucket[i]
+				checkCalls[i] += to.byPart[i] - from.byPart[i]
 			}
 		}
 	}
-	l.P99Millis = quantile(checkCalls, 0.99).Seconds() * 1000
+	l.P99Millis = quantile(checkCalls[:], 0.99).Seconds() * 1000
 	return l
 }
 
-// quantile interpolates within a bucket, as Prometheus does.
-func quantile(byBucket [len(Bounds) + 1]uint64, q float64) time.Duration {
+// quantile returns where the part of a bucket begins in which the quantile lies, so some call really took that long.
+func quantile(byPart []uint64, q float64) time.Duration {
 	rank := 0.0
-	for _, n := range byBucket {
+	for _, n := range byPart {
 		rank += q * float64(n)
 	}
-	var lower time.Duration
-	for i, upper := range Bounds {
-		n := float64(byBucket[i])
-		if rank <= n {
-			return lower + time.Duration(float64(upper-lower)*rank/max(n, 1))
+	for part, n := range byPart[:len(Bounds)*parts] {
+		if rank -= float64(n); rank <= 0 {
+			lower := lowerBound(part / parts)
+			return lower + (Bounds[part/parts]-lower)*time.Duration(part%parts)/parts
 		}
-		rank, lower = rank-n, upper
 	}
-	return lower
+	return lowerBound(len(Bounds))
 }

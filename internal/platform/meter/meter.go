@@ -23,6 +23,17 @@ var Bounds = [...]time.Duration{
 	100 * time.Millisecond, 300 * time.Millisecond, time.Second, 5 * time.Second,
 }
 
+// Each bucket is counted in this many equal parts, from which Load takes its p99.
+const parts = 16
+
+// lowerBound returns where a bucket begins.
+func lowerBound(bucket int) time.Duration {
+	if bucket == 0 {
+		return 0
+	}
+	return Bounds[bucket-1]
+}
+
 // Meter holds one node's counts. The zero value is ready to use.
 type Meter struct {
 	byRounds [ManyRounds + 1]atomic.Uint64
@@ -37,9 +48,9 @@ type Meter struct {
 
 // Method counts the calls of one gRPC method.
 type Method struct {
-	byCode   [codes.Unauthenticated + 1]atomic.Uint64
-	byBucket [len(Bounds) + 1]atomic.Uint64
-	nanos    atomic.Int64
+	byCode [codes.Unauthenticated + 1]atomic.Uint64
+	byPart [len(Bounds)*parts + 1]atomic.Uint64
+	nanos  atomic.Int64
 }
 
 // Method returns the counts of the method with the given full name. Look it up once, not for each call.
@@ -64,8 +75,12 @@ func (m *Method) Observe(code codes.Code, took time.Duration) {
 	for bucket < len(Bounds) && took > Bounds[bucket] {
 		bucket++
 	}
+	part := bucket * parts
+	if lower := lowerBound(bucket); bucket < len(Bounds) && took > lower {
+		part += int((took - lower - 1) * parts / (Bounds[bucket] - lower))
+	}
 	m.byCode[code].Add(1)
-	m.byBucket[bucket].Add(1)
+	m.byPart[part].Add(1)
 	m.nanos.Add(int64(took))
 }
 
@@ -83,6 +98,8 @@ type Calls struct {
 	ByCode   [codes.Unauthenticated + 1]uint64
 	ByBucket [len(Bounds) + 1]uint64
 	Took     time.Duration
+
+	byPart [len(Bounds)*parts + 1]uint64
 }
 
 // Totals returns the counts since the node started.
@@ -95,7 +112,10 @@ func (m *Meter) Totals() Totals {
 	for name, method := range methods {
 		calls := Calls{Took: time.Duration(method.nanos.Load())}
 		load(calls.ByCode[:], method.byCode[:])
-		load(calls.ByBucket[:], method.byBucket[:])
+		load(calls.byPart[:], method.byPart[:])
+		for part, n := range calls.byPart {
+			calls.ByBucket[part/parts] += n
+		}
 		totals.Methods[name] = calls
 	}
 	return totals

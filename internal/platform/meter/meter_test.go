@@ -38,3 +38,22 @@ func TestLoadDescribesTheLastSecondAlone(t *testing.T) {
 		}
 	})
 }
+
+func TestP99IsCloseBelowWhatChecksTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Meter
+		m.Sample()
+		checks := m.Method("/service/CheckPermission")
+		for took := 20 * time.Microsecond; took < 6*time.Second; took += took / 7 {
+			for range 1000 {
+				checks.Observe(codes.OK, took)
+			}
+			checks.Observe(codes.OK, time.Minute)
+			time.Sleep(time.Second)
+			m.Sample()
+			if got, want := m.Load().P99Millis, took.Seconds()*1000; got > want || got < 0.8*want {
+				t.Errorf("the p99 of checks that took %v is %.3f ms", took, got)
+			}
+		}
+	})
+}

@@ -7,7 +7,12 @@ import (
 	"testing"
 )
 
-func TestExplainBoxShowsOnlyTheLastQuestionsAnswer(t *testing.T) {
+func TestExplainBoxShowsOnlyTheLastQuestionsAnswer(t *testing.T) { runScript(t, "explain.js") }
+
+func TestPageOfAHungNodeSaysThatItIsOld(t *testing.T) { runScript(t, "status.js") }
+
+// runScript runs one of testdata's scripts beside the page.
+func runScript(t *testing.T, name string) {
 	node, err := exec.LookPath("node")
 	if err != nil {
 		t.Skip("running the page's script needs Node.js")
@@ -21,7 +26,7 @@ func TestExplainBoxShowsOnlyTheLastQuestionsAnswer(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if output, err := exec.CommandContext(t.Context(), node, filepath.Join(dir, "explain.js")).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), node, filepath.Join(dir, name)).CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
 	}
 }

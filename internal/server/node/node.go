@@ -126,9 +126,9 @@ func (n *Node) assemble(c Config) error {
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
-		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Logger: c.Logger,
+		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
-	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Voters: c.Voters})
+	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Head: n.Replica.Head, Voters: c.Voters})
 	n.HTTP = console.New(console.Config{
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,

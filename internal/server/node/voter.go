@@ -41,8 +41,9 @@ func (h Host) listen(p *process) (*mesh.Endpoint, error) {
 // VoterConfig is what a voter is made from.
 type VoterConfig struct {
 	Host
-	Name   string
-	Voters []voter.Member
+	Name    string
+	Voters  []voter.Member
+	Version string
 	// Clock is the wall clock. Nil means the machine's.
 	Clock func() time.Time
 }
@@ -74,7 +75,8 @@ func (v *Voter) assemble(c VoterConfig) error {
 		c.Clock = time.Now
 	}
 	v.Log, err = voter.Open(voter.Config{
-		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Format: c.Format, Logger: c.Logger,
+		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
+		Format: c.Format, Version: c.Version,
 	})
 	if err != nil {
 		return err

@@ -27,15 +27,18 @@ function parseCheck(form) {
 }
 
 // A step is open if it leads to the answer: the root, and whatever is not a plain no.
-function step(trace, isRoot) {
+function step(trace, depth) {
   const verdict = verdicts[trace.result] ?? { word: "skipped", style: "" };
   const { objectType, objectId } = trace.resource;
-  const label = [element("span", `verdict ${verdict.style}`, verdict.word), element("code", "", `${objectType}:${objectId}#${trace.permission}`)];
+  const label = [
+    element("span", "depth", depth), element("span", `verdict ${verdict.style}`, verdict.word),
+    element("code", "", `${objectType}:${objectId}#${trace.permission}`),
+  ];
   if (trace.caveatEvaluationInfo) label.push(element("span", "note", `if ${trace.caveatEvaluationInfo.expression}`));
   const below = trace.subProblems?.traces ?? [];
   if (below.length === 0) return element("div", "leaf", ...label);
-  const details = element("details", "", element("summary", "", ...label), ...below.map((t) => step(t, false)));
-  details.open = isRoot || verdict.word !== "no";
+  const details = element("details", "", element("summary", "", ...label), ...below.map((t) => step(t, depth + 1)));
+  details.open = depth === 1 || verdict.word !== "no";
   return details;
 }
 
@@ -56,7 +59,7 @@ async function explain(form) {
     element("p", "", element("strong", style, sentence), ": ", element("code", "", question(check)),
       missing ? `. The context lacks ${missing.join(", ")}.` : "",
       element("span", "note", `Snapshot ${reply.checkedAt.token}`)),
-    ...(reply.debugTrace?.check ? [step(reply.debugTrace.check, true)] : []),
+    ...(reply.debugTrace?.check ? [step(reply.debugTrace.check, 1)] : []),
   ];
 }
 

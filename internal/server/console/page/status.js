@@ -4,11 +4,14 @@ import { chart } from "./charts.js";
 import { element, fill, number, request } from "./dom.js";
 
 const pauseMillis = 1000;
-const columns = 12;
+// A cluster in which all is well gives a report in about a second.
+const staleMillis = 4000;
+const figureColumns = 9;
 
 function row(region, process, healthy, figures) {
-  const cells = [region, process.name, process.condition, ...(process.reachable ? figures.map((f) => (f === null ? "" : number(f))) : [])];
-  return element("tr", healthy ? "" : "bad", ...Array.from({ length: columns }, (_, i) => element("td", "", cells[i] ?? "")));
+  const texts = Array.from({ length: figureColumns }, (_, i) => (process.reachable && figures[i] != null ? number(figures[i]) : ""));
+  const cells = [region, process.name, process.condition, ...texts, process.version ?? ""];
+  return element("tr", healthy ? "" : "bad", ...cells.map((text) => element("td", "", text)));
 }
 
 function rows({ name, voter, nodes }) {
@@ -21,8 +24,21 @@ function rows({ name, voter, nodes }) {
   ];
 }
 
-function showProblems(problems) {
-  fill("problems", problems.length ? problems.map((p) => element("li", "bad", p)) : [element("li", "good", "Nothing is wrong.")]);
+// latest is the last report, if any, and failure says why there has been none since, if that is known.
+let latest, latestAt = Date.now(), failure = "", listed;
+
+// The age is by the wall clock, which goes on while a phone sleeps.
+function showAge() {
+  const millis = Date.now() - latestAt, seconds = Math.floor(millis / 1000), stale = failure !== "" || millis >= staleMillis;
+  const warning = `This node ${failure ? `gave no report (${failure})` : "is slow to answer"}, so what is below is old.`;
+  const problems = [...(stale ? [warning] : []), ...(latest?.problems ?? [])];
+  document.body.className = stale ? "stale" : "";
+  if (latest) fill("age", [`Updated ${seconds} s ago.`]);
+  // The list is read aloud whenever it is filled.
+  if (`${problems}` !== listed && (stale || latest)) {
+    listed = `${problems}`;
+    fill("problems", problems.length ? problems.map((p) => element("li", "bad", p)) : [element("li", "good", "Nothing is wrong.")]);
+  }
 }
 
 async function refresh() {
@@ -30,15 +46,17 @@ async function refresh() {
     const response = await request("/status.json");
     if (!response.ok) throw new Error(await response.text());
     const report = await response.json();
+    [latest, latestAt, failure] = [report, Date.now(), ""];
     fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "nobody"}, as seen from ${report.seen_from}.`]);
-    showProblems(report.problems);
-    fill("stops", (report.stops ?? []).map((sentence) => element("p", "", sentence)));
+    fill("stops", [...(report.stops ?? []), report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
     fill("processes", report.regions.flatMap(rows));
     chart(report);
   } catch (error) {
-    showProblems([`This node gave no report, so the figures below are old: ${error.message}`]);
+    failure = error.message;
   }
+  showAge();
   setTimeout(refresh, pauseMillis);
 }
 
 refresh();
+setInterval(showAge, pauseMillis / 2);

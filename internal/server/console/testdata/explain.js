@@ -1,14 +1,7 @@
 // Runs the explain box against a stand-in for the browser, whose replies come when the test says.
 
 import assert from "node:assert/strict";
-
-class Element {
-  children = [];
-  append(...children) { this.children.push(...children); }
-  replaceChildren(...children) { this.children = children; }
-  addEventListener(_, listener) { this.listener = listener; }
-  toString() { return this.children.join(""); }
-}
+import { Element } from "./element.js";
 
 const form = new Element(), box = new Element(), waiting = [];
 form.elements = { resource: { value: "doc:plan" }, permission: { value: "view" }, subject: {}, context: { value: "" } };
