@@ -23,7 +23,7 @@ var storageFaults = []fault{
 	{"power cuts while slots are refilled", (*world).cutRefills, false},
 	{"power cuts in imports", (*world).cutImports, false},
 
-	{"lost and short segments", (*world).loseSegments, false},
+	{"lost, short and swapped segments", (*world).loseSegments, false},
 	{"power cuts while slots move", (*world).cutMove, false},
 }
 
@@ -148,7 +148,24 @@ func (w *world) loseSegments() func() {
 		w.damage(p, []storefault.Damage{storefault.Lose, storefault.Shorten}[i])
 		w.restartDamaged(p)
 	}
+	w.swapSegments()
 	return func() {}
+}
+
+// swapSegments gives a node another's segment in the place of each of its own.
+func (w *world) swapSegments() {
+	pair := w.nodesOfTwoRegions()
+	for _, p := range pair {
+		w.Await(p.Name+" to merge", func() bool { return p.Node.Replica.Store().Layers().Memory().Depth > 0 })
+		p.Stop()
+	}
+	swap, err := storefault.SwapFor(pair[0].Disk, testcluster.Dir)
+	if err != nil {
+		w.Fatal(err)
+	}
+	pair[0].Start()
+	w.damage(pair[1], swap)
+	w.restartDamaged(pair[1])
 }
 
 func (w *world) damage(p *testcluster.Process, damage storefault.Damage) {

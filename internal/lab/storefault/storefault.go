@@ -6,6 +6,7 @@ package storefault
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -113,11 +114,26 @@ func Shorten(fs vfs.FS, path string, random *rand.Rand) error {
 	if err != nil {
 		return err
 	}
+	return replace(fs, path, data[:random.IntN(max(len(data), 1))])
+}
+
+// SwapFor returns the damage that puts a sound segment, the oldest of another node's, in the place of one. Only a
+// node that opens its store can notice.
+func SwapFor(from vfs.FS, dir string) (Damage, error) {
+	paths, err := Segments(from, dir)
+	if len(paths) == 0 {
+		return nil, errors.Join(errors.New("the node has no segment to give"), err)
+	}
+	sound, err := disk.ReadFile(from, slices.MinFunc(paths, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }))
+	return func(fs vfs.FS, path string, _ *rand.Rand) error { return replace(fs, path, sound) }, err
+}
+
+func replace(fs vfs.FS, path string, data []byte) error {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data[:random.IntN(max(len(data), 1))])
+	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

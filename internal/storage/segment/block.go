@@ -32,13 +32,13 @@ type extent struct {
 func (e extent) offset() int64 { return int64(e.Page) * pageBytes }
 func (e extent) end() int64    { return e.offset() + int64(e.Size) }
 
-// checksum covers a block's place too, so that one which was written to the wrong page does not pass.
-func checksum(content []byte, page uint32) uint32 { return crc32.Update(page, castagnoli, content) }
+// checksum covers a block's place too: its page, and the salt of its file. The footer, which holds the salt, has none.
+func checksum(content []byte, place uint32) uint32 { return crc32.Update(place, castagnoli, content) }
 
 // verified returns the content of a block.
-func verified(block []byte, page uint32) ([]byte, error) {
+func (s *Segment) verified(block []byte, page uint32) ([]byte, error) {
 	end := len(block) - crc32.Size
-	if end < 0 || le.Uint32(block[end:]) != checksum(block[:end], page) {
+	if end < 0 || le.Uint32(block[end:]) != checksum(block[:end], page^s.salt) || s.sums != nil && le.Uint32(block[end:]) != s.sums[page] {
 		return nil, fmt.Errorf("%w: the block at page %d fails its checksum", disk.ErrCorrupt, page)
 	}
 	return block[:end:end], nil
@@ -59,6 +59,13 @@ func (x index) continues(i int) bool { return le.Uint32(x[i*entryBytes+12:])&con
 
 func (x index) extent(i int) extent {
 	return extent{Page: le.Uint32(x[i*entryBytes+8:]), Size: le.Uint32(x[i*entryBytes+12:]) &^ continues}
+}
+
+func (x index) add(first uint64, e extent, continued bool) index {
+	if continued {
+		e.Size |= continues
+	}
+	return le.AppendUint32(le.AppendUint32(le.AppendUint64(x, first), e.Page), e.Size)
 }
 
 // span returns the first and the last block that may hold an anchor, or two zeros if all come after it.
@@ -103,7 +110,7 @@ func (r *blockReader) read(s *Segment, x index, i int) ([]byte, error) {
 		}
 		r.offset = e.offset()
 	}
-	return verified(r.buffer[e.offset()-r.offset:e.end()-r.offset], e.Page)
+	return s.verified(r.buffer[e.offset()-r.offset:e.end()-r.offset], e.Page)
 }
 
 // blockWriter cuts a series of records into blocks, and writes them an extent at a time.
@@ -138,11 +145,7 @@ func (b *blockWriter) endBlock(w *Writer) {
 	if size > maxBlockBytes {
 		w.fail(fmt.Errorf("one object's list takes %d bytes, which no block holds", size))
 	}
-	word := uint32(size)
-	if b.continued {
-		word |= continues
-	}
-	b.index = le.AppendUint32(le.AppendUint32(le.AppendUint64(b.index, b.first), uint32(b.start/pageBytes)), word)
+	b.index = b.index.add(b.first, extent{Page: uint32(b.start / pageBytes), Size: uint32(size)}, b.continued)
 	b.buffer = append(b.buffer, make([]byte, crc32.Size+padding(size))...)
 	if b.start = len(b.buffer); b.start >= extentBytes {
 		b.flush(w)
@@ -157,7 +160,7 @@ func (b *blockWriter) flush(w *Writer) {
 		e := b.index.extent(b.written)
 		block := b.buffer[e.offset():e.end()]
 		end := len(block) - crc32.Size
-		le.PutUint32(block[end:], checksum(block[:end], w.pages+e.Page))
+		le.PutUint32(block[end:], w.checksum(block[:end], w.pages+e.Page))
 		le.PutUint32(b.index[b.written*entryBytes+8:], w.pages+e.Page)
 	}
 	w.write(b.buffer)

@@ -8,8 +8,10 @@ import (
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -19,20 +21,26 @@ import (
 type part struct {
 	name string
 	extent
+	// place is what its checksum starts from.
+	place uint32
 }
 
 func partsOf(data []byte) (parts []part) {
-	for _, t := range must(open(data)).Tables {
+	s := must(open(data))
+	add := func(name string, e extent) { parts = append(parts, part{name, e, e.Page ^ s.salt}) }
+	for _, t := range s.Tables {
 		for i := range t.rows.len() {
-			parts = append(parts, part{"rows", t.rows.extent(i)})
+			add("rows", t.rows.extent(i))
 		}
 		for i := range t.lists.len() {
-			parts = append(parts, part{"lists", t.lists.extent(i)})
+			add("lists", t.lists.extent(i))
 		}
-		parts = append(parts, part{"row index", t.RowIndex}, part{"list index", t.ListIndex}, part{"filter", t.description.Filter})
+		add("row index", t.RowIndex)
+		add("list index", t.ListIndex)
+		add("filter", t.description.Filter)
 	}
 	trailer := data[len(data)-trailerBytes:]
-	return append(parts, part{"footer", extent{Page: le.Uint32(trailer), Size: le.Uint32(trailer[4:])}})
+	return append(parts, part{"footer", extent{Page: le.Uint32(trailer), Size: le.Uint32(trailer[4:])}, le.Uint32(trailer)})
 }
 
 // readings returns the result of each way to read a file, which is nil if all that it gave was right.
@@ -94,6 +102,31 @@ func TestDamageToAnyPartGivesAnErrorAndNeverAWrongAnswer(t *testing.T) {
 	}
 }
 
+// The two files have their blocks in the same places, and one is copied over the other while that is open.
+func TestNoBlockOfAnotherSoundFileIsBelieved(t *testing.T) {
+	for _, level := range []format.Level{format.Level1, format.Newest} {
+		m := randomModel(rand.New(rand.NewPCG(1, 0)), 250)
+		other := slices.Clone(m)
+		for i := range other {
+			if other[i].revision == 7 {
+				other[i].revision = 8
+			}
+		}
+		data, otherData := m.encodeFor(level, testLayout), other.encodeFor(level, testLayout)
+		s := must(open(data))
+		if s.IsOld() != (level == format.Level1) || s.ID == must(open(otherData)).ID || s.ID != must(open(data)).ID || m.compareRows(s) != nil {
+			t.Errorf("level %d: the file has the wrong format, ID or rows", level)
+		}
+		copy(data, otherData)
+		if err := m.compareRows(s); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("level %d: %v", level, err)
+		}
+		if _, err := Open(&memFile{Reader: bytes.NewReader(otherData)}, int64(len(otherData)), new(ident.Cluster)); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("level %d, in another cluster: %v", level, err)
+		}
+	}
+}
+
 func TestAFileThatShrinksWhileOpenGivesAnError(t *testing.T) {
 	m := randomModel(rand.New(rand.NewPCG(1, 0)), 250)
 	s := must(open(m.encode(testLayout)))
@@ -120,7 +153,7 @@ func FuzzReader(f *testing.F) {
 		data, p := bytes.Clone(sound), parts[int(number)%len(parts)]
 		content := data[p.offset() : p.end()-crc32.Size]
 		copy(content[int(at)%(len(content)+1):], patch)
-		le.PutUint32(data[p.end()-crc32.Size:], checksum(content, p.Page))
+		le.PutUint32(data[p.end()-crc32.Size:], checksum(content, p.place))
 		s, err := open(data)
 		if err != nil {
 			return

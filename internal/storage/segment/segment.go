@@ -9,12 +9,14 @@
 //
 // The file ends with each table's indexes and filter, a footer in CBOR, and the footer's extent and the format.
 //
-// Invariant: a damaged or missing block is an error that wraps disk.ErrCorrupt, and never an empty list.
+// Invariant: a block that is damaged or missing, or that belongs to another place or another file, is an error that wraps
+// disk.ErrCorrupt, and never an empty list.
 package segment
 
 import (
-	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -30,8 +32,11 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// Format is the version of the file's layout.
-const Format = 1
+// The versions of the file's layout. In the old one a file has no ID, and a block's checksum covers only its page.
+const (
+	oldFormat = 1
+	Format    = 2
+)
 
 // trailerBytes is the size of what ends the file: the footer's page u32 | its size u32 | the format u32.
 const trailerBytes = 12
@@ -47,6 +52,12 @@ type Segment struct {
 	// Tables are in order of their prefixes.
 	Tables    []*Table
 	SizeBytes int64
+	// ID names the content: no other file has it, and no block of another file passes for one of this. It is not zero.
+	ID uint64
+
+	// salt is in each block's checksum. The old format has none, so sums holds the checksum of the block at each page instead.
+	salt uint32
+	sums []uint32
 
 	file    File
 	cluster ident.Cluster
@@ -57,6 +68,8 @@ type Segment struct {
 type footer struct {
 	Format int           `cbor:"1,keyasint"`
 	Tables []description `cbor:"2,keyasint"`
+	// ID is drawn at random.
+	ID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // description is a table's entry in the footer.
@@ -88,7 +101,7 @@ type Table struct {
 	resident    atomic.Pointer[Resident]
 }
 
-// Open reads a segment's footer and indexes. If it succeeds, the file is closed by the last Release.
+// Open reads a segment's footer and indexes or, in the old format, all of it. If it succeeds, the file is closed by the last Release.
 func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) {
 	s := &Segment{SizeBytes: sizeBytes, file: file, cluster: *cluster}
 	s.readers.Store(1)
@@ -104,9 +117,10 @@ func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) 
 	if err := cbor.Unmarshal(encoded, &f); err != nil || f.Format != int(le.Uint32(trailer[8:])) {
 		return nil, fmt.Errorf("%w: its footer is malformed", disk.ErrCorrupt)
 	}
-	if f.Format != Format {
-		return nil, fmt.Errorf("a segment has format %d and this program knows only %d; run a newer release", f.Format, Format)
+	if f.Format != Format && f.Format != oldFormat {
+		return nil, fmt.Errorf("a segment has format %d and this program knows only up to %d; run a newer release", f.Format, Format)
 	}
+	s.ID, s.salt = f.ID, uint32(f.ID)
 	for _, d := range f.Tables {
 		t, err := s.openTable(d)
 		if err != nil {
@@ -114,7 +128,46 @@ func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) 
 		}
 		s.Tables = append(s.Tables, t)
 	}
+	if f.Format == oldFormat {
+		if err := s.identify(encoded); err != nil {
+			return nil, err
+		}
+	}
+	var first Cursor
+	if first.Reset(s); first.Seek(nil) && first.anchor.Hi != first.table.rows.first(0) {
+		return nil, fmt.Errorf("%w: it belongs to another cluster", disk.ErrCorrupt)
+	}
+	if first.err != nil {
+		return nil, first.err
+	}
 	return s, nil
+}
+
+// identify gives a file of the old format the ID of its content, and notes which blocks that is made of.
+func (s *Segment) identify(footer []byte) error {
+	sums, digest := make([]uint32, s.SizeBytes/pageBytes+1), sha256.New()
+	digest.Write(footer)
+	err := s.eachBlock(func(page uint32, content []byte) error {
+		sums[page] = checksum(content, page)
+		return binary.Write(digest, le, sums[page])
+	})
+	s.ID, s.sums = le.Uint64(digest.Sum(nil))|1, sums
+	return err
+}
+
+// IsOld reports whether the file has the old format.
+func (s *Segment) IsOld() bool { return s.sums != nil }
+
+// Within reports whether the first anchor of each block is in the slots.
+func (s *Segment) Within(slots ident.SlotSet) bool {
+	for _, t := range s.Tables {
+		for i := range t.rows.len() {
+			if !slots.Has(ident.ID{Hi: t.rows.first(i)}.Slot()) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func (s *Segment) openTable(d description) (*Table, error) {
@@ -165,15 +218,21 @@ func (s *Segment) Rows() (rows int) {
 
 // Verify checks every block against its checksum.
 func (s *Segment) Verify(ctx context.Context) error {
+	return s.eachBlock(func(uint32, []byte) error { return ctx.Err() })
+}
+
+// eachBlock reads all that Open need not.
+func (s *Segment) eachBlock(visit func(page uint32, content []byte) error) error {
 	var reader blockReader
 	for _, t := range s.Tables {
-		if _, err := s.readBlock(t.description.Filter); err != nil {
-			return err
-		}
-		for _, x := range [...]index{t.rows, t.lists} {
+		for _, x := range [...]index{t.rows, t.lists, index(nil).add(0, t.description.Filter, false)} {
 			for i := range x.len() {
-				if _, err := reader.read(s, x, i); err != nil || ctx.Err() != nil {
-					return cmp.Or(err, ctx.Err())
+				content, err := reader.read(s, x, i)
+				if err == nil {
+					err = visit(x.extent(i).Page, content)
+				}
+				if err != nil {
+					return err
 				}
 			}
 		}
@@ -203,7 +262,7 @@ func (s *Segment) readBlock(e extent) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return verified(block, e.Page)
+	return s.verified(block, e.Page)
 }
 
 // readAt reuses the buffer's memory, and returns it empty after an error.

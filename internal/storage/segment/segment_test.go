@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -113,9 +114,12 @@ func randomModel(r *rand.Rand, count int) model {
 	return slices.SortedFunc(maps.Values(rows), func(a, b modelRow) int { return bytes.Compare(a.position, b.position) })
 }
 
-func (m model) encode(layout Layout) []byte {
+func (m model) encode(layout Layout) []byte { return m.encodeFor(format.Newest, layout) }
+
+func (m model) encodeFor(level format.Level, layout Layout) []byte {
 	var file bytes.Buffer
 	w := NewWriter(&file, layout)
+	w.KeepTo(level)
 	for _, r := range m {
 		w.Add(r.position, r.value, r.revision)
 	}

@@ -7,10 +7,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,7 +85,18 @@ type Writer struct {
 
 // NewWriter returns a writer that has written nothing.
 func NewWriter(out io.Writer, layout Layout) *Writer {
-	return &Writer{Layout: layout, out: out, footer: footer{Format: Format}}
+	return &Writer{Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1}}
+}
+
+// KeepTo makes a writer that has written nothing write a file that every program of the level can read.
+func (w *Writer) KeepTo(level format.Level) {
+	if level < format.Level2 {
+		w.footer = footer{Format: oldFormat}
+	}
+}
+
+func (w *Writer) checksum(content []byte, page uint32) uint32 {
+	return checksum(content, page^uint32(w.footer.ID))
 }
 
 var errOrder = errors.New("a segment's rows must be in order, and each under the ID of its anchor")
@@ -103,7 +116,7 @@ func (w *Writer) write(pages []byte) {
 // writeBlock may append to the content.
 func (w *Writer) writeBlock(content []byte) extent {
 	e := extent{Page: w.pages, Size: uint32(len(content) + crc32.Size)}
-	w.write(append(le.AppendUint32(content, checksum(content, e.Page)), make([]byte, padding(int(e.Size)))...))
+	w.write(append(le.AppendUint32(content, w.checksum(content, e.Page)), make([]byte, padding(int(e.Size)))...))
 	return e
 }
 
@@ -310,6 +323,6 @@ func (w *Writer) Finish() error {
 		return w.err
 	}
 	block := le.AppendUint32(slices.Clip(encoded), checksum(encoded, w.pages))
-	_, err = w.out.Write(le.AppendUint32(le.AppendUint32(le.AppendUint32(block, w.pages), uint32(len(block))), Format))
+	_, err = w.out.Write(le.AppendUint32(le.AppendUint32(le.AppendUint32(block, w.pages), uint32(len(block))), uint32(w.footer.Format)))
 	return err
 }

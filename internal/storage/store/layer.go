@@ -34,6 +34,8 @@ type layer struct {
 	Staged bool `cbor:"6,keyasint"`
 	// Part is a staged segment's place in its import, from one, or zero if that is not known.
 	Part int `cbor:"7,keyasint,omitempty"`
+	// ID is the segment's, so that no other file is taken for it. The second release recorded none.
+	ID uint64 `cbor:"8,keyasint,omitempty"`
 
 	segment *segment.Segment
 	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.
@@ -104,7 +106,7 @@ func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.
 	if err != nil {
 		return nil, err
 	}
-	if l.segment, err = s.openSegment(l.File, &s.layers.Load().cluster, !base); err != nil {
+	if err := s.openSegment(l, &s.layers.Load().cluster, !base, nil); err != nil {
 		return nil, s.failure.Check(err)
 	}
 	return l, nil
@@ -148,14 +150,15 @@ func (f *guardedFile) Write(p []byte) (int, error) {
 	return n, f.guard.Check(err)
 }
 
-func (s *Store) openSegment(number uint64, cluster *ident.Cluster, withFilters bool) (*segment.Segment, error) {
-	path := s.segmentPath(number)
+// openSegment opens a layer's file, if that passes the check, and takes its ID.
+func (s *Store) openSegment(l *layer, cluster *ident.Cluster, withFilters bool, check func(*segment.Segment) error) error {
+	path := s.segmentPath(l.File)
 	file, err := s.fs.Open(path, vfs.RandomReadsOption)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var opened *segment.Segment
 	info, err := file.Stat()
@@ -165,10 +168,37 @@ func (s *Store) openSegment(number uint64, cluster *ident.Cluster, withFilters b
 	for i := 0; err == nil && withFilters && i < len(opened.Tables); i++ {
 		_, err = opened.Tables[i].Filter()
 	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	if err == nil && check != nil {
+		err = check(opened)
 	}
-	return opened, nil
+	if err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	l.segment, l.ID = opened, opened.ID
+	return nil
+}
+
+var errMisplaced = fmt.Errorf("%w: another segment has been put in its place", disk.ErrCorrupt)
+
+// recognize fails unless a file is the one that the stored layer was made of. Without an ID, it can only be one that may be.
+func (l *layer) recognize(file *segment.Segment) error {
+	if l.ID != file.ID && (l.ID != 0 || !file.IsOld()) {
+		return errMisplaced
+	}
+	return l.admit(file)
+}
+
+// admit fails if a file has rows, among the few that it costs nothing to look at, that the layer cannot have.
+func (l *layer) admit(file *segment.Segment) error {
+	var c segment.Cursor
+	if c.Reset(file); !c.Seek(nil) {
+		return c.Err()
+	}
+	inSpan := max(l.First, 1) <= c.Revision() && c.Revision() <= l.Last
+	if l.Staged && c.Revision() != 0 || !l.Staged && !inSpan || l.Slots.Len() == l.SlotCount && !file.Within(l.Slots) {
+		return errMisplaced
+	}
+	return nil
 }
 
 // discard removes the files of layers that nothing durable names. Reads in progress keep them open.

@@ -224,11 +224,12 @@ func (s *Store) loadLayers() error {
 			return fmt.Errorf("%w: the list of layers: %w", disk.ErrCorrupt, err)
 		}
 	}
+	unnamed := slices.ContainsFunc(v.all, func(l *layer) bool { return l.ID == 0 })
 	var opening errgroup.Group
 	opening.SetLimit(filesOpenedAtOnce)
 	for i, l := range v.all {
 		opening.Go(func() (err error) {
-			if l.segment, err = s.openSegment(l.File, &v.cluster, !l.isBase()); err == nil {
+			if err = s.openSegment(l, &v.cluster, !l.isBase(), l.recognize); err == nil {
 				v.all[i] = l.boundTo(v.plan)
 			}
 			return err
@@ -240,7 +241,10 @@ func (s *Store) loadLayers() error {
 	v.restack()
 	s.layers.Store(v)
 	s.advanced = head.Revision
-	return err
+	if err != nil || !unnamed {
+		return err
+	}
+	return s.write(pebble.NoSync, func(b *batch) { b.setManifest(v, head.Revision) })
 }
 
 func (v *Layers) resetDeltas(since tuple.Revision) {

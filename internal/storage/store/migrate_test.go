@@ -19,7 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// released is a store of format 1, and what the release that wrote it reads there. testdata/format1 says what it holds.
+// released is a store, and what the release that wrote it reads there. Its folder in testdata says what it holds.
 type released struct {
 	Log []change.Record
 	// Snapshots goes on past Applied, to the end of the log.
@@ -28,8 +28,8 @@ type released struct {
 	disk      *vfs.MemFS
 }
 
-func loadReleased() *released {
-	archive, mem := must(zip.OpenReader("testdata/format1/store.zip")), vfs.NewCrashableMem()
+func loadReleased(folder string) *released {
+	archive, mem := must(zip.OpenReader(path.Join("testdata", folder, "store.zip"))), vfs.NewCrashableMem()
 	defer archive.Close()
 	check(fs.WalkDir(archive, "data", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -45,8 +45,8 @@ func loadReleased() *released {
 	return r
 }
 
-// verify opens a copy of the store, and gives it the rest of the log.
-func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
+// open opens a copy of the store.
+func (r *released) open(t *testing.T, mem *vfs.MemFS) *world {
 	w := &world{T: t, random: rand.New(rand.NewPCG(1, 0)), fs: mem, store: openStore(t, mem), log: r.Log}
 	for _, tuples := range r.Snapshots {
 		snapshot := map[tuple.Key]tuple.Payload{}
@@ -55,6 +55,12 @@ func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
 		}
 		w.snapshots = append(w.snapshots, snapshot)
 	}
+	return w
+}
+
+// verify opens a copy of the store of format 1, and gives it the rest of the log.
+func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
+	w := r.open(t, mem)
 	s := w.store
 	if s.Applied() != r.Applied || s.Oldest() != 4 || s.Staged() != 2 || string(must(s.State())) != "the caller's state" ||
 		string(s.Checkpoint().Placement) != "a placement" || must(s.TimeAt(5)) != w.time(5) {
@@ -99,7 +105,7 @@ type quiet struct{ pebble.Logger }
 func (quiet) Infof(string, ...any) {}
 
 func TestAStoreOfFormat1OpensWhole(t *testing.T) {
-	r := loadReleased()
+	r := loadReleased("format1")
 	r.verify(t, r.disk)
 	if is, _ := isFormat1(r.disk); is {
 		t.Error("the release would open the migrated store")
@@ -108,7 +114,7 @@ func TestAStoreOfFormat1OpensWhole(t *testing.T) {
 
 func TestAFaultAtAnyWriteOfTheMigrationLosesNothing(t *testing.T) {
 	t.Parallel()
-	r, paths := loadReleased(), newTally(t)
+	r, paths := loadReleased("format1"), newTally(t)
 	_, keys := isFormat1(r.disk)
 	shares := func(mem vfs.FS) []string {
 		names, _ := mem.List("data/shares") // There are none if it is missing.

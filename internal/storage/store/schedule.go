@@ -156,7 +156,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 				b.imported += l.rowsIn(b.slots)
 			}
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
-			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount
+			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || l.segment.IsOld()
 		}
 		b.written = int(s.deltaRows[shard].Load())
 		crowded := v.deltas[shard].SizeBytes()*shards >= deltaBytes && v.deltas[shard].Len() >= s.mergeRowsAtLeast

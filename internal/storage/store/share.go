@@ -195,10 +195,13 @@ func (s *Store) loadShares() error {
 		if err := cbor.Unmarshal(stored[i], share); err != nil || share.Layer == nil {
 			return fmt.Errorf("%w: a staged share is malformed", disk.ErrCorrupt)
 		}
-		if _, err = s.fs.Stat(s.segmentPath(share.Layer.File)); errors.Is(err, fs.ErrNotExist) {
+		l, unnamed := share.Layer, share.Layer.ID == 0
+		if _, err = s.fs.Stat(s.segmentPath(l.File)); errors.Is(err, fs.ErrNotExist) {
 			err = s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
-		} else if share.Layer.segment, err = s.openSegment(share.Layer.File, &s.layers.Load().cluster, true); err == nil {
-			s.shares.byID[share.ID] = share
+		} else if err = s.openSegment(l, &s.layers.Load().cluster, true, l.recognize); err == nil {
+			if s.shares.byID[share.ID] = share; unnamed {
+				err = s.write(pebble.NoSync, func(b *batch) { b.setShare(share) })
+			}
 		}
 	}
 	return err

@@ -31,7 +31,10 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
 	w := s.newFrameWriter(ctx, exportFrameBytes, send)
 	a := archiver{oldest: span.Oldest, history: w.addAll}
-	err = s.encodeSegment(w, func(out *segment.Writer) error { return c.divide(ctx, out, a, func() {}) })
+	err = s.encodeSegment(w, func(out *segment.Writer) error {
+		out.KeepTo(s.head.Load().Format())
+		return c.divide(ctx, out, a, func() {})
+	})
 	if err := cmp.Or(c.close(), err); err != nil {
 		return Span{}, err
 	}
@@ -79,7 +82,8 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	if err != nil {
 		return Span{}, err
 	}
-	if base.segment, err = s.openSegment(base.File, &s.layers.Load().cluster, false); err != nil {
+	base.Last = span.Applied
+	if err := s.openSegment(base, &s.layers.Load().cluster, false, base.admit); err != nil {
 		return Span{}, errors.Join(s.checkCopy(err), s.fs.Remove(s.segmentPath(base.File)))
 	}
 	if err := base.segment.Verify(ctx); err != nil {
@@ -88,7 +92,7 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	s.removeMu.Lock()
 	err = s.raiseOldest(span.Oldest)
 	s.removeMu.Unlock()
-	if base.Last = span.Applied; err != nil {
+	if err != nil {
 		return Span{}, errors.Join(err, s.discard(base))
 	}
 	return span, s.installBase(ctx, base, s.pacer(needed))

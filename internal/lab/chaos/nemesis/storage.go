@@ -25,6 +25,7 @@ var storageFaults = []fault{
 	{"kill-copying", killCopying}, {"kill-migrating", killMigrating},
 	{"rot-segments", inTurn(rotSegments, storefault.RotRecords, storefault.RotChecksums)},
 	{"lose-segments", inTurn(loseSegments, storefault.Lose, storefault.Shorten)},
+	{"swap-segments", swapSegments},
 }
 
 // inTurn plays a fault with each kind of damage.
@@ -109,6 +110,23 @@ func loseSegments(ctx context.Context, n *Nemesis, damage storefault.Damage) {
 	p, random := n.aNodeWithSegments(ctx), n.fork()
 	n.end(syscall.SIGTERM, p)
 	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
+	n.restartDamaged(ctx, p)
+}
+
+// swapSegments gives a node a sound segment of another region's in the place of each of its own.
+func swapSegments(ctx context.Context, n *Nemesis) {
+	p, random := n.aNodeWithSegments(ctx), n.fork()
+	nodes := n.all(local.RoleNode)
+	giver := nodes[slices.IndexFunc(nodes, func(other local.Process) bool { return other.Region != p.Region })]
+	n.end(syscall.SIGTERM, p, giver)
+	n.do(func() error {
+		swap, err := storefault.SwapFor(vfs.Default, giver.Data)
+		if err != nil {
+			return err
+		}
+		return swap.Strike(vfs.Default, p.Data, random)
+	})
+	n.start(giver)
 	n.restartDamaged(ctx, p)
 }
 

@@ -8,7 +8,6 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/server/node"
 	"quillhouse.example/pemba/internal/storage/segment"
@@ -25,7 +24,7 @@ func segmentRows(p *testcluster.Process) map[string]int {
 			if info := must(disk.Stat(path)); info.IsDir() {
 				walk(path)
 			} else if disk.PathBase(dir) == "segments" {
-				rows[name] = must(segment.Open(must(disk.Open(path)), info.Size(), new(ident.Cluster))).Rows()
+				rows[name] = must(segment.Open(must(disk.Open(path)), info.Size(), p.Node.Replica.Cluster())).Rows()
 			}
 		}
 	}
