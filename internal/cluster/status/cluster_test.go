@@ -237,8 +237,10 @@ func TestAStoredBanThatMatchesNothingIsNamed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		time.Sleep(time.Second)
 		report(t, node, "excludes nobody", "`parent->baned` in `doc#view`")
 		node.Client().MustWriteSchema(strings.Replace(text, "baned", "banned", 1))
+		time.Sleep(time.Second)
 		report(t, node, "Nothing is wrong")
 	})
 }
