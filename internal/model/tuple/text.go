@@ -1,19 +1,24 @@
 package tuple
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
 // The text form is zed's:
 //
 //	doc:plan#viewer@group:eng#member[office:{"floor":3}][expiration:2030-01-01T00:00:00Z]
+//
+// A context that JSON cannot hold, such as one with an infinite number, is its protobuf in base64, as a JSON string.
 const (
 	expirationOpen = "[expiration:"
 	// noRelation may stand for a plain subject's relation.
@@ -70,10 +75,23 @@ func contextSuffix(encoded string) string {
 		return ":" + err.Error()
 	}
 	text, err := json.Marshal(arguments.AsMap())
-	if err != nil {
-		return ":" + err.Error()
+	if reread, _ := ParseContext(text); err != nil || reread != encoded {
+		return `:"` + base64.StdEncoding.EncodeToString([]byte(encoded)) + `"`
 	}
 	return ":" + string(text)
+}
+
+// ParseContext returns the value of Payload.Context for a context in its text form.
+func ParseContext(text []byte) (string, error) {
+	var arguments structpb.Struct
+	var encoded []byte
+	isProtobuf := bytes.HasPrefix(text, []byte(`"`)) && json.Unmarshal(text, &encoded) == nil && proto.Unmarshal(encoded, &arguments) == nil
+	if !isProtobuf || len(arguments.Fields) == 0 {
+		if err := arguments.UnmarshalJSON(text); err != nil {
+			return "", fmt.Errorf("the caveat's context is not a JSON object: %w", err)
+		}
+	}
+	return EncodeContext(&arguments)
 }
 
 // ParseSubject reads type:id, type:* or type:id#relation.
@@ -132,8 +150,8 @@ func parsePayload(text string) (p Payload, err error) {
 	if !strings.HasSuffix(text, "]") {
 		return p, errors.New("expected ] at the end")
 	}
-	// A context ends with }, so its strings cannot be mistaken for an expiration.
-	if at := strings.LastIndex(text, expirationOpen); at >= 0 && !strings.HasSuffix(text, "}]") {
+	// A context ends with } or ", so neither it nor its strings can be mistaken for an expiration.
+	if at := strings.LastIndex(text, expirationOpen); at >= 0 && !strings.HasSuffix(text, "}]") && !strings.HasSuffix(text, `"]`) {
 		expires, err := time.Parse(time.RFC3339Nano, text[at+len(expirationOpen):len(text)-1])
 		if err != nil {
 			return p, fmt.Errorf("invalid expiration: %w", err)
@@ -150,11 +168,7 @@ func parsePayload(text string) (p Payload, err error) {
 	}
 	p.Caveat = name
 	if hasContext {
-		var arguments structpb.Struct
-		if err := arguments.UnmarshalJSON([]byte(context)); err != nil {
-			return p, fmt.Errorf("the caveat's context is not a JSON object: %w", err)
-		}
-		p.Context, err = EncodeContext(&arguments)
+		p.Context, err = ParseContext([]byte(context))
 	}
 	return p, err
 }

@@ -1,10 +1,13 @@
 package tuple
 
 import (
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/types/known/structpb"
 )
 
 var examples = []string{
@@ -28,6 +31,19 @@ func TestTextRoundTrips(t *testing.T) {
 	}
 	if got := MustParse(examples[0] + "[expiration:1970-01-01T00:00:00Z]"); !got.ExpiredAt(1) {
 		t.Error("an expiry at the epoch was taken for none")
+	}
+}
+
+func TestAContextThatJSONCannotHoldRoundTrips(t *testing.T) {
+	for _, value := range []*structpb.Value{structpb.NewNumberValue(math.Inf(-1)), structpb.NewNumberValue(math.NaN()), {}} {
+		list := structpb.NewListValue(&structpb.ListValue{Values: []*structpb.Value{value}})
+		for _, text := range []string{"[expiration]", "[office][expiration:2030-01-01T00:00:00Z]"} {
+			want := MustParse(examples[0] + text)
+			want.Context, _ = EncodeContext(&structpb.Struct{Fields: map[string]*structpb.Value{"limits": list}})
+			if got, err := Parse(want.String()); err != nil || got != want {
+				t.Errorf("%v came back as %v, %v", want, got, err)
+			}
+		}
 	}
 }
 
