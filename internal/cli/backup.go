@@ -2,25 +2,34 @@ package cli
 
 import (
 	"fmt"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/archive"
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 func newBackupCommand() *cobra.Command {
 	var f nodesFlags
+	var asOfText string
 	cmd := &cobra.Command{
-		Use:     "backup DIR",
-		Short:   "Save the schema and relationships of one snapshot",
-		Long:    "Save the newest snapshot to a new directory, while writes go on. A read-only key is enough.",
-		Example: "  pemba backup backups/monday --key secret",
+		Use:   "backup DIR",
+		Short: "Save the schema and relationships of one snapshot",
+		Long: "Save the newest snapshot to a new directory, while writes go on. A read-only key is enough.\n" +
+			"With --as-of it saves an earlier one from the cluster's history, such as the last before a bad deletion.",
+		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			asOf, err := parseMoment(asOfText)
+			if err != nil {
+				return fmt.Errorf("--as-of: %w", err)
+			}
 			return f.with(func(nodes []grpc.ClientConnInterface) error {
 				bar := newRowsBar(cmd.ErrOrStderr(), "backing up", -1)
-				manifest, err := archive.Backup(cmd.Context(), nodes, args[0], func(rows int) { _ = bar.Set(rows) })
+				manifest, err := archive.Backup(cmd.Context(), nodes, args[0], asOf, func(rows int) { _ = bar.Set(rows) })
 				if _ = bar.Finish(); err != nil {
 					return err
 				}
@@ -30,7 +39,20 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	cmd.Flags().StringVar(&asOfText, "as-of", "", "save the snapshot of this `TIME`, which has a zone, or of so long ago, such as 20m")
 	return cmd
+}
+
+// parseMoment reads a time, or how long ago it was. It returns zero for no text.
+func parseMoment(text string) (time.Time, error) {
+	var ago config.Duration
+	switch {
+	case text == "":
+		return time.Time{}, nil
+	case ago.UnmarshalText([]byte(strings.TrimSuffix(text, "ago"))) == nil:
+		return time.Now().Add(-time.Duration(ago).Abs()), nil
+	}
+	return archive.ParseTime(text, nil)
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -38,8 +60,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Load a backup into a new cluster",
-		Long: "Check a backup, then load it into a cluster that has no schema yet. No permission holds until all of it is there.\n" +
-			"The old cluster's tokens are refused by the new one.",
+		Long: "Check a backup, then load it into a cluster that has no schema yet. The cluster refuses every other call until\n" +
+			"all of it is there. Tokens up to the backup's snapshot go on working with at_least_as_fresh.",
 		Example: "  pemba restore backups/monday --key secret",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -47,7 +69,9 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.run(cmd, manifest.Relationships, func(im *archive.Importer) (archive.Totals, error) { return im.Restore(cmd.Context(), args[0]) })
+			return f.run(cmd, manifest.Relationships, func(im *archive.Importer) (archive.Totals, error) {
+				return im.Restore(cmd.Context(), args[0], manifest)
+			})
 		},
 	}
 	f.register(cmd)

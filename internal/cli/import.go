@@ -86,7 +86,7 @@ type importFlags struct {
 func (f *importFlags) register(cmd *cobra.Command) {
 	f.nodesFlags.register(cmd)
 	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to send at once")
-	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "take up an unfinished run of this command on this machine")
+	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "take up an earlier run of this command, and change nothing if that has finished")
 }
 
 // run runs an import of the given number of rows, or -1 if that is unknown, and reports how it went.
@@ -105,7 +105,9 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 		f.importer.Report = func(t archive.Totals) error {
 			_ = bar.Finish()
 			report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, time.Since(start).Round(100*time.Millisecond))
-			if t.Resumed > 0 {
+			if t.Repeated {
+				report = fmt.Sprintf("An earlier run imported these %d relationships, so nothing was changed.\n", t.Rows)
+			} else if t.Resumed > 0 {
 				report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
 			}
 			_, err := io.WriteString(cmd.OutOrStdout(), report)

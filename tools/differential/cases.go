@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -20,10 +21,13 @@ import (
 // runCase writes a random history to both servers and compares reads after each step. Then it tries
 // bad input, and leaves both servers empty.
 func (p *pair) runCase(ctx context.Context, seed uint64) error {
-	ctx = wire.Restoring(ctx) // Random schemas have dead arrows, which SpiceDB accepts anywhere.
 	now := tuple.TimeOf(time.Now().Truncate(24 * time.Hour))
-	c := randomcase.Generate(seed, randomcase.Options{Acyclic: true, NoConditions: seed%2 == 0, Now: now, Steps: 3})
 	random := rand.New(rand.NewPCG(seed, 1))
+	options := randomcase.Options{Acyclic: true, NoConditions: seed%2 == 0, Now: now, Steps: 3}
+	c := randomcase.Generate(seed, options)
+	for slices.ContainsFunc(c.Steps, func(s randomcase.Step) bool { return s.Schema != nil && s.Schema.CheckArrows() != nil }) {
+		c = randomcase.Generate(random.Uint64(), options) // Only SpiceDB takes a dead arrow that widens access.
+	}
 	var reads []proto.Message
 	for i, step := range c.Steps {
 		request := writeOf(step)

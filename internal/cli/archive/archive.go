@@ -37,7 +37,8 @@ type Importer struct {
 	ChunkRows int
 	// Overwrite replaces relationships that exist or are repeated, which are otherwise errors.
 	Overwrite bool
-	// Resume takes up an unfinished run with the same file names and cluster.
+	// Resume takes up an unfinished run with the same file names and cluster. If none is noted, it commits the rows
+	// only if no import of the same rows has ever been committed.
 	Resume bool
 	// LedgerDir is where runs note their progress.
 	LedgerDir string
@@ -55,6 +56,8 @@ type Totals struct {
 	Rows int
 	// Resumed rows, which Rows includes, had been staged by an earlier run.
 	Resumed int
+	// Repeated is set if an earlier run had committed them, so that this one changed nothing.
+	Repeated bool
 }
 
 // UnfinishedError is a failure after which a resumed run has something to take up.
@@ -62,13 +65,18 @@ type UnfinishedError struct {
 	Cause error
 	// InDoubt is set if the import may have been committed, whole. Otherwise none of it has been.
 	InDoubt bool
+	Restore bool
 }
 
 func (e *UnfinishedError) Error() string {
-	if e.InDoubt {
-		return e.Cause.Error() + "\nThe import may have been committed. Run again with --resume, which commits it only if it was not"
+	advice := "Nothing was imported. Run again with --resume within a day, to send only what is not yet staged"
+	switch {
+	case e.Restore:
+		advice = "Until a restore has finished, the cluster refuses every other call. Run again with --resume"
+	case e.InDoubt:
+		advice = "The import may have been committed. Run again with --resume, which commits it only if it was not"
 	}
-	return e.Cause.Error() + "\nNothing was imported. Run again with --resume within a day, to send only what is not yet staged"
+	return e.Cause.Error() + "\n" + advice
 }
 
 func (e *UnfinishedError) Unwrap() error { return e.Cause }
@@ -86,23 +94,29 @@ type run struct {
 	files  []File
 	schema *schema.Schema
 	ledger *ledger
+	// backup is set if the run is a restore.
+	backup token.Lineage
 }
 
 // Import imports the files at one revision, or not at all.
 func (im *Importer) Import(ctx context.Context, files ...File) (Totals, error) {
-	return im.importThen(ctx, files, func() error { return nil })
+	r := &run{Importer: im, files: files}
+	cluster, err := r.readSchema(ctx)
+	if err != nil {
+		return Totals{}, err
+	}
+	return r.finish(ctx, cluster)
 }
 
-// importThen is Import with a last step, which a resumed run repeats until it has succeeded.
-func (im *Importer) importThen(ctx context.Context, files []File, last func() error) (Totals, error) {
-	r := &run{Importer: im, files: files}
-	if err := r.open(ctx); err != nil {
+// finish takes a run that knows its schema as far as it can. Cluster is any name that only this cluster has.
+func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
+	if err := r.openLedger(ctx, cluster); err != nil {
 		return Totals{}, err
 	}
 	keeping, stop := context.WithCancel(ctx)
 	var keeper sync.WaitGroup
 	keeper.Go(func() {
-		for first := true; first || pause.For(keeping, cmp.Or(im.keepEvery, keepInterval)); first = false {
+		for first := true; first || pause.For(keeping, cmp.Or(r.keepEvery, keepInterval)); first = false {
 			r.keep(keeping, loading.Keep{Parts: r.ledger.parts()})
 		}
 	})
@@ -110,18 +124,22 @@ func (im *Importer) importThen(ctx context.Context, files []File, last func() er
 	stop()
 	keeper.Wait()
 	if err == nil {
-		err = last()
-	}
-	if err == nil && im.Report != nil {
-		err = im.Report(totals)
+		err = r.report(totals)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
 	}
-	if err != nil && (r.ledger.inDoubt || len(r.ledger.parts()) > 0) {
-		return Totals{}, errors.Join(&UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt}, r.ledger.close())
+	if err != nil && (r.backup != "" || r.ledger.inDoubt || len(r.ledger.parts()) > 0) {
+		return Totals{}, errors.Join(&UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt, Restore: r.backup != ""}, r.ledger.close())
 	}
 	return totals, errors.Join(err, r.ledger.remove())
+}
+
+func (im *Importer) report(totals Totals) error {
+	if im.Report == nil {
+		return nil
+	}
+	return im.Report(totals)
 }
 
 // load stages and commits the files, until the cluster holds all their parts.
@@ -134,8 +152,9 @@ func (r *run) load(ctx context.Context) (totals Totals, _ error) {
 		if passes == 1 {
 			totals = p.totals
 		}
-		lost, err := r.commit(ctx, p)
-		if err != nil || len(lost) == 0 {
+		outcome, err := r.commit(ctx, p)
+		lost := outcome.Lost
+		if totals.Repeated = outcome.Repeated; err != nil || len(lost) == 0 {
 			return totals, err
 		}
 		if r.keep(ctx, loading.Keep{Abandoned: lost}); passes == maxPasses || !r.rewind() {
@@ -163,20 +182,25 @@ func (r *run) rewind() bool {
 	})
 }
 
-func (r *run) open(ctx context.Context) error {
-	reply, err := readSchema(ctx, r.Nodes)
+// readSchema finds the cluster's schema, and returns the cluster's name.
+func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
+	var reply *v1.ReadSchemaResponse
+	err = anyReady(r.Nodes, func(node grpc.ClientConnInterface) (err error) {
+		reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+		return err
+	})
 	if status.Code(err) == codes.NotFound {
-		return errors.New("the cluster has no schema yet; write one first, with zed schema write")
+		return nil, errors.New("the cluster has no schema yet; write one first, with zed schema write")
 	} else if err != nil {
-		return plain(err)
+		return nil, plain(err)
 	}
 	if r.schema, err = schema.Compile(reply.GetSchemaText()); err != nil {
-		return fmt.Errorf("the cluster's schema: %w", err)
+		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
-	cluster, err := token.Issuer(reply.GetReadAt().GetToken())
-	if err != nil {
-		return err
-	}
+	return token.Issuer(reply.GetReadAt().GetToken())
+}
+
+func (r *run) openLedger(ctx context.Context, cluster []byte) (err error) {
 	var paths []byte
 	for _, file := range r.files {
 		path, err := filepath.Abs(file.Name)
@@ -193,13 +217,14 @@ func (r *run) open(ctx context.Context) error {
 	return err
 }
 
-func readSchema(ctx context.Context, nodes []grpc.ClientConnInterface) (reply *v1.ReadSchemaResponse, err error) {
+// anyReady makes a command's first call. It tries each node once, so that a wrong endpoint is reported at once.
+func anyReady(nodes []grpc.ClientConnInterface, call func(grpc.ClientConnInterface) error) (err error) {
 	for _, node := range nodes {
-		if reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{}); !isPassing(err) {
-			return reply, err
+		if err = call(node); !isPassing(err) {
+			return err
 		}
 	}
-	return nil, fmt.Errorf("no node is ready (see --endpoint and --tls-ca): %w", plain(err))
+	return fmt.Errorf("no node is ready (see --endpoint and --tls-ca): %w", plain(err))
 }
 
 // plain strips gRPC's wrapping from the text of a server's error.

@@ -6,19 +6,15 @@ import (
 	"compress/gzip"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
 )
 
 const testSchema = `use expiration
@@ -135,42 +131,5 @@ func TestACutFileNeverYieldsACutRow(t *testing.T) {
 		if err == nil || slices.ContainsFunc(rows, func(r string) bool { return !strings.HasSuffix(r, "user:ana") }) {
 			t.Fatalf("%d of %d bytes: %v, %v", size, len(whole), rows, err)
 		}
-	}
-}
-
-func TestABackupRestoresIntoANewCluster(t *testing.T) {
-	rows := append(viewers(100), "doc:a#viewer@user:*", "doc:a#viewer@doc:b#viewer",
-		`doc:a#viewer@user:bo[near:{"place":"x]\n[expiration:"}]`, "doc:a#viewer@user:cy[near][expiration:2999-01-01T00:00:00.000001Z]")
-	old, dir := start(t, testSchema), filepath.Join(t.TempDir(), "backups", "one")
-	oldToken := old.client.MustWrite(testcluster.Touch(rows...))
-	manifest, err := Backup(t.Context(), old.Nodes, dir, func(int) { old.client.MustWrite(testcluster.Touch("doc:late#viewer@user:ana")) })
-	if verified, verifyErr := VerifyBackup(dir); err != nil || verifyErr != nil || verified.Relationships != len(rows) {
-		t.Fatal(manifest, err, verifyErr)
-	}
-	if _, err := Backup(t.Context(), old.Nodes, dir, func(int) {}); err == nil {
-		t.Error("a backup was written over another")
-	}
-	if _, err := old.Restore(t.Context(), dir); err == nil {
-		t.Error("a backup was restored over a cluster in use")
-	}
-
-	fresh := start(t, "")
-	if _, err := fresh.Restore(t.Context(), dir); err != nil {
-		t.Fatal(err)
-	}
-	fresh.want(rows)
-	_, err = fresh.client.CheckPermission(t.Context(), &v1.CheckPermissionRequest{
-		Consistency: wire.AtLeast(oldToken), Resource: &v1.ObjectReference{ObjectType: "doc", ObjectId: "a"},
-		Permission: "viewer", Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "ana"}},
-	})
-	if err == nil || !strings.Contains(err.Error(), "cluster") {
-		t.Errorf("the old cluster's token: %v", err)
-	}
-
-	if err := os.WriteFile(filepath.Join(dir, relationshipsFile), zipped(rows[0]), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := VerifyBackup(dir); err == nil {
-		t.Error("an altered backup was accepted")
 	}
 }

@@ -14,10 +14,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/wire"
 )
 
@@ -32,19 +37,22 @@ const (
 // Manifest describes a finished backup.
 type Manifest struct {
 	Format int `json:"format"`
-	// Snapshot is the token of what was backed up. It means nothing to another cluster.
-	Snapshot      string `json:"snapshot"`
-	Relationships int    `json:"relationships"`
+	// Snapshot is the token of what was backed up, and Time its time in the log. Earlier releases saved no time.
+	Snapshot string    `json:"snapshot"`
+	Time     time.Time `json:"time,omitzero"`
+	// Lineage is that of the cluster, if it had been restored itself.
+	Lineage       token.Lineage `json:"lineage,omitempty"`
+	Relationships int           `json:"relationships"`
 	// SHA256 maps each of the other files to its checksum.
 	SHA256 map[string]string `json:"sha256"`
 }
 
-// Backup writes the schema and relationships of the newest snapshot to a new directory. It calls
-// progress with the number written so far.
-func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, progress func(int)) (_ Manifest, err error) {
-	reply, err := readSchema(ctx, nodes)
+// Backup writes the schema and relationships of the last snapshot as of a time, or of the newest if that is zero, to a
+// new directory. It calls progress with the number written so far.
+func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (_ Manifest, err error) {
+	snapshot, err := chooseSnapshot(ctx, nodes, asOf)
 	if err != nil {
-		return Manifest{}, plain(err)
+		return Manifest{}, explain(err, nil)
 	}
 	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700), os.Mkdir(dir, 0o700)); err != nil {
 		return Manifest{}, fmt.Errorf("a backup needs a directory of its own: %w", err)
@@ -54,9 +62,9 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, p
 			err = errors.Join(err, os.RemoveAll(dir))
 		}
 	}()
-	m := Manifest{Format: backupFormat, Snapshot: reply.GetReadAt().GetToken(), SHA256: map[string]string{}}
+	m := Manifest{Format: backupFormat, Snapshot: snapshot.Token, Time: snapshot.Time, Lineage: snapshot.Lineage, SHA256: map[string]string{}}
 	m.SHA256[schemaFile], err = writeFile(dir, schemaFile, func(w io.Writer) error {
-		_, err := io.WriteString(w, reply.GetSchemaText())
+		_, err := io.WriteString(w, snapshot.Schema)
 		return err
 	})
 	if err != nil {
@@ -67,7 +75,7 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, p
 		if err != nil {
 			return err
 		}
-		return cmp.Or(export(ctx, nodes, reply.GetReadAt(), func(lines []byte, count int) error {
+		return cmp.Or(export(ctx, nodes, &v1.ZedToken{Token: snapshot.Token}, func(lines []byte, count int) error {
 			m.Relationships += count
 			progress(m.Relationships)
 			_, err := zipped.Write(lines)
@@ -79,6 +87,20 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, p
 	}
 	_, err = writeFile(dir, manifestFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
 	return m, cmp.Or(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+}
+
+func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, asOf time.Time) (snapshot loading.Snapshot, _ error) {
+	err := anyReady(nodes, func(node grpc.ClientConnInterface) (err error) {
+		snapshot, err = loading.Client{Conn: node}.Backup(ctx, loading.Backup{AsOf: asOf})
+		if status.Code(err) != codes.Unimplemented || !asOf.IsZero() {
+			return err
+		}
+		// An earlier release, as for the backup before an upgrade.
+		reply, err := v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+		snapshot = loading.Snapshot{Token: reply.GetReadAt().GetToken(), Schema: reply.GetSchemaText()}
+		return err
+	})
+	return snapshot, err
 }
 
 // export passes on each page of a snapshot as text. It goes on from its cursor if a node fails.

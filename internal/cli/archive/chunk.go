@@ -45,7 +45,7 @@ func (c *chunk) settle(overwrite bool) string {
 	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
-// readChunks cuts the files into chunks of about the given number of rows, until emit returns false.
+// readChunks cuts the files into chunks of about the given number of rows, until emit returns false. There is at least one.
 //
 // A chunk ends at a row that its content marks out. So mending or removing a bad row leaves the other
 // chunks as they were, and a resumed import recognises them.
@@ -61,7 +61,7 @@ func readChunks(files []File, chunkRows int, emit func(*chunk) bool) error {
 		c = &chunk{number: c.number + 1}
 		return emit(full)
 	})
-	if c.last = true; err == nil && len(c.rows) > 0 {
+	if c.last = true; err == nil && (len(c.rows) > 0 || c.number == 0) {
 		emit(c)
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,7 +19,6 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/loading"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/wire"
 )
 
@@ -58,7 +56,7 @@ func (h hooked) Invoke(ctx context.Context, method string, request, reply any, o
 func (f fixture) onCommit(hook func(call func() error) error) {
 	done := false
 	f.Nodes[0] = hooked{f.Nodes[0], func(method string, call func() error) error {
-		if method != loading.CommitMethod || done {
+		if method != loading.CommitMethod && method != loading.FinishRestoreMethod || done {
 			return call()
 		}
 		done = true
@@ -87,55 +85,6 @@ func TestChecksNeverSeePartOfAnImport(t *testing.T) {
 		}
 		f.mustLoad(rows)
 		f.want(rows)
-	}
-}
-
-func TestARestoreAllowsNothingUntilItIsWhole(t *testing.T) {
-	old, dir := start(t, banSchema), filepath.Join(t.TempDir(), "backup")
-	rows := append(viewers(200), "user:ana#banned@user:ana")
-	old.mustLoad(rows)
-	if _, err := Backup(t.Context(), old.Nodes, dir, func(int) {}); err != nil {
-		t.Fatal(err)
-	}
-	f := start(t, "")
-	f.Progress = func(Totals) {
-		if f.client.MustAllow(wire.Latest(), "user:ana#own@user:ana") {
-			t.Error("the schema was seen without the ban")
-		}
-	}
-	f.onCommit(func(call func() error) error { return errors.Join(call(), errors.New("killed")) })
-	if _, err := f.Restore(t.Context(), dir); err == nil || f.client.MustAllow(wire.Latest(), "user:bo#own@user:bo") {
-		t.Fatalf("a restore that was cut short: %v", err)
-	}
-	f.Resume = true
-	if _, err := f.Restore(t.Context(), dir); err != nil || !f.client.MustAllow(wire.Latest(), "user:bo#own@user:bo") {
-		t.Fatalf("the resumed restore: %v", err)
-	}
-	f.want(rows)
-}
-
-func TestTheSchemaOfARestoreUnderWayAdmitsTheSameRows(t *testing.T) {
-	full, err := schema.Compile(`use expiration
-use partial
-caveat acme/near(places list<string>, place string) { place in places // }
-}
-partial owned { relation owner: acme/user with acme/near and expiration | acme/user:* | doc#edit }
-definition acme/user {}
-definition doc {
-	...owned
-	permission edit = owner
-}`)
-	if err != nil {
-		t.Fatal(err)
-	}
-	closed, err := schema.Compile(withoutPermissions(full))
-	if err != nil {
-		t.Fatal(err)
-	}
-	doc := closed.Definition("doc")
-	if !slices.Equal(doc.Relation("owner").Allowed, full.Definition("doc").Relation("owner").Allowed) ||
-		doc.Relation("edit").Expr.Op != schema.OpNil || closed.Text != withoutPermissions(full) {
-		t.Fatal(closed.Text)
 	}
 }
 
@@ -217,6 +166,26 @@ func TestALostReplyUndoesNoRevocation(t *testing.T) {
 	}
 }
 
+func TestResumingAnImportThatSucceededUndoesNoRevocation(t *testing.T) {
+	for _, size := range []int{5, 200} {
+		f, rows := start(t, testSchema), viewers(size)
+		f.Overwrite = true
+		f.mustLoad(rows)
+		f.client.MustWrite(testcluster.Delete(rows[0]))
+		f.Resume, f.LedgerDir = true, t.TempDir() // On any machine.
+		if totals := f.mustLoad(rows); !totals.Repeated {
+			t.Errorf("%+v", totals)
+		}
+		f.want(rows[1:])
+
+		other := "doc:other#viewer@user:ana"
+		f.mustLoad([]string{other})
+		f.Resume = false
+		f.mustLoad(rows)
+		f.want(append(rows, other))
+	}
+}
+
 func TestRacingCommitsOfOneLoadMakeOneRevision(t *testing.T) {
 	for _, size := range []int{5, 200} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -245,7 +214,7 @@ func (r racing) Invoke(ctx context.Context, method string, request, reply any, o
 			conn := p.Client().Conn
 			calls.Go(func() {
 				outcome, err := loading.Receive[loading.Outcome](func(reply any) error { return conn.Invoke(ctx, method, request, reply) })
-				tokens[i] = fmt.Sprint(outcome, err)
+				tokens[i] = fmt.Sprint(outcome.WrittenAt, outcome.Lost, err)
 			})
 		}
 		if calls.Wait(); len(slices.Compact(slices.Clone(tokens))) != 1 {

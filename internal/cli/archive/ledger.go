@@ -2,7 +2,6 @@ package archive
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ import (
 // ledger is the file in which an import notes its progress, so that a later run can resume it.
 type ledger struct {
 	file *os.File
-	// nonce tells this import from others of the same rows.
+	// nonce tells this import from others of the same rows. A run that had none to resume has none.
 	nonce string
 	// inDoubt is set once a commit has been sent that was not certainly refused.
 	inDoubt bool
@@ -61,7 +60,7 @@ func openLedger(path string, resume bool) (l *ledger, abandoned []loading.ID, _ 
 	if l.file, err = os.OpenFile(path, flags, 0o600); err != nil {
 		return nil, nil, err
 	}
-	if l.nonce == "" {
+	if !resume {
 		if err := errors.Join(l.note(entry{Nonce: rand.Text()}), syncDir(filepath.Dir(path))); err != nil {
 			return nil, nil, errors.Join(err, l.close())
 		}
@@ -107,8 +106,7 @@ func (l *ledger) noteDoubt(inDoubt bool) error { return l.note(entry{InDoubt: &i
 
 // loadOf names the load of the chunks. A resumed run gives the same rows the same name, so they are committed once.
 func (l *ledger) loadOf(digests []string) loading.ID {
-	sum := sha256.Sum256([]byte(l.nonce + strings.Join(digests, "")))
-	return loading.ID(sum[:len(loading.ID{})])
+	return loading.LoadID(strings.Join(digests, ""), l.nonce)
 }
 
 func (l *ledger) part(digest string) (loading.ID, bool) {

@@ -32,7 +32,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 	var streams errgroup.Group
 	streams.SetLimit(r.Streams)
 	err := readChunks(r.files, cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
-		if c.last && c.number == 0 && len(c.rows) <= loading.SmallRelationships && c.sizeBytes <= loading.SmallBytes {
+		if r.backup == "" && c.last && c.number == 0 && len(c.rows) <= loading.SmallRelationships && c.sizeBytes <= loading.SmallBytes {
 			p.totals.Rows = len(c.rows)
 			p.digests, p.small = []string{c.settle(r.Overwrite)}, c.rows
 			return true

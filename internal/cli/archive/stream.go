@@ -71,34 +71,42 @@ func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.
 }
 
 // commit commits what a pass has staged, or returns the parts that must be staged again.
-func (r *run) commit(ctx context.Context, p *pass) (lost []loading.ID, _ error) {
+func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ error) {
 	request := loading.Commit{Load: r.ledger.loadOf(p.digests), Parts: p.parts, Overwrite: r.Overwrite}
 	err := r.inMessages(p.small, func(relationships []*v1.Relationship) (err error) {
 		// Encoded messages add up to the message with all their items.
 		request.Small, err = proto.MarshalOptions{}.MarshalAppend(request.Small, &v1.ImportBulkRelationshipsRequest{Relationships: relationships})
 		return err
 	})
-	if err != nil || p.totals.Rows == 0 {
-		return nil, err
+	if err != nil || len(p.small)+len(p.parts) == 0 {
+		return outcome, err
 	}
-	inDoubt := r.ledger.inDoubt
+	doubtedBefore, doubted := r.ledger.inDoubt, false
 	if err := r.ledger.noteDoubt(true); err != nil {
-		return nil, err
+		return outcome, err
 	}
-	var outcome loading.Outcome
 	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		outcome, err = loading.Client{Conn: node}.Commit(ctx, request)
-		inDoubt = inDoubt || err != nil && !isRefusal(err)
+		if client := (loading.Client{Conn: node}); r.backup == "" {
+			outcome, err = client.Commit(ctx, request)
+		} else {
+			outcome, err = client.FinishRestore(ctx, loading.FinishRestore{Backup: r.backup, Parts: p.parts})
+		}
+		doubted = doubted || err != nil && !isRefusal(err)
 		return err
 	})
 	if outcome.WrittenAt != "" {
-		r.keep(ctx, loading.Keep{Abandoned: r.ledger.partsBut(p.parts)})
-		return nil, nil
+		used := p.parts
+		if outcome.Repeated {
+			used = nil
+		}
+		r.keep(ctx, loading.Keep{Abandoned: r.ledger.partsBut(used)})
+		outcome.Repeated = outcome.Repeated && !doubted // Or else the earlier call may have been this run's.
+		return outcome, nil
 	}
 	if err != nil {
 		err = explain(err, r.rowsOf(p))
 	}
-	return outcome.Lost, errors.Join(err, r.ledger.noteDoubt(inDoubt), r.ledger.noteLost(outcome.Lost))
+	return outcome, errors.Join(err, r.ledger.noteDoubt(doubtedBefore || doubted), r.ledger.noteLost(outcome.Lost))
 }
 
 // rowsOf reads the rows of a pass again, as far as that is possible.

@@ -53,7 +53,7 @@ func TestDeadBanIsRefusedUnlessItWasStored(t *testing.T) {
 		t.Fatalf("writing the schema gave %v", err)
 	}
 
-	old.Nodes[0].Client().MustRestoreSchema(misspeltBan)
+	old.Nodes[0].MustStoreSchema(misspeltBan)
 	old.Nodes[0].Client().MustWrite(testcluster.Touch("doc:plan#viewer@user:ana"))
 	old.Nodes[0].Stop()
 	old.Nodes[0].Start()

@@ -22,6 +22,7 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/credentials"
 )
@@ -176,7 +177,8 @@ func awaitServing(ctx context.Context, p Process, log *slog.Logger) error {
 	reminder := time.NewTicker(patience)
 	defer reminder.Stop()
 	for {
-		reply, _ := health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
+		// This one serves in a cluster with an unfinished restore too, which could otherwise never be started to finish it.
+		reply, _ := health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{Service: loading.Service})
 		if reply.GetStatus() == health.HealthCheckResponse_SERVING {
 			return nil
 		}

@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/query/write"
 )
 
 // Client calls one node's API. Its Must methods fail the test on any error.
@@ -66,22 +67,22 @@ func Connect(t testing.TB, address, key string, options ...grpc.DialOption) *Cli
 // MustWriteSchema writes a schema.
 func (c *Client) MustWriteSchema(text string) *v1.ZedToken {
 	c.t.Helper()
-	return c.mustWriteSchema(c.t.Context(), text)
-}
-
-// MustRestoreSchema writes any schema that a cluster may hold, such as a random one.
-func (c *Client) MustRestoreSchema(text string) *v1.ZedToken {
-	c.t.Helper()
-	return c.mustWriteSchema(wire.Restoring(c.t.Context()), text)
-}
-
-func (c *Client) mustWriteSchema(ctx context.Context, text string) *v1.ZedToken {
-	c.t.Helper()
-	reply, err := c.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text}, grpc.WaitForReady(true))
+	reply, err := c.WriteSchema(c.t.Context(), &v1.WriteSchemaRequest{Schema: text}, grpc.WaitForReady(true))
 	if err != nil {
 		c.t.Fatalf("write the schema: %v\n%s", err, text)
 	}
 	return reply.WrittenAt
+}
+
+// MustStoreSchema goes round the API to write any schema that a cluster may hold, such as a random one with dead arrows.
+func (p *Process) MustStoreSchema(text string) *v1.ZedToken {
+	t, r := p.cluster.t, p.Node.Replica
+	t.Helper()
+	revision, err := write.New(r, p.Node.Feed).Schema(t.Context(), text, write.IdempotencyKey{})
+	if err != nil {
+		t.Fatalf("write the schema: %v\n%s", err, text)
+	}
+	return &v1.ZedToken{Token: r.Head().Lineage.Encode(r.Cluster(), revision)}
 }
 
 // Write makes one write of TOUCHes and DELETEs.

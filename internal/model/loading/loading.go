@@ -1,4 +1,4 @@
-// Package loading is the protocol by which pemba import and restore commit any number of relationships at once.
+// Package loading is the protocol of pemba import, backup and restore, which commits any number of relationships at once.
 //
 // A client stages the relationships as parts, through any nodes, and then commits the list of parts through
 // any node. No node coordinates a load between calls, so the client's list is all that resuming needs.
@@ -8,6 +8,7 @@
 package loading
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -38,6 +39,27 @@ const (
 // ID names a part, or a load.
 type ID [16]byte
 
+// contentBytes is the start of a load's ID, which names its rows. The rest tells one import of them from another.
+const contentBytes = 10
+
+// LoadID names an import of some content. With no run, it stands for every import of that content.
+func LoadID(content, run string) (id ID) {
+	sum := sha256.Sum256([]byte(content))
+	if copy(id[:contentBytes], sum[:]); run != "" {
+		sum = sha256.Sum256([]byte(run))
+		copy(id[contentBytes:], sum[:])
+	}
+	return id
+}
+
+// Significant returns what the IDs of the loads that this one stands for start with.
+func (id ID) Significant() []byte {
+	if [len(id) - contentBytes]byte(id[contentBytes:]) == [len(id) - contentBytes]byte{} {
+		return id[:contentBytes]
+	}
+	return id[:]
+}
+
 // MarshalText returns the ID in hexadecimal.
 func (id ID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id[:]), nil }
 
@@ -59,7 +81,7 @@ type Keep struct {
 
 // Commit makes all the relationships of a load appear at one revision.
 type Commit struct {
-	// Load is the client's name for it, and is not zero. Of the commits with one name, at most one takes effect.
+	// Load comes from LoadID. The commit takes no effect if a load that it stands for has.
 	Load  ID   `json:"load"`
 	Parts []ID `json:"parts,omitempty"`
 	// Small, in place of parts, is an encoded ImportBulkRelationshipsRequest.
@@ -68,10 +90,12 @@ type Commit struct {
 	Overwrite bool `json:"overwrite,omitempty"`
 }
 
-// Outcome has one of its fields set.
+// Outcome has either WrittenAt or Lost set.
 type Outcome struct {
 	// WrittenAt is the token of the revision that committed the load.
 	WrittenAt string `json:"written_at,omitempty"`
+	// Repeated is set if an earlier call had done so.
+	Repeated bool `json:"repeated,omitempty"`
 	// Lost parts must be staged again, because too few nodes hold them. Nothing was committed.
 	Lost []ID `json:"lost,omitempty"`
 }

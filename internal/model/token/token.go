@@ -53,28 +53,37 @@ var (
 )
 
 // Encode returns the token of a revision.
-func Encode(c *ident.Cluster, rev tuple.Revision) string {
+func (l Lineage) Encode(c *ident.Cluster, rev tuple.Revision) string {
 	var text [tokenChars]byte
-	return string(Append(text[:0], c, rev))
+	return string(l.Append(text[:0], c, rev))
 }
 
 // Append appends the token of a revision to dst.
-func Append(dst []byte, c *ident.Cluster, rev tuple.Revision) []byte {
+func (l Lineage) Append(dst []byte, c *ident.Cluster, rev tuple.Revision) []byte {
 	var raw [tokenBytes]byte
-	return encoding.AppendEncode(dst, sign(c, appendHeader(raw[:0], tokenFormat, c, rev)))
+	issuer := l.issuer(c)
+	return encoding.AppendEncode(dst, sign(&issuer, appendHeader(raw[:0], tokenFormat, &issuer, rev+l.offset())))
 }
 
 // Issuer returns the name of the cluster that a token claims to come from, for tools that lack its keys.
 func Issuer(text string) ([]byte, error) {
-	raw, err := encoding.DecodeString(text)
-	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
-		return nil, errors.New("the server's tokens are not Pemba's")
+	raw, err := unverified(text)
+	if err != nil {
+		return nil, err
 	}
 	return raw[nameAt:headerBytes], nil
 }
 
-// Decode returns the revision of one of this cluster's tokens. It allocates only on failure.
-func Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
+func unverified(text string) ([]byte, error) {
+	raw, err := encoding.DecodeString(text)
+	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
+		return nil, fmt.Errorf("%.60q is not one of Pemba's tokens", text)
+	}
+	return raw, nil
+}
+
+// Decode returns the revision of one of this cluster's tokens. It allocates only to say why one is invalid.
+func (l Lineage) Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
 	text = strings.TrimSpace(text)
 	cause := errGarbled
 	if len(text) == tokenChars {
@@ -82,9 +91,13 @@ func Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
 		var raw [tokenBytes]byte
 		copy(chars[:], text)
 		if n, err := encoding.Decode(raw[:], chars[:]); err == nil {
+			if err := l.refusalOf(raw[:n]); err != nil {
+				return 0, err
+			}
 			var rev tuple.Revision
-			if rev, _, cause = verify(c, tokenFormat, raw[:n]); cause == nil {
-				return rev, nil
+			issuer := l.issuer(c)
+			if rev, _, cause = verify(&issuer, tokenFormat, raw[:n]); cause == nil {
+				return rev - l.offset(), nil
 			}
 		}
 	}
@@ -92,6 +105,15 @@ func Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
 		return 0, ErrSpiceDB
 	}
 	return 0, fault.New(codes.InvalidArgument, "", "invalid token: %v", cause)
+}
+
+// AtLeast is Decode for at_least_as_fresh. Any snapshot will do for a token that a backup holds.
+func (l Lineage) AtLeast(c *ident.Cluster, text string) (tuple.Revision, error) {
+	rev, err := l.Decode(c, text)
+	if errors.Is(err, errBeforeRestore) {
+		return 0, nil
+	}
+	return rev, err
 }
 
 func appendHeader(b []byte, format byte, c *ident.Cluster, rev tuple.Revision) []byte {

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// Bytes is a size, written as 512MiB or 1.5 GB. It serves as a flag's value too.
+// Bytes is a size, written as 512MiB, 8Gi or 1.5 GB. It serves as a flag's value too.
 type Bytes int64
 
 // Set parses a size. A number alone is refused, because its unit would be a guess.
@@ -16,6 +16,9 @@ func (b *Bytes) Set(text string) error {
 		"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30, "tib": 1 << 40,
 	}
 	plain := strings.ToLower(strings.TrimSpace(text))
+	if strings.HasSuffix(plain, "i") { // as in Kubernetes
+		plain += "b"
+	}
 	digits := strings.TrimRight(plain, "bikmgt")
 	number, err := strconv.ParseFloat(strings.TrimSpace(digits), 64)
 	size := number * units[plain[len(digits):]]

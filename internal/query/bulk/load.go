@@ -10,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -39,6 +40,8 @@ type Load struct {
 	Small []tuple.Tuple
 	// Overwrite allows rows that exist or repeat, so it needs no claims and no reservation.
 	Overwrite bool
+	// Backup is set if the rows are those of a restore (restore.go). Their commit ends it.
+	Backup token.Lineage
 }
 
 // LostError reports parts that too few nodes hold. The load can be committed once they have been staged again.
@@ -61,21 +64,21 @@ func (im *Importer) Stage(ctx context.Context, next func() ([]tuple.Tuple, error
 	return part, err
 }
 
-// Commit commits a load unless that has been done, and returns the revision at which it appears.
-func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revision, _ error) {
+// Commit commits a load unless that has been done, and returns a revision at which it is there.
+func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revision, repeated bool, _ error) {
 	c := committer{Importer: im, load: load, failures: map[string]int{}}
 	err := im.persist(ctx, func() (err error) {
 		revision, err = c.attempt(ctx)
 		return err
 	})
 	if err == nil {
-		return revision, nil
+		return revision, c.committedAt != 0, nil
 	}
 	// If an earlier call's commit landed meanwhile, that is why the rows exist or the parts are gone.
 	if _, lateErr := c.begin(ctx); c.committedAt == 0 {
-		return 0, cmp.Or(lateErr, err)
+		return 0, false, cmp.Or(lateErr, err)
 	}
-	return c.committedAt, nil
+	return c.committedAt, true, nil
 }
 
 // committer is one call of Commit.
@@ -94,7 +97,17 @@ func (c *committer) begin(ctx context.Context) (*replica.Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	return snap, c.lookBack(ctx, snap.Revision)
+	switch {
+	case c.load.Backup == "" && snap.Restoring:
+		return nil, snap.Usable()
+	case c.load.Backup == "":
+		return snap, c.lookBack(ctx, snap.Revision)
+	case snap.Lineage != c.load.Backup:
+		return nil, fault.New(codes.FailedPrecondition, "", "the restore of another backup has taken this one's place")
+	case !snap.Restoring:
+		c.committedAt = snap.Revision
+	}
+	return snap, nil
 }
 
 func (c *committer) lookBack(ctx context.Context, through tuple.Revision) (err error) {

@@ -85,6 +85,9 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := snap.Usable(); err != nil {
+		return 0, err
+	}
 	// The routes are at least as new as snap, and the log rejects a placement that is newer than snap.
 	if !tx.staging.isUsable(tx.Replica.Routes(), snap) || tx.staging.routes.Revision > snap.Revision {
 		return 0, againError{errors.New("the placement changed")}
@@ -108,7 +111,7 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 	return revision, err
 }
 
-// commitRecord proposes an Import record, whose Until must not be later than its shares expire: the log's time can step.
+// commitRecord proposes a record. The Until of an Import must not be later than its shares expire: the log's time can step.
 // Any error but an againError leaves the outcome unknown.
 func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	revision, err := im.propose(ctx, proposal)

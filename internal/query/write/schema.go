@@ -39,7 +39,7 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
 		}
-		a.proposal.Body = change.Body{Kind: change.Schema, Text: text}
+		a.proposal.Body = a.snap.Origin.Schema(text)
 		return nil
 	})
 	return receipt.Revision, err

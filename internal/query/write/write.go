@@ -78,7 +78,10 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 			return change.Receipt{}, fault.Unavailable("the request has taken over %v, and the log may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
 		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named}}
-		err := prepare(&a)
+		err := snap.Usable()
+		if err == nil {
+			err = prepare(&a)
+		}
 		if err == nil {
 			receipt, err := w.propose(ctx, a.proposal)
 			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {

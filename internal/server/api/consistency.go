@@ -27,10 +27,10 @@ func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
 		}
 		return consistency{mode: token.FullyConsistent}, nil
 	case *v1.Consistency_AtExactSnapshot:
-		rev, err := token.Decode(s.Replica.Cluster(), r.AtExactSnapshot.GetToken())
+		rev, err := s.revisionOf(r.AtExactSnapshot)
 		return consistency{token.AtExactSnapshot, rev}, err
 	case *v1.Consistency_AtLeastAsFresh:
-		rev, err := token.Decode(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
+		rev, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
 		if errors.Is(err, token.ErrSpiceDB) {
 			return consistency{mode: token.FullyConsistent}, nil // It was issued before the data moved here.
 		}
@@ -66,7 +66,7 @@ func (s *Server) atLeast(ctx context.Context, rev tuple.Revision) (*replica.Snap
 		return nil, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
 	}
 	if head := s.Replica.Head(); head.Revision >= rev {
-		return head, nil
+		return head, head.Usable()
 	}
 	return await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, rev) })
 }
@@ -84,14 +84,22 @@ func await(ctx context.Context, goal string, wait func(context.Context) (*replic
 	bounded, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	snap, err := wait(bounded)
-	if err != nil && bounded.Err() != nil && ctx.Err() == nil {
+	switch {
+	case err == nil:
+		return snap, snap.Usable()
+	case bounded.Err() != nil && ctx.Err() == nil:
 		return nil, fault.Unavailable("this node did not reach %s within %v; try another", goal, snapshotTimeout)
 	}
-	return snap, err
+	return nil, err
 }
 
 func (s *Server) token(rev tuple.Revision) *v1.ZedToken {
-	return &v1.ZedToken{Token: token.Encode(s.Replica.Cluster(), rev)}
+	return &v1.ZedToken{Token: s.Replica.Head().Lineage.Encode(s.Replica.Cluster(), rev)}
+}
+
+// revisionOf returns exactly the revision that a token names.
+func (s *Server) revisionOf(t *v1.ZedToken) (tuple.Revision, error) {
+	return s.Replica.Head().Lineage.Decode(s.Replica.Cluster(), t.GetToken())
 }
 
 // view is the snapshot of a long read, which stays readable until close is called.

@@ -11,7 +11,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/placement"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/check"
@@ -65,7 +64,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if fresh == nil {
 		return false
 	}
-	revision, err := token.Decode(s.Replica.Cluster(), fresh.GetToken())
+	revision, err := s.revisionOf(fresh)
 	routes := s.Replica.Routes()
 	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
@@ -19,11 +20,15 @@ import (
 const healthPoll = 100 * time.Millisecond
 
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
-func (s *Server) Serving() bool {
+func (s *Server) Serving() bool { return s.ready() && !s.Replica.Head().Restoring }
+
+// ready is Serving, but for an unfinished restore.
+func (s *Server) ready() bool {
 	return s.draining.Err() == nil && s.Replica.Ready() && !s.Checker.Starting()
 }
 
-// health implements gRPC's health service. All services share one status.
+// health implements gRPC's health service. All services share one status, except that a check of the import
+// service ignores an unfinished restore, which needs it.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	server *Server
@@ -102,6 +107,9 @@ func statusFor(service string, serving bool) healthpb.HealthCheckResponse_Servin
 
 func (h health) Check(_ context.Context, req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
 	status := statusFor(req.GetService(), h.server.Serving())
+	if req.GetService() == loading.Service {
+		status = statusFor("", h.server.ready())
+	}
 	if status == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, fault.New(codes.NotFound, "", "unknown service")
 	}

@@ -59,7 +59,13 @@ func loadingService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
 		ServiceName: loading.Service,
 		HandlerType: (*any)(nil),
-		Methods:     []grpc.MethodDesc{loadingMethod(loading.KeepMethod, (*Server).keepParts), loadingMethod(loading.CommitMethod, (*Server).commitLoad)},
+		Methods: []grpc.MethodDesc{
+			loadingMethod(loading.KeepMethod, (*Server).keepParts),
+			loadingMethod(loading.CommitMethod, (*Server).commitLoad),
+			loadingMethod(loading.BackupMethod, (*Server).chooseBackup),
+			loadingMethod(loading.BeginRestoreMethod, (*Server).beginRestore),
+			loadingMethod(loading.FinishRestoreMethod, (*Server).finishRestore),
+		},
 		Streams: []grpc.StreamDesc{{
 			StreamName: path.Base(loading.StageMethod), ClientStreams: true,
 			Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).stagePart(stream) },
@@ -118,11 +124,15 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if load.Small, err = importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
-	rev, err := s.Importer.Commit(ctx, load)
+	return s.commit(ctx, load)
+}
+
+func (s *Server) commit(ctx context.Context, load bulk.Load) (loading.Outcome, error) {
+	rev, repeated, err := s.Importer.Commit(ctx, load)
 	if lost, ok := errors.AsType[*bulk.LostError](err); ok {
 		return loading.Outcome{Lost: convertIDs[loading.ID](lost.Parts)}, nil
 	}
-	return loading.Outcome{WrittenAt: s.token(rev).GetToken()}, err
+	return loading.Outcome{WrittenAt: s.token(rev).GetToken(), Repeated: repeated}, err
 }
 
 func convertIDs[To, From ~[16]byte](ids []From) (converted []To) {

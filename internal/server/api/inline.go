@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/meter"
@@ -124,10 +123,10 @@ func (c *inlineCall) accept(message string) bool {
 
 // readyFor reports whether a check with the given token, or none, can start at a snapshot.
 func (s *Server) readyFor(text string, snapshot *replica.Snapshot) bool {
-	if snapshot.Schema == nil || text == "" {
-		return snapshot.Schema != nil
+	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
+		return usable
 	}
-	revision, err := token.Decode(s.Replica.Cluster(), text)
+	revision, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
 	return err == nil && revision <= snapshot.Revision
 }
 
@@ -186,7 +185,7 @@ func appendField[T string | []byte](b []byte, number protowire.Number, value T) 
 
 func (c *inlineCall) encode() error {
 	var text, field [64]byte
-	checkedAt := appendField(field[:0], tokenField, token.Append(text[:0], c.server.Replica.Cluster(), c.snapshot.Revision))
+	checkedAt := appendField(field[:0], tokenField, c.snapshot.Lineage.Append(text[:0], c.server.Replica.Cluster(), c.snapshot.Revision))
 	c.reply = appendField(c.reply[:0], checkedAtField, checkedAt)
 	for i := range c.outcomes {
 		o := &c.outcomes[i]

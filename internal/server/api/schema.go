@@ -8,7 +8,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -18,13 +17,13 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 	if err != nil {
 		return nil, err
 	}
-	if snap.Schema == nil || len(snap.Schema.Definitions)+len(snap.Schema.Caveats) == 0 {
+	if !snap.HasSchema() {
 		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
 	}
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 
-// WriteSchema replaces the schema. Only a restored one may have a dead arrow that widens access.
+// WriteSchema replaces the schema, unless the new one has a dead arrow that widens access.
 func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*v1.WriteSchemaResponse, error) {
 	if size := len(req.GetSchema()); size > maxSchemaBytes {
 		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
@@ -33,7 +32,7 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 		return nil, err
 	}
 	compiled, err := schema.Compile(req.GetSchema())
-	if err == nil && !wire.IsRestoring(ctx) {
+	if err == nil {
 		err = compiled.CheckArrows()
 	}
 	if err != nil {

@@ -176,7 +176,7 @@ func (b *streamBatch) reply(r *checkstream.Reply) {
 // send sends the replies that have gathered, and a directory if the client's is out of date.
 func (c *checkStream) send() error {
 	if !c.Serving() {
-		return fault.Unavailable("this node is starting, stopping or cut off from the log; try another")
+		return fault.Unavailable("this node is starting, stopping, being restored or cut off from the log; try another")
 	}
 	c.mu.Lock()
 	messages, replies := c.messages, c.gathered

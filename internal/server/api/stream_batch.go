@@ -8,7 +8,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -52,7 +51,7 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
 	head := c.Replica.Head()
-	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: token.Encode(c.Replica.Cluster(), head.Revision)}
+	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: head.Lineage.Encode(c.Replica.Cluster(), head.Revision)}
 	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
 	batch := c.Checker.NewBatch()
 	defer batch.Flush()

@@ -13,7 +13,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -114,7 +113,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 // start returns the revision to watch from, once the filters are known to fit the schema.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
 	if cursor.GetToken() != "" {
-		if after, err = token.Decode(w.server.Replica.Cluster(), cursor.GetToken()); err != nil {
+		if after, err = w.server.revisionOf(cursor); err != nil {
 			return 0, err
 		}
 		if w.fits(w.server.Replica.Head()) == nil {

@@ -71,7 +71,7 @@ func Needs(method string) Calls {
 		return Export
 	case v1.WatchService_Watch_FullMethodName:
 		return Watch
-	case v1.SchemaService_ReadSchema_FullMethodName,
+	case v1.SchemaService_ReadSchema_FullMethodName, loading.BackupMethod,
 		v1.SchemaService_ReflectSchema_FullMethodName, v1.ExperimentalService_ExperimentalReflectSchema_FullMethodName,
 		v1.SchemaService_DiffSchema_FullMethodName, v1.ExperimentalService_ExperimentalDiffSchema_FullMethodName,
 		v1.SchemaService_ComputablePermissions_FullMethodName, v1.ExperimentalService_ExperimentalComputablePermissions_FullMethodName,

@@ -32,6 +32,21 @@ type Snapshot struct {
 	Plan           *plan.Plan
 	// Format is the level in force. What belongs to it may be written to the log, and sent to any peer.
 	Format format.Level
+	// Origin changes only with SchemaRevision.
+	change.Origin
+}
+
+// HasSchema reports whether the schema defines anything.
+func (s *Snapshot) HasSchema() bool {
+	return s.Schema != nil && len(s.Schema.Definitions)+len(s.Schema.Caveats) > 0
+}
+
+// Usable returns an error if nothing may be answered from the snapshot, or written after it.
+func (s *Snapshot) Usable() error {
+	if s.Restoring {
+		return fault.Unavailable("this cluster is being restored from a backup; if `pemba restore` has stopped, run it again with --resume")
+	}
+	return nil
 }
 
 // Head returns the newest snapshot that this node has applied: revision 0 until it has reached the log.
@@ -95,7 +110,7 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 	if err := r.AwaitDisk(ctx, revision); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format}
+	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format, Origin: head.Origin}
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
 		var text string
@@ -119,6 +134,29 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 		return nil, errTooOld(revision)
 	}
 	return snapshot, nil
+}
+
+// AsOf returns the last snapshot, up to a current one, whose time is not after t. It is OUT_OF_RANGE if none is kept.
+func (r *Replica) AsOf(ctx context.Context, current *Snapshot, t tuple.Time) (*Snapshot, error) {
+	if t >= current.Time {
+		return current, nil
+	}
+	if err := r.AwaitDisk(ctx, current.Revision); err != nil {
+		return nil, err
+	}
+	revision, err := r.store.RevisionAt(t)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := r.store.TimeAt(revision + 1); err != nil {
+		return nil, fault.Unavailable("this node is still copying the history of that time")
+	}
+	snapshot, err := r.At(ctx, revision)
+	if err == nil && snapshot.Time > t || err != nil && fault.From(err).Code == codes.OutOfRange {
+		return nil, fault.New(codes.OutOfRange, "", "%s is before the start of the cluster's history, which is kept for up to %v",
+			t.UTC().Format(time.RFC3339), r.config.History)
+	}
+	return snapshot, err
 }
 
 func errTooOld(revision tuple.Revision) error {
@@ -145,15 +183,16 @@ const cachedSchemas = 8
 var noPlan = plan.Compile(nil)
 
 // set gives a snapshot the schema that the revision set.
-func (c *schemaCache) set(s *Snapshot, revision tuple.Revision, text string) error {
-	p, err := c.compile(revision, text)
+func (c *schemaCache) set(s *Snapshot, revision tuple.Revision, stored string) error {
+	p, err := c.compile(revision, stored)
 	if err == nil {
 		s.SchemaRevision, s.Schema, s.Plan = revision, p.Schema, p
+		s.Origin, _, err = change.SplitSchema(stored)
 	}
 	return err
 }
 
-func (c *schemaCache) compile(revision tuple.Revision, text string) (*plan.Plan, error) {
+func (c *schemaCache) compile(revision tuple.Revision, stored string) (*plan.Plan, error) {
 	if revision == 0 {
 		return noPlan, nil
 	}
@@ -165,11 +204,10 @@ func (c *schemaCache) compile(revision tuple.Revision, text string) (*plan.Plan,
 	}
 	c.mu.Unlock()
 
-	compiled, err := schema.Compile(text)
+	p, err := store.Compile(revision, stored)
 	if err != nil {
 		return nil, fmt.Errorf("this version of pemba cannot compile the schema of revision %d, so upgrade it: %w", revision, err)
 	}
-	p := plan.Compile(compiled)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.recent = append(c.recent[max(0, len(c.recent)+1-cachedSchemas):], cachedSchema{revision, p})

@@ -46,7 +46,7 @@ func schemaWith(permission string, optionals homes) string {
 
 func TestTheOptionalRelationsClash(t *testing.T) {
 	tag := func(optionals homes, i int) any {
-		return must(compileAfresh(1, schemaWith("own", optionals))).Type("doc").Relation(optional[i]).Direct[0].Tag
+		return must(Compile(1, schemaWith("own", optionals))).Type("doc").Relation(optional[i]).Direct[0].Tag
 	}
 	if first, second := tag(homes{listed, absent}, 0), tag(homes{absent, listed}, 1); first != second {
 		t.Fatalf("their tags are %v and %v", first, second)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -96,14 +97,14 @@ func loadIn(metadata []byte) (load ImportID, ok bool) {
 	return load, err == nil
 }
 
-// CommittedAt returns the revision that committed a load, or zero if none has up to the applied one.
+// CommittedAt returns the last revision that committed a load which the ID stands for, or zero if none has up to the applied one.
 func (s *Store) CommittedAt(load ImportID) (revision tuple.Revision, _ error) {
 	if _, err := s.TimeAt(max(1, s.Oldest())); err != nil {
 		return 0, fmt.Errorf("this node has yet to copy the record of past imports: %w", err)
 	}
 	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
 		for valid := it.Last(); valid && revision == 0; valid = it.Prev() {
-			if bytes.Equal(it.Value(), load[:]) {
+			if bytes.HasPrefix(it.Value(), loading.ID(load).Significant()) {
 				revision = tuple.Revision(numberOf(it.Key()))
 			}
 		}

@@ -497,7 +497,7 @@ func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *lis
 
 // optionalTags holds the tags of the optional relations, which have different ones only when both are present.
 var optionalTags = sync.OnceValue(func() map[plan.Tag]bool {
-	tags, doc := map[plan.Tag]bool{}, must(compileAfresh(1, schemaWith("own", homes{listed, listed}))).Type("doc")
+	tags, doc := map[plan.Tag]bool{}, must(Compile(1, schemaWith("own", homes{listed, listed}))).Type("doc")
 	for _, name := range optional {
 		tags[doc.Relation(name).Direct[0].Tag] = true
 	}

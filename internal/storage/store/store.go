@@ -131,7 +131,7 @@ func Open(config Config) (*Store, error) {
 		mergeWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
 	if s.compile == nil {
-		s.compile = compileAfresh
+		s.compile = Compile
 	}
 	s.gate.idle, s.compactions.failure = make(chan struct{}), s.failure
 	s.layers.Store(new(Layers))
@@ -155,9 +155,14 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
-func compileAfresh(revision tuple.Revision, text string) (*plan.Plan, error) {
+// Compile returns the plan of the Schema record at a revision, given its Text.
+func Compile(revision tuple.Revision, stored string) (*plan.Plan, error) {
 	if revision == 0 {
 		return plan.Compile(nil), nil
+	}
+	_, text, err := change.SplitSchema(stored)
+	if err != nil {
+		return nil, err
 	}
 	compiled, err := schema.Compile(text)
 	return plan.Compile(compiled), err

@@ -181,7 +181,7 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 			var written []tuple.Update
 			for _, step := range c.Steps {
 				if written = append(written, step.Updates...); step.Schema != nil {
-					tokens = append(tokens, p.clients[0].MustRestoreSchema(step.Schema.Text))
+					tokens = append(tokens, cluster.Nodes[0].MustStoreSchema(step.Schema.Text))
 				} else {
 					tokens = append(tokens, p.clients[0].MustWrite(step.Updates))
 				}

@@ -109,7 +109,7 @@ func (r *replay) run(c *randomcase.Case, exactMissing, restart bool) {
 	var written []tuple.Update
 	for i, step := range c.Steps {
 		if step.Schema != nil {
-			tokens = append(tokens, r.anyClient().MustRestoreSchema(step.Schema.Text))
+			tokens = append(tokens, r.cluster.Nodes[r.random.IntN(len(r.clients))].MustStoreSchema(step.Schema.Text))
 		} else {
 			tokens = append(tokens, r.anyClient().MustWrite(step.Updates))
 		}

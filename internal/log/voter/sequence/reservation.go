@@ -46,6 +46,9 @@ func (s *Sequencer) admit(p *Prepared) {
 		s.reserve(p.claims) // First, so that the writes which this releases come before the record.
 	}
 	if s.add(p); p.Kind == change.Import {
+		if end, restoring := s.state.EndOfRestore(); restoring {
+			s.add(Prepare(&change.Proposal{Body: end}))
+		}
 		s.reserve(nil)
 	}
 }

@@ -1,0 +1,38 @@
+package bulk
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
+)
+
+// BeginRestore gives a cluster with no schema that of a backup, and has it refuse every other call until the Load of
+// that backup is committed. It may take the place of another unfinished restore. It reports whether this one has finished.
+//
+// The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
+func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage) (finished bool, _ error) {
+	err := im.persist(ctx, func() error {
+		snap, err := im.sync(ctx)
+		switch {
+		case err != nil:
+			return err
+		case snap.Restoring:
+		case snap.HasSchema():
+			if finished = snap.Lineage == backup; finished {
+				return nil
+			}
+			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema; restore into a new cluster, before any application writes to it")
+		case snap.Format < format.Level2:
+			return fault.Unavailable("a restore needs every voter and node to run this release; finish the upgrade first")
+		}
+		body := change.Origin{Lineage: backup, Restoring: true}.Schema(schemaText)
+		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: body})
+		return err
+	})
+	return finished, err
+}

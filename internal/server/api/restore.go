@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/bulk"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (loading.Snapshot, error) {
+	if request.AsOf.After(time.Now()) {
+		return loading.Snapshot{}, invalidf("%s is in the future", request.AsOf.UTC().Format(time.RFC3339))
+	}
+	snap, err := s.latest(ctx)
+	if err == nil && !request.AsOf.IsZero() {
+		snap, err = s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
+	}
+	if err != nil {
+		return loading.Snapshot{}, err
+	}
+	if !snap.HasSchema() || snap.Restoring {
+		return loading.Snapshot{}, fault.New(codes.NotFound, "", "there is nothing to back up: the cluster had no schema at %s", snap.Time.UTC().Format(time.RFC3339))
+	}
+	return loading.Snapshot{Token: s.token(snap.Revision).GetToken(), Time: snap.Time.UTC(), Schema: snap.Schema.Text, Lineage: snap.Lineage}, nil
+}
+
+// beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
+func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore) (loading.Begun, error) {
+	if request.Backup == "" {
+		return loading.Begun{}, invalidf("a restore needs the snapshot of its backup")
+	}
+	text := string(request.Schema)
+	if err := chargeSchema(ctx, text); err != nil {
+		return loading.Begun{}, err
+	}
+	if _, err := schema.Compile(text); err != nil {
+		return loading.Begun{}, err
+	}
+	finished, err := s.Importer.BeginRestore(ctx, text, request.Backup)
+	return loading.Begun{Cluster: s.Replica.Cluster().Name[:], Finished: finished}, err
+}
+
+func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestore) (loading.Outcome, error) {
+	if request.Backup == "" || len(request.Parts) == 0 {
+		return loading.Outcome{}, invalidf("a restore needs the snapshot of its backup, and at least one part")
+	}
+	// Nothing else has been written, so no row need be looked for.
+	return s.commit(ctx, bulk.Load{Load: store.Load{Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: true, Backup: request.Backup})
+}
