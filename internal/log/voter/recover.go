@@ -21,7 +21,7 @@ const (
 )
 
 // StartingTime is how long after a voter's start nobody is told OverrideAdvice, since the others may be starting too.
-const StartingTime = 15 * time.Second
+const StartingTime = 10 * time.Second
 
 // OverrideAdvice follows the advice to bring back the voters that are missing.
 const OverrideAdvice = "Only if they are lost for good, or never held data, run `pemba voter override`, which can lose acknowledged writes."
