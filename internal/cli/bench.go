@@ -214,6 +214,7 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.Float64Var(&f.rate, "rate", 5_000, "checks a second")
 	flags.Float64Var(&f.flood, "flood", 0, "send this `RATE` of checks during the warm-up, and report how soon p99 recovers")
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks, or 20,000 in the heavy-writes scenario")
+	flags.Float64Var(&f.lookupRate, "lookup-rate", -1, "lookups a second beside the checks; if negative, 2 in the bindings workload and none in others")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
@@ -245,7 +246,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: f.part.Of,
-			Flood: f.flood, Failover: f.failover, Retry: f.retry,
+			Flood: f.flood, Failover: f.failover, Retry: f.retry, LookupRate: max(0, f.lookupRate),
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
@@ -257,6 +258,9 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		c.WriteRate = 20_000
 	} else if c.WriteRate < 0 {
 		c.WriteRate = rate / 100
+	}
+	if f.lookupRate < 0 && f.spec.Workload == "bindings" {
+		c.LookupRate = 2
 	}
 	if slices.Contains(c.Scenarios, workload.Cold) {
 		c.Warmup = 0

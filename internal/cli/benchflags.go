@@ -40,7 +40,7 @@ type benchFlags struct {
 	part      partFlag
 
 	rate, writeRate, consistent float64
-	flood                       float64
+	flood, lookupRate           float64
 	checkRegions                []string
 	client                      string
 	failover, retry             bool

@@ -17,7 +17,8 @@ if [[ $EUID == 0 ]]; then
 fi
 
 # start CORES: the data fits in shared_buffers, commits stay durable, and SpiceDB keeps its default
-# caches and 5 s quantization, without request logs or metrics. By default it would end an import after 30 s.
+# caches and 5 s quantization, with prepared statements and without request logs or metrics.
+# By default it would end an import after 30 s.
 start() {
 	stop
 	launch postgres.log taskset -c "$1" "${as_owner[@]}" "$POSTGRES_BIN/postgres" -D "$database" -p $((PORT + 1)) -k "" \
@@ -27,8 +28,9 @@ start() {
 	postgres=$pid
 	await "$POSTGRES_BIN/pg_isready" -d "$uri"
 	spicedb datastore migrate head --datastore-engine postgres --datastore-conn-uri "$uri" --skip-release-check >>"$WORK/spicedb.log" 2>&1
-	launch spicedb.log env GOGC=400 taskset -c "$1" spicedb serve --grpc-addr "127.0.0.1:$PORT" --grpc-preshared-key "$PEMBA_KEY" \
-		--datastore-engine postgres --datastore-conn-uri "$uri" --datastore-conn-pool-read-max-open 32 --datastore-conn-pool-read-min-open 32 \
+	launch spicedb.log env GOGC=1600 taskset -c "$1" spicedb serve --grpc-addr "127.0.0.1:$PORT" --grpc-preshared-key "$PEMBA_KEY" \
+		--datastore-engine postgres --datastore-conn-uri "$uri&default_query_exec_mode=cache_statement&plan_cache_mode=force_generic_plan" \
+		--datastore-conn-pool-read-max-open 32 --datastore-conn-pool-read-min-open 32 \
 		--dispatch-max-depth 200 --grpc-max-conn-age 24h --streaming-api-response-delay-timeout 1h \
 		--log-level warn --metrics-enabled=false --telemetry-endpoint "" --skip-release-check
 	await listening "$PORT"
@@ -36,15 +38,13 @@ start() {
 
 if ! loaded; then
 	(cd / && "${as_owner[@]}" "$POSTGRES_BIN/initdb" -D "$database" -U postgres --auth trust --no-locale -E UTF8 >/dev/null)
-	start "0-$last_core"
+	start "$SERVER_CORES,$GENERATOR_CORES"
 	bench load --endpoint "127.0.0.1:$PORT" --streams 10
 	"$POSTGRES_BIN/psql" -q "$uri" -c "VACUUM ANALYZE" -c CHECKPOINT
 fi
-if (($# > 0)); then
-	start "$SERVER_CORES"
-	"$POSTGRES_BIN/psql" -q "$uri" -o /dev/null -c "CREATE EXTENSION IF NOT EXISTS pg_prewarm" \
-		-c "SELECT pg_prewarm(oid) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i')"
-fi
+start "$SERVER_CORES"
+"$POSTGRES_BIN/psql" -q "$uri" -o /dev/null -c "CREATE EXTENSION IF NOT EXISTS pg_prewarm" \
+	-c "SELECT pg_prewarm(oid) FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i')"
 for flags in "$@"; do
 	bench --endpoint "127.0.0.1:$PORT" --pid "$pid,$postgres" $flags
 done

@@ -20,6 +20,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench"
 	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/verify"
@@ -112,6 +113,22 @@ func TestScenariosAndBulkCallsAreVerified(t *testing.T) {
 		config := f.config(client)
 		config.Scenarios, config.Bulk, config.Rate = scenarios, 10, 150
 		f.clean(config)
+	}
+}
+
+func TestLookupsAreVerified(t *testing.T) {
+	for _, name := range []string{"bindings", "conditional"} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t, name)
+			config := f.config(driver.Lean)
+			config.LookupRate = 20
+			r, err := f.Run(t.Context(), config)
+			f.must(err)
+			f.must(r.Verification.Err())
+			if len(r.Lookups) != int(history.Lookups) || r.Verification.Checks["lookup"] == 0 {
+				t.Fatalf("the lookups are %+v, and the verification is %+v", r.Lookups, r.Verification)
+			}
+		})
 	}
 }
 

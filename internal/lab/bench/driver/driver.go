@@ -78,6 +78,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("there is no client %q; choose from %v", c.Client, Clients())
 	case !(c.Rate >= 1 && c.Rate <= 1e9 && c.WriteRate >= 0 && c.WriteRate <= 1e7):
 		return errors.New("the rate of checks must be from 1 to a billion a second, and that of writes from 0 to 10 million")
+	case !(c.LookupRate >= 0 && c.LookupRate <= 1e4):
+		return errors.New("the rate of lookups must be from 0 to 10,000 a second")
 	case c.Seconds < 1 || c.Warmup < 0 || c.Seconds+c.Warmup > maxSeconds:
 		return fmt.Errorf("a run measures at least 1 s, and lasts at most %d s with its warm-up", maxSeconds)
 	case c.Flood != 0 && !(c.Flood > c.Rate && c.Flood <= 1e9 && c.Warmup > 0):
@@ -198,6 +200,9 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 		running.Go(func() { s.send(ctx) })
 	}
 	running.Go(func() { writer.send(ctx) })
+	if c.LookupRate > 0 {
+		running.Go(func() { r.lookups(ctx) })
+	}
 	if c.Beside != nil {
 		running.Go(func() { c.Beside(ctx, r.origin) })
 	}

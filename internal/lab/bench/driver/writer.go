@@ -28,7 +28,7 @@ const (
 	// editEvery spaces the edits of one object, so that with their undoing it gets 10 writes a second at most.
 	editEvery = 200 * time.Millisecond
 	// The random streams of the writer, after any sender's.
-	writerStream, enemyStream, auditStream = -1, -2, -3
+	writerStream, enemyStream, auditStream, lookupStream = -1, -2, -3, -4
 )
 
 // writer sends the writes, each on its own goroutine, to all regions.

@@ -63,6 +63,26 @@ func (c Class) String() string {
 	return [...]string{"no token", "old token", "fresh token", "new enemy", "fully consistent"}[c]
 }
 
+// Lookup is a way to ask for a list.
+type Lookup uint8
+
+// The kinds of lookup. A first page has 100 results, and the others 1,000.
+const (
+	FirstResources Lookup = iota
+	AllResources
+	PagedResources
+	FirstSubjects
+	AllSubjects
+	Lookups
+)
+
+// OfResources reports whether the call is LookupResources.
+func (l Lookup) OfResources() bool { return l < FirstSubjects }
+
+func (l Lookup) String() string {
+	return [...]string{"first resources", "all resources", "all resources in pages", "first subjects", "all subjects"}[l]
+}
+
 // Answer is a check's permissionship, numbered as in the API.
 type Answer uint8
 
@@ -84,7 +104,9 @@ func (a Answer) String() string {
 type Check struct {
 	Query workload.Query
 	Class Class
-	Node  string
+	// Listed marks an answer that a lookup gave or implied.
+	Listed bool
+	Node   string
 	// Sent is no later than the request left, and Done no earlier than the answer came.
 	Sent, Done time.Duration
 	// AtLeast is the revision of the token sent, and Revision that of the snapshot in the answer.

@@ -27,7 +27,9 @@ const (
 	Moved
 	// Retried is the second tries of checks that were refused, and counted as failed.
 	Retried
-	seriesCount
+	// FirstLookup is the first of the series of each history.Lookup.
+	FirstLookup
+	seriesCount = FirstLookup + Series(history.Lookups)
 )
 
 // Settings describes a run.
@@ -47,6 +49,8 @@ type Settings struct {
 	// Rate and WriteRate are the checks and ordinary writes offered each second, by all generators.
 	Rate      float64 `json:"offered_checks_per_second"`
 	WriteRate float64 `json:"offered_writes_per_second"`
+	// LookupRate is the lookups offered each second, beside the checks.
+	LookupRate float64 `json:"offered_lookups_per_second,omitempty"`
 	// Flood, if set, replaces Rate during the warm-up, so that the measured seconds show the recovery from it.
 	Flood float64 `json:"flood_checks_per_second,omitempty"`
 	// Seconds are measured, after Warmup seconds that are not.

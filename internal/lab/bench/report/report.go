@@ -25,6 +25,8 @@ type Report struct {
 	Writes          Row     `json:"writes"`
 	RegionWrites    []Row   `json:"region_writes"`
 	AllowedShare    float64 `json:"allowed_share"`
+	// Lookups holds the time to the last result of each kind of lookup.
+	Lookups []Row `json:"lookups,omitempty"`
 	// Minutes repeats the checks and the writes for each minute of a run that measures over one.
 	Minutes []Minute `json:"minutes,omitempty"`
 	// Moved repeats, for each region, those of its checks that went to another.
@@ -106,6 +108,9 @@ func New(m *Measurement, verification *verify.Result) *Report {
 	r.Lateness = m.row("generator lateness", "", is(Lateness))
 	for class := range history.FullyConsistent {
 		add(&r.Classes, m.row(class.String(), "", is(Series(class))))
+	}
+	for kind := range history.Lookups {
+		add(&r.Lookups, m.row(kind.String(), "", is(FirstLookup+Series(kind))))
 	}
 	for _, region := range slices.Sorted(maps.Keys(regions)) {
 		add(&r.Regions, m.row(region, region, local))

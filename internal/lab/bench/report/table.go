@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -29,9 +30,9 @@ func (r *Report) WriteTable(w io.Writer) {
 	for _, minute := range r.Minutes {
 		checks, writes = append(checks, minute.Checks), append(writes, minute.Writes)
 	}
-	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites), checks, writes) {
+	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites), r.Lookups, checks, writes) {
 		if row.Answered+row.Failed > 0 {
-			fmt.Fprintf(w, layout, row.Name, fmt.Sprintf("%.0f", row.PerSecond), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
+			fmt.Fprintf(w, layout, row.Name, strconv.FormatFloat(row.PerSecond, 'f', decimals(row.PerSecond), 64), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
 		}
 	}
 	if r.Checks.Failed > 0 {
@@ -150,6 +151,13 @@ func (r *Report) verified() string {
 	}
 	return fmt.Sprintf("verified %d answers (%d undecided), %d writes (%d unacknowledged), %d tuples read back: %s",
 		v.Compared(), v.Undecided, v.Writes, v.Unacknowledged, v.Reads, outcome)
+}
+
+func decimals(rate float64) int {
+	if rate < 10 {
+		return 1
+	}
+	return 0
 }
 
 func ifSeveral(rows []Row) []Row {

@@ -168,6 +168,8 @@ func (v *verifier) checkAnswer(c *history.Check, told *acks) {
 	defer v.mu.Unlock()
 	if data.unsure {
 		v.result.Undecided++
+	} else if c.Listed {
+		v.result.Checks["lookup"]++
 	} else {
 		v.result.Checks[c.Class.String()]++
 	}
@@ -217,8 +219,12 @@ func (v *verifier) evaluate(data *view, q workload.Query) (history.Answer, error
 }
 
 func (v *verifier) describe(c *history.Check) string {
+	class := c.Class.String()
+	if c.Listed {
+		class = "in a lookup"
+	}
 	return fmt.Sprintf("%s answered %s#%s@%s (%s, sent at %s) at revision %d",
-		c.Node, v.world.Name(c.Query.Resource), v.world.Permission(c.Query), v.world.Name(c.Query.Subject), c.Class, c.Sent.Round(time.Millisecond), c.Revision)
+		c.Node, v.world.Name(c.Query.Resource), v.world.Permission(c.Query), v.world.Name(c.Query.Subject), class, c.Sent.Round(time.Millisecond), c.Revision)
 }
 
 func (v *verifier) fail(kind Violation, format string, args ...any) {

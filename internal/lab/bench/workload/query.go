@@ -145,3 +145,15 @@ func (t *Traffic) Query(draw uint64) Query {
 	}
 	return q
 }
+
+// Near returns another resource or user that a lookup on the query may well list.
+func (t *Traffic) Near(q Query, resource bool, draw uint64) Object {
+	r, like := random(mix(draw)), q.Resource
+	if !resource {
+		if user, found := t.user(&r, q.Resource, 1<<q.Permission); found && r.chance(0.7) {
+			return user
+		}
+		like = q.Subject
+	}
+	return pack(like.kind(), like.division(), r.below(t.kinds[like.kind()].in(like.division())))
+}
