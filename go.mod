@@ -26,6 +26,8 @@ require (
 
 require cel.dev/cel-go v0.32.0
 
+require github.com/dunglas/httpsfv v1.1.2
+
 require (
 	buf.build/gen/go/bufbuild/protovalidate/protocolbuffers/go v1.36.11-20260415201107-50325440f8f2.1 // indirect
 	cel.dev/expr v0.25.3 // indirect

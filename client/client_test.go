@@ -52,12 +52,12 @@ func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcl
 	})
 }
 
-func connect(t *testing.T, cluster *testcluster.Cluster, seed *testcluster.Process, key string) *client.Client {
+func connect(t *testing.T, cluster *testcluster.Cluster, seed *testcluster.Process, key string, options ...grpc.DialOption) *client.Client {
 	c, err := client.New(client.Config{
 		Endpoints: []string{seed.API + ":1"}, Key: key, Plaintext: true,
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		DialOptions: append(options, grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			return cluster.Network.Host("client").Dial(ctx, strings.TrimSuffix(addr, ":1"))
-		})},
+		})),
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,8 +29,9 @@ const (
 // keyed lists the standard calls that take an idempotency key.
 var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema"}
 
-// WithIdempotencyKey returns a context for one write, which may be repeated with the same key for five minutes,
-// from any process. Without it the client makes a key of its own, which covers only its own retries.
+// WithIdempotencyKey returns a context for one write, which may be repeated with the same key from any process:
+// for a day, or for five minutes at the least if the cluster is busy.
+// Without it the client makes a key of its own, which covers only its own retries.
 func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	md = md.Copy()
@@ -54,22 +56,29 @@ func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.Cli
 		} else if unknown == nil {
 			return err
 		}
-		switch status.Code(err) {
-		case codes.Unavailable, codes.DeadlineExceeded:
-			unknown = err
-		case codes.Unauthenticated, codes.PermissionDenied, codes.ResourceExhausted:
-			// The node turned this try away without asking the log what became of the earlier ones.
-			if unknown != nil {
-				return status.Errorf(codes.Unavailable, "the write may or may not be saved: %v; and then: %v", unknown, err)
-			}
+		switch code := status.Code(err); {
+		case code == codes.Unavailable || code == codes.DeadlineExceeded:
+			unknown = unsettled(code, err)
+		case unknown == nil:
 			return err
+		case code == codes.OK, code == codes.InvalidArgument, code == codes.FailedPrecondition, code == codes.AlreadyExists:
+			return err // The node has asked the log what became of the earlier tries, or would have refused them too.
+		case code == codes.Canceled:
+			return unsettled(code, err)
 		default:
-			return err
+			return unsettled(codes.Unavailable, err)
 		}
 		if !pause.For(ctx, rand.N(bound)) {
 			return unknown
 		}
 	}
+}
+
+// unsettled reports the failure of a try, whatever that says of itself, when it or an earlier one may have been saved.
+// Older nodes say that nothing was written, with only their own try in mind.
+func unsettled(code codes.Code, last error) error {
+	cause := strings.TrimPrefix(status.Convert(last).Message(), change.Idempotency{}.Unwritten()+": ")
+	return status.Errorf(code, "the write may or may not be saved; its last try failed: %s", cause)
 }
 
 // lapsed consults both of the machine's clocks, because the monotonic one stops while the machine is suspended.

@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -62,6 +65,25 @@ func TestACallersKeyIsKept(t *testing.T) {
 		again, _ := c.Write(ctx, sharing(t))
 		if other, err := c.Write(t.Context(), sharing(t)); err != nil || first == "" || again != first || other == first {
 			t.Errorf("with one key %q and %q, and without %q (%v)", first, again, other, err)
+		}
+	})
+}
+
+func TestAWriteThatWasSavedIsNeverSaidNotToBe(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
+		for _, later := range []codes.Code{codes.Unavailable, codes.Aborted, codes.Internal} {
+			saved := false
+			loseTheAnswer := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if saved {
+					return status.Error(later, "nothing was written: this node could not catch up with the log")
+				}
+				saved = invoke(ctx, method, req, reply, conn, options...) == nil
+				return status.Error(codes.Unavailable, "the connection broke")
+			}
+			c := connect(t, cluster, cluster.Nodes[0], testcluster.Key, grpc.WithUnaryInterceptor(loseTheAnswer))
+			if _, err := c.Write(t.Context(), sharing(t)); !saved || status.Code(err) != codes.Unavailable || strings.Contains(err.Error(), "nothing was written") {
+				t.Errorf("after a later %v: %v", later, err)
+			}
 		}
 	})
 }

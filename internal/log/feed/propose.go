@@ -43,7 +43,7 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 		if ctx.Err() != nil {
 			return change.Receipt{}, ctx.Err()
 		}
-		return change.Receipt{}, fault.Unavailable("nothing was written: other writes of this size kept this one waiting for %v", proposeTimeouts[lane])
+		return change.Receipt{}, fault.Unavailable("%s: other writes of this size kept this one waiting for %v", p.Unwritten(), proposeTimeouts[lane])
 	}
 	defer c.lanes[lane].Release(room)
 	if p.ID == (change.RequestID{}) {

@@ -35,6 +35,10 @@ type Body struct {
 	Metadata []byte
 	Text     string
 	Data     []byte
+	// Author names the client key that made the change. It is empty below format.Level2, and in the cluster's own records.
+	Author string
+	// Filter is that of the deletion which a Write is, if the record has an Author.
+	Filter *tuple.Filter
 }
 
 // Record is a committed change. Revisions are dense, and Time never decreases.
@@ -51,7 +55,7 @@ type RequestID [16]byte
 type Proposal struct {
 	ID RequestID
 	// ReadAt is the snapshot that the proposal was prepared at. The log rejects it if a later record
-	// changed the schema or one of the things below, or if ReadAt is older than the window over which
+	// changed the schema, the format or one of the things below, or if ReadAt is older than the window over which
 	// the log remembers ids. A Placement body depends on the placement instead of the schema, and an
 	// Import body on both. A change of leader since ReadAt counts as a change to all the things below.
 	ReadAt tuple.Revision
@@ -70,6 +74,9 @@ type Proposal struct {
 	// and once committed they count as updates themselves. Only the leader sees them. An import without
 	// them conflicts with any other, and once committed counts as an update of every relationship.
 	Creates []uint64
+	// Ticket, if set, is the same in a request's later attempts. If this one conflicts, the leader holds back whatever
+	// would falsify its claims, for a moment or until the next with the ticket. It needs format.Level2.
+	Ticket uint64
 	// Idempotency, if it has a key, makes the log remember Result for whoever repeats the request.
 	Idempotency
 	Result uint32

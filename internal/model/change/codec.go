@@ -12,10 +12,13 @@ import (
 
 // The first byte of every encoded record and proposal is version, or keyedVersion for a proposal with a key.
 // A proposal of a placement above format.Level1 has gatedVersion, so that no voter which would not check it takes it.
+// A record with an Author has authoredVersion, and a proposal with any field of format.Level2 has fullVersion.
 const (
-	version      = 1
-	keyedVersion = 2
-	gatedVersion = 3
+	version         = 1
+	keyedVersion    = 2
+	gatedVersion    = 3
+	fullVersion     = 4
+	authoredVersion = 2
 )
 
 // MaxProposalBytes is the size of the largest encoded proposal that the log takes.
@@ -27,7 +30,11 @@ const lengthBytes = 4
 // AppendRecord appends a record. Encoded records may be concatenated.
 func AppendRecord(b []byte, r *Record) []byte {
 	start := len(b)
-	b = append(b, 0, 0, 0, 0, version)
+	if b = append(b, 0, 0, 0, 0); r.Author == "" {
+		b = append(b, version)
+	} else {
+		b = appendAuthor(append(b, authoredVersion), &r.Body)
+	}
 	b = binary.AppendUvarint(b, uint64(r.Revision))
 	b = binary.BigEndian.AppendUint64(b, uint64(r.Time))
 	b = appendBody(b, &r.Body)
@@ -57,10 +64,14 @@ func DecodeRecords(b []byte) ([]Record, error) {
 	records := make([]Record, count)
 	for i := range records {
 		d.Fixed(lengthBytes)
-		if _, err := d.version(version); err != nil {
+		v, err := d.version(authoredVersion)
+		if err != nil {
 			return nil, err
 		}
 		r := &records[i]
+		if v == authoredVersion {
+			d.author(&r.Body)
+		}
 		r.Revision, r.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uint64())
 		if err := d.body(&r.Body); err != nil {
 			return nil, fmt.Errorf("decode revision %d: %w", r.Revision, err)
@@ -71,8 +82,8 @@ func DecodeRecords(b []byte) ([]Record, error) {
 
 // SizeBytes returns about what the proposal takes once it is encoded, and seldom less.
 func (p *Proposal) SizeBytes() int {
-	const fixedBytes, framingBytes, filterBytes = 96, 24, 128
-	size := fixedBytes + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*len(p.Creates) + filterBytes*(len(p.Reads)+len(p.Absent))
+	const fixedBytes, framingBytes, filterBytes = 128, 24, 128
+	size := fixedBytes + len(p.Author) + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*len(p.Creates) + filterBytes*(len(p.Reads)+len(p.Absent))
 	for i := range p.Updates {
 		u := &p.Updates[i]
 		size += framingBytes + u.SizeBytes() + len(u.Caveat) + len(u.Context)
@@ -87,6 +98,11 @@ func (p *Proposal) SizeBytes() int {
 func AppendProposal(b []byte, p *Proposal) []byte {
 	b = slices.Grow(b, p.SizeBytes())
 	switch {
+	case p.Author != "" || p.Ticket != 0 || p.OldKey != IdempotencyKey{}:
+		b = binary.AppendUvarint(appendAuthor(append(b, fullVersion), &p.Body), p.Ticket)
+		if b = appendOptionalKey(appendOptionalKey(b, p.OldKey), p.Key); p.Keyed() {
+			b = binary.AppendUvarint(append(b, p.Digest[:]...), uint64(p.Result))
+		}
 	case p.Keyed():
 		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
 		b = binary.AppendUvarint(b, uint64(p.Result))
@@ -109,16 +125,24 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 func DecodeProposal(b []byte) (Proposal, error) {
 	var p Proposal
 	d := decoder{Decoder: tuple.NewDecoder(string(b))}
-	v, err := d.version(gatedVersion)
+	v, err := d.version(fullVersion)
 	if err != nil {
 		return p, err
 	}
-	if v == keyedVersion {
-		copy(p.Key[:], d.Fixed(uint64(len(p.Key))))
-		copy(p.Digest[:], d.Fixed(uint64(len(p.Digest))))
-		if p.Result = uint32(d.Uvarint()); !p.Keyed() {
+	switch v {
+	case fullVersion:
+		d.author(&p.Body)
+		p.Ticket = d.Uvarint()
+		copy(p.OldKey[:], d.Text())
+		copy(p.Key[:], d.Text())
+	case keyedVersion:
+		if copy(p.Key[:], d.Fixed(uint64(len(p.Key)))); !p.Keyed() {
 			return p, fmt.Errorf("decode a proposal's key: %w", tuple.ErrCorrupt)
 		}
+	}
+	if p.Keyed() {
+		copy(p.Digest[:], d.Fixed(uint64(len(p.Digest))))
+		p.Result = uint32(d.Uvarint())
 	}
 	copy(p.ID[:], d.Fixed(uint64(len(p.ID))))
 	p.ReadAt = tuple.Revision(d.Uvarint())
@@ -131,6 +155,20 @@ func DecodeProposal(b []byte) (Proposal, error) {
 		return p, fmt.Errorf("decode a proposal: %w", err)
 	}
 	return p, d.Finish()
+}
+
+func appendAuthor(b []byte, body *Body) []byte {
+	if b = tuple.AppendString(b, body.Author); body.Filter == nil {
+		return append(b, 0)
+	}
+	return tuple.AppendFilter(append(b, 1), *body.Filter)
+}
+
+func appendOptionalKey(b []byte, key IdempotencyKey) []byte {
+	if key == (IdempotencyKey{}) {
+		return append(b, 0)
+	}
+	return tuple.AppendString(b, key[:])
 }
 
 func appendList[T any](b []byte, items []T, appendItem func([]byte, T) []byte) []byte {
@@ -199,6 +237,12 @@ func (d *decoder) version(newest byte) (byte, error) {
 		return v, fmt.Errorf("the log's format is version %d, but this program reads only up to version %d: upgrade it", v, newest)
 	}
 	return v, d.Err()
+}
+
+func (d *decoder) author(body *Body) {
+	if body.Author = d.Text(); d.Byte() != 0 {
+		body.Filter = new(d.Filter())
+	}
 }
 
 func (d *decoder) absent() Absent {

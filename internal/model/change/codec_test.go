@@ -21,6 +21,8 @@ func bodies() []Body {
 		{Kind: Tick},
 		{Kind: Write, Updates: updates, Metadata: []byte("why")},
 		{Kind: Write, Updates: updates[:1]},
+		{Kind: Write, Updates: updates, Metadata: []byte("why"), Author: "billing", Filter: &tuple.Filter{ResourceType: "doc"}},
+		{Kind: Schema, Author: "deploy"},
 		{Kind: Schema, Text: "definition user {}"},
 		{Kind: Placement, Data: []byte{1}},
 		{Kind: Import, Data: []byte{2}},
@@ -44,6 +46,9 @@ func proposal(body Body) *Proposal {
 	if body.Metadata != nil {
 		p.Idempotency, p.Result = Idempotency{Key: IdempotencyKey{11: 1}, Digest: [8]byte{7: 2}}, 1<<31+5
 	}
+	if body.Author == "billing" {
+		p.Ticket, p.OldKey = 1<<63, IdempotencyKey{3}
+	}
 	return p
 }
 
@@ -64,7 +69,7 @@ func TestRoundTrips(t *testing.T) {
 
 func TestNewerVersionIsRefused(t *testing.T) {
 	_, encoded := run()
-	encoded[lengthBytes]++
+	encoded[lengthBytes] = authoredVersion + 1
 	if _, err := DecodeRecords(encoded); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Fatalf("got %v", err)
 	}

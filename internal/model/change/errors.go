@@ -31,6 +31,9 @@ const (
 	ErrBusy
 )
 
+// KeyReusedReason is the reason that clients see for ErrKeyReused. SpiceDB has none like it.
+const KeyReusedReason = "IDEMPOTENCY_KEY_REUSED"
+
 // refusalKey is the item of a fault's metadata that holds a Refusal.
 const refusalKey = "log_refusal"
 
@@ -48,7 +51,7 @@ func (r Refusal) describe() *fault.Error {
 	case ErrTrimmed:
 		return fault.New(codes.OutOfRange, "", "the log has been trimmed past that revision")
 	case ErrKeyReused:
-		return fault.New(codes.InvalidArgument, "", "nothing was written: this Idempotency-Key was used for a different request; give each request its own")
+		return fault.New(codes.InvalidArgument, KeyReusedReason, "nothing was written: this Idempotency-Key was used for a different request; give each request its own")
 	case ErrKeysFull:
 		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
 	case ErrBusy:

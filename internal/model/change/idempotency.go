@@ -3,11 +3,13 @@ package change
 import (
 	"time"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
 	// KeyWindow is how long after a request was first sent a repeat of it is sure to be recognised.
+	// Unless the log is busy, that goes on for a day.
 	KeyWindow = 5 * time.Minute
 	// KeyGrace is how long a node may go on choosing snapshots for a request with a key.
 	// The log remembers a key for longer than the two together.
@@ -20,10 +22,28 @@ type Idempotency struct {
 	Key IdempotencyKey
 	// Digest is a hash of the request.
 	Digest [8]byte
+	// OldKey, if set, is what Key is below format.Level2, where a key's quotes count as part of it.
+	// The log looks for it too, in case the first try came before the format was raised.
+	OldKey IdempotencyKey
+}
+
+// In returns the name that the request has while a format is in force.
+func (i Idempotency) In(level format.Level) Idempotency {
+	if level < format.Level2 && i.OldKey != (IdempotencyKey{}) {
+		return Idempotency{Key: i.OldKey, Digest: i.Digest}
+	}
+	return i
+}
+
+// Unwritten begins the message of a failure after which no copy of a proposal can be committed, but whose key was not looked up.
+func (i Idempotency) Unwritten() string {
+	if i.Keyed() {
+		return "this try was not saved, though another with its Idempotency-Key may be"
+	}
+	return "nothing was written"
 }
 
 // IdempotencyKey is a hash of a client's name and the key that it chose. Zero is none.
-// With the log full of keys, a new one meets another once in 2^72.
 type IdempotencyKey [12]byte
 
 // Keyed reports whether the request has a key.
@@ -37,9 +57,10 @@ type Receipt struct {
 }
 
 // Inquiry returns a proposal that commits nothing. It gets the receipt of its key, or else a rejection.
+// Given a Ticket, it also ends that ticket's reservation.
 func Inquiry(about Idempotency, readAt tuple.Revision) Proposal {
 	return Proposal{ReadAt: readAt, Idempotency: about, Body: Body{Kind: Tick}}
 }
 
 // IsInquiry reports whether the proposal is one that Inquiry returns.
-func (p *Proposal) IsInquiry() bool { return p.Keyed() && p.Kind == Tick }
+func (p *Proposal) IsInquiry() bool { return p.Kind == Tick && (p.Keyed() || p.Ticket != 0) }

@@ -6,11 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
+
+const reasonPrefix = "ERROR_REASON_"
 
 // Error is a failure as the API reports it.
 type Error struct {
@@ -64,10 +67,20 @@ func (e *Error) GRPCStatus() *status.Status {
 		return s
 	}
 	detailed, err := s.WithDetails(&errdetails.ErrorInfo{
-		Domain: "authzed.com", Reason: "ERROR_REASON_" + e.Reason, Metadata: e.Metadata,
+		Domain: "authzed.com", Reason: reasonPrefix + e.Reason, Metadata: e.Metadata,
 	})
 	if err != nil {
 		return s
 	}
 	return detailed
+}
+
+// ReasonOf returns the Reason of the error that a status was made from.
+func ReasonOf(s *status.Status) string {
+	for _, detail := range s.Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok {
+			return strings.TrimPrefix(info.GetReason(), reasonPrefix)
+		}
+	}
+	return ""
 }

@@ -126,6 +126,7 @@ func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) 
 
 func (im *Importer) propose(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	_, _ = rand.Read(proposal.ID[:]) // It never fails.
+	proposal.Author = change.AuthorOf(ctx, im.Replica.Head().Format)
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	receipt, err := im.Feed.Commit(ctx, proposal)

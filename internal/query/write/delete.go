@@ -30,7 +30,10 @@ type Deletion struct {
 	// Limit is the most that may be removed, or zero for as many as one record holds.
 	Limit int
 	// AllowPartial removes as many as the limit allows when more match. Otherwise that is an error.
-	AllowPartial   bool
+	AllowPartial bool
+	// After is the revision of the partial deletion that this one continues, or zero. It saves reading again
+	// what that one passed over. The round that reaches the end starts over, so a complete one leaves no match.
+	After          tuple.Revision
 	Metadata       []byte
 	IdempotencyKey IdempotencyKey
 }
@@ -51,6 +54,9 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	m := matches{filter: d.Filter, limit: d.Limit, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	if m.limit == 0 {
 		m.limit = MaxDeleteCount
+	}
+	if d.After != 0 {
+		m.after = w.endOf(ctx, d.After, d.Filter)
 	}
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
@@ -80,7 +86,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		for i, t := range m.found {
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
 		}
-		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata}
+		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
 		if a.proposal.Result = uint32(len(m.found)); m.more {
 			a.proposal.Result |= partialFlag
 		}
@@ -92,6 +98,21 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 
+// endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.
+//
+// A cursor names the deletion and not the place, because the answer to a repeat must be made from its receipt alone.
+func (w *Writer) endOf(ctx context.Context, revision tuple.Revision, f tuple.Filter) (end replica.Cursor) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_ = w.log.Follow(ctx, revision-1, func(records []change.Record) error {
+		if updates := records[0].Updates; len(updates) > 0 {
+			end = w.graph.CursorAfter(f, updates[len(updates)-1].Key)
+		}
+		return errStop
+	})
+	return end
+}
+
 // A match takes matchBytes beyond its names, as a row, an update and a key. They are charged chargeRows at a time.
 const matchBytes, chargeRows = 400, 32
 
@@ -100,6 +121,8 @@ type matches struct {
 	filter tuple.Filter
 	limit  int
 	held   budget.Part
+	// after is where to look first.
+	after replica.Cursor
 
 	found     []tuple.Tuple
 	sizeBytes int
@@ -109,10 +132,40 @@ type matches struct {
 	allAt *replica.Snapshot
 }
 
-// find brings the matches to a snapshot: from the log if they were too many to read at once, else by a scan.
+// find brings the matches to a snapshot: from the log if an earlier attempt found them all, else by a scan.
 func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) error {
-	from, before := m.allAt, m.found
-	*m = matches{filter: m.filter, limit: m.limit, held: m.held}
+	if m.follow(ctx, w, snap) && !m.more {
+		m.allAt = snap
+		return nil
+	}
+	if m.after != "" {
+		if err := m.scan(ctx, w, snap, m.after); err != nil || m.more {
+			return err
+		}
+	}
+	err := m.scan(ctx, w, snap, "")
+	if err == nil && !m.more {
+		m.allAt = snap
+	}
+	return err
+}
+
+func (m *matches) reset() { m.found, m.sizeBytes, m.more, m.allAt = nil, 0, false, nil }
+
+func (m *matches) scan(ctx context.Context, w *Writer, snap *replica.Snapshot, after replica.Cursor) error {
+	m.reset()
+	return w.eachAfter(ctx, snap, m.filter, after, min(m.limit+1, pageRows), func(t tuple.Tuple) error {
+		if len(m.found)%chargeRows == chargeRows-1 {
+			if err := m.held.Resize(ctx, len(m.found)*matchBytes+budget.Copies*m.sizeBytes); err != nil {
+				return err
+			}
+		}
+		return m.add(t)
+	})
+}
+
+// follow applies the records since allAt, and reports whether it could.
+func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot) bool {
 	changed := map[tuple.Key]tuple.Update{}
 	note := func(u tuple.Update) bool {
 		if m.filter.Matches(u.Key) {
@@ -120,33 +173,22 @@ func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) e
 		}
 		return len(changed) <= MaxDeleteCount
 	}
-	add := func(t tuple.Tuple) error {
-		if len(m.found)%chargeRows == chargeRows-1 {
-			if err := m.held.Resize(ctx, len(m.found)*matchBytes+budget.Copies*m.sizeBytes); err != nil {
-				return err
-			}
-		}
-		return m.add(t)
+	if !w.replay(ctx, m.allAt, snap, note) {
+		return false
 	}
-	if len(before) > pageRows && w.replay(ctx, from, snap, note) {
-		now := slices.DeleteFunc(before, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })
-		for _, u := range changed {
-			if !u.Delete {
-				now = append(now, u.Tuple)
-			}
+	now := slices.DeleteFunc(m.found, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })
+	for _, u := range changed {
+		if !u.Delete {
+			now = append(now, u.Tuple)
 		}
-		for _, t := range now {
-			if !t.ExpiredAt(snap.Time) && m.add(t) != nil {
-				break
-			}
+	}
+	m.reset()
+	for _, t := range now {
+		if !t.ExpiredAt(snap.Time) && m.add(t) != nil {
+			break
 		}
-	} else if err := w.each(ctx, snap, m.filter, min(m.limit+1, pageRows), add); err != nil {
-		return err
 	}
-	if !m.more {
-		m.allAt = snap
-	}
-	return nil
+	return true
 }
 
 func (m *matches) add(t tuple.Tuple) error {

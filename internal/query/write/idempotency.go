@@ -16,6 +16,13 @@ type IdempotencyKey struct {
 	// Client names whoever chose the key. The keys of different clients never meet.
 	Client string
 	Key    string
+	// Quoted is the key as it was sent, if that was in quotes.
+	Quoted string
+}
+
+func (k IdempotencyKey) hash(key string) change.IdempotencyKey {
+	sum := sha256.Sum256(tuple.AppendString(tuple.AppendString(nil, k.Client), key))
+	return change.IdempotencyKey(sum[:])
 }
 
 // of names a request, which describe writes out. The log stores the hashes, so their inputs may never change.
@@ -23,10 +30,11 @@ func (k IdempotencyKey) of(describe func(*digest)) (named change.Idempotency) {
 	if k.Key == "" {
 		return named
 	}
-	key := sha256.Sum256(tuple.AppendString(tuple.AppendString(nil, k.Client), k.Key))
+	if named.Key = k.hash(k.Key); k.Quoted != "" {
+		named.OldKey = k.hash(k.Quoted)
+	}
 	d := digest{hash: sha256.New()}
 	describe(&d)
-	copy(named.Key[:], key[:])
 	copy(named.Digest[:], d.hash.Sum(nil))
 	return named
 }
@@ -75,6 +83,9 @@ func (r Deletion) describe(d *digest) {
 	digestField(d, uint64(r.Limit), binary.AppendUvarint)
 	digestField(d, r.AllowPartial, appendBool)
 	digestField(d, r.Metadata, tuple.AppendString)
+	if r.After != 0 {
+		digestField(d, uint64(r.After), binary.AppendUvarint)
+	}
 }
 
 func describeSchema(text string) func(*digest) {
@@ -84,14 +95,15 @@ func describeSchema(text string) func(*digest) {
 	}
 }
 
-// unlessRepeated returns a request's refusal, unless the log has committed the request already: then what
-// refuses it now may be its own effect, or any change since.
-func (w *Writer) unlessRepeated(ctx context.Context, a *attempt, refusal error) (change.Receipt, error) {
-	if !a.proposal.Keyed() {
+// refuse returns a request's refusal, unless the log has committed the request already: then what
+// refuses it now may be its own effect, or any change since. It also ends the request's reservation.
+func (w *Writer) refuse(ctx context.Context, a *attempt, reserved uint64, refusal error) (change.Receipt, error) {
+	inquiry := change.Inquiry(a.proposal.Idempotency, a.snap.Revision)
+	if inquiry.Ticket = reserved; !inquiry.IsInquiry() {
 		return change.Receipt{}, refusal
 	}
-	receipt, err := w.propose(ctx, change.Inquiry(a.proposal.Idempotency, a.snap.Revision))
-	if errors.Is(err, change.ErrConflict) {
+	receipt, err := w.propose(ctx, inquiry)
+	if errors.Is(err, change.ErrConflict) || !inquiry.Keyed() {
 		return change.Receipt{}, refusal
 	}
 	return receipt, err

@@ -17,8 +17,11 @@ var errStop = errors.New("stop")
 
 // each visits the relationships that match a filter, reading page of them at a time.
 func (w *Writer) each(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, page int, visit func(tuple.Tuple) error) error {
+	return w.eachAfter(ctx, snap, f, "", page, visit)
+}
+
+func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, page int, visit func(tuple.Tuple) error) error {
 	defer w.graph.Pin(snap.Revision)()
-	var after replica.Cursor
 	for {
 		tuples, next, err := w.graph.Scan(ctx, snap, f, after, page)
 		if err != nil {

@@ -150,6 +150,10 @@ func (n *node) Scan(_ context.Context, snap *replica.Snapshot, f tuple.Filter, a
 	return tuples[:limit], replica.Cursor(tuples[limit-1].Key.String()), nil
 }
 
+func (n *node) CursorAfter(_ tuple.Filter, key tuple.Key) replica.Cursor {
+	return replica.Cursor(key.String())
+}
+
 func (n *node) Commit(_ context.Context, p change.Proposal) (change.Receipt, error) {
 	n.count(&n.proposals)
 	n.meanwhile()

@@ -5,6 +5,9 @@
 // the node tries again at a newer snapshot. So a change that commits was valid where it committed,
 // however stale the node was, and one that depends only on the schema costs one trip and no reads.
 //
+// Later attempts carry a ticket. If one of those is rejected too, the log holds back the writes that
+// would spoil the next, so no change loses for ever to a relationship that is written all the time.
+//
 // The log cannot vouch for a refusal, so the node confirms each one at a fully consistent snapshot.
 // If the request has an idempotency key, it also asks the log whether it has been committed before.
 package write
@@ -20,6 +23,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -42,6 +46,7 @@ type Graph interface {
 	Pin(tuple.Revision) (release func())
 	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
+	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 }
 
 // Log is a node's end of the log. *feed.Client implements it.
@@ -73,29 +78,34 @@ type attempt struct {
 // could, if repeated, undo a later one.
 func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := time.Now(), w.graph.Head()
+	var ticket uint64 // that the log has been shown
 	for try := range maxAttempts {
 		if named.Keyed() && time.Since(arrived) > change.KeyGrace {
 			return change.Receipt{}, fault.Unavailable("the request has taken over %v, and the log may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
-		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named}}
+		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named.In(snap.Format)}}
 		err := snap.Usable()
 		if err == nil {
 			err = prepare(&a)
 		}
 		if err == nil {
+			if try > 0 && ticket == 0 && snap.Format >= format.Level2 {
+				ticket = rand.Uint64() | 1
+			}
+			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
 			receipt, err := w.propose(ctx, a.proposal)
 			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
 				return receipt, err
 			}
 		} else if try > 0 {
-			return w.unlessRepeated(ctx, &a, err)
+			return w.refuse(ctx, &a, ticket, err)
 		}
-		if snap, err = w.newer(ctx, try); err != nil {
+		if snap, err = w.newer(ctx, try, named); err != nil {
 			return change.Receipt{}, err
 		}
 	}
 	return change.Receipt{}, fault.New(codes.Aborted, "SERIALIZATION_FAILURE",
-		"nothing was written: in each of %d attempts, another write changed what this one depends on; try again", maxAttempts)
+		"%s: in each of %d attempts, another write changed what this one depends on; try again", named.Unwritten(), maxAttempts)
 }
 
 func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
@@ -108,7 +118,7 @@ func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt
 }
 
 // newer returns a current snapshot for the attempt after the given one.
-func (w *Writer) newer(ctx context.Context, try int) (*replica.Snapshot, error) {
+func (w *Writer) newer(ctx context.Context, try int, named change.Idempotency) (*replica.Snapshot, error) {
 	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if try > 0 {
@@ -116,7 +126,7 @@ func (w *Writer) newer(ctx context.Context, try int) (*replica.Snapshot, error) 
 	}
 	snap, err := w.graph.Sync(bounded)
 	if err != nil && ctx.Err() == nil {
-		return nil, fault.Unavailable("nothing was written: this node could not catch up with the log: %v", err)
+		return nil, fault.Unavailable("%s: this node could not catch up with the log: %v", named.Unwritten(), err)
 	}
 	return snap, err
 }

@@ -215,7 +215,7 @@ func TestDeletionTakesWhatArrivesMeanwhile(t *testing.T) {
 		n := w.node()
 		n.meanwhile = sync.OnceFunc(func() { w.write("-"+lines[0], "-"+lines[1], lines[2], atWork) })
 		deleted := must(n.writer.Delete(t.Context(), Deletion{Filter: viewers}))
-		if left := w.matching(w.latest(), tuple.Filter{}); deleted.Count != size-1 || deleted.Partial || len(left) != 1 || n.reads != 2 {
+		if left := w.matching(w.latest(), tuple.Filter{}); deleted.Count != size-1 || deleted.Partial || len(left) != 1 || n.reads != 1+size/pageRows {
 			t.Errorf("of %d: %+v after %d reads, leaving %d", size, deleted, n.reads, len(left))
 		}
 	}

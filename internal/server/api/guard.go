@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -54,7 +55,7 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 		if err != nil {
 			return nil, err
 		}
-		resp, err = handler(impl, ctx, func(request any) error {
+		resp, err = handler(impl, authored(ctx, key), func(request any) error {
 			if err := decode(request); err != nil {
 				return err
 			}
@@ -78,7 +79,7 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if err != nil {
 			return err
 		}
-		timed := &timedStream{ServerStream: s.keyed(stream, method, desc)}
+		timed := &timedStream{ServerStream: s.keyed(authored(stream.Context(), key), stream, method, desc)}
 		done := make(chan error, 1)
 		go func() {
 			var err error
@@ -96,6 +97,11 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 			return fault.New(codes.DeadlineExceeded, "", "the client left the stream idle for %v", idleTimeout)
 		}
 	}
+}
+
+// authored names the caller to whatever the call proposes.
+func authored(ctx context.Context, key *auth.Key) context.Context {
+	return change.WithAuthor(ctx, key.Name)
 }
 
 func count(calls *meter.Method, start time.Time, err *error) {

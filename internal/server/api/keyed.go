@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/server/auth"
@@ -10,6 +12,7 @@ import (
 // stream open for as long as it likes.
 type keyedStream struct {
 	grpc.ServerStream
+	ctx            context.Context
 	server         *Server
 	header, method string
 	desc           grpc.StreamDesc
@@ -18,9 +21,11 @@ type keyedStream struct {
 	permitted *auth.Key
 }
 
-func (s *Server) keyed(stream grpc.ServerStream, method string, desc grpc.StreamDesc) grpc.ServerStream {
-	return &keyedStream{ServerStream: stream, server: s, header: authorizationOf(stream.Context()), method: method, desc: desc}
+func (s *Server) keyed(ctx context.Context, stream grpc.ServerStream, method string, desc grpc.StreamDesc) grpc.ServerStream {
+	return &keyedStream{ServerStream: stream, ctx: ctx, server: s, header: authorizationOf(ctx), method: method, desc: desc}
 }
+
+func (k *keyedStream) Context() context.Context { return k.ctx }
 
 func (k *keyedStream) SendMsg(m any) error {
 	if !k.desc.ServerStreams {

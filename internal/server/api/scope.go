@@ -3,10 +3,8 @@ package api
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -142,7 +140,7 @@ func conceal(key *auth.Key, method string, err error) error {
 // withoutData replaces the errors of an evaluation that quote what it passed through: a cycle's objects, or a condition's values.
 func withoutData(failure *status.Status) *status.Status {
 	const hidden = "; the details may concern other types, so only a key for all types is shown them"
-	switch reason := reasonOf(failure); {
+	switch reason := fault.ReasonOf(failure); {
 	case reason == "CAVEAT_EVALUATION_ERROR":
 		return fault.New(failure.Code(), reason, "a caveat could not be evaluated"+hidden).GRPCStatus()
 	case reason == "" && failure.Code() == codes.FailedPrecondition:
@@ -150,14 +148,4 @@ func withoutData(failure *status.Status) *status.Status {
 	default:
 		return failure
 	}
-}
-
-// reasonOf returns the Reason of the fault that a status was made from.
-func reasonOf(failure *status.Status) string {
-	for _, detail := range failure.Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok {
-			return strings.TrimPrefix(info.GetReason(), "ERROR_REASON_")
-		}
-	}
-	return ""
 }

@@ -7,6 +7,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/model/checkstream"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -112,7 +113,7 @@ func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permiss
 	switch {
 	case err != nil:
 		status := statusOf(conceal(b.key, checkstream.Method, err))
-		r = checkstream.Reply{ID: to.id, Code: status.Code(), Reason: reasonOf(status), Message: status.Message()}
+		r = checkstream.Reply{ID: to.id, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
 		r.Outcome = checkstream.Allowed
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:

@@ -2,13 +2,17 @@ package api
 
 import (
 	"context"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/dunglas/httpsfv"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/write"
@@ -72,36 +76,61 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deletion.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
 		return nil, err
 	}
+	query := token.QueryOf(s.Replica.Cluster(), "delete", deletion.Filter.String())
+	if req.GetOptionalCursor() != nil {
+		if deletion.Limit == 0 || !deletion.AllowPartial {
+			return nil, invalidf("a deletion with a cursor needs optional_limit and optional_allow_partial_deletions")
+		}
+		from, err := token.DecodeCursor(s.Replica.Cluster(), req.GetOptionalCursor().GetToken(), query)
+		if err != nil {
+			return nil, err
+		}
+		deletion.After = from.Revision
+	}
 	deleted, err := s.writer.Delete(ctx, deletion)
 	if err != nil {
 		return nil, err
 	}
-	progress := v1.DeleteRelationshipsResponse_DELETION_PROGRESS_COMPLETE
-	if deleted.Partial {
-		progress = v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
+	response := &v1.DeleteRelationshipsResponse{
+		DeletedAt: s.token(deleted.Revision), RelationshipsDeletedCount: uint64(deleted.Count),
+		DeletionProgress: v1.DeleteRelationshipsResponse_DELETION_PROGRESS_COMPLETE,
 	}
-	return &v1.DeleteRelationshipsResponse{
-		DeletedAt: s.token(deleted.Revision), DeletionProgress: progress, RelationshipsDeletedCount: uint64(deleted.Count),
-	}, nil
+	if deleted.Partial {
+		response.DeletionProgress = v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
+		if deletion.Limit != 0 && s.Replica.Head().Format >= format.Level2 { // An older node would refuse the field.
+			response.AfterResultCursor = &v1.Cursor{Token: token.Cursor{Revision: deleted.Revision, Query: query}.Encode(s.Replica.Cluster())}
+		}
+	}
+	return response, nil
 }
 
 const maxIdempotencyKeyBytes = 255
 
-// idempotencyKeyOf reads a call's Idempotency-Key, if it has one. It belongs to the name of the caller's
-// key and not to its secret, which may be replaced between a request and its repeat.
+// idempotencyKeyOf reads a call's Idempotency-Key, if it has one, bare or in the IETF draft's quotes. It belongs
+// to the name of the caller's key and not to its secret, which may be replaced between a request and its repeat.
 func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, error) {
 	values := metadata.ValueFromIncomingContext(ctx, wire.IdempotencyKey)
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	if len(values) > 1 || values[0] == "" || len(values[0]) > maxIdempotencyKeyBytes {
-		return write.IdempotencyKey{}, invalidf("the header Idempotency-Key must have one value, of 1 to %d bytes", maxIdempotencyKeyBytes)
+	key := write.IdempotencyKey{Key: values[0]}
+	if strings.HasPrefix(key.Key, `"`) {
+		item, err := httpsfv.UnmarshalItem(values[:1])
+		if err != nil {
+			return key, invalidf("the header Idempotency-Key begins with a quote, but is not a string as RFC 9651 defines it: %v", err)
+		}
+		key.Quoted = key.Key
+		key.Key, _ = item.Value.(string)
 	}
-	client, err := s.Keys.Authorize(authorizationOf(ctx), "")
+	if len(values) > 1 || key.Key == "" || len(key.Key) > maxIdempotencyKeyBytes {
+		return key, invalidf("the header Idempotency-Key must have one value, of 1 to %d bytes", maxIdempotencyKeyBytes)
+	}
+	client, err := s.authorize(ctx, "")
 	if err != nil {
-		return write.IdempotencyKey{}, err
+		return key, err
 	}
-	return write.IdempotencyKey{Client: client.Name, Key: values[0]}, nil
+	key.Client = client.Name
+	return key, nil
 }
 
 func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {

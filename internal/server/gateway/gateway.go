@@ -16,9 +16,12 @@ import (
 	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -82,11 +85,15 @@ func routed(ctx context.Context, r *http.Request) metadata.MD {
 	return nil
 }
 
-// reportRefusal gives a body that did not fit its own code, where grpc-gateway would call it invalid.
+// reportRefusal gives a body that did not fit its own code, where grpc-gateway would call it invalid,
+// and a reused Idempotency-Key the status that the IETF draft asks for.
 func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
 	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.refusal != nil {
 		err = x.refusal
 		x.discardBody()
+	}
+	if fault.ReasonOf(status.Convert(err)) == change.KeyReusedReason {
+		err = &runtime.HTTPStatusError{HTTPStatus: http.StatusUnprocessableEntity, Err: err}
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
 }

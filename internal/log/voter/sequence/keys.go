@@ -1,21 +1,29 @@
 package sequence
 
 import (
+	"cmp"
+	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
-	// keyAge leaves a margin for a leader whose clock runs 6% fast.
-	keyAge = (change.KeyWindow + change.KeyGrace) * 106 / 100
-	// A shelf is closed at this age or this size, at which a map has few empty slots: a key takes about 41 bytes.
-	shelfAge  = 45 * time.Second
-	shelfKeys = 800_000
-	// maxKeys allows about 38,000 keyed writes a second. Past it new keys are refused, for the old ones are promised.
+	// A key is kept for at least minKeyAge. Both ages leave a margin for a leader whose clock runs 6% fast.
+	minKeyAge = (change.KeyWindow + change.KeyGrace) * 106 / 100
+	// It is then kept until usualKeyAge, while there are at most usualKeys, which take 80 MB, and at most
+	// usualLogBytes have been logged since, which a voter must read when it starts.
+	usualKeyAge   = 24 * time.Hour * 106 / 100
+	usualKeys     = 1 << 22
+	usualLogBytes = 512 << 20
+	// maxKeys allows about 40,000 keyed writes a second. Past it new keys are refused, for the old ones are promised.
 	maxKeys = 1 << 24
+	// cohortAge is the span of the keys that are forgotten at once.
+	cohortAge = 10 * time.Second
 )
 
 // Keyed is the idempotency key of one of a batch's records.
@@ -29,65 +37,129 @@ type Keyed struct {
 // A key's age is counted in State.Uptime, so no wall clock can shorten it. A key that is old enough is
 // still kept until the horizon has passed that moment, so a repeat that was prepared in time either
 // finds it or is too old itself, however long it took to arrive.
+//
+// Keys leave in the order that they came, so each bucket is a queue with no empty slots, and a key takes about
+// 19 bytes. A map takes 41, and can be forgotten cheaply only as a whole, so that a search must try many.
 type keys struct {
-	// shelves is in order of age, oldest first. None is empty.
-	shelves []*shelf
-	count   int
+	seed    maphash.Seed
+	buckets *[1 << 16][]entry
+	// results holds the receipts whose Result is not zero, in order.
+	results []change.Receipt
+	// cohorts is in order of age, oldest first. None is empty. Those from index live on have not expired.
+	cohorts []cohort
+	live    int
+	// count is the number of keys, and expired that of those in expired cohorts.
+	count, expired int
+	// logBytes is the size of the log since the machine began.
+	logBytes int
 }
 
-// shelf is the part of the keys that is forgotten at once. Its map holds no pointers.
-type shelf struct {
-	// first is the revision of its first key.
-	first        tuple.Revision
-	began, ended time.Duration
-	// expiredAt is the revision at which its last key reached keyAge, or zero until then.
+// entry is known by 80 bits, with its bucket's: in a full table a new key is taken for another once in 2^56,
+// and is then refused unless the digests agree too.
+type entry struct {
+	key    uint64
+	digest uint32
+	// revision is the low half of one that is less than 2^31 above the oldest cohort's first.
+	revision uint32
+}
+
+type cohort struct {
+	// first is the revision of its first key, and logBytes the table's at that time.
+	first           tuple.Revision
+	count, logBytes int
+	began, ended    time.Duration
+	// expiredAt is the revision at which it expired.
 	expiredAt tuple.Revision
-	receipts  map[change.IdempotencyKey]shelved
 }
 
-type shelved struct {
-	digest [8]byte
-	// offset is the revision, less the shelf's first.
-	offset, result uint32
+func (k *keys) bucket(key change.IdempotencyKey) *[]entry {
+	return &k.buckets[uint16(maphash.Bytes(k.seed, key[:]))]
+}
+
+func entryOf(i change.Idempotency, revision tuple.Revision) entry {
+	return entry{key: binary.BigEndian.Uint64(i.Key[:]), digest: binary.BigEndian.Uint32(i.Digest[:]), revision: uint32(revision)}
 }
 
 func (k *keys) add(keyed Keyed, uptime time.Duration) {
-	n := len(k.shelves)
-	if n == 0 || len(k.shelves[n-1].receipts) >= shelfKeys || uptime-k.shelves[n-1].began >= shelfAge {
-		k.shelves = append(k.shelves, &shelf{first: keyed.Revision, began: uptime, receipts: map[change.IdempotencyKey]shelved{}})
+	if k.buckets == nil {
+		k.seed, k.buckets = maphash.MakeSeed(), new([1 << 16][]entry)
 	}
-	s := k.shelves[len(k.shelves)-1]
-	s.receipts[keyed.Key], s.ended = shelved{digest: keyed.Digest, offset: uint32(keyed.Revision - s.first), result: keyed.Result}, uptime
-	k.count++
+	if n := len(k.cohorts); n == k.live || uptime-k.cohorts[n-1].began >= cohortAge {
+		k.cohorts = append(k.cohorts, cohort{first: keyed.Revision, began: uptime, logBytes: k.logBytes})
+	}
+	c := &k.cohorts[len(k.cohorts)-1]
+	c.count, c.ended, k.count = c.count+1, uptime, k.count+1
+	bucket := k.bucket(keyed.Key)
+	if n := len(*bucket); n == cap(*bucket) {
+		*bucket = append(slices.Grow([]entry(nil), n+n/8+1), *bucket...) // Append would double it.
+	}
+	*bucket = append(*bucket, entryOf(keyed.Idempotency, keyed.Revision))
+	if keyed.Result != 0 {
+		k.results = append(k.results, keyed.Receipt)
+	}
 }
 
-// find prefers the newest, since a voter that has restarted may keep a key for a while after its leader let it be used again.
-func (k *keys) find(key change.IdempotencyKey) (Keyed, bool) {
-	for _, s := range slices.Backward(k.shelves) {
-		if found, ok := s.receipts[key]; ok {
-			return Keyed{
-				change.Idempotency{Key: key, Digest: found.digest},
-				change.Receipt{Revision: s.first + tuple.Revision(found.offset), Result: found.result},
-			}, true
+// find returns a key's receipt, and whether that is of the same request. It prefers the newest, since a
+// voter that has restarted may keep a key for a while after its leader let it be used again.
+func (k *keys) find(i change.Idempotency) (receipt change.Receipt, same, found bool) {
+	if k.count == 0 {
+		return receipt, false, false
+	}
+	wanted := entryOf(i, 0)
+	for _, e := range slices.Backward(*k.bucket(i.Key)) {
+		if e.key == wanted.key {
+			first := k.cohorts[0].first
+			receipt.Revision = first + tuple.Revision(e.revision-uint32(first))
+			if at, ok := k.resultAt(receipt.Revision); ok {
+				receipt = k.results[at]
+			}
+			return receipt, e.digest == wanted.digest, true
 		}
 	}
-	return Keyed{}, false
+	return receipt, false, false
+}
+
+func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
+	return slices.BinarySearchFunc(k.results, revision, func(r change.Receipt, want tuple.Revision) int { return cmp.Compare(r.Revision, want) })
+}
+
+// hasExpired judges the oldest cohort that had not. A voter of the first format would forget it at minKeyAge, and
+// no leader may refuse a proposal for a key whose late copy the next leader would accept.
+func (k *keys) hasExpired(c *cohort, now *State) bool {
+	age := now.Uptime - c.ended
+	return age >= usualKeyAge ||
+		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > usualKeys || k.logBytes-c.logBytes > usualLogBytes)
 }
 
 // expire forgets what it can, and returns the revision of the oldest key that is left, or zero.
 func (k *keys) expire(now *State) tuple.Revision {
-	for _, s := range k.shelves {
-		if s.expiredAt == 0 && now.Uptime-s.ended >= keyAge {
-			s.expiredAt = now.Revision
+	for ; k.live < len(k.cohorts) && k.hasExpired(&k.cohorts[k.live], now); k.live++ {
+		k.cohorts[k.live].expiredAt = now.Revision
+		k.expired += k.cohorts[k.live].count
+	}
+	before := k.count
+	for ; k.live > 0 && k.cohorts[0].expiredAt < now.Horizon; k.live-- {
+		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
+	}
+	if len(k.cohorts) == 0 {
+		*k = keys{}
+		return 0
+	}
+	if k.count < before {
+		k.forgetBefore(k.cohorts[0].first)
+	}
+	return k.cohorts[0].first
+}
+
+func (k *keys) forgetBefore(first tuple.Revision) {
+	for i, bucket := range k.buckets {
+		for len(bucket) > 0 && int32(bucket[0].revision-uint32(first)) < 0 {
+			bucket = bucket[1:]
+		}
+		if k.buckets[i] = bucket; len(bucket) == 0 {
+			k.buckets[i] = nil
 		}
 	}
-	for len(k.shelves) > 0 {
-		oldest := k.shelves[0]
-		if oldest.expiredAt == 0 || oldest.expiredAt >= now.Horizon {
-			return oldest.first
-		}
-		k.count -= len(oldest.receipts)
-		k.shelves = slices.Delete(k.shelves, 0, 1)
-	}
-	return 0
+	kept, _ := k.resultAt(first)
+	k.results = k.results[kept:]
 }

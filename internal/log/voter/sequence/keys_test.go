@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // keyed returns a proposal with the nth key, prepared at the head.
 func (l *pipeline) keyed(n int) *change.Proposal {
-	p := &change.Proposal{ReadAt: l.machine.Revision, Result: uint32(n), Body: change.Body{Kind: change.Write}}
+	p := &change.Proposal{ReadAt: l.machine.Revision, Result: uint32(n % 100), Body: change.Body{Kind: change.Write}}
 	binary.BigEndian.PutUint64(p.Key[:], uint64(n)+1)
 	binary.BigEndian.PutUint64(p.ID[:], uint64(n))
 	binary.BigEndian.PutUint64(p.ID[8:], uint64(l.sequencer.Revision()))
@@ -75,7 +76,7 @@ func TestARepeatThatArrivesLateIsNeverCommitted(t *testing.T) {
 	l.idle(change.KeyWindow+change.KeyGrace, time.Second)
 	late := l.keyed(1)
 	for l.machine.OldestKey != 0 {
-		if l.idle(time.Second, time.Second); len(l.propose(late).IDs) > 0 || l.machine.Uptime > 2*keyAge {
+		if l.idle(time.Second, time.Second); len(l.propose(late).IDs) > 0 || l.machine.Uptime > 2*minKeyAge {
 			t.Fatalf("after %v the repeat was committed, or its key is still kept", l.machine.Uptime)
 		}
 		l.applyAllBut(0)
@@ -113,6 +114,81 @@ func TestLoadDoesNotShortenTheKeysWindow(t *testing.T) {
 	l.mustRepeat(l.keyed(1), change.Receipt{Revision: 1, Result: 1})
 }
 
+func (l *pipeline) raiseFormat() {
+	l.propose(&change.Proposal{ID: change.RequestID{15: 1}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level2)}}})
+	l.applyAllBut(0)
+}
+
+func TestAKeyIsKeptForADayIfThereIsRoom(t *testing.T) {
+	const least, settled = change.KeyWindow + change.KeyGrace, 3 * time.Minute
+	for name, c := range map[string]struct {
+		crowd func(*keys)
+		kept  time.Duration
+		slack time.Duration
+	}{
+		"room":          {func(*keys) {}, 24 * time.Hour, 90 * time.Minute},
+		"too many keys": {func(k *keys) { k.count += usualKeys }, least, settled},
+		"too much log":  {func(k *keys) { k.logBytes += usualLogBytes }, least, settled},
+	} {
+		l := newPipeline(t)
+		l.raiseFormat()
+		l.propose(l.keyed(1))
+		l.applyAllBut(0)
+		c.crowd(&l.machine.keys)
+		l.idle(c.kept, time.Second)
+		l.mustRepeat(l.keyed(1), change.Receipt{Revision: 2, Result: 1})
+		if l.idle(c.slack, time.Second); l.machine.OldestKey != 0 || l.machine.keys.buckets != nil {
+			t.Errorf("with %s, the key is still kept after %v", name, c.kept+c.slack)
+		}
+	}
+}
+
+func TestKeysAreForgottenInOrder(t *testing.T) {
+	l := newPipeline(t)
+	l.machine.Revision = 1<<32 - 1000 // So that the halves which the table keeps wrap around.
+	l.sequencer = NewSequencer(l.machine)
+	const seconds, each = 600, 50
+	var receipts []change.Receipt
+	for range seconds {
+		for range each {
+			p := l.keyed(len(receipts))
+			receipts = append(receipts, change.Receipt{Revision: l.propose(p).Last(), Result: p.Result})
+		}
+		l.idle(time.Second, time.Second)
+	}
+	kept := 0
+	for n, want := range receipts {
+		got, same, found := l.machine.keys.find(l.keyed(n).Idempotency)
+		if found != (want.Revision >= l.machine.OldestKey) || found && (!same || got != want) {
+			t.Fatalf("key %d: %+v, %v, %v; want %+v from revision %d on", n, got, same, found, want, l.machine.OldestKey)
+		}
+		if found {
+			kept++
+		}
+	}
+	if kept != l.machine.keys.count || kept < each*int(minKeyAge/time.Second) || kept == len(receipts) {
+		t.Errorf("%d of %d keys are kept, and %d counted", kept, len(receipts), l.machine.keys.count)
+	}
+}
+
+func TestAQuotedKeyIsOneKeyAcrossTheRaiseOfTheFormat(t *testing.T) {
+	l := newPipeline(t)
+	try := func(n int, level format.Level) *change.Proposal {
+		p := l.keyed(n)
+		p.OldKey = change.IdempotencyKey{0xff, byte(n)}
+		p.Idempotency = p.In(level)
+		return p
+	}
+	l.propose(try(1, format.Level1))
+	l.applyAllBut(0)
+	late := try(2, format.Level1)
+	l.raiseFormat()
+	l.mustRepeat(try(1, format.Level2), change.Receipt{Revision: 1, Result: 1})
+	if b := l.propose(try(2, format.Level2), late); len(b.IDs) != 1 {
+		t.Errorf("a try from before the raise was committed beside one from after: %+v", b)
+	}
+}
+
 func TestABatchOfTheFirstReleaseIsRead(t *testing.T) {
 	const stored = "0201" + "0000000000000005" + "0000000000000006" + "0000000000000002" + "0000000000000001" + "0000000000000001" + "0000000000000001" +
 		"07000000000000000000000000000000" + "08000000000000000000000000000000" + "02" + "0000000000000000" + "ff"
@@ -134,6 +210,7 @@ func BenchmarkKeys(b *testing.B) {
 	for l.elapsed = interval; l.machine.Uptime < duration; l.now += tuple.Time(interval.Microseconds()) {
 		for i := range proposals {
 			proposals[i] = l.keyed(n)
+			proposals[i].Result = 0 // Only a deletion has one.
 			n++
 		}
 		l.propose(proposals...)

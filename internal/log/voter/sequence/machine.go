@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -18,6 +19,8 @@ type State struct {
 	BrokenAt tuple.Time
 	// Uptime is how long the log has had a leader since its first idempotency key, by the leaders' monotonic clocks.
 	Uptime time.Duration
+	// FormatRevision is that of the last placement that raised the format, or zero.
+	FormatRevision tuple.Revision
 	// OldestKey is the revision of the oldest key that is remembered, or zero. It may differ a little between voters.
 	OldestKey tuple.Revision
 }
@@ -39,12 +42,18 @@ func (s *State) advance(r *change.Record) (plain bool) {
 	case change.Schema:
 		s.SchemaRevision, s.SchemaText = r.Revision, strings.Clone(r.Text)
 	case change.Placement:
+		if r.Format() > max(s.Format(), format.Level1) {
+			s.FormatRevision = r.Revision
+		}
 		s.PlacementRevision, s.Placement = r.Revision, r.Data
 	default:
 		return true
 	}
 	return false
 }
+
+// A batch takes about batchBytes of the log, and each record recordBytes beyond its own, for its id and its key.
+const batchBytes, recordBytes = 100, 44
 
 // Machine applies committed batches on every voter.
 //
@@ -90,5 +99,9 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 		m.keys.add(keyed, m.Uptime)
 	}
 	m.OldestKey = m.keys.expire(&m.State)
-	return m.window.turn(&m.Checkpoint), nil
+	m.keys.logBytes += batchBytes + recordBytes*len(b.IDs) + len(b.Records)
+	if turned = m.window.turn(&m.Checkpoint); turned {
+		m.keys.logBytes += len(m.SchemaText) + len(m.Placement) // The state is then stored.
+	}
+	return turned, nil
 }

@@ -1,32 +1,73 @@
 package sequence
 
 import (
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 )
 
-// A reservation ends by itself after this long, or rather than hold back more than this much.
 const (
+	// A reservation ends by itself after reservationLife, and a second more for each lifeBytes of the proposal
+	// that must be made again, up to maxLife. It also ends rather than hold back more than maxHeldBytes.
 	reservationLife = 2 * time.Second
+	lifeBytes       = 2 << 20
+	maxLife         = 8 * time.Second
 	maxHeldBytes    = 16 << 20
+	// maxReservedClaims bounds the comparisons that each update costs. A proposal that finds no room tries its luck.
+	maxReservedClaims = 2048
+	// importTicket is shared by all imports.
+	importTicket = 0
 )
 
-// reservation holds back the writes that would falsify the claims of an import that is about to be proposed.
+// reservation holds back the writes that would falsify the claims of a proposal that is about to be made: an
+// import, or the next attempt of one that has been rejected. Between regions an attempt takes so long that one
+// which reads anything that is written ten times a second would otherwise never commit.
 //
-// Nothing is safe because of it: the import's claims are resolved like any others, so a reservation may end at
+// Nothing is safe because of it: those claims are resolved like any others, so a reservation may end at
 // any time. Writes wait and are not rejected, because a rejection must hold for every later copy of a proposal.
+//
+// A proposal waits only for reservations that are older than its own, or than itself if it has none. So no two
+// wait for each other, the oldest commits, and none waits for longer than one reservation lasts.
 type reservation struct {
-	claims    []claim
-	age       time.Duration
-	held      []*Prepared
+	ticket uint64
+	rank   rank
+	// exact holds the effects that falsify the claims about single keys, by fingerprint, and wide the other claims.
+	exact     map[uint64]effect
+	wide      []claim
+	left      time.Duration
+	held      []waiting
 	heldBytes int
 }
 
+// rank orders reservations by age.
+type rank uint64
+
+// waiting is a proposal that yields to the reservations below its rank.
+type waiting struct {
+	*Prepared
+	rank rank
+}
+
+func (r *reservation) claim(claims []claim) {
+	r.exact, r.wide = map[uint64]effect{}, nil
+	for _, c := range claims {
+		if c.exact {
+			r.exact[c.fingerprint] |= c.effects
+		} else {
+			r.wide = append(r.wide, c)
+		}
+	}
+}
+
 func (r *reservation) covers(p *Prepared) bool {
-	for i := range r.claims {
-		for j := range p.touches {
-			if r.claims[i].falsifiedBy(&p.touches[j]) {
+	for i := range p.touches {
+		t := &p.touches[i]
+		if r.exact[t.fingerprint]&t.effect != 0 {
+			return true
+		}
+		for j := range r.wide {
+			if r.wide[j].falsifiedBy(t) {
 				return true
 			}
 		}
@@ -34,31 +75,92 @@ func (r *reservation) covers(p *Prepared) bool {
 	return false
 }
 
-// admit adds the record of a proposal that conflicts with nothing, unless it must wait.
-func (s *Sequencer) admit(p *Prepared) {
-	if r := &s.reserved; r.covers(p) {
-		if r.held, r.heldBytes = append(r.held, p), r.heldBytes+p.SizeBytes; r.heldBytes > maxHeldBytes {
-			s.reserve(nil)
+// reservations is in order of rank.
+type reservations struct {
+	all  []*reservation
+	next rank
+}
+
+func (rs *reservations) find(ticket uint64) *reservation {
+	if i := slices.IndexFunc(rs.all, func(r *reservation) bool { return r.ticket == ticket }); i >= 0 {
+		return rs.all[i]
+	}
+	return nil
+}
+
+func (rs *reservations) rankOf(p *Prepared) rank {
+	if p.Ticket != importTicket {
+		if own := rs.find(p.Ticket); own != nil {
+			return own.rank
 		}
-		return
+	}
+	return rs.next
+}
+
+// admit adds the record of a proposal that conflicts with nothing, unless it must wait.
+func (s *Sequencer) admit(p waiting) {
+	for _, r := range s.reserved.all {
+		if r.rank < p.rank && r.covers(p.Prepared) {
+			if r.held, r.heldBytes = append(r.held, p), r.heldBytes+p.SizeBytes; r.heldBytes > maxHeldBytes {
+				s.release(r.ticket)
+			}
+			return
+		}
 	}
 	if p.Kind == change.Tick {
-		s.reserve(p.claims) // First, so that the writes which this releases come before the record.
+		s.release(importTicket) // First, so that the writes which this releases come before the record.
+		s.reserve(p.Prepared)
 	}
-	if s.add(p); p.Kind == change.Import {
-		if end, restoring := s.state.EndOfRestore(); restoring {
-			s.add(Prepare(&change.Proposal{Body: end}))
-		}
-		s.reserve(nil)
+	s.add(p.Prepared)
+	if end, restoring := s.state.EndOfRestore(); restoring && p.Kind == change.Import {
+		s.add(Prepare(&change.Proposal{Body: end}))
+	}
+	if p.Kind == change.Import || p.Ticket != importTicket {
+		s.release(p.Ticket)
 	}
 }
 
-// reserve replaces the reservation, and resolves the writes that the last one held back.
-func (s *Sequencer) reserve(claims []claim) {
-	held := s.reserved.held
-	s.reserved = reservation{}
-	for _, p := range held {
-		s.Propose(p)
+// reserve gives a proposal's claims to its ticket. If that has a reservation already, it keeps its rank and its end.
+func (s *Sequencer) reserve(p *Prepared) {
+	if len(p.claims) == 0 {
+		s.release(p.Ticket)
+		return
 	}
-	s.reserved = reservation{claims: claims}
+	r := s.reserved.find(p.Ticket)
+	if r == nil {
+		life := min(reservationLife+time.Duration(p.SizeBytes/lifeBytes)*time.Second, maxLife)
+		r = &reservation{ticket: p.Ticket, rank: s.reserved.next, left: life}
+		s.reserved.all, s.reserved.next = append(s.reserved.all, r), s.reserved.next+1
+	}
+	r.claim(p.claims)
+	claims := 0
+	for _, r := range s.reserved.all {
+		claims += 1 + len(r.wide)
+	}
+	if claims > maxReservedClaims && p.Ticket != importTicket {
+		s.release(p.Ticket)
+	}
+}
+
+// release ends a ticket's reservation, if it has one, and resolves the writes that it held back.
+func (s *Sequencer) release(ticket uint64) {
+	if r := s.reserved.find(ticket); r != nil {
+		s.reserved.all = slices.DeleteFunc(s.reserved.all, func(other *reservation) bool { return other == r })
+		for _, p := range r.held {
+			s.resolve(p)
+		}
+	}
+}
+
+// age ends the reservations whose time is up.
+func (s *Sequencer) age(elapsed time.Duration) {
+	var ended []uint64
+	for _, r := range s.reserved.all {
+		if r.left -= elapsed; r.left <= 0 {
+			ended = append(ended, r.ticket)
+		}
+	}
+	for _, ticket := range ended {
+		s.release(ticket)
+	}
 }

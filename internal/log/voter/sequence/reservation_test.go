@@ -43,3 +43,38 @@ func TestAReservationHoldsWritesBackOnlyUntilItEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectedProposalWithATicketWinsTheNextTime(t *testing.T) {
+	l, id := newPipeline(t), byte(0)
+	touch := func(text string) *change.Proposal {
+		id++
+		return &change.Proposal{ID: change.RequestID{id}, Body: change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuple.MustParse(text)}}}}
+	}
+	const hot = "doc:a#viewer@user:ana"
+	attempt := func(ticket uint64, readAt tuple.Revision) *change.Proposal {
+		p := touch(hot)
+		p.Ticket, p.ReadAt, p.Reads = ticket, readAt, []tuple.Filter{{SubjectType: "user", SubjectID: "ana"}}
+		return p
+	}
+	expect := func(what string, b *Batch, records, verdicts int) {
+		t.Helper()
+		if len(b.IDs) != records || len(b.Verdicts) != verdicts {
+			t.Fatalf("%s gave the records %v and the verdicts %v", what, b.IDs, b.Verdicts)
+		}
+	}
+	expect("a write and two stale rivals", l.propose(touch(hot), attempt(1, 0), attempt(2, 0)), 1, 2)
+	expect("other writes", l.propose(touch(hot), touch("doc:a#viewer@user:bob")), 1, 0)
+	expect("the younger rival", l.propose(attempt(2, 2)), 0, 0)
+	expect("the older rival", l.propose(attempt(1, 2)), 1, 1)
+	expect("the younger again", l.propose(attempt(2, 3)), 2, 0)
+
+	giveUp := change.Inquiry(change.Idempotency{}, 0)
+	giveUp.Ticket = 3
+	expect("a third", l.propose(attempt(3, 0), touch(hot)), 0, 1)
+	expect("giving up", l.propose(&giveUp), 1, 1)
+
+	expect("one that never returns", l.propose(attempt(4, 0), touch(hot)), 0, 1)
+	l.elapsed = reservationLife / 2
+	expect("a later one", l.propose(attempt(5, 0), attempt(4, 0)), 0, 2)
+	expect("the end of the first", l.propose(), 1, 0)
+}

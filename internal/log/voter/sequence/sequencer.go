@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -15,7 +16,7 @@ type Sequencer struct {
 	machine  *Machine
 	state    State
 	resolver resolver
-	reserved reservation
+	reserved reservations
 	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
 	unapplied map[change.RequestID]tuple.Revision
 	order     []change.RequestID
@@ -54,9 +55,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		delete(s.unappliedKeys, s.keyOrder[0].Key)
 	}
 	s.batch = Batch{After: s.state.Revision, Plain: true, Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
-	if s.reserved.age += elapsed; s.reserved.age >= reservationLife {
-		s.reserve(nil)
-	}
+	s.age(elapsed)
 }
 
 // Finish returns the batch, encoded.
@@ -78,16 +77,18 @@ func (s *Sequencer) Break() { s.batch.Break = true }
 func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
 
 // Propose adds a proposal's record, or a verdict on it: now, or when the reservation that holds it back ends.
-func (s *Sequencer) Propose(p *Prepared) {
+func (s *Sequencer) Propose(p *Prepared) { s.resolve(waiting{p, s.reserved.rankOf(p)}) }
+
+func (s *Sequencer) resolve(p waiting) {
 	verdict := Verdict{ID: p.ID}
-	switch first, repeated := s.committed(p.Proposal); {
-	case repeated && first.Digest != p.Digest:
+	switch first, same, repeated := s.committed(p.Proposal); {
+	case repeated && !same:
 		verdict.Refusal = change.ErrKeyReused
 	case repeated:
-		verdict.Receipt = first.Receipt
+		verdict.Receipt = first
 	case p.ReadAt < s.state.Horizon:
 		verdict.Refusal = change.ErrTooOld
-	case p.IsInquiry() || s.conflicts(p):
+	case p.IsInquiry() || s.conflicts(p.Prepared):
 		verdict.Refusal = change.ErrConflict
 	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
 		verdict.Refusal = change.ErrKeysFull
@@ -96,6 +97,13 @@ func (s *Sequencer) Propose(p *Prepared) {
 		return
 	}
 	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
+	switch {
+	case p.Ticket == importTicket:
+	case verdict.Refusal == change.ErrConflict:
+		s.reserve(p.Prepared)
+	default:
+		s.release(p.Ticket)
+	}
 }
 
 // Trim lets the log be cut through a revision, unless the placement that made this safe has been replaced.
@@ -108,21 +116,29 @@ func (s *Sequencer) Trim(id change.RequestID, through, placement tuple.Revision)
 }
 
 // committed finds the record of an earlier proposal with the same key or, if this one has none, the same id.
-func (s *Sequencer) committed(p *change.Proposal) (first Keyed, found bool) {
-	if p.Keyed() {
-		if first, found = s.unappliedKeys[p.Key]; found {
-			return first, true
+// It also reports whether that was the same request.
+func (s *Sequencer) committed(p *change.Proposal) (first change.Receipt, same, found bool) {
+	if !p.Keyed() {
+		if first.Revision, found = s.unapplied[p.ID]; !found {
+			first.Revision, found = s.machine.window.committedAt(p)
 		}
-		return s.machine.keys.find(p.Key)
+		return first, true, found
 	}
-	if first.Revision, found = s.unapplied[p.ID]; !found {
-		first.Revision, found = s.machine.window.committedAt(p)
+	if first, same, found = s.keyed(p.Idempotency); !found && p.OldKey != (change.IdempotencyKey{}) {
+		return s.keyed(p.In(format.Level1))
 	}
-	return first, found
+	return first, same, found
+}
+
+func (s *Sequencer) keyed(i change.Idempotency) (first change.Receipt, same, found bool) {
+	if unapplied, ok := s.unappliedKeys[i.Key]; ok {
+		return unapplied.Receipt, unapplied.Digest == i.Digest, true
+	}
+	return s.machine.keys.find(i)
 }
 
 func (s *Sequencer) conflicts(p *Prepared) bool {
-	if p.Kind != change.Placement && s.state.SchemaRevision > p.ReadAt {
+	if p.Kind != change.Placement && max(s.state.SchemaRevision, s.state.FormatRevision) > p.ReadAt {
 		return true
 	}
 	if p.Kind == change.Placement && p.Format() < s.state.Format() {

@@ -51,8 +51,13 @@ func (w window) add(b *Batch) {
 	g := w[len(w)-1]
 	g.last, g.ended = b.Last(), b.Time
 	g.size += len(b.IDs) + len(b.Records)/recordUnitBytes
+	keyed := b.Keys
 	for i, id := range b.IDs {
-		g.ids[id] = b.After + 1 + tuple.Revision(i)
+		if revision := b.After + 1 + tuple.Revision(i); len(keyed) > 0 && keyed[0].Revision == revision {
+			keyed = keyed[1:] // It is found by its key.
+		} else {
+			g.ids[id] = revision
+		}
 	}
 }
 
