@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,6 +62,9 @@ func (g *Guard) Check(err error) error {
 
 func (g *Guard) record(cause error) {
 	err := fmt.Errorf("the disk is full, failing or corrupt: %w", cause)
+	if errors.Is(cause, syscall.EMFILE) {
+		err = fmt.Errorf("the limit on open files is too low for this much data; raise it with ulimit -n or LimitNOFILE: %w", cause)
+	}
 	if g.first.CompareAndSwap(nil, &err) {
 		close(g.happened)
 	}

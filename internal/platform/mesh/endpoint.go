@@ -13,6 +13,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 const (
@@ -154,7 +156,7 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 }
 
 func (e *Endpoint) accept() {
-	greeting := make(chan struct{}, maxGreeting)
+	greeting := make(chan struct{}, min(maxGreeting, config.MaxOpenFiles()/8))
 	for e.ctx.Err() == nil {
 		raw, err := e.listener.Accept()
 		switch {

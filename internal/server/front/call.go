@@ -155,7 +155,7 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	}
 	client, identified := c.server.config.Identify(o.authorization)
 	c.client = client
-	c.socket.visit.requested(identified)
+	crowded := c.server.requested(c.socket, identified)
 	if identified && !c.keyed {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
 	}
@@ -173,6 +173,8 @@ func (c *conn) readHeaders(fragment []byte, last bool) error {
 	call := c.open(o)
 	call.client, call.identified = client, identified
 	switch {
+	case crowded != nil:
+		call.refuse(statusBlock(crowded))
 	case o.bytes > maxHeaderBytes:
 		call.refuse(statusBlock(status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)))
 	case !o.grpc:

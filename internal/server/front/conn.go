@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ type conn struct {
 	readAt, busySince time.Time
 	backlog           backlog
 	limit             streamLimit
-	turn              *turn
+	turn              turn
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
 	output
@@ -84,6 +85,7 @@ func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 	c := &conn{server: s, socket: socket, wire: wire, batch: s.config.NewBatch(), calls: map[uint32]*Call{}, window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32}
 	c.init(&c.mu)
 	socket.neverWait(c.wake)
+	socket.closeIfIdle = c.closeIfIdle
 	c.sweeper = time.AfterFunc(sweepEvery, c.sweep)
 	c.in = bufio.NewReaderSize(c, readBytes)
 	c.framer = http2.NewFramer(&c.output, c.in)
@@ -110,7 +112,7 @@ func (c *conn) serve() {
 	}
 	c.batch.Flush()
 	c.endTurn()
-	if c.socket.visit.dismissed() {
+	if c.socket.visit.dismissed() || errors.Is(err, os.ErrDeadlineExceeded) {
 		err = http2.ConnectionError(http2.ErrCodeNo)
 	}
 	c.mu.Lock()
@@ -277,4 +279,17 @@ func (c *conn) drain() {
 	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
 	_ = c.framer.WritePing(false, drainPing)
 	c.wakeWriter()
+}
+
+// closeIfIdle has the reader end the connection, and tell the client that a call on its way may be sent again.
+func (c *conn) closeIfIdle() bool {
+	if !c.mu.TryLock() {
+		return false
+	}
+	defer c.mu.Unlock()
+	if len(c.calls) > 0 {
+		return false
+	}
+	c.finalStream = min(c.finalStream, c.lastStream)
+	return c.socket.SetReadDeadline(time.Unix(1, 0)) == nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -30,6 +31,7 @@ const (
 	publicMethod = "/test/Public"
 	chatMethod   = "/test/Chat"
 	maxMessage   = 3 << 20
+	maxFiles     = 16
 )
 
 type text = wrapperspb.StringValue
@@ -58,6 +60,7 @@ func newEchoServer() *echoServer {
 		Budget:          budget.New(1 << 30),
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
+		MaxFiles:        maxFiles,
 		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }),
 	})}
 	s.RegisterService(&grpc.ServiceDesc{
@@ -129,13 +132,17 @@ func start(t *testing.T) (*echoServer, *grpc.ClientConn, context.Context) {
 	}
 	go func() { _ = s.Serve(listener) }()
 	t.Cleanup(s.stopNow)
-	client, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	return s, dial(t, listener.Addr().String()), metadata.AppendToOutgoingContext(t.Context(), "authorization", "key")
+}
+
+func dial(t *testing.T, address string) *grpc.ClientConn {
+	client, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(firstWindow), grpc.WithStaticConnWindowSize(firstWindow))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = client.Close() })
-	return s, client, metadata.AppendToOutgoingContext(t.Context(), "authorization", "key")
+	return client
 }
 
 func TestEveryPathAndSizeAtOnce(t *testing.T) {
@@ -254,20 +261,20 @@ func TestHTTP1SharesThePort(t *testing.T) {
 }
 
 func TestABusyClientHasOneTurnForEachProcessor(t *testing.T) {
-	var all turns
+	all := newTurns()
 	defer all.close()
 	first := all.take("flood")
-	for range cap(first.home) - 1 {
+	for range cap(first) - 1 {
 		defer all.take("flood").end()
 	}
 	all.take("other").end()
-	next := make(chan *turn)
+	if len(first) != runtime.GOMAXPROCS(0) || len(first) != cap(first) {
+		t.Errorf("the client has %d turns, and may take %d", len(first), cap(first))
+	}
+	next := make(chan turn)
 	go func() { next <- all.take("flood") }()
 	first.end()
-	if got := <-next; got != first {
-		t.Error("the waiting connection got a turn that was not free")
-	}
-	first.end()
+	(<-next).end()
 }
 
 // Whatever a client sends, the server answers in well-formed frames, and ends when the client goes.
@@ -291,7 +298,10 @@ func FuzzConnection(f *testing.F) {
 		s := newEchoServer()
 		defer s.stopNow()
 		client, server := net.Pipe()
-		s.running.Go(func() { s.greet(s.strangers.arrive(server, false)) })
+		s.files <- struct{}{}
+		s.mu.Lock()
+		s.arrive(server)
+		s.mu.Unlock()
 		go func() {
 			_, _ = client.Write(append([]byte(http2.ClientPreface), sent...))
 			_ = client.Close()

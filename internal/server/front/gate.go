@@ -3,6 +3,7 @@ package front
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // gate is the listener through which net/http gets the connections that are not HTTP/2.
@@ -42,8 +43,18 @@ func (g *gate) Addr() net.Addr { return g.addr }
 // greeted is a connection whose first bytes have been read already.
 type greeted struct {
 	net.Conn
-	visit *visit
-	first []byte
+	socket *socket
+	first  []byte
+	// idle is set between requests.
+	idle atomic.Bool
+}
+
+func (g *greeted) closeIfIdle() bool {
+	idle := g.idle.Load()
+	if idle {
+		go g.socket.abort()
+	}
+	return idle
 }
 
 func (g *greeted) Read(p []byte) (int, error) {

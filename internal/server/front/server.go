@@ -7,6 +7,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -22,6 +23,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 // greetingTimeout bounds the wait for a new connection's TLS handshake and first bytes.
@@ -37,6 +39,8 @@ type Config struct {
 	Refuse func(method, authorization string) *status.Status
 	// Budget pays for the calls of clients with keys.
 	Budget *budget.Budget
+	// MaxFiles bounds the descriptors that connections take. Zero means half of the process's.
+	MaxFiles int
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
 	// NewBatch returns what a connection's inline handlers may gather their work in.
@@ -70,9 +74,12 @@ type Server struct {
 	methods   map[string]*method
 	web       *http.Server
 	webGate   *gate
-	turns     turns
+	turns     *turns
 	strangers *strangers
-	running   sync.WaitGroup
+	keyed     keyedSockets
+	// files has an element for each socket that is open, or about to be accepted.
+	files   chan struct{}
+	running sync.WaitGroup
 
 	mu       sync.Mutex // Guards the rest.
 	listener net.Listener
@@ -82,30 +89,48 @@ type Server struct {
 }
 
 // New returns a server with no methods.
-func New(config Config) *Server {
-	s := &Server{config: config, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), strangers: newStrangers()}
+func New(c Config) *Server {
+	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), turns: newTurns()}
+	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
+	// As many descriptors as strangers may have are left for the sockets that are closing, so Serve never waits long for one.
+	s.files, s.strangers = make(chan struct{}, files), newStrangers(min(maxStrangers, files/4))
+	s.keyed.limit = files - 2*s.strangers.limit
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, visitKey{}, c.(*greeted).visit)
+			return context.WithValue(ctx, greetedKey{}, c)
 		},
+		ConnState: func(c net.Conn, state http.ConnState) { c.(*greeted).idle.Store(state == http.StateIdle) },
 	}
 	return s
 }
 
-type visitKey struct{}
+type greetedKey struct{}
 
 // serveHTTP notes whether the connection has shown a key, which a browser sends as a password.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	if v := r.Context().Value(visitKey{}).(*visit); !v.known.Load() {
-		authorization := r.Header.Get("Authorization")
-		if _, password, ok := r.BasicAuth(); ok {
-			authorization = "Bearer " + password
-		}
-		_, identified := s.config.Identify(authorization)
-		v.requested(identified)
+	authorization := r.Header.Get("Authorization")
+	if _, password, ok := r.BasicAuth(); ok {
+		authorization = "Bearer " + password
+	}
+	_, identified := s.config.Identify(authorization)
+	if refusal := s.requested(r.Context().Value(greetedKey{}).(*greeted).socket, identified); refusal != nil {
+		http.Error(w, refusal.Message(), http.StatusServiceUnavailable)
+		return
 	}
 	s.config.HTTP.ServeHTTP(w, r)
+}
+
+// requested notes a request on a connection, and refuses the first with a key if there is no room for another such.
+func (s *Server) requested(socket *socket, withKey bool) (refusal *status.Status) {
+	if socket.visit.known.Load() {
+		return nil
+	}
+	if withKey {
+		refusal = s.keyed.admit(socket)
+	}
+	socket.visit.requested(withKey && refusal == nil)
+	return refusal
 }
 
 // RegisterService adds the methods of a generated service.
@@ -139,13 +164,14 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.running.Go(func() { _ = s.web.Serve(s.webGate) }) // It fails only by being stopped.
 	s.mu.Unlock()
 	for {
+		s.files <- struct{}{}
 		accepted, err := listener.Accept()
 		s.mu.Lock()
 		stopping := s.stopping
 		if err == nil && !stopping {
-			socket := s.strangers.arrive(accepted, s.config.TLS != nil)
-			s.conns[socket] = nil
-			s.running.Go(func() { s.greet(socket) })
+			s.arrive(accepted)
+		} else {
+			<-s.files
 		}
 		s.mu.Unlock()
 		switch {
@@ -156,9 +182,22 @@ func (s *Server) Serve(listener net.Listener) error {
 		case errors.Is(err, net.ErrClosed):
 			return err
 		case err != nil:
-			time.Sleep(50 * time.Millisecond) // Out of file descriptors, most likely; some will be freed.
+			time.Sleep(50 * time.Millisecond) // The system is short of descriptors or memory.
 		}
 	}
+}
+
+// arrive serves a new connection, which has its element of files. The caller holds the server's lock.
+func (s *Server) arrive(accepted net.Conn) {
+	socket := &socket{Conn: accepted}
+	socket.closed = sync.OnceFunc(func() {
+		socket.visit.end()
+		s.keyed.remove(socket)
+		<-s.files
+	})
+	s.strangers.arrive(socket, s.config.TLS != nil)
+	s.conns[socket] = nil
+	s.running.Go(func() { s.greet(socket) })
 }
 
 // greet reads as much as it takes to tell the protocol.
@@ -184,7 +223,9 @@ func (s *Server) greet(socket *socket) {
 		return
 	}
 	if string(first) != http2.ClientPreface {
-		s.webGate.admit(&greeted{Conn: wire, visit: socket.visit, first: first[:n]})
+		g := &greeted{Conn: wire, socket: socket, first: first[:n]}
+		socket.closeIfIdle = g.closeIfIdle
+		s.webGate.admit(g)
 		return
 	}
 	c := newConn(s, socket, wire)

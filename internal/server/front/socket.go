@@ -1,6 +1,7 @@
 package front
 
 import (
+	"container/list"
 	"errors"
 	"net"
 	"sync"
@@ -22,6 +23,12 @@ import (
 type socket struct {
 	net.Conn
 	visit *visit
+	// closed tells the server, and closeIfIdle begins to end the connection unless it has a request open.
+	closed      func()
+	closeIfIdle func() bool
+	// place and used belong to keyedSockets. Each read sets used.
+	place *list.Element
+	used  atomic.Bool
 	// raw is nil for a connection with no descriptor, all of whose writes are queued.
 	raw syscall.RawConn
 	// queuedBytes counts queue and what drain is writing.
@@ -55,7 +62,7 @@ func (s *socket) neverWait(writer chan<- struct{}) {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
-	if s.visit.known.Load() {
+	if s.used.Store(true); s.visit.known.Load() {
 		return s.Conn.Read(p)
 	}
 	return s.visit.read(p)
@@ -101,7 +108,7 @@ func (s *socket) drain() (wrote bool, err error) {
 }
 
 func (s *socket) Close() error {
-	s.visit.end()
+	defer s.closed()
 	return s.Conn.Close()
 }
 

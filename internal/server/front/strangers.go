@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -84,17 +83,12 @@ type visit struct {
 	expiry *time.Timer
 }
 
-func newStrangers() *strangers {
+func newStrangers(limit int) *strangers {
 	handshakes := handshakesPerSecond * runtime.GOMAXPROCS(0)
-	s := &strangers{
-		limit: maxStrangers, groups: map[groupKey]*group{},
+	return &strangers{
+		limit: limit, groups: map[groupKey]*group{},
 		bytes: rate.NewLimiter(sharedBytesPerSecond, sharedBytesPerSecond), handshakes: rate.NewLimiter(rate.Limit(handshakes), handshakes),
 	}
-	// The store and the links to other nodes need descriptors too.
-	if files := (unix.Rlimit{}); unix.Getrlimit(unix.RLIMIT_NOFILE, &files) == nil {
-		s.limit = int(min(maxStrangers, files.Cur/4))
-	}
-	return s
 }
 
 // sourceOf returns an IPv4 address, or the network that one holder of IPv6 addresses has.
@@ -106,9 +100,9 @@ func sourceOf(remote net.Addr) netip.Prefix {
 }
 
 // arrive begins a new connection's visit, and ends another if there are too many.
-func (s *strangers) arrive(accepted net.Conn, secure bool) *socket {
-	v := &visit{all: s, own: rate.NewLimiter(ownBytesPerSecond, firstBytes), owesHandshake: secure}
-	v.socket = &socket{Conn: accepted, visit: v}
+func (s *strangers) arrive(socket *socket, secure bool) {
+	v := &visit{all: s, socket: socket, own: rate.NewLimiter(ownBytesPerSecond, firstBytes), owesHandshake: secure}
+	socket.visit = v
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -116,8 +110,7 @@ func (s *strangers) arrive(accepted net.Conn, secure bool) *socket {
 		s.displaced().dismiss()
 	}
 	v.expiry = time.AfterFunc(strangerTimeout, v.expire)
-	v.join(groupKey{source: sourceOf(accepted.RemoteAddr())})
-	return v.socket
+	v.join(groupKey{source: sourceOf(socket.RemoteAddr())})
 }
 
 func (s *strangers) displaced() (oldest *visit) {

@@ -21,15 +21,16 @@ func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.ip)}
 func visitFrom(t *testing.T, all *strangers, ip string) *socket {
 	client, server := net.Pipe()
 	go func() { _, _ = client.Write([]byte{0}) }()
-	s := all.arrive(from{server, ip}, true)
+	s := &socket{Conn: from{server, ip}}
+	s.closed = func() { s.visit.end() }
+	all.arrive(s, true)
 	t.Cleanup(s.abort)
 	return s
 }
 
 func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := newStrangers()
-		all.limit = 10
+		all := newStrangers(10)
 		elsewhere, watcher, keyed := visitFrom(t, all, "192.0.2.1"), visitFrom(t, all, "2001:db8::1"), visitFrom(t, all, "2001:db8::1")
 		watcher.visit.requested(false)
 		keyed.visit.requested(true)
@@ -45,7 +46,7 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 
 func TestHandshakesArePacedAndSharedBetweenAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, began := newStrangers(), time.Now()
+		all, began := newStrangers(maxStrangers), time.Now()
 		all.handshakes = rate.NewLimiter(100, 1)
 		var flood sync.WaitGroup
 		for range 200 {

@@ -15,16 +15,26 @@ import (
 // connection that always has more to read would never let that happen, and runtime.Gosched does not
 // help. So such a connection must take a turn before each slice of work, and a turn begins by
 // waiting in the network poller, behind every socket that is ready. A client has one turn for each
-// processor, however many connections it opens.
+// processor, however many connections it opens. The pipes that are waited on are shared, since each takes two descriptors.
 type turns struct {
+	pipes chan *pipe
+
 	mu      sync.Mutex // Guards clients.
-	clients map[string]chan *turn
+	clients map[string]turn
 }
 
-// turn is a pipe to wait on. Its ends are nil until it is first used.
-type turn struct {
-	home           chan *turn
-	reader, writer *os.File
+// turn has an element for each of a client's turns that is taken.
+type turn chan struct{}
+
+// pipe has nil ends until it is first used.
+type pipe struct{ reader, writer *os.File }
+
+func newTurns() *turns {
+	t := &turns{pipes: make(chan *pipe, runtime.GOMAXPROCS(0)), clients: map[string]turn{}}
+	for range cap(t.pipes) {
+		t.pipes <- new(pipe)
+	}
+	return t
 }
 
 // Turns returns the way to wait for a turn, for a stream's handler that does much work for little
@@ -34,37 +44,35 @@ func Turns(ctx context.Context) (take func() (end func())) {
 	if !ok {
 		return func() func() { return func() {} }
 	}
-	turns, client := &t.call.conn.server.turns, t.call.Client()
+	turns, client := t.call.conn.server.turns, t.call.Client()
 	return func() func() { return turns.take(client).end }
 }
 
 // take waits for one of the client's turns.
-func (t *turns) take(client string) *turn {
+func (t *turns) take(client string) turn {
 	t.mu.Lock()
-	free := t.clients[client]
-	if free == nil {
-		free = make(chan *turn, runtime.GOMAXPROCS(0))
-		for range cap(free) {
-			free <- &turn{home: free}
-		}
-		if t.clients == nil {
-			t.clients = map[string]chan *turn{}
-		}
-		t.clients[client] = free
+	taken := t.clients[client]
+	if taken == nil {
+		taken = make(turn, cap(t.pipes))
+		t.clients[client] = taken
 	}
 	t.mu.Unlock()
-	next := <-free
-	_ = next.wait() // Only fairness depends on it.
-	return next
+	taken <- struct{}{}
+	p := <-t.pipes
+	_ = p.wait() // Only fairness depends on it.
+	t.pipes <- p
+	return taken
 }
 
-func (t *turn) wait() (err error) {
-	if t.reader == nil {
-		if t.reader, t.writer, err = os.Pipe(); err != nil {
+func (t turn) end() { <-t }
+
+func (p *pipe) wait() (err error) {
+	if p.reader == nil {
+		if p.reader, p.writer, err = os.Pipe(); err != nil {
 			return err
 		}
 	}
-	raw, err := t.reader.SyscallConn()
+	raw, err := p.reader.SyscallConn()
 	if err != nil {
 		return err
 	}
@@ -75,29 +83,23 @@ func (t *turn) wait() (err error) {
 		if written {
 			return true
 		}
-		_, err = t.writer.Write(token[:])
+		_, err = p.writer.Write(token[:])
 		written = true
 		return err != nil
 	})
 	if err == nil && pollErr == nil {
-		_, err = t.reader.Read(token[:])
+		_, err = p.reader.Read(token[:])
 	}
 	return err
 }
 
-func (t *turn) end() { t.home <- t }
-
 // close frees the pipes, once no connection is left.
 func (t *turns) close() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, free := range t.clients {
-		for range cap(free) {
-			next := <-free
-			if next.reader != nil {
-				_, _ = next.reader.Close(), next.writer.Close()
-			}
-			defer next.end() // A stream's goroutine may still be waiting.
+	for range cap(t.pipes) {
+		p := <-t.pipes
+		if p.reader != nil {
+			_, _ = p.reader.Close(), p.writer.Close()
 		}
+		defer func() { t.pipes <- p }() // A stream's goroutine may still be waiting.
 	}
 }
