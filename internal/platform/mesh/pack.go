@@ -13,7 +13,7 @@ type Packed struct{ plain, compressed []byte }
 
 // Set compresses a frame, which must not change until it has been sent. It reuses the memory of the last.
 func (p *Packed) Set(frame []byte) {
-	p.plain, p.compressed = frame, s2.Encode(p.compressed[:cap(p.compressed)], frame)
+	p.plain, p.compressed = frame, s2.Encode(p.compressed[:cap(p.compressed)], frame) //nolint:staticcheck // Released peers read S2, and not its successor.
 }
 
 // SendPacked is Send, and returns how many bytes the frame took on the network.
