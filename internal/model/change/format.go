@@ -1,6 +1,10 @@
 package change
 
-import "quillhouse.example/pemba/internal/model/format"
+import (
+	"strings"
+
+	"quillhouse.example/pemba/internal/model/format"
+)
 
 // Format returns the level that is in force from a Placement record on, and zero for any other kind.
 func (b *Body) Format() format.Level {
@@ -19,4 +23,24 @@ func formatOf(placement []byte) format.Level {
 		return 0
 	}
 	return format.Level(placement[0])
+}
+
+// level2Mark ends the Text of every Schema record from format.Level2 on, so that the record alone says how its
+// lists are laid out. The log adds it. No schema ends so.
+const level2Mark = "\n\x02"
+
+// MarkSchema returns a Schema record's Text as the log stores it at a level.
+func MarkSchema(text string, level format.Level) string {
+	if level < format.Level2 || strings.HasSuffix(text, level2Mark) {
+		return text
+	}
+	return text + level2Mark
+}
+
+// UnmarkSchema is the inverse of MarkSchema.
+func UnmarkSchema(stored string) (text string, _ format.Level) {
+	if text, marked := strings.CutSuffix(stored, level2Mark); marked {
+		return text, format.Level2
+	}
+	return stored, format.Level1
 }

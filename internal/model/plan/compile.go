@@ -4,14 +4,28 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 )
 
 // Tags are drawn from those that take two bytes as a varint. Only a clash takes one higher.
 const leastTag, shortTags = 1 << 7, 1 << 14
 
-// Compile returns the plan of a schema. A nil schema has an empty plan.
-func Compile(s *schema.Schema) *Plan {
+// Load returns the plan of a schema as the log stores it, which says in what format its lists are laid out.
+func Load(stored string) (*Plan, error) {
+	text, level := change.UnmarkSchema(stored)
+	s, err := schema.Compile(text)
+	if err != nil {
+		return nil, err
+	}
+	return compile(s, level), nil
+}
+
+// Compile returns the plan of a schema in format.Level1. A nil schema has an empty plan.
+func Compile(s *schema.Schema) *Plan { return compile(s, format.Level1) }
+
+func compile(s *schema.Schema, level format.Level) *Plan {
 	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}, byName: map[string]*Kind{}}
 	if s == nil {
 		return p
@@ -36,7 +50,7 @@ func Compile(s *schema.Schema) *Plan {
 		r.Expr = compileExpr(r.Type, sources[i].Expr)
 	}
 	p.Relations = relations
-	p.chooseHomes(relations)
+	p.chooseHomes(relations, level)
 	markFlat(relations)
 	p.Fingerprint = p.fingerprint()
 	return p
@@ -98,10 +112,9 @@ func (e *Expr) Walk(visit func(*Expr)) {
 }
 
 // chooseHomes gives the subject's list the direct members of every set that many objects can
-// share: those that a userset names (groups), and those at the end of an arrow (organizations).
-// Types that inherit from their own kind (folders) are the exception. There are many of them,
-// each with few members, so a user's list would grow with them for no gain.
-func (p *Plan) chooseHomes(relations []*Relation) {
+// share: those that a userset names (groups), and those at the end of an arrow (folders).
+// format.Level1 leaves out the types that inherit from their own kind.
+func (p *Plan) chooseHomes(relations []*Relation, level format.Level) {
 	var steps []Step
 	inherits := map[*Type]bool{}
 	for _, r := range relations {
@@ -128,7 +141,7 @@ func (p *Plan) chooseHomes(relations []*Relation) {
 	}
 	for _, s := range steps {
 		s.Target.Type.Inner = true
-		if !inherits[s.Target.Type] {
+		if level > format.Level1 || !inherits[s.Target.Type] {
 			share(s.Target)
 		}
 	}

@@ -1,7 +1,7 @@
 // Package plan compiles a schema into the form that checks run on. Names become pointers, and each
 // kind of relationship is given a home: the list of its resource, or that of its subject.
 //
-// A plan depends on the schema alone, so every node of one release derives the same one.
+// A plan depends on the stored schema alone, so every node derives the same one.
 package plan
 
 import (

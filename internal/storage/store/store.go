@@ -30,7 +30,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/plan"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -164,8 +163,7 @@ func Compile(revision tuple.Revision, stored string) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	compiled, err := schema.Compile(text)
-	return plan.Compile(compiled), err
+	return plan.Load(text)
 }
 
 // Close waits for calls in progress, then makes everything applied durable and releases the disk. Run must have returned.
