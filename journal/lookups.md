@@ -54,3 +54,19 @@ needs measuring on a quiet machine.
 The first differential run gave 1,451 differences in 20 cases. The lookups' share could not be judged by eye, so SpiceDB's
 own checks were made the judge of each disputed id. They sided with Pemba, apart from usersets under a wildcard, which is a
 chosen difference. In 40 cases SpiceDB's lookups contradicted its checks 235 times.
+
+## Later pages at later snapshots
+
+Every page used to show the first page's snapshot, so page 2 with `fully_consistent` listed documents that had been revoked
+minutes before. Subjects come in order of id, and simply go on at the new snapshot. Their one trap is a wildcard that appears
+between pages and replaces a direct grant, so the position says whether one has been sent.
+
+Resources come in the order of a walk, which any write shifts. Three ways were weighed, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| Order by id | Every page, the first too, must pass through every folder that the user can see |
+| Walk the new snapshot from the last object | A moved folder is repeated or skipped, and the cursor cannot hold what was sent |
+| Walk the first snapshot, and check each candidate at the new one | Chosen. It costs a check for each result, and leaves out what was granted after the first page |
+
+The cursor's format did not change, so nodes of the last release go on from it.

@@ -46,8 +46,9 @@ func (m Mode) String() string {
 	return [...]string{"unrecorded", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent"}[m]
 }
 
-// Cursor is a place in the results of one query at one snapshot.
+// Cursor is a place in the results of one query.
 type Cursor struct {
+	// Revision is the snapshot that the position was found in.
 	Revision tuple.Revision
 	// Mode is that of the request that the cursor came from.
 	Mode  Mode
@@ -105,6 +106,17 @@ func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
 	}
 	return unfit("the cursor came from a request with %v, and this one has %v; repeat the first page's consistency, "+
 		"give its token as at_exact_snapshot", cur.Mode, mode)
+}
+
+// Continues is Meets for a lookup, whose later pages are as fresh as they ask to be.
+func (cur Cursor) Continues(mode Mode, rev tuple.Revision) error {
+	if cur.Mode == Unrecorded && mode != AtExactSnapshot {
+		return nil
+	}
+	if cur.Mode != AtExactSnapshot {
+		cur.Revision = max(cur.Revision, rev)
+	}
+	return cur.Meets(mode, rev)
 }
 
 // unfit reports a genuine cursor that does not suit its request.

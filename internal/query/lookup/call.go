@@ -24,9 +24,10 @@ type call struct {
 	*Engine
 	// chargedBytes is what the lookup has taken from its grant.
 	chargedBytes int
-	snapshot     *replica.Snapshot
-	pages, rows  int
-	paced        bool
+	// snapshot is where relationships are read.
+	snapshot    *replica.Snapshot
+	pages, rows int
+	paced       bool
 }
 
 // page does a bounded amount of work. Pages do not nest.
@@ -95,11 +96,11 @@ func (c *call) scan(ctx context.Context, r *read) {
 }
 
 // checkAll stores the result of each request, or returns the first failure.
-func (c *call) checkAll(ctx context.Context, requests []check.Request, results []*check.Result) error {
+func (c *call) checkAll(ctx context.Context, at *replica.Snapshot, requests []check.Request, results []*check.Result) error {
 	if len(requests) == 0 {
 		return ctx.Err()
 	}
-	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)
+	outcomes, err := c.checker.CheckAll(ctx, at, requests)
 	for i, outcome := range outcomes {
 		*results[i], err = outcome.Result, cmp.Or(err, outcome.Err)
 	}

@@ -77,8 +77,11 @@ type Found struct {
 
 // Page selects a part of an answer.
 type Page struct {
-	// After is a Position from an earlier call with the same query and snapshot, or empty.
+	// After is a Position from an earlier call with the same query, or empty. Over all pages no id comes twice,
+	// and none is missed that has the permission at every page's snapshot.
 	After string
+	// First is the first page's snapshot, if that is not this page's. Only Resources needs it.
+	First *replica.Snapshot
 	// Limit is the most ids wanted, not counting a wildcard, or zero for all.
 	Limit int
 }

@@ -164,6 +164,75 @@ func TestPagesJoinUpOnAnyNode(t *testing.T) {
 	}
 }
 
+// Each page is at the next snapshot of a case, and on the next of three nodes.
+func TestPagesFollowChangingData(t *testing.T) {
+	var dropped, lateWildcards int
+	for seed := range uint64(100) {
+		c := randomcase.Generate(seed, randomcase.Options{Now: now, Steps: 5})
+		var worlds timeline
+		for steps := 2; steps <= len(c.Steps) && c.Steps[steps-1].Schema == nil; steps++ {
+			worlds = append(worlds, worldOf(c, steps))
+		}
+		for _, q := range c.Queries[:20] {
+			for _, ofResources := range []bool{true, false} {
+				p, err := worlds.page(t, q, ofResources)
+				if err != nil {
+					t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
+				}
+				dropped, lateWildcards = dropped+p.dropped, lateWildcards+p.lateWildcards
+			}
+		}
+	}
+	if dropped == 0 || lateWildcards == 0 {
+		t.Errorf("%d ids were revoked between pages, and %d wildcards came after the first", dropped, lateWildcards)
+	}
+}
+
+type paged struct{ dropped, lateWildcards int }
+
+// page reads a lookup an id at a time. Each must be right at its own snapshot, and none be missed that is allowed at all.
+func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool) (p paged, _ error) {
+	varied, lookup := &q.Subject.Object, (*world).subjects
+	if ofResources {
+		varied, lookup = &q.Resource, (*world).resources
+	}
+	asked := q
+	answer := func(w *world, id string) check.Answer {
+		varied.ID = id
+		result, _ := w.Check(q)
+		return check.Answer(result.Answer)
+	}
+	engines := []*Engine{worlds.engine(), worlds.engine(), worlds.engine()}
+	listed := map[string]Found{}
+	var wrong error
+	for page, n, more := (Page{Limit: 1, First: worlds[0].snapshot}), 0, true; more; n++ {
+		w := worlds[min(n, len(worlds)-1)]
+		more = false
+		err := lookup(w, t, asked)(engines[n%3], page, func(found Found) error {
+			if _, twice := listed[found.ID]; twice || found.ID != tuple.Wildcard && found.Answer != answer(w, found.ID) {
+				wrong = fmt.Errorf("page %d: %+v is repeated or wrong", n, found)
+			}
+			if more = found.ID != tuple.Wildcard; !more && n > 0 {
+				p.lateWildcards++
+			}
+			listed[found.ID], page.After = found, string(found.Position)
+			return wrong
+		})
+		if err != nil {
+			return p, wrong // A check failed, which other tests judge.
+		}
+	}
+	for _, id := range worlds[0].ids(varied.Type) {
+		if _, ok := listed[id]; ok || implied(listed[tuple.Wildcard], id) != check.No || answer(worlds[0], id) == check.No {
+			continue
+		}
+		if p.dropped++; !slices.ContainsFunc(worlds, func(w *world) bool { return answer(w, id) == check.No }) {
+			return p, fmt.Errorf("%s stayed allowed, and is not in %+v", id, listed)
+		}
+	}
+	return p, nil
+}
+
 func TestAFailedReadOrCheckFailsTheLookup(t *testing.T) {
 	for _, c := range randomcase.Shapes()[:4] {
 		w := worldOf(c, 2)

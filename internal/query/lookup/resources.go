@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 
@@ -27,13 +28,16 @@ const spareChecks = 8
 
 // Resources emits each resource in the page once, nearest to the subject first. Unless it fails,
 // it has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
+//
+// The order is that of a walk, and a write would shift it. So every page walks the first page's snapshot,
+// and a page at another snapshot checks each candidate at its own.
 func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, page Page, emit func(Found) error) error {
 	position, err := decodePosition(page.After)
 	if err != nil {
 		return err
 	}
-	c := &call{Engine: e, snapshot: at}
-	key := walkKey{at.Revision, q.Type, q.Permission, q.Subject}
+	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
+	key := walkKey{c.snapshot.Revision, q.Type, q.Permission, q.Subject}
 	a := e.unpark(key, position)
 	if a == nil {
 		a = c.newAscent(q)
@@ -55,7 +59,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
 		err := c.page(ctx, func() error {
-			results, err := c.confirm(ctx, q, candidates)
+			results, err := c.confirm(ctx, at, q, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
 					encoded, emitted = binary.AppendUvarint(append(encoded[:0], positionVersion), a.position), emitted+1
@@ -72,18 +76,18 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	return nil
 }
 
-func (c *call) confirm(ctx context.Context, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
+func (c *call) confirm(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
 	results := make([]check.Result, len(candidates))
 	requests, doubtful := make([]check.Request, 0, len(candidates)), make([]*check.Result, 0, len(candidates))
 	for i, candidate := range candidates {
-		if results[i].Answer = check.Yes; candidate.role&sufficient == 0 {
+		if results[i].Answer = check.Yes; candidate.role&sufficient == 0 || at.Revision != c.snapshot.Revision {
 			doubtful = append(doubtful, &results[i])
 			requests = append(requests, check.Request{
 				Resource: tuple.Object{Type: q.Type, ID: candidate.id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context,
 			})
 		}
 	}
-	return results, c.checkAll(ctx, requests, doubtful)
+	return results, c.checkAll(ctx, at, requests, doubtful)
 }
 
 func decodePosition(encoded string) (uint64, error) {

@@ -3,6 +3,7 @@ package lookup
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 
@@ -30,12 +31,14 @@ const (
 	maxClassBytes = 4 << 20
 	// stranger is an id that no relationship can name, so that only wildcards give it anything.
 	stranger = "."
+	// noWildcardYet follows the id in a position until a wildcard has been emitted. It sorts before every character of an id.
+	noWildcardYet = "!"
 )
 
 var errPageFull = errors.New("the page is full")
 
 // Subjects emits each subject in the page once, in order of id. The wildcard, with its exceptions,
-// comes first; after it come only ids that some granting relationship names. Unless it fails, it
+// comes first in the first page that has it; after it come only ids that some granting relationship names. Unless it fails, it
 // has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: at}
@@ -44,23 +47,32 @@ func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQ
 		return err
 	}
 	s := &sifter{call: c, query: q, leaves: d.leaves}
+	after, suffix := strings.TrimSuffix(page.After, noWildcardYet), ""
+	if after != page.After || after == "" {
+		suffix = noWildcardYet
+	}
+	after = max(after, tuple.Wildcard)
 	drives := covering
 	if d.public {
 		// The wildcard may stand in for an id in the covering leaves, so any leaf that helps may decide.
 		drives = helps
-		if page.After == "" && !q.OmitWildcard {
-			if err := s.wildcard(ctx, emit); err != nil {
+		if suffix != "" && !q.OmitWildcard {
+			err := s.wildcard(ctx, func(found Found) error {
+				found.Position, suffix = []byte(after), ""
+				return emit(found)
+			})
+			if err != nil {
 				return err
 			}
 		}
 	}
 	var position []byte
 	emitted := 0
-	err = s.sift(ctx, drives, max(page.After, tuple.Wildcard), page.Limit, func(id string, result check.Result) error {
+	err = s.sift(ctx, drives, after, page.Limit, func(id string, result check.Result) error {
 		if result.Answer == check.No {
 			return nil
 		}
-		position = append(position[:0], id...)
+		position = append(append(position[:0], id...), suffix...)
 		if err := emit(Found{ID: id, Result: result, Position: position}); err != nil {
 			return err
 		}
@@ -102,11 +114,11 @@ func (s *sifter) request(id string) check.Request {
 // can have less than a stranger does.
 func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 	var everyone check.Result
-	err := s.checkAll(ctx, []check.Request{s.request(stranger)}, []*check.Result{&everyone})
+	err := s.checkAll(ctx, s.snapshot, []check.Request{s.request(stranger)}, []*check.Result{&everyone})
 	if err != nil || everyone.Answer == check.No {
 		return err
 	}
-	found := Found{ID: tuple.Wildcard, Result: everyone, Position: []byte(tuple.Wildcard)}
+	found := Found{ID: tuple.Wildcard, Result: everyone}
 	sizeBytes := s.chargedBytes
 	err = s.sift(ctx, hinders, tuple.Wildcard, 0, func(id string, result check.Result) error {
 		switch {
@@ -186,5 +198,5 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 		}
 		batch = append(batch, item)
 	}
-	return batch, s.checkAll(ctx, requests, unchecked)
+	return batch, s.checkAll(ctx, s.snapshot, requests, unchecked)
 }

@@ -117,3 +117,28 @@ func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []chec
 	}
 	return outcomes, nil
 }
+
+// timeline is the worlds of consecutive revisions, as one Graph and Checker.
+type timeline []*world
+
+func (l timeline) at(s *replica.Snapshot) *world { return l[s.Revision-l[0].snapshot.Revision] }
+
+func (l timeline) engine() *Engine {
+	e := l[0].tinyEngine()
+	e.graph, e.checker = l, l
+	return e
+}
+
+func (l timeline) Holds(f tuple.Filter) bool { return l[0].Holds(f) }
+
+func (l timeline) CursorAfter(f tuple.Filter, k tuple.Key) replica.Cursor {
+	return l[0].CursorAfter(f, k)
+}
+
+func (l timeline) Scan(ctx context.Context, s *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error) {
+	return l.at(s).Scan(ctx, s, f, after, limit)
+}
+
+func (l timeline) CheckAll(ctx context.Context, s *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+	return l.at(s).CheckAll(ctx, s, requests)
+}

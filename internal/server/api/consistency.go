@@ -106,41 +106,51 @@ func (s *Server) revisionOf(t *v1.ZedToken) (tuple.Revision, error) {
 type view struct {
 	*replica.Snapshot
 	token *v1.ZedToken
-	// after is the position in the request's cursor, or empty.
-	after string
-	close func()
+	// after is the position in the request's cursor, or empty, and resumes is that cursor's revision.
+	after   string
+	resumes tuple.Revision
+	close   func()
 
 	server *Server
-	mode   token.Mode
-	query  token.Query
+	// next is what the read's own cursors hold, but for their positions.
+	next token.Cursor
 }
 
 // open begins a long read. A cursor decides the snapshot. It must meet the consistency, and come from
 // a call with the same query: the call's name and the fields that decide its results.
 func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
+	return s.openWith(ctx, c, cursor, query, func(from token.Cursor, want consistency) (consistency, error) {
+		return consistency{token.AtExactSnapshot, from.Revision}, from.Meets(want.mode, want.revision)
+	})
+}
+
+// openWith is open with another rule for the snapshot that a cursor goes on at.
+func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query []string, resume func(token.Cursor, consistency) (consistency, error)) (*view, error) {
 	want, err := s.consistencyOf(c)
 	if err != nil {
 		return nil, err
 	}
-	v := &view{server: s, mode: want.mode, query: token.QueryOf(s.Replica.Cluster(), query...)}
+	v := &view{server: s, next: token.Cursor{Mode: want.mode, Query: token.QueryOf(s.Replica.Cluster(), query...)}}
 	if cursor != nil {
-		from, err := token.DecodeCursor(s.Replica.Cluster(), cursor.GetToken(), v.query)
+		from, err := token.DecodeCursor(s.Replica.Cluster(), cursor.GetToken(), v.next.Query)
 		if err != nil {
 			return nil, err
 		}
-		if err := from.Meets(want.mode, want.revision); err != nil {
+		if want, err = resume(from, want); err != nil {
 			return nil, err
 		}
-		v.after, want = string(from.Position), consistency{token.AtExactSnapshot, from.Revision}
+		v.after, v.resumes = string(from.Position), from.Revision
 	}
 	if v.Snapshot, err = s.reach(ctx, want); err != nil {
 		return nil, err
 	}
-	v.token, v.close = s.token(v.Revision), s.Replica.Pin(v.Revision)
+	v.token, v.next.Revision, v.close = s.token(v.Revision), v.Revision, s.Replica.Pin(v.Revision)
 	return v, nil
 }
 
 // cursor returns the cursor that resumes the read from a position.
 func (v *view) cursor(position []byte) *v1.Cursor {
-	return &v1.Cursor{Token: token.Cursor{Revision: v.Revision, Mode: v.mode, Query: v.query, Position: position}.Encode(v.server.Replica.Cluster())}
+	next := v.next
+	next.Position = position
+	return &v1.Cursor{Token: next.Encode(v.server.Replica.Cluster())}
 }

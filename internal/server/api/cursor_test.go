@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -78,11 +79,19 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 			}
 		}
 		revoked := c.MustWrite(testcluster.Delete(grants...))
+		must(pagers(t, c)["read"](wire.AtLeast(revoked), nil)) // The node now has the revocation.
 		for name, page := range pagers(t, c) {
+			isLookup := name == "resources" || name == "subjects"
 			for i, k := range cases {
 				all := began[fmt.Sprint(name, i)]
 				for _, at := range append(k.allowed, k.first) {
 					rest, err := page(at, all[0])
+					if isLookup && at.GetAtExactSnapshot() == nil {
+						if err != nil || len(rest) != 0 {
+							t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
+						}
+						continue
+					}
 					if err == nil {
 						rest, err = page(at, rest[0])
 					}
@@ -90,7 +99,17 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 						t.Errorf("%s began with %v: %v gave %d more of %d results, %v", name, k.first, at, len(rest), len(all), err)
 					}
 				}
-				for _, at := range append(k.refused, wire.AtLeast(revoked), wire.Exactly(revoked), wire.Exactly(older)) {
+				refused := append(slices.Clone(k.refused), wire.Exactly(older))
+				for at, served := range map[*v1.Consistency]bool{
+					wire.AtLeast(revoked): k.first.GetAtLeastAsFresh() == shared, wire.Exactly(revoked): k.first.GetAtExactSnapshot() == nil,
+				} {
+					if !isLookup || !served {
+						refused = append(refused, at)
+					} else if rest, err := page(at, all[0]); err != nil || len(rest) != 0 {
+						t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
+					}
+				}
+				for _, at := range refused {
 					_, err := page(at, all[0])
 					wantError(t, err, failed, "INVALID_CURSOR", "start again")
 				}

@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -38,6 +39,13 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 			With("field", "subject.object_id")
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
+	if v.resumes != 0 {
+		if page.First, err = s.exactly(stream.Context(), v.resumes); err != nil {
+			return err
+		}
+		defer s.Replica.Pin(v.resumes)()
+		v.next.Revision = v.resumes
+	}
 	return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
 		permissionship, missing := lookupOutcomeOf(found.Result)
 		return stream.Send(&v1.LookupResourcesResponse{
@@ -96,7 +104,10 @@ func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, 
 	if err != nil {
 		return nil, invalid(err)
 	}
-	return s.open(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded)...)
+	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded), func(from token.Cursor, want consistency) (consistency, error) {
+		// An older snapshot than the cursor's could lack what has been allowed since before the first page.
+		return consistency{want.mode, max(want.revision, from.Revision)}, from.Continues(want.mode, want.revision)
+	})
 }
 
 //nolint:staticcheck // Released clients still read the deprecated fields.

@@ -199,7 +199,7 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 	})
 }
 
-func TestLongLookupsKeepTheirSnapshotAcrossNodes(t *testing.T) {
+func TestLongLookupsFollowRevocationsAcrossNodes(t *testing.T) {
 	const n = 3000
 	simulate(t, testcluster.Options{Nodes: 4}, func(t *testing.T, cluster *testcluster.Cluster) {
 		p := newPager(cluster, 700)
@@ -222,18 +222,24 @@ func TestLongLookupsKeepTheirSnapshotAcrossNodes(t *testing.T) {
 		}
 
 		request := &v1.LookupResourcesRequest{ResourceObjectType: "doc", Permission: "view", Subject: wire.Subject(q.Subject), OptionalLimit: p.limit}
-		found := 0
+		found, banned := map[string]bool{}, false
 		err = readPages(p, func(c *testcluster.Client, cursor *v1.Cursor) (grpc.ServerStreamingClient[v1.LookupResourcesResponse], error) {
-			if request.Consistency, request.OptionalCursor = wire.Latest(), cursor; cursor != nil {
+			if request.Consistency, request.OptionalCursor = wire.Latest(), cursor; cursor != nil && !banned {
 				writer.MustWrite(testcluster.Touch("folder:f#banned@user:u1"))
+				banned = true
 			}
 			return c.LookupResources(t.Context(), request)
 		}, func(m *v1.LookupResourcesResponse) string {
-			found++
+			found[m.ResourceObjectId] = banned
 			return m.ResourceObjectId
 		})
-		if err != nil || found != n+n/2 {
-			t.Errorf("got %d resources, %v; want the %d from before the ban", found, err, n+n/2)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range n + n/2 {
+			if afterBan, listed := found[fmt.Sprint("d", i)]; i < n/2 && afterBan || i >= n/2 && !listed {
+				t.Fatalf("d%d is listed: %t, and after the ban: %t; the ban takes away those below d%d", i, listed, afterBan, n/2)
+			}
 		}
 
 		request.Permission = "reach"
