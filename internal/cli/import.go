@@ -19,15 +19,24 @@ import (
 
 func newImportCommand() *cobra.Command {
 	var f importFlags
+	var dryRun bool
+	var zone string
 	cmd := &cobra.Command{
 		Use:   "import FILE...",
 		Short: "Load relationships from files",
-		Long: "Load files of relationships, one a line, as in doc:plan#viewer@user:ana. Blank lines and lines that start with //\n" +
-			"are skipped. A name that ends in .gz is unzipped, and - is standard input. The cluster must have its schema.\n\n" +
+		Long: "Load files of relationships into a cluster that has its schema. A file has one on each line, as in\n" +
+			"doc:plan#viewer@user:ana, or is CSV or JSON Lines with the columns resource_type, resource_id, relation,\n" +
+			"subject_type and subject_id, and optionally subject_relation, caveat, context and expiry.\n" +
+			"A name that ends in .gz is unzipped, and - is standard input.\n\n" +
 			"All the rows appear at once, or none do. After a failure, --resume sends only what was not yet staged.",
-		Example: "  pemba import relationships.txt.gz --key secret\n  pemba import part-*.txt --endpoint east-1:50051,east-2:50051 --resume",
+		Example: "  pemba import grants.csv --dry-run --key secret\n  pemba import part-*.txt.gz --endpoint east-1:50051,east-2:50051",
 		Args:    cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, names []string) error {
+		RunE: func(cmd *cobra.Command, names []string) (err error) {
+			if zone != "" {
+				if f.importer.Zone, err = time.LoadLocation(zone); err != nil {
+					return fmt.Errorf("--time-zone takes a name such as UTC or Europe/Berlin: %w", err)
+				}
+			}
 			var files []archive.File
 			for _, name := range names {
 				reader := cmd.InOrStdin()
@@ -41,12 +50,37 @@ func newImportCommand() *cobra.Command {
 				}
 				files = append(files, archive.File{Name: name, Reader: reader})
 			}
+			if dryRun {
+				return f.dryRun(cmd, files)
+			}
 			return f.run(cmd, -1, func(im *archive.Importer) (archive.Totals, error) { return im.Import(cmd.Context(), files...) })
 		},
 	}
 	f.register(cmd)
 	cmd.Flags().BoolVar(&f.importer.Overwrite, "overwrite", false, "replace relationships that exist or are repeated, rather than stop at one")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every bad row, and import nothing")
+	cmd.Flags().StringSliceVar(&f.importer.Ignored, "ignore-columns", nil, "`NAMES` of columns that are no part of a relationship, such as id,created_at")
+	cmd.Flags().StringVar(&zone, "time-zone", "", "`ZONE` of the expiries that name none, such as UTC")
 	return cmd
+}
+
+func (f *importFlags) dryRun(cmd *cobra.Command, files []archive.File) error {
+	return f.with(func(nodes []grpc.ClientConnInterface) error {
+		f.importer.Nodes = nodes
+		problems := 0
+		sound, err := f.importer.DryRun(cmd.Context(), func(problem error) {
+			problems++
+			fmt.Fprintln(cmd.OutOrStdout(), problem)
+		}, files...)
+		if err != nil {
+			return err
+		}
+		if problems > 0 {
+			return fmt.Errorf("%d problems, and %d sound relationships; nothing was imported", problems, sound)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "All %d relationships fit the schema. Nothing was imported, or looked for in the cluster.\n", sound)
+		return err
+	})
 }
 
 // nodesFlags name the nodes that a long job spreads over and fails over to.

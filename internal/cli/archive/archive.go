@@ -1,7 +1,7 @@
 // Package archive moves relationships between files and a running cluster, as a client of its API.
 //
-// A file holds relationships in zed's text form. The files of an import are cut into chunks, which are staged
-// several at a time and then committed together (see package loading). A backup is such a file with the schema of the same snapshot.
+// A file holds relationships in zed's text form, CSV or JSON Lines. The files of an import are cut into chunks, which are staged
+// several at a time and then committed together (see package loading). A backup is a file in the text form, with the schema of the same snapshot.
 package archive
 
 import (
@@ -37,6 +37,7 @@ type Importer struct {
 	ChunkRows int
 	// Overwrite replaces relationships that exist or are repeated, which are otherwise errors.
 	Overwrite bool
+	Columns
 	// Resume takes up an unfinished run with the same file names and cluster. If none is noted, it commits the rows
 	// only if no import of the same rows has ever been committed.
 	Resume bool
@@ -173,12 +174,7 @@ func (r *run) keep(ctx context.Context, request loading.Keep) {
 // rewind reports whether the files can be read again.
 func (r *run) rewind() bool {
 	return !slices.ContainsFunc(r.files, func(f File) bool {
-		seeker, ok := f.Reader.(io.Seeker)
-		if !ok || f.Name == StandardInput { // Its start need not be the file's.
-			return true
-		}
-		_, err := seeker.Seek(0, io.SeekStart)
-		return err != nil
+		return f.Name == StandardInput || seek(f.Reader, io.SeekStart) != nil // Its start need not be the file's.
 	})
 }
 

@@ -73,14 +73,21 @@ func zipped(text string) []byte {
 	return b.Bytes()
 }
 
-// rowsOf returns each row of a file, after its line's number.
+// rowsOf returns each row of a file after its line's number, up to any error.
 func rowsOf(name string, data io.Reader) (rows []string, _ error) {
-	err := readRows([]File{{Name: name, Reader: data}}, func(r row) bool {
+	for r, err := range (Columns{Ignored: []string{"created_at", "note"}}).rows([]File{{Name: name, Reader: data}}) {
+		if err != nil {
+			return rows, err
+		}
 		rows = append(rows, fmt.Sprint(r.line, " ", r.text))
-		return true
-	})
-	return rows, err
+	}
+	return rows, nil
 }
+
+// trickle is a saved file that is read a byte at a time.
+type trickle struct{ *strings.Reader }
+
+func (t trickle) Read(into []byte) (int, error) { return t.Reader.Read(into[:min(1, len(into))]) }
 
 func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	want := []string{"2 doc:a#viewer@user:ana", "5 doc:b#viewer@user:ana"}
@@ -88,7 +95,7 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 		untidy := strings.Join([]string{"\ufeff// a title", " doc:a#viewer@user:ana ", "", "// a note", "\tdoc:b#viewer@user:ana"}, end)
 		utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(untidy)
 		for name, data := range map[string]string{"a.txt": untidy, "b.txt": utf16, "c.txt.gz": string(zipped(untidy)), "d.txt": untidy + end} {
-			for _, reader := range []io.Reader{strings.NewReader(data), iotest.OneByteReader(strings.NewReader(data))} {
+			for _, reader := range []io.Reader{strings.NewReader(data), trickle{strings.NewReader(data)}} {
 				if got, err := rowsOf(name, reader); err != nil || !slices.Equal(got, want) {
 					t.Errorf("%s with %q: %q, %v", name, end, got, err)
 				}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"hash/crc32"
+	"iter"
 )
 
 const (
@@ -45,24 +46,29 @@ func (c *chunk) settle(overwrite bool) string {
 	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
-// readChunks cuts the files into chunks of about the given number of rows, until emit returns false. There is at least one.
+// readChunks cuts rows into chunks of about the given number of rows, until emit returns false. There is at least one.
 //
 // A chunk ends at a row that its content marks out. So mending or removing a bad row leaves the other
 // chunks as they were, and a resumed import recognises them.
-func readChunks(files []File, chunkRows int, emit func(*chunk) bool) error {
+func readChunks(rows iter.Seq2[row, error], chunkRows int, emit func(*chunk) bool) error {
 	c := new(chunk)
-	err := readRows(files, func(r row) bool {
+	for r, err := range rows {
+		if err != nil {
+			return err
+		}
 		c.rows, c.sizeBytes = append(c.rows, r), c.sizeBytes+len(r.text)
 		marked := len(c.rows) >= chunkRows*3/4 && crc32.ChecksumIEEE([]byte(r.text))%uint32(chunkRows/4+1) == 0
 		if !marked && len(c.rows) < 2*chunkRows && c.sizeBytes < maxChunkBytes {
-			return true
+			continue
 		}
-		full := c
-		c = &chunk{number: c.number + 1}
-		return emit(full)
-	})
-	if c.last = true; err == nil && (len(c.rows) > 0 || c.number == 0) {
+		next := &chunk{number: c.number + 1}
+		if !emit(c) {
+			return nil
+		}
+		c = next
+	}
+	if c.last = true; len(c.rows) > 0 || c.number == 0 {
 		emit(c)
 	}
-	return err
+	return nil
 }

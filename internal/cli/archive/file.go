@@ -1,36 +1,31 @@
 package archive
 
 import (
-	"bufio"
-	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
 	// StandardInput is the name of the file that is standard input.
 	StandardInput = "-"
 
-	maxLineBytes = 1 << 20
-	// otherLineEnds are shown as line ends by some editors. They are ordinary text in a caveat's context.
-	otherLineEnds = "\v\f\u0085\u2028\u2029"
+	// maxTitleLines is how far into a file a table's header is looked for.
+	maxTitleLines = 20
 )
 
-// File is a source of relationships in their text form, one a line. A name that ends in .gz means gzip.
-// If its reader can seek, it may be read more than once.
+// File is a source of relationships: in their text form, as a table with a header, or as JSON Lines. Its first lines
+// say which. A name that ends in .gz means gzip. If its reader can seek, it may be read more than once.
 type File struct {
 	Name string
 	io.Reader
 }
 
-// row is a line that is neither blank nor a comment.
+// row is a relationship in its text form, which may yet turn out to be bad, and where it came from.
 type row struct {
 	file *File
 	line int
@@ -45,54 +40,78 @@ func (r row) key() string {
 	return strings.TrimSuffix(key, "#...")
 }
 
-// readRows visits the rows of the files, until visit returns false.
-func readRows(files []File, visit func(row) bool) error {
-	for i := range files {
-		if more, err := files[i].read(visit); !more {
-			return err
+// repeats returns the error of a row that is the same relationship as an earlier one.
+func (r row) repeats(earlier row) error {
+	if earlier.file == r.file {
+		return r.wrap(fmt.Errorf("%s repeats line %d; %s", r.key(), earlier.line, overwriteRemedy))
+	}
+	return r.wrap(fmt.Errorf("%s repeats %s:%d; %s", r.key(), earlier.file.Name, earlier.line, overwriteRemedy))
+}
+
+const overwriteRemedy = "remove it, or pass --overwrite"
+
+// visitor takes a row, or why there is none on its line, and reports whether to go on.
+type visitor func(row, error) bool
+
+// rows yields the rows of the files. After an error it goes on with the next row or, if it cannot, the next file.
+func (c Columns) rows(files []File) iter.Seq2[row, error] {
+	return func(yield func(row, error) bool) {
+		more := true
+		visit := func(r row, err error) bool {
+			if err != nil {
+				err = r.wrap(err)
+			}
+			more = more && yield(r, err)
+			return more
 		}
+		for i := 0; i < len(files) && more; i++ {
+			l := openLines(&files[i])
+			if c.read(l, visit); l.err != nil {
+				visit(l.row, l.err)
+			}
+		}
+	}
+}
+
+func (c Columns) read(l *lines, visit visitor) {
+	var before []row // They are titles if a header follows, and otherwise bad rows.
+	isJSON, found := false, l.nextRow()
+	for ; found && len(before) < maxTitleLines; found = l.nextRow() {
+		_, err := tuple.Parse(l.text)
+		if isJSON = strings.HasPrefix(l.trimmed().text, "{"); isJSON || err == nil {
+			break
+		}
+		if t := c.tableAt(l); t != nil {
+			t.read(before, visit)
+			return
+		}
+		before = append(before, l.trimmed())
+	}
+	for _, r := range before {
+		if err := hintAtForm(r.text); err != nil {
+			visit(r, err)
+			return
+		}
+		visit(r, nil)
+	}
+	for more := true; found && more; found = more && l.nextRow() {
+		if isJSON {
+			more = c.readJSON(l.trimmed(), visit)
+		} else {
+			more = visit(l.trimmed(), nil)
+		}
+	}
+}
+
+// hintAtForm says so if a file that starts with the line is in a form that no mending of rows would help.
+func hintAtForm(line string) error {
+	switch {
+	case strings.ContainsRune(line, 0):
+		return errors.New("the file is not text in UTF-8, or in UTF-16 with a byte order mark; save it as CSV, or end its name in .gz if it is zipped")
+	case strings.HasPrefix(line, "["):
+		return errors.New("the file is a JSON array; put one object on each line, as jq -c '.[]' does")
+	case !strings.Contains(line, "[") && isWide(line):
+		return errNoHeader
 	}
 	return nil
-}
-
-func (f *File) read(visit func(row) bool) (more bool, err error) {
-	text := f.Reader
-	if strings.HasSuffix(f.Name, ".gz") {
-		if text, err = gzip.NewReader(text); err != nil {
-			return false, fmt.Errorf("%s: %w", f.Name, err)
-		}
-	}
-	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(encoding.Nop.NewDecoder())))
-	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
-	lines.Split(scanLines)
-	r := row{file: f, line: 1}
-	// After an error the scanner still yields what it holds, whose last line may be cut short.
-	for ; lines.Scan() && lines.Err() == nil; r.line++ {
-		r.text = strings.TrimSpace(lines.Text())
-		switch isComment := strings.HasPrefix(r.text, "//"); {
-		case isComment && strings.ContainsAny(r.text, otherLineEnds):
-			return false, r.wrap(errors.New("the comment holds a line break that is not LF or CR, and would hide what follows; save the file with LF line ends"))
-		case !isComment && r.text != "" && !visit(r):
-			return false, nil
-		}
-	}
-	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return false, r.wrap(fmt.Errorf("the line is longer than %d MiB; put one relationship on each line", maxLineBytes>>20))
-	case err != nil:
-		return false, r.wrap(fmt.Errorf("the file cannot be read further: %w", err))
-	}
-	return true, nil
-}
-
-// scanLines is bufio.ScanLines, but a CR alone ends a line too.
-func scanLines(data []byte, atEOF bool) (advance int, line []byte, _ error) {
-	switch end := bytes.IndexAny(data, "\r\n"); {
-	case end < 0 || data[end] == '\n' || bytes.HasPrefix(data[end:], []byte("\r\n")):
-		return bufio.ScanLines(data, atEOF)
-	case end == len(data)-1 && !atEOF:
-		return 0, nil, nil // An LF may follow.
-	default:
-		return end + 1, data[:end], nil
-	}
 }

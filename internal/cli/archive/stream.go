@@ -115,7 +115,11 @@ func (r *run) rowsOf(p *pass) iter.Seq[row] {
 		if p.small != nil {
 			slices.Values(p.small)(yield)
 		} else if r.rewind() {
-			_ = readRows(r.files, yield) // They only explain another error.
+			for row, err := range r.rows(r.files) {
+				if err != nil || !yield(row) { // They only explain another error.
+					return
+				}
+			}
 		}
 	}
 }
@@ -125,9 +129,9 @@ func (r *run) inMessages(rows []row, send func([]*v1.Relationship) error) error 
 	var message []*v1.Relationship
 	sizeBytes := 0
 	for i, row := range rows {
-		relationship, err := r.parse(row.text)
+		relationship, err := r.parse(row)
 		if err != nil {
-			return row.wrap(plain(err))
+			return err
 		}
 		message, sizeBytes = append(message, relationship), sizeBytes+len(row.text)
 		if len(message) == messageRows || sizeBytes >= messageBytes || i == len(rows)-1 {
@@ -140,13 +144,16 @@ func (r *run) inMessages(rows []row, send func([]*v1.Relationship) error) error 
 	return nil
 }
 
-func (r *run) parse(text string) (*v1.Relationship, error) {
-	t, err := tuple.Parse(text)
-	if err != nil {
-		return nil, err
+func (r *run) parse(row row) (*v1.Relationship, error) {
+	t, err := tuple.Parse(row.text)
+	if err == nil {
+		err = r.schema.CheckUpdate(tuple.Update{Tuple: t})
 	}
-	if err := r.schema.CheckUpdate(tuple.Update{Tuple: t}); err != nil {
-		return nil, err
+	if err == nil && len(t.Context) > tuple.MaxContextBytes {
+		err = fmt.Errorf("the caveat's context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
+	}
+	if err != nil {
+		return nil, row.wrap(plain(err))
 	}
 	return wire.Relationship(t)
 }
@@ -177,19 +184,16 @@ func explain(err error, rows iter.Seq[row]) error {
 			}
 		}
 	}
-	const remedy = "remove it, or pass --overwrite"
 	switch exists := s.Code() == codes.AlreadyExists; {
 	case len(named) == 0 && exists:
-		return fmt.Errorf("%s is in the cluster already, or is repeated; %s", key, remedy)
+		return fmt.Errorf("%s is in the cluster already, or is repeated; %s", key, overwriteRemedy)
 	case len(named) == 0:
 		return fmt.Errorf("%s: %s", key, s.Message())
 	case !exists:
 		return named[0].wrap(plain(err))
 	case len(named) == 1:
-		return named[0].wrap(fmt.Errorf("%s is in the cluster already; %s", key, remedy))
-	case named[0].file == named[1].file:
-		return named[1].wrap(fmt.Errorf("%s repeats line %d; %s", key, named[0].line, remedy))
+		return named[0].wrap(fmt.Errorf("%s is in the cluster already; %s", key, overwriteRemedy))
 	default:
-		return named[1].wrap(fmt.Errorf("%s repeats %s:%d; %s", key, named[0].file.Name, named[0].line, remedy))
+		return named[1].repeats(named[0])
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 )
 
+// MaxContextBytes bounds the Context of a relationship that a client writes. It is SpiceDB's default.
+const MaxContextBytes = 25_000
+
 // TimeOf converts an instant, dropping what is finer than a microsecond.
 func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
 

@@ -52,9 +52,9 @@ func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 // tupleOf converts a relationship and validates its syntax and size.
 func tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
 	t, err := wire.TupleOf(r)
-	if len(t.Context) > maxTupleContextBytes {
+	if len(t.Context) > tuple.MaxContextBytes {
 		return t, exceeds("MAX_RELATIONSHIP_CONTEXT_SIZE", "the size in bytes of the caveat context of "+t.Key.String(),
-			len(t.Context), maxTupleContextBytes, "context_size", "max_allowed_size").With("relationship", t.Key.String())
+			len(t.Context), tuple.MaxContextBytes, "context_size", "max_allowed_size").With("relationship", t.Key.String())
 	}
 	return t, invalid(err)
 }

@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Columns says how to read the named columns of tables and of JSON Lines.
+type Columns struct {
+	// Ignored names those that are no part of a relationship. Any other unknown one is an error: it may be a
+	// misspelt expiry, or a mark of deletion, and to pass over it would grant access.
+	Ignored []string
+	// Zone, if set, is that of the times that name none.
+	Zone *time.Location
+}
+
+// field is a part of a relationship. Those before subjectRelation are required.
+type field int
+
+const (
+	resourceType field = iota
+	resourceID
+	relation
+	subjectType
+	subjectID
+	subjectRelation
+	caveat
+	caveatContext
+	expiry
+	// ignored is for every column that is not read.
+	ignored
+)
+
+var fieldNames = [ignored]string{"resource_type", "resource_id", "relation", "subject_type", "subject_id", "subject_relation", "caveat", "context", "expiry"}
+
+// fieldsByName is keyed by folded names. It has the API's words too.
+var fieldsByName = func() map[string]field {
+	fields := map[string]field{"caveatname": caveat, "caveatcontext": caveatContext, "expiration": expiry, "expiresat": expiry}
+	for f, name := range fieldNames {
+		fields[fold(name)] = field(f)
+	}
+	return fields
+}()
+
+// fold makes resource_id, resourceId and "Resource ID" one name.
+func fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+}
+
+// fieldsOf returns what each of the columns holds.
+func (c Columns) fieldsOf(names []string) ([]field, error) {
+	fields := make([]field, len(names))
+	var unknown []string
+	for i, name := range names {
+		folded := fold(name)
+		f, known := fieldsByName[folded]
+		switch {
+		case folded == "" || slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
+			f = ignored
+		case !known:
+			f, unknown = ignored, append(unknown, name)
+		case slices.Contains(fields[:i], f):
+			return nil, fmt.Errorf("two columns hold the %s", fieldNames[f])
+		}
+		fields[i] = f
+	}
+	for f := range subjectRelation {
+		if !slices.Contains(fields, f) {
+			return nil, fmt.Errorf("there is no column %s; %s", fieldNames[f], columnsRule)
+		}
+	}
+	if len(unknown) > 0 {
+		return nil, fmt.Errorf("some columns are unknown; if they do not limit access, pass --ignore-columns %.200q; %s", strings.Join(unknown, ","), columnsRule)
+	}
+	return fields, nil
+}
+
+var columnsRule = "the columns are " + strings.Join(fieldNames[:subjectRelation], ", ") + ", and optionally " + strings.Join(fieldNames[subjectRelation:], ", ")
+
+// record holds the value of each field, or nothing.
+type record [ignored + 1]string
+
+// text returns the relationship in its text form. Each part is checked first, so that none can pass for another.
+func (c Columns) text(r *record) (_ string, err error) {
+	t := tuple.Tuple{
+		Key: tuple.Key{
+			Resource: tuple.Object{Type: r[resourceType], ID: r[resourceID]}, Relation: r[relation],
+			Subject: tuple.Subject{Object: tuple.Object{Type: r[subjectType], ID: r[subjectID]}, Relation: r[subjectRelation]},
+		},
+		Payload: tuple.Payload{Caveat: r[caveat]},
+	}
+	if t.Subject.Relation == "..." {
+		t.Subject.Relation = ""
+	}
+	if err := t.Validate(); err != nil {
+		return "", err
+	}
+	if text := r[caveatContext]; text != "" && text != "null" {
+		if t.Context, err = tuple.ParseContext([]byte(text)); err != nil {
+			return "", err
+		}
+		if t.Context != "" && t.Caveat == "" {
+			return "", errors.New("there is a context, but no caveat")
+		}
+	}
+	if text := r[expiry]; text != "" && text != "infinity" {
+		expires, err := ParseTime(text, c.Zone)
+		if errors.Is(err, errNoZone) {
+			return "", fmt.Errorf("the expiry %w, or pass --time-zone", err)
+		} else if err != nil {
+			return "", fmt.Errorf("the expiry %w", err)
+		}
+		t.Expires = tuple.Expiry(expires)
+	}
+	return t.String(), nil
+}

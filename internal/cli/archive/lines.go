@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxLineBytes has room for a page of the HTTP export.
+	maxLineBytes = 32 << 20
+	// otherLineEnds are shown as line ends by some editors. They are ordinary text in a caveat's context.
+	otherLineEnds = "\v\f\u0085\u2028\u2029"
+)
+
+var errCut = errors.New("the input ends inside this line, so whatever wrote it may have failed; if it is whole, end it with a newline")
+
+// lines reads the whole lines of a file.
+type lines struct {
+	// row is the current line, as it is written.
+	row
+	// err is why there are no more, unless the file has ended.
+	err     error
+	scanner *bufio.Scanner
+}
+
+func openLines(f *File) *lines {
+	l, text := &lines{row: row{file: f}}, f.Reader
+	zipped := strings.HasSuffix(f.Name, ".gz")
+	// Editors save files without a last newline. But from a pipe, user:u12 may be what is left of user:u12345.
+	mayBeCut := !zipped && seek(text, io.SeekCurrent) != nil
+	if zipped {
+		if text, l.err = gzip.NewReader(text); l.err != nil {
+			l.line = 1
+			return l
+		}
+	}
+	l.scanner = bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(encoding.Nop.NewDecoder())))
+	l.scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
+	l.scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		advance, line, err := scanLines(data, atEOF)
+		// A line of JSON shows by itself whether it is whole.
+		if mayBeCut && advance > 0 && advance == len(line) && !bytes.HasSuffix(line, []byte("}")) {
+			return 0, nil, errCut
+		}
+		return advance, line, err
+	})
+	return l
+}
+
+// seek moves a reader to its start or leaves it where it is, and fails for a pipe.
+func seek(r io.Reader, whence int) error {
+	seeker, ok := r.(io.Seeker)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	_, err := seeker.Seek(0, whence)
+	return err
+}
+
+func (l *lines) trimmed() row { return row{l.file, l.line, strings.TrimSpace(l.text)} }
+
+// next moves to the next line, if there is one.
+func (l *lines) next() bool {
+	if l.err != nil {
+		return false
+	}
+	l.line++
+	// After an error the scanner still yields what it holds, whose last line may be cut short.
+	found := l.scanner.Scan()
+	switch err := l.scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		l.err = fmt.Errorf("the line is longer than %d MiB; put one relationship on each line", maxLineBytes>>20)
+	case errors.Is(err, errCut):
+		l.err = err
+	case err != nil:
+		l.err = fmt.Errorf("the file cannot be read further: %w", err)
+	}
+	l.text = strings.TrimPrefix(l.scanner.Text(), "\ufeff") // as where files have been joined
+	return found && l.err == nil
+}
+
+// nextRow moves to the next line that is neither blank nor a comment.
+func (l *lines) nextRow() bool {
+	for l.next() {
+		switch text := strings.TrimSpace(l.text); {
+		case text == "":
+		case !strings.HasPrefix(text, "//"):
+			return true
+		case strings.ContainsAny(text, otherLineEnds):
+			l.err = errors.New("the comment holds a line break that is not LF or CR, and would hide what follows; save the file with LF line ends")
+		}
+	}
+	return false
+}
+
+// scanLines is bufio.ScanLines, but a CR alone ends a line too.
+func scanLines(data []byte, atEOF bool) (advance int, line []byte, _ error) {
+	switch end := bytes.IndexAny(data, "\r\n"); {
+	case end < 0 || data[end] == '\n' || bytes.HasPrefix(data[end:], []byte("\r\n")):
+		return bufio.ScanLines(data, atEOF)
+	case end == len(data)-1 && !atEOF:
+		return 0, nil, nil // An LF may follow.
+	default:
+		return end + 1, data[:end], nil
+	}
+}
