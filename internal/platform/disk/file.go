@@ -42,6 +42,20 @@ func ReadFile(disk vfs.FS, path string) ([]byte, error) {
 	return data, errors.Join(err, file.Close())
 }
 
+// SyncDir makes the names in a directory durable.
+func SyncDir(disk vfs.FS, path string) error {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Trickle returns a file that leaves the kernel about a mebibyte at most to write back. More would delay the log's own syncs.
+func Trickle(file vfs.File) vfs.File {
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+}
+
 // IgnoreNotExist returns nil for a missing file, and any other error as it is.
 func IgnoreNotExist(err error) error {
 	if errors.Is(err, fs.ErrNotExist) {

@@ -1,7 +1,8 @@
-// Package delta holds, in memory, the edits to lists that no segment has yet.
+// Package delta holds the writes that no segment has yet, in two forms. Rows are for merges and for reads by
+// name, and Files make them durable. A Table is for checks, and is made again from the rows at each start.
 //
-// Edits are kept as edits, each linked to the one before it on the same list. So a write costs the same on a
-// list of any length. They are never changed, so readers take no lock.
+// A Table keeps edits to lists as edits, each linked to the one before it on the same list. So a write costs the
+// same on a list of any length. They are never changed, so readers take no lock.
 package delta
 
 import (

@@ -97,11 +97,16 @@ func ReadID(b []byte) ident.ID {
 	return ident.ID{Hi: binary.BigEndian.Uint64(b), Lo: binary.BigEndian.Uint64(b[8:])}
 }
 
+// IsWhole reports whether what follows a position's anchor goes on to the end of its peer.
+func IsWhole(afterAnchor []byte) bool {
+	return bytes.Count(afterAnchor, []byte{0}) == 4 && afterAnchor[len(afterAnchor)-1] == 0
+}
+
 // IsSound reports whether a row from another node is well formed, and in one of the slots.
 func IsSound(position Position, value []byte, slots *ident.SlotSet) bool {
 	n := AnchorLen(position)
 	if n == len(position) || position[0] != byte(ByResource) && position[0] != byte(BySubject) ||
-		!slots.Has(AnchorOf(position).Slot()) || position[len(position)-1] != 0 || bytes.Count(position[n:], []byte{0}) != 4 {
+		!slots.Has(AnchorOf(position).Slot()) || !IsWhole(position[n:]) {
 		return false
 	}
 	name, _, err := DecodeValue(value)

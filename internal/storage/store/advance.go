@@ -46,7 +46,7 @@ func following(revision tuple.Revision, records []change.Record) ([]change.Recor
 	return records, nil
 }
 
-// Advance shows records to the readers of Layers. It touches no disk, so a slow one delays no check. The records
+// Advance adds records to the delta, and shows them to the readers of Layers. It touches no disk, so a slow one delays no check. The records
 // must continue from the last that it was given; any that it has had are ignored. Apply must follow.
 func (s *Store) Advance(records []change.Record) error {
 	_, err := s.Follow(records)
@@ -70,7 +70,7 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 		case change.Genesis:
 			s.change(func(v *Layers) { v.cluster = *record.Cluster })
 		case change.Write:
-			v.note(&resolved[i])
+			s.note(v, &resolved[i])
 		case change.Schema:
 			err = s.replan(record)
 		case change.Import:
@@ -84,17 +84,23 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 	return resolved, err
 }
 
-// note adds a write's edits to the deltas.
-func (v *Layers) note(record *list.Resolved) {
+// note adds a write's rows and edits to the delta. The caller holds headMu.
+func (s *Store) note(v *Layers, record *list.Resolved) {
 	for i := range record.Changes {
 		c := &record.Changes[i]
-		for _, side := range [...]list.Side{list.Resource, list.Subject} {
-			if !side.Holds(c.Kind) {
+		for side, anchor := range [...]ident.ID{list.Resource: c.ResourceID, list.Subject: c.SubjectID} {
+			side, r := list.Side(side), &s.noted
+			if !v.whole.Has(anchor.Slot()) && !v.filling.Has(anchor.Slot()) {
 				continue
 			}
-			e := delta.Edit{Revision: record.Revision}
-			if e.Key, e.Edit = c.Edit(side, v.limits); v.whole.Has(e.Key.Slot()) || v.filling.Has(e.Key.Slot()) {
-				v.deltas[shardOf(e.Key.Slot())].Add(&e)
+			r.Revision, r.Position = record.Revision, row.AppendPosition(r.Position[:0], side.Rows(), anchor, &c.Key)
+			if r.Value = r.Value[:0]; !c.Delete {
+				r.Value = row.AppendValue(r.Value, side.Rows(), &c.Tuple)
+			}
+			if v.rows.Add(*r); side.Holds(c.Kind) {
+				e := delta.Edit{Revision: record.Revision}
+				e.Key, e.Edit = c.Edit(side, v.limits)
+				v.deltas[shardOf(anchor.Slot())].Add(&e)
 			}
 		}
 	}
@@ -118,7 +124,7 @@ func (s *Store) replan(record *change.Record) error {
 	return nil
 }
 
-// trimDeltas prepares deltas without the edits that are obsolete, and returns the change that puts them in place.
+// trimDeltas prepares a delta without the rows and edits that are obsolete, and returns the change that puts them in place.
 // Nearly all the copying is done before that change, which holds up the log.
 func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*Layers) {
 	var old, trimmed [shards]*delta.Table
@@ -137,6 +143,7 @@ func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*La
 		}
 	}
 	return func(v *Layers) {
+		v.rows = v.rows.Without(slots, through)
 		for shard := range v.deltas {
 			if v.deltas[shard].Table == old[shard] {
 				catchUp(shard)
@@ -146,7 +153,7 @@ func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*La
 	}
 }
 
-// loadDeltas reads back the edits that no base has, from the rows that Apply stored.
+// loadDeltas reads back the edits that no base has, from the delta's rows.
 func (s *Store) loadDeltas() error {
 	var reading errgroup.Group
 	reading.SetLimit(2 * runtime.GOMAXPROCS(0))
@@ -172,27 +179,29 @@ func (s *Store) loadDeltas() error {
 
 // loadDelta reports false if some rows are of a kind that the plan has dropped since. A base may still list what they remove.
 func (s *Store) loadDelta(shard int) (complete bool, _ error) {
-	slots := slotsOfShard(shard)
-	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true})
-	if err != nil {
-		return false, err
-	}
-	v, complete := c.layers, true
+	v, complete := s.layers.Load(), true
+	var rows delta.Reader
+	rows.Open(s.files, v.rows)
+	defer rows.Close()
 	var entries entryReader
-	for c.seek(deltaStart); c.gather(); {
-		s.deltaRows[shard].Add(int64(len(c.versions)))
-		e := delta.Edit{Key: row.AnchorOf(c.position)}
-		if row.Side(c.position[0]) == row.BySubject {
-			e.Key = list.SubjectKey(e.Key)
+	for slot := range slotsOfShard(shard).All() {
+		if err := rows.Gather(delta.Selection{Slot: slot, After: v.stacks[slot].base, Through: delta.Everything}); err != nil {
+			return false, err
 		}
-		for i := len(c.versions) - 1; i >= 0; i-- {
-			version := &c.versions[i]
-			listed, err := entries.read(&e.Entry, v.plan, v, c.position, version.value)
-			if e.Revision, e.Remove = version.revision, len(version.value) == 0; !c.stop(err) && listed {
+		for i := range rows.Len() {
+			r := rows.Row(i)
+			e := delta.Edit{Key: row.AnchorOf(r.Position), Revision: r.Revision}
+			if e.Remove = len(r.Value) == 0; row.Side(r.Position[0]) == row.BySubject {
+				e.Key = list.SubjectKey(e.Key)
+			}
+			listed, err := entries.read(&e.Entry, v.plan, v, r.Position, r.Value)
+			if err != nil {
+				return false, err
+			}
+			if complete = complete && entries.kind != nil; listed {
 				v.deltas[shard].Add(&e)
 			}
-			complete = complete && entries.kind != nil
 		}
 	}
-	return complete, c.close()
+	return complete, nil
 }

@@ -55,7 +55,7 @@ func TestTheCostOfAWriteDoesNotGrowWithItsList(t *testing.T) {
 		s := withSubgroups(t, subgroups)
 		counters := func() cost {
 			var m runtime.MemStats
-			logged := int(s.db.Metrics().WAL.BytesIn)
+			logged := int(s.db.Metrics().WAL.BytesIn) + s.Layers().rows.UnwrittenBytes()
 			runtime.ReadMemStats(&m)
 			return cost{int(s.fs.(*countingFS).readBytes.Load()), logged, s.Layers().DeltaBytes(), int(m.TotalAlloc)}
 		}
@@ -107,7 +107,7 @@ func settle(t testing.TB, s *Store) {
 }
 
 func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
-	type cost struct{ segmentBytes, pebbleSteps int }
+	type cost struct{ segmentBytes, steps int }
 	measure := func(s *Store) (spent cost) {
 		before, count := s.fs.(*countingFS).readBytes.Load(), 0
 		c := must(s.openAt(s.Applied(), scanStart(testCluster, tuple.Filter{ResourceType: "doc", ResourceID: "plan"})))
@@ -115,7 +115,9 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 		}
 		for _, source := range c.all {
 			if source.it != nil {
-				spent.pebbleSteps += source.it.Stats().ForwardStepCount[pebble.InternalIterCall]
+				spent.steps += source.it.Stats().ForwardStepCount[pebble.InternalIterCall]
+			} else if source.layer == nil {
+				spent.steps += source.written.Len()
 			}
 		}
 		if check(c.close()); count != liveViewers {
@@ -133,7 +135,7 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 	first := measure(worn)
 	settle(t, worn)
 	check(worn.db.Flush())
-	if want, got := measure(fresh), measure(worn); first.pebbleSteps < past || got.segmentBytes > want.segmentBytes || got.pebbleSteps > want.pebbleSteps+10 {
+	if want, got := measure(fresh), measure(worn); first.steps < past || got.segmentBytes > want.segmentBytes || got.steps > want.steps+10 {
 		t.Errorf("with no past viewers a read costs %+v; with many, %+v at first and then %+v", want, first, got)
 	}
 	if got := listViewers(t, worn, worn.Applied()-past/1000); got != liveViewers+past {

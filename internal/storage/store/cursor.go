@@ -75,8 +75,8 @@ func (s *Store) open(sel selection) (*cursor, error) {
 	}
 	c := cursors.Get().(*cursor)
 	c.selection, c.store, c.err, c.dead = sel, s, nil, 0
-	// A merge writes the history, then changes the layers, then trims the delta. So Pebble and the layers agree
-	// if the layers were the same before Pebble's state was fixed and after.
+	// A merge writes the history, then changes the layers, then removes files. So the sources agree if the layers
+	// were the same before they were opened and after.
 	for c.layers = s.layers.Load(); !c.openSources() || c.layers != s.layers.Load(); c.layers = s.layers.Load() {
 		if c.closeSources(); c.err != nil {
 			return nil, c.close()
@@ -123,7 +123,20 @@ func (c *cursor) openSources() bool {
 		source.layer = l
 		source.rows.Reset(l.segment)
 	}
-	return (!delta || c.openPebble(false)) && (!history || c.openPebble(true))
+	if delta {
+		c.openDelta()
+	}
+	return !history || c.openHistory()
+}
+
+func (c *cursor) openDelta() {
+	slots := c.slots.Intersect(c.layers.rows.Occupied())
+	if slot, one := c.oneSlot(); one && !slots.Has(slot) {
+		return
+	}
+	s := c.addSource(&slots)
+	s.cursor, s.gathered = c, s.gathered[:0]
+	s.written.Open(c.store.files, c.layers.rows)
 }
 
 func (c *cursor) addSource(slots *ident.SlotSet) *source {
@@ -136,27 +149,12 @@ func (c *cursor) addSource(slots *ident.SlotSet) *source {
 	return s
 }
 
-// openPebble gives the history the delta's view of Pebble, if there is one.
-func (c *cursor) openPebble(history bool) bool {
-	bounds := within(deltaStart, deltaEnd)
-	if history {
-		bounds = within(historyStart, historyEnd)
+func (c *cursor) openHistory() bool {
+	it, err := c.store.db.NewIter(within(historyStart, historyEnd))
+	if err == nil {
+		c.addSource(c.slots).it = it
 	}
-	var it *pebble.Iterator
-	var err error
-	if n := len(c.all); n > 0 && c.all[n-1].it != nil {
-		it, err = c.all[n-1].it.Clone(pebble.CloneOptions{IterOptions: bounds})
-	} else {
-		it, err = c.store.db.NewIter(bounds)
-	}
-	if c.stop(err) {
-		return false
-	}
-	s := c.addSource(c.slots)
-	if s.it, s.isHistory = it, history; !history && (c.snapshot || c.selection.layers != nil) {
-		s.above = c.layers
-	}
-	return true
+	return !c.stop(err)
 }
 
 // within limits an iterator to the keys from lower to before upper.
@@ -169,13 +167,16 @@ const keptSources = 8
 
 func (c *cursor) closeSources() {
 	for _, s := range c.all {
-		if s.layer != nil {
+		switch {
+		case s.layer != nil:
 			s.layer.segment.Release()
 			s.rows.Reset(nil)
-		} else {
+		case s.it != nil:
 			c.stop(s.it.Close())
+		default:
+			s.written.Close()
 		}
-		if s.layer, s.it, s.above, s.position, s.value = nil, nil, nil, nil, nil; len(c.spare) < keptSources {
+		if s.layer, s.it, s.cursor, s.position, s.value = nil, nil, nil, nil, nil; len(c.spare) < keptSources {
 			c.spare = append(c.spare, s)
 		}
 	}
@@ -274,7 +275,7 @@ func (c *cursor) next() bool {
 				newest, c.value = rankedVersion{s.version, s.rank}, append(c.value[:0], s.value...)
 			}
 			switch {
-			case steps < stepsBeforeSeek || s.layer != nil:
+			case steps < stepsBeforeSeek || s.it == nil:
 				s.next()
 			case s.revision > c.at:
 				c.target = appendVersion(append(c.target[:0], c.position...), c.at)

@@ -90,7 +90,7 @@ func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
 	}
 }
 
-// grownDisk has rows in Pebble's tables, in its write-ahead log and in segments.
+// grownDisk has rows in the delta and in segments, and keys in Pebble's tables and in its write-ahead log.
 func grownDisk(t *testing.T) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	s := newStore(t, fs)
@@ -103,9 +103,9 @@ func grownDisk(t *testing.T) *vfs.MemFS {
 	return fs
 }
 
-// pathsOn returns those of Pebble's files and of the segments.
+// pathsOn returns those of Pebble's files, the segments and the delta's files.
 func pathsOn(fs vfs.FS) (paths []string) {
-	for _, dir := range []string{"data/tuples/", "data/segments/"} {
+	for _, dir := range []string{"data/tuples/", "data/segments/", "data/delta/"} {
 		for _, name := range slices.Sorted(slices.Values(must(fs.List(dir)))) {
 			paths = append(paths, dir+name)
 		}
@@ -121,7 +121,7 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 			fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
 			data, err := disk.ReadFile(fs, name)
 			holdsData := func(part string) bool { return strings.Contains(name, part) }
-			if err != nil || len(data) == 0 || !slices.ContainsFunc([]string{".sst", "/MANIFEST", ".log", segmentSuffix}, holdsData) {
+			if err != nil || len(data) == 0 || !slices.ContainsFunc([]string{".sst", "/MANIFEST", ".log", ".rows", segmentSuffix}, holdsData) {
 				break
 			}
 			at := random.IntN(len(data))
@@ -172,6 +172,8 @@ func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 		"a short segment": func(fs vfs.FS) {
 			edit(fs, "data/segments/1.segment", func(data []byte) []byte { return data[:len(data)/2] })
 		},
+		"lost rows":     func(fs vfs.FS) { check(fs.Remove("data/delta/0.rows")) },
+		"short rows":    func(fs vfs.FS) { edit(fs, "data/delta/0.rows", func(data []byte) []byte { return data[:len(data)-1] }) },
 		"a short table": func(fs vfs.FS) { edit(fs, find(".sst"), func(data []byte) []byte { return data[:len(data)/2] }) },
 	}
 	for tenth := range 10 {

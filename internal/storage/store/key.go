@@ -8,16 +8,17 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// Pebble holds rows in two places. In both, the part of a key up to the run is what the Bloom filters hold.
+// Pebble holds the rows of the history. The part of a key up to the run is what the Bloom filters hold.
 //
-//	delta     position | version (6)          value
-//	history   'x' | position | version (6)    the revision that replaced it | value
+//	key     'x' | position | version (6)
+//	value   the revision that replaced it | value
 const (
 	versionBytes = 6
 	historyMark  = 'x'
 )
 
 var (
+	// deltaStart and deltaEnd bound all positions.
 	deltaStart   = []byte{byte(row.ByResource)}
 	deltaEnd     = []byte{byte(row.BySubject) + 1}
 	historyStart = []byte{historyMark}

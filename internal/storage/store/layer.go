@@ -97,9 +97,6 @@ func (s *Store) segmentPath(file uint64) string {
 	return s.fs.PathJoin(s.segmentsDir(), strconv.FormatUint(file, 10)+segmentSuffix)
 }
 
-// syncBytes is how much of a segment is left to the kernel to write back. More would delay the log's own syncs.
-const syncBytes = 1 << 20
-
 // writeSegment durably writes a file of what fill adds, and opens it as a layer of the slots.
 func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.Writer) error) (*layer, error) {
 	l, err := s.writeFile(slots, func(out io.Writer) error { return s.encodeSegment(out, fill) })
@@ -128,9 +125,9 @@ func (s *Store) writeFile(slots ident.SlotSet, fill func(io.Writer) error) (*lay
 	if err != nil {
 		return nil, s.failure.Check(err)
 	}
-	out := &guardedFile{File: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes}), guard: s.failure}
+	out := &guardedFile{File: disk.Trickle(file), guard: s.failure}
 	if err = fill(out); err == nil {
-		err = s.failure.Check(errors.Join(out.Sync(), s.syncDir(s.segmentsDir())))
+		err = s.failure.Check(errors.Join(out.Sync(), disk.SyncDir(s.fs, s.segmentsDir())))
 	}
 	// Closing out would sync first, and leave the file open if that failed.
 	if err = errors.Join(err, s.failure.Check(file.Close())); err != nil {
@@ -214,7 +211,7 @@ func (s *Store) discard(layers ...*layer) (err error) {
 
 // tidySegments removes the segments that a crash left behind, and numbers new ones after all that are named.
 func (s *Store) tidySegments() error {
-	if err := errors.Join(s.fs.MkdirAll(s.segmentsDir(), 0o700), s.syncDir(s.dir)); err != nil {
+	if err := errors.Join(s.fs.MkdirAll(s.segmentsDir(), 0o700), disk.SyncDir(s.fs, s.dir)); err != nil {
 		return err
 	}
 	named := map[uint64]bool{}
@@ -229,12 +226,4 @@ func (s *Store) tidySegments() error {
 		}
 	}
 	return err
-}
-
-func (s *Store) syncDir(path string) error {
-	dir, err := s.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

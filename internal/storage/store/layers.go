@@ -49,6 +49,7 @@ type Layers struct {
 	// whole slots have had every record, and filling ones get each new one. Blind ones have missed an import.
 	whole, filling, blind ident.SlotSet
 	deltas                [shards]shardDelta
+	rows                  *delta.Rows
 	// stacks follows from the rest.
 	stacks [ident.Slots]*stack
 }
@@ -175,10 +176,7 @@ func (v *Layers) replace(l *layer, replaced func(*layer) bool) (spent []*layer) 
 
 // setManifest stores the layers, but for imports that the disk has not reached. The caller holds applyMu.
 func (b *batch) setManifest(v *Layers, applied tuple.Revision) {
-	encoded, err := cbor.Marshal(slices.DeleteFunc(slices.Clone(v.all), func(l *layer) bool { return l.First > applied }))
-	if b.set(manifestKey, encoded); b.err == nil {
-		b.err = err
-	}
+	b.setCBOR(manifestKey, slices.DeleteFunc(slices.Clone(v.all), func(l *layer) bool { return l.First > applied }))
 }
 
 // install makes a change to the layers, and durably so before it removes the files that they no longer need.

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -16,31 +14,27 @@ import (
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// A merge of a base takes four steps, and a crash after any of them leaves a sound store:
+// A merge of a base takes three steps, and a crash after any of them leaves a sound store:
 //
-//  1. It reads the slots' layers and delta at the applied revision, and writes a segment and the history.
+//  1. It reads the slots' layers and delta at a durable revision, and writes a segment and the history.
 //  2. It loads the lists that should be in memory.
-//  3. It puts the segment in the place of those layers, and of the edits in memory.
-//  4. It removes the slots' rows from the delta. Until then they are there twice, which does no harm.
-
-// tail holds the rows that some slots have been given since their merge began. The last step removes all
-// their delta, as a few ranges, and sets these again. Removing each row would double what Pebble writes.
-type tail struct {
-	slots ident.SlotSet
-	rows  []byte
-}
+//  3. It puts the segment in the place of those layers, and of that part of the delta.
+//
+// The delta's files keep the rows for some time yet. A row that is not newer than its slot's base is never read.
 
 // rowsPerPace is about 20 µs of merging.
 const rowsPerPace = 64
 
 // mergeBase gives whole slots a new base. No other merge of their shards may be in progress.
 func (s *Store) mergeBase(ctx context.Context, slots ident.SlotSet, pace func()) error {
-	c, err := s.beginMerge(&slots)
+	at, err := s.Sync()
 	if err != nil {
 		return err
 	}
-	defer s.setTails(slots, false)
-	at := c.at
+	c, err := s.open(selection{at: at, slots: &slots, delta: true, layers: func(v *Layers) []*layer { return v.all }})
+	if err != nil {
+		return err
+	}
 	oldestTime, err := s.oldestTime()
 	if err != nil {
 		return errors.Join(err, c.close())
@@ -50,38 +44,7 @@ func (s *Store) mergeBase(ctx context.Context, slots ident.SlotSet, pace func())
 		return err
 	}
 	merged.Last = at
-	if err := s.installBase(ctx, merged, pace); err != nil {
-		return err
-	}
-	return s.clearDelta(slots)
-}
-
-// beginMerge opens a cursor at the applied revision, and keeps what is applied from then on.
-func (s *Store) beginMerge(slots *ident.SlotSet) (*cursor, error) {
-	s.applyMu.Lock()
-	defer s.applyMu.Unlock()
-	c, err := s.open(selection{at: s.Applied(), slots: slots, delta: true, layers: func(v *Layers) []*layer { return v.all }})
-	if err == nil {
-		s.setTailsLocked(*slots, true)
-	}
-	return c, err
-}
-
-func (s *Store) setTails(slots ident.SlotSet, keep bool) {
-	s.applyMu.Lock()
-	defer s.applyMu.Unlock()
-	s.setTailsLocked(slots, keep)
-}
-
-func (s *Store) setTailsLocked(slots ident.SlotSet, keep bool) {
-	for shard := range s.tails {
-		if slots.Intersect(slotsOfShard(shard)).Empty() {
-			continue
-		}
-		if s.tails[shard] = nil; keep {
-			s.tails[shard] = &tail{slots: slots}
-		}
-	}
+	return s.installBase(ctx, merged, pace)
 }
 
 // installBase replaces all that a new base makes needless. It takes over the layer, even if it fails.
@@ -90,32 +53,18 @@ func (s *Store) installBase(ctx context.Context, base *layer, pace func()) error
 	if err := s.preload(ctx, base, replaced, pace); err != nil {
 		return errors.Join(err, s.discard(base))
 	}
-	trim := s.trimDeltas(base.Slots, base.Last)
-	return s.install(func(v *Layers) []*layer {
-		trim(v)
-		return v.replace(base, replaced)
-	})
+	return s.installTrimmed(base.Slots, base.Last, func(v *Layers) []*layer { return v.replace(base, replaced) })
 }
 
-func (s *Store) clearDelta(slots ident.SlotSet) error {
-	ranges, err := s.rangesOf(slots, deltaStart, deltaEnd)
-	if err != nil {
-		return err
-	}
-	s.applyMu.Lock()
-	err = s.write(pebble.NoSync, func(b *batch) {
-		b.deleteRanges(ranges)
-		for shard, t := range s.tails {
-			if t != nil && t.slots == slots {
-				s.deltaRows[shard].Store(int64(b.setAll(t.rows)))
-			}
-		}
+// installTrimmed is install, for a change that makes the slots' delta needless up to a revision.
+func (s *Store) installTrimmed(slots ident.SlotSet, through tuple.Revision, edit func(*Layers) (spent []*layer)) error {
+	trim := s.trimDeltas(slots, through)
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	return s.install(func(v *Layers) []*layer {
+		trim(v)
+		return edit(v)
 	})
-	s.applyMu.Unlock()
-	if err != nil || len(ranges) == 0 {
-		return err
-	}
-	return s.flush()
 }
 
 // mergeImports makes one layer of some that follow each other above the bases, and have been applied.

@@ -2,18 +2,20 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// format is the version of the store's keys and values. migrate.go describes the one before.
-const format = 2
+// format is the version of the store's keys and values. migrate.go describes the ones before.
+const format = 3
 
 // The keys that are not rows. They all sort before the rows, and the timeline's come last.
 var (
@@ -23,6 +25,7 @@ var (
 	oldestKey    = []byte("Aoldest")
 	stateKey     = []byte("Astate")
 	manifestKey  = []byte("Alayers")
+	extentsKey   = []byte("Adelta")
 	migratingKey = []byte("Amigrating")
 
 	timelineStart = []byte{byte(placements)}
@@ -64,6 +67,9 @@ func (s *Store) State() ([]byte, error) { return s.get(stateKey) }
 // SetState durably stores the caller's own account of this disk, such as which slots are whole.
 // Everything written before it becomes durable too.
 func (s *Store) SetState(state []byte) error {
+	if _, err := s.Sync(); err != nil {
+		return err
+	}
 	return s.write(pebble.Sync, func(b *batch) { b.set(stateKey, state) })
 }
 
@@ -87,7 +93,8 @@ func (s *Store) getNumber(key []byte) (uint64, error) {
 func (s *Store) load() error {
 	s.head.Store(&change.Checkpoint{})
 	for _, step := range []func() error{
-		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadShares, s.tidySegments, s.finishMigration, s.loadDeltas,
+		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadShares, s.tidySegments,
+		s.finishMigration, s.openDelta, s.moveDelta, s.loadDeltas, s.forgetUnsavedTimes,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -106,7 +113,7 @@ func (s *Store) raiseFormat() error {
 		return errFormat(found, format)
 	}
 	return s.write(pebble.Sync, func(b *batch) {
-		if b.set(formatKey, uvarint(format)); found != 0 {
+		if b.set(formatKey, uvarint(format)); found == 1 {
 			b.set(migratingKey, uvarint(found))
 		}
 	})
@@ -135,7 +142,7 @@ func (s *Store) loadHead() error {
 	d := tuple.NewDecoder(string(applied))
 	head.Revision, head.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uvarint())
 	cluster, err := s.get(clusterKey)
-	if err != nil {
+	if err != nil || head.Revision == 0 {
 		return err
 	}
 	_, err = binary.Decode(cluster, binary.BigEndian, &head.Cluster)
@@ -148,7 +155,7 @@ func (s *Store) loadHead() error {
 	return errors.Join(d.Finish(), err, schemaErr, placementErr)
 }
 
-// advance moves head over the records, and stores all that they change but the rows.
+// advance moves head over the records, and stores all that they change but the rows and the applied revision.
 func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 	for i := range records {
 		switch record := &records[i]; record.Kind {
@@ -171,12 +178,22 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 	last := &records[len(records)-1]
 	head.Revision, head.Time = last.Revision, last.Time
 	b.set(times.key(uint64(last.Revision)), encodeTimes(records))
-	b.set(appliedKey, binary.AppendUvarint(uvarint(uint64(last.Revision)), uint64(last.Time)))
+}
+
+func (b *batch) setApplied(head *change.Checkpoint) {
+	b.set(appliedKey, binary.AppendUvarint(uvarint(uint64(head.Revision)), uint64(head.Time)))
+}
+
+func (b *batch) setCBOR(key []byte, value any) {
+	encoded, err := cbor.Marshal(value)
+	b.err = cmp.Or(b.err, err)
+	b.set(key, encoded)
 }
 
 // startAt stores a checkpoint as if the records that it sums up had been applied.
 func (b *batch) startAt(start *change.Checkpoint) {
 	b.setCluster(start)
+	b.setApplied(start)
 	if start.SchemaRevision != 0 {
 		b.set(schemas.key(uint64(start.SchemaRevision)), []byte(start.SchemaText))
 	}
@@ -196,6 +213,10 @@ func (b *batch) setCluster(head *change.Checkpoint) {
 func (s *Store) raiseOldest(revision tuple.Revision) error {
 	if revision <= s.Oldest() {
 		return nil
+	}
+	// After a crash the store must not open below it.
+	if _, err := s.Sync(); err != nil {
+		return err
 	}
 	s.oldest.Store(uint64(revision))
 	return s.write(pebble.Sync, func(b *batch) { b.set(oldestKey, uvarint(uint64(revision))) })

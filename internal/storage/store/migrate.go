@@ -15,14 +15,17 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// Format 1 kept every version of every row in Pebble, under the keys that the delta has now. But an imported
+// Format 1 kept every version of every row in Pebble, as position | version. But an imported
 // row had a tag in place of its revision, and a staged share was a folder of Pebble's tables.
 //
-// The migration first raises the format, so that no older release opens the store, and sets migratingKey. Each
+// Format 2 kept the delta under those keys.
+//
+// A migration first raises the format, so that no older release opens the store, and for format 1 sets migratingKey. Each
 // later step is atomic and leaves less to do, so after a crash it simply runs again.
 
 // firstTag is the least number that a tag reads as, where a revision is expected.
@@ -58,6 +61,30 @@ func (s *Store) migrate() error {
 		b.delete(migratingKey)
 	})
 	if err != nil {
+		return err
+	}
+	return s.compactDelta()
+}
+
+// moveDelta moves the delta of format 2 from Pebble to files, in one step.
+func (s *Store) moveDelta() error {
+	moved, writeErr := 0, error(nil)
+	err := s.iterate(within(deltaStart, deltaEnd), func(it *pebble.Iterator) {
+		// Backwards, a row's oldest version comes first.
+		for valid := it.Last(); valid && writeErr == nil; valid, moved = it.Prev(), moved+1 {
+			if !isVersioned(it.Key()) {
+				writeErr = disk.ErrCorrupt
+				return
+			}
+			position, revision := splitVersion(it.Key())
+			s.layers.Load().rows.Add(delta.Row{Revision: revision, Position: position, Value: it.Value()})
+			writeErr = s.spill()
+		}
+	})
+	if err := cmp.Or(err, writeErr); err != nil || moved == 0 {
+		return err
+	}
+	if err := s.save(s.head.Load(), 0, pebble.Sync, func(b *batch) { b.deleteRange(deltaStart, deltaEnd) }); err != nil {
 		return err
 	}
 	return s.compactDelta()
@@ -144,7 +171,7 @@ func (s *Store) migrateShares(tags map[tuple.Revision]tuple.Revision) error {
 			return err
 		}
 	}
-	return errors.Join(s.fs.RemoveAll(root), s.syncDir(s.dir))
+	return errors.Join(s.fs.RemoveAll(root), disk.SyncDir(s.fs, s.dir))
 }
 
 // migrateShare stages a share again, unless it is unfinished or partly removed.

@@ -91,7 +91,7 @@ func (r *entryReader) read(into *list.Entry, p *plan.Plan, v *Layers, position r
 		return false, err
 	}
 	run := position[:len(position)-len(r.PeerID)-1]
-	if r.wildcard || !bytes.Equal(run, r.run) {
+	if r.wildcard || string(r.PeerID) == tuple.Wildcard || !bytes.Equal(run, r.run) {
 		// A deletion does not name its anchor.
 		if r.wildcard = string(r.PeerID) == tuple.Wildcard; r.Side == row.BySubject {
 			r.wildcard = row.AnchorOf(position) == ident.Of(&v.cluster, r.AnchorType, tuple.Wildcard)

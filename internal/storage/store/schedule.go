@@ -135,6 +135,8 @@ func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgenc
 func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
 	deltaBytes := v.DeltaBytes()
 	afterLoad := !s.busy.Load() && !s.Loading()
+	start, firstEnd, end := s.files.Span()
+	sprawling := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes)
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
 		b := &backlogs[shard]
@@ -158,8 +160,9 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
 			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || l.segment.IsOld()
 		}
-		b.written = int(s.deltaRows[shard].Load())
-		crowded := v.deltas[shard].SizeBytes()*shards >= deltaBytes && v.deltas[shard].Len() >= s.mergeRowsAtLeast
+		written := v.rows.Size(b.slots)
+		b.written, wasteful = written.Rows, wasteful || written.Offset < firstEnd && sprawling
+		crowded := (v.deltas[shard].SizeBytes()+written.MemoryBytes)*shards >= deltaBytes && b.written >= s.mergeRowsAtLeast
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
 		case stale || deep || crowded && deltaBytes > 2*s.deltaBytes:
@@ -204,12 +207,12 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	return v.all[start:end]
 }
 
-// DeltaBytes returns the memory that the edits take.
+// DeltaBytes returns the memory that the delta takes.
 func (v *Layers) DeltaBytes() (size int) {
 	for _, d := range v.deltas {
 		size += d.SizeBytes()
 	}
-	return size
+	return size + v.rows.Size(allSlots).MemoryBytes
 }
 
 // reportDead notes that a read of the slot has had to pass over many deletions.

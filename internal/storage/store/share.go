@@ -48,12 +48,6 @@ var errNotStaged = errors.New("this node has no such share of the import")
 
 func shareKey(id ImportID) []byte { return append([]byte{byte(stagedShares)}, id[:]...) }
 
-func (b *batch) setShare(share *stagedShare) {
-	encoded, err := cbor.Marshal(share)
-	b.err = cmp.Or(b.err, err)
-	b.set(shareKey(share.ID), encoded)
-}
-
 // Stage durably stores the share from the frames of Spool.Send, cut to its slots by SlotRuns.
 func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) error {
 	if err := s.enter(); err != nil {
@@ -111,7 +105,7 @@ func (s *Store) saveShare(id ImportID, edit func(*stagedShare) *stagedShare) err
 	s.shares.mu.Unlock()
 	var err error
 	if saved.Layer != nil {
-		err = s.write(pebble.NoSync, func(b *batch) { b.setShare(&saved) })
+		err = s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(id), &saved) })
 	}
 	s.applyMu.Unlock()
 	if err != nil || saved.Layer == nil {
@@ -200,7 +194,7 @@ func (s *Store) loadShares() error {
 			err = s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
 		} else if err = s.openSegment(l, &s.layers.Load().cluster, true, l.recognize); err == nil {
 			if s.shares.byID[share.ID] = share; unnamed {
-				err = s.write(pebble.NoSync, func(b *batch) { b.setShare(share) })
+				err = s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(share.ID), share) })
 			}
 		}
 	}

@@ -1,0 +1,304 @@
+package delta
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// A file is a series of pieces. Each holds rows of one slot, or none, to say that the slot's earlier pieces are void:
+//
+//	piece   checksum u32 | size of the rows u32 | slot u16 | rows
+//	row     revision | length, position | length, value
+//
+// The checksum is of the rest of the piece, and is seeded with its offset. The store's format covers this one.
+const (
+	headerBytes = 10
+	// A piece ends with the row that takes it to pieceBytes.
+	pieceBytes = 4 << 10
+	// writeBytes are written at once, which takes about a tenth of a millisecond.
+	writeBytes = 256 << 10
+)
+
+var le = binary.LittleEndian
+
+func checksum(piece []byte, offset int64) uint32 {
+	return crc32.Update(uint32(offset), castagnoli, piece[crc32.Size:])
+}
+
+// Extent is the part of one file that is durable. What follows it is ignored.
+type Extent struct {
+	// Start and End are offsets. The first is also the file's name.
+	Start int64 `cbor:"1,keyasint"`
+	End   int64 `cbor:"2,keyasint"`
+	// Sum is that of the pieces' checksums. It tells the file from another store's.
+	Sum uint32 `cbor:"3,keyasint"`
+}
+
+// file is open while it or an earlier one has a holder. So a reader holds them all, and those to come, by the first.
+type file struct {
+	Extent
+	// File is nil until the first write.
+	vfs.File
+	next    atomic.Pointer[file]
+	holders atomic.Int32
+}
+
+func newFile(extent Extent) *file {
+	f := &file{Extent: extent}
+	f.holders.Store(1)
+	return f
+}
+
+func (f *file) acquire() bool {
+	for n := f.holders.Load(); n > 0; n = f.holders.Load() {
+		if f.holders.CompareAndSwap(n, n+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *file) release() {
+	for ; f != nil && f.holders.Add(-1) == 0; f = f.next.Load() {
+		if f.File != nil {
+			_ = f.Close() // All that counts has been synced.
+		}
+	}
+}
+
+// Files keeps Rows on disk. It appends to its last file, and removes the first once merges have emptied it.
+// The caller stores the extents, which say what is durable.
+//
+// Calls must not overlap, except for Span and those of readers. After an error it may only be closed.
+type Files struct {
+	fs  vfs.FS
+	dir string
+	// Another file is begun once the last has fileBytes.
+	fileBytes int64
+	first     atomic.Pointer[file]
+	last      *file
+	end       atomic.Int64
+	// out writes to the last file, and unsynced is set if it has since the last Sync.
+	out      vfs.File
+	unsynced bool
+	buffer   []byte
+}
+
+// Open reads the files of a directory, and removes any that the extents do not name. It returns their rows, less
+// most of those up to the revision that merged gives for their slot.
+func Open(fs vfs.FS, dir string, fileBytes int, extents []Extent, merged func(ident.Slot) tuple.Revision) (*Files, *Rows, error) {
+	f := &Files{fs: fs, dir: dir, fileBytes: int64(fileBytes)}
+	scans := make([]scan, len(extents))
+	var scanning errgroup.Group
+	scanning.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for i, extent := range extents {
+		next := f.chain(extent)
+		scanning.Go(func() error {
+			if err := scans[i].read(f, next, merged); err != nil {
+				return fmt.Errorf("%s: %w", f.path(next.Start), err)
+			}
+			return nil
+		})
+	}
+	f.chain(Extent{Start: f.end.Load(), End: f.end.Load()})
+	if err := cmp.Or(scanning.Wait(), f.removeOthers(extents)); err != nil {
+		f.Close()
+		return nil, nil, err
+	}
+	rows := NewRows()
+	for i := range scans {
+		scans[i].addTo(rows)
+		scans[i] = scan{}
+	}
+	return f, rows, nil
+}
+
+func (f *Files) path(start int64) string {
+	return f.fs.PathJoin(f.dir, strconv.FormatInt(start, 10)+".rows")
+}
+
+// chain adds a last file.
+func (f *Files) chain(extent Extent) *file {
+	next := newFile(extent)
+	if f.last == nil {
+		f.first.Store(next)
+	} else {
+		f.last.next.Store(next)
+	}
+	f.last, f.out = next, nil
+	f.end.Store(extent.End)
+	return next
+}
+
+func (f *Files) removeOthers(named []Extent) error {
+	names, err := f.fs.List(f.dir)
+	for _, name := range names {
+		path := f.fs.PathJoin(f.dir, name)
+		if !slices.ContainsFunc(named, func(e Extent) bool { return f.path(e.Start) == path }) {
+			err = errors.Join(err, f.fs.Remove(path))
+		}
+	}
+	return err
+}
+
+// Close closes the files, once no reader is left.
+func (f *Files) Close() { f.first.Load().release() }
+
+// Span returns the offsets at which the first file starts and ends, and the last one ends.
+func (f *Files) Span() (start, firstEnd, end int64) {
+	first, end := f.first.Load(), f.end.Load()
+	if next := first.next.Load(); next != nil {
+		return first.Start, next.Start, end
+	}
+	return first.Start, end, end
+}
+
+// Write moves the rows up to a revision from memory to the last file, without a sync. It calls pace between writes.
+func (f *Files) Write(rows *Rows, through tuple.Revision, pace func()) error {
+	for slot := range rows.dropped.All() {
+		f.appendPiece(slot, nil)
+	}
+	rows.dropped = ident.SlotSet{}
+	var cuts []cut
+	for slot := range rows.Occupied().All() {
+		if made := f.encode(slot, rows.slots[slot].snapshot().tail, through); made.sizeBytes > 0 {
+			cuts = append(cuts, made)
+		}
+		if len(f.buffer) >= writeBytes {
+			if err := f.writeBuffer(rows, cuts); err != nil {
+				return err
+			}
+			cuts = cuts[:0]
+			pace()
+		}
+	}
+	return f.writeBuffer(rows, cuts)
+}
+
+// cut is the start of a slot's tail, as pieces.
+type cut struct {
+	slot      ident.Slot
+	pieces    []piece
+	sizeBytes int
+}
+
+func (f *Files) encode(slot ident.Slot, unwritten []byte, through tuple.Revision) cut {
+	made := cut{slot: slot}
+	for {
+		var p piece
+		var r Row
+		tail := unwritten[made.sizeBytes:]
+		rest := tail
+		for len(rest) > 0 && len(tail)-len(rest) < pieceBytes {
+			after := r.cut(rest)
+			if r.Revision > through {
+				break
+			}
+			rest, p.rows, p.newest = after, p.rows+1, max(p.newest, r.Revision)
+		}
+		if p.rows == 0 {
+			return made
+		}
+		p.sizeBytes = uint32(len(tail) - len(rest))
+		p.offset = f.appendPiece(slot, tail[:p.sizeBytes])
+		made.pieces, made.sizeBytes = append(made.pieces, p), made.sizeBytes+int(p.sizeBytes)
+	}
+}
+
+func (f *Files) appendPiece(slot ident.Slot, rows []byte) (offset int64) {
+	start := len(f.buffer)
+	f.buffer = append(le.AppendUint16(le.AppendUint32(le.AppendUint32(f.buffer, 0), uint32(len(rows))), uint16(slot)), rows...)
+	offset = f.last.End + int64(start)
+	sum := checksum(f.buffer[start:], offset)
+	le.PutUint32(f.buffer[start:], sum)
+	f.last.Sum += sum
+	return offset
+}
+
+// publish has readers take the rows from the file.
+func (c cut) publish(rows *Rows) {
+	s := rows.slots[c.slot]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range c.pieces {
+		s.addPiece(p)
+	}
+	if s.tail, s.tailBytes = s.tail[c.sizeBytes:], c.sizeBytes; len(s.tail) == 0 {
+		s.tail = nil
+	}
+	rows.unwrittenBytes.Add(int64(-c.sizeBytes))
+}
+
+func (f *Files) writeBuffer(rows *Rows, cuts []cut) (err error) {
+	if len(f.buffer) == 0 {
+		return nil
+	}
+	if f.out == nil {
+		if f.last.File, err = f.fs.Create(f.path(f.last.Start), vfs.WriteCategoryUnspecified); err != nil {
+			return err
+		}
+		f.out = disk.Trickle(f.last.File)
+		if err := disk.SyncDir(f.fs, f.dir); err != nil {
+			return err
+		}
+	}
+	f.last.End += int64(len(f.buffer))
+	f.end.Store(f.last.End)
+	if _, err := f.out.Write(f.buffer); err != nil {
+		return err
+	}
+	for _, c := range cuts {
+		c.publish(rows)
+	}
+	if f.buffer, f.unsynced = f.buffer[:0], true; cap(f.buffer) > 2*writeBytes {
+		f.buffer = nil
+	}
+	return nil
+}
+
+// Sync makes all that has been written durable. It returns the extents that hold it, from an offset on.
+func (f *Files) Sync(from int64) (extents []Extent, _ error) {
+	if f.unsynced {
+		if err := f.out.SyncData(); err != nil {
+			return nil, err
+		}
+		f.unsynced = false
+	}
+	if last := f.last; last.End-last.Start >= f.fileBytes || last.End > last.Start && last.End <= from {
+		f.chain(Extent{Start: last.End, End: last.End})
+	}
+	for each := f.first.Load(); each != nil; each = each.next.Load() {
+		if each.End > max(from, each.Start) {
+			extents = append(extents, each.Extent)
+		}
+	}
+	return extents, nil
+}
+
+// Remove removes the files that Sync has left out for an offset. Readers that have begun keep them open.
+func (f *Files) Remove(from int64) error {
+	for first := f.first.Load(); first != f.last && first.End <= from; first = f.first.Load() {
+		next := first.next.Load()
+		next.holders.Add(1)
+		f.first.Store(next)
+		first.release()
+		if err := f.fs.Remove(f.path(first.Start)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
