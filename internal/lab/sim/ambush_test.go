@@ -12,7 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
-// step is something that a node is about to do to a segment.
+// step is something that a node is about to do to a segment, or to a file of its delta.
 type step struct {
 	kind errorfs.OpKind
 	name string
@@ -26,6 +26,12 @@ var (
 		{errorfs.OpOpen, "naming a durable segment"},
 	}
 	replacing = append([]step{{errorfs.OpRemove, "removing a replaced segment"}}, writing...)
+	saving = []step{
+		{errorfs.OpCreate, "beginning a file of the delta"},
+		{errorfs.OpFileWrite, "writing to the delta"},
+		{errorfs.OpFileSyncData, "syncing the delta"},
+		{errorfs.OpRemove, "removing a file of the delta"},
+	}
 )
 
 // ambush cuts the power of the first of some nodes to reach one step of some work. On a simulated clock that work
@@ -66,7 +72,7 @@ func (all *ambushes) spring(name string, op errorfs.Op, stack func() string) {
 	}
 	for i, a := range all.laid {
 		victim := slices.IndexFunc(a.among, func(p *testcluster.Process) bool { return p.Name == name })
-		if op.Kind != a.at.kind || victim < 0 || !a.work.In(stack()) {
+		if op.Kind != a.at.kind || victim < 0 || storefault.IsDelta(op.Path) != (a.work == storefault.Saving) || !a.work.In(stack()) {
 			continue
 		}
 		if a.passes--; a.passes < 0 {

@@ -39,7 +39,10 @@ func TestSeeds(t *testing.T) {
 // TestStorageSeeds runs each seed with stores that merge all the time, and with faults that are aimed at them.
 func TestStorageSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		run(t, fmt.Sprint(seed), &world{seed: seed, alwaysAsks: seed%4 == 3, storage: new(storage)})
+		run(t, fmt.Sprint(seed), &world{seed: seed, alwaysAsks: seed%4 == 3, storage: &storage{faults: storageFaults}})
+		if seed%4 == 0 {
+			run(t, fmt.Sprint(seed, "-delta"), &world{seed: seed, storage: &storage{faults: deltaFaults}})
+		}
 	}
 }
 
@@ -87,7 +90,7 @@ func (w *world) simulate(t *testing.T) {
 		w.runFaults(faults, 4)
 	} else {
 		time.Sleep(5 * time.Second) // So that the first fault finds layers and history.
-		w.runFaults(storageFaults, 2)
+		w.runFaults(w.storage.faults, 2)
 		w.awaitStorageEvents()
 	}
 	stopClients()

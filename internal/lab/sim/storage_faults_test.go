@@ -27,6 +27,11 @@ var storageFaults = []fault{
 	{"power cuts while slots move", (*world).cutMove, false},
 }
 
+var deltaFaults = []fault{
+	{"power cuts while the delta is saved", cutDuring(storefault.Saving, saving), false},
+	{"lost and short files of the delta", (*world).loseDelta, false},
+}
+
 // requireSoundStore fails if a node has taken its store for corrupt, although nothing damaged it.
 func (w *world) requireSoundStore(p *testcluster.Process) {
 	if storefault.WasSetAside(p.Disk, testcluster.Dir) {
@@ -149,6 +154,28 @@ func (w *world) loseSegments() func() {
 		w.restartDamaged(p)
 	}
 	w.swapSegments()
+	return func() {}
+}
+
+// loseDelta damages one file. After a clean stop the store names every file that it has.
+func (w *world) loseDelta() func() {
+	for i, p := range w.nodesOfTwoRegions() {
+		w.Await(p.Name+" to stop with a delta", func() bool {
+			p.Stop()
+			paths, err := storefault.Delta(p.Disk, testcluster.Dir)
+			if len(paths) == 0 {
+				p.Start()
+				time.Sleep(time.Second)
+				return false
+			}
+			w.note("damage the delta of %s", p.Name)
+			if err = cmp.Or(err, []storefault.Damage{storefault.Lose, storefault.Shorten}[i](p.Disk, pick(w.random, paths...), w.random)); err != nil {
+				w.Fatal(err)
+			}
+			return true
+		})
+		w.restartDamaged(p)
+	}
 	return func() {}
 }
 

@@ -28,6 +28,7 @@ import (
 // storage is what a run that is aimed at the stores has besides: nodes that merge a few rows, and have little
 // memory for lists; a client that imports in bursts; and one that changes how the schema lays out lists.
 type storage struct {
+	faults []fault
 	// layout indexes layouts.
 	layout   atomic.Int32
 	ambushes ambushes
@@ -48,6 +49,8 @@ func (s *storage) configure(c *node.Config) {
 	watcher := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if storefault.IsSegment(op.Path) {
 			s.watch(name, op)
+		} else if storefault.IsDelta(op.Path) && op.Kind != errorfs.OpFileReadAt {
+			s.ambushes.spring(name, op, sync.OnceValue(func() string { return string(debug.Stack()) }))
 		}
 		return nil
 	})

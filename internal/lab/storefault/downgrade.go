@@ -40,7 +40,7 @@ func Downgrade(ctx context.Context, fs vfs.FS, dir string) error {
 	}
 	b := db.NewBatch()
 	err = errors.Join(
-		b.Set([]byte("Aformat"), []byte{1}, nil), b.Delete([]byte("Alayers"), nil),
+		b.Set([]byte("Aformat"), []byte{1}, nil), b.Delete([]byte("Alayers"), nil), b.Delete([]byte("Adelta"), nil),
 		b.DeleteRange([]byte("H"), []byte("I"), nil), b.DeleteRange([]byte("r"), []byte("y"), nil),
 	)
 	for at, value := range rows {
@@ -49,7 +49,7 @@ func Downgrade(ctx context.Context, fs vfs.FS, dir string) error {
 	if err == nil {
 		err = b.Commit(pebble.Sync)
 	}
-	return errors.Join(err, b.Close(), db.Close(), fs.RemoveAll(fs.PathJoin(dir, "segments")))
+	return errors.Join(err, b.Close(), db.Close(), fs.RemoveAll(fs.PathJoin(dir, "segments")), fs.RemoveAll(fs.PathJoin(dir, "delta")))
 }
 
 // version names one state of one row.

@@ -20,7 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// Work is something that a store does with segments. It is named by a function that is on the stack meanwhile,
+// Work is something that a store does with its files. It is named by a function that is on the stack meanwhile,
 // so the store needs no hooks. A fault that waits for some work fails if it never sees it.
 type Work string
 
@@ -32,6 +32,7 @@ const (
 	Receiving     Work = "store.(*Store).Ingest"
 	Sending       Work = "store.(*Store).Export"
 	Migrating     Work = "store.(*Store).migrateShard"
+	Saving Work = "store.(*Store).Sync"
 	ReadingList   Work = "store.(*Store).Read"
 )
 
@@ -41,9 +42,16 @@ func (w Work) In(stack string) bool { return strings.Contains(stack, string(w)+"
 // IsSegment reports whether a path is a segment's.
 func IsSegment(path string) bool { return strings.HasSuffix(path, ".segment") }
 
+// IsDelta reports whether a path is that of a file of the delta.
+func IsDelta(path string) bool { return strings.HasSuffix(path, ".rows") }
+
 // Segments returns the paths of a node's segments.
-func Segments(fs vfs.FS, dir string) (paths []string, _ error) {
-	dir = fs.PathJoin(dir, "store", "segments")
+func Segments(fs vfs.FS, dir string) ([]string, error) { return pathsIn(fs, fs.PathJoin(dir, "store", "segments")) }
+
+// Delta returns the paths of the files of a node's delta.
+func Delta(fs vfs.FS, dir string) ([]string, error) { return pathsIn(fs, fs.PathJoin(dir, "store", "delta")) }
+
+func pathsIn(fs vfs.FS, dir string) (paths []string, _ error) {
 	names, err := fs.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		paths = append(paths, fs.PathJoin(dir, name))
@@ -73,6 +81,25 @@ func WatchSegments(dir string) (await func(ctx context.Context, n int) bool) {
 	}
 }
 
+// AwaitDelta waits until a node on a real disk begins, extends or removes a file of its delta, and reports false if the context ends first.
+func AwaitDelta(ctx context.Context, dir string) bool {
+	look := func() (sizes []int64) {
+		paths, _ := Delta(vfs.Default, dir) // The next look may do better.
+		for _, path := range paths {
+			if info, err := vfs.Default.Stat(path); err == nil {
+				sizes = append(sizes, info.Size())
+			}
+		}
+		return sizes
+	}
+	for before := look(); slices.Equal(look(), before); {
+		if !pause.For(ctx, time.Millisecond) {
+			return false
+		}
+	}
+	return true
+}
+
 func setAsidePath(fs vfs.FS, dir string) string { return fs.PathJoin(dir, "store.corrupt") }
 
 // WasSetAside reports whether the node has given up a store as corrupt. It then refills, so its answers would not show it.
@@ -90,7 +117,7 @@ func RemoveSetAside(fs vfs.FS, dir string) error {
 	return errors.Join(fs.RemoveAll(setAsidePath(fs, dir)), folder.Sync(), folder.Close())
 }
 
-// Damage is something that befalls one segment.
+// Damage is something that befalls one file.
 type Damage func(fs vfs.FS, path string, random *rand.Rand) error
 
 // Strike damages each of a node's segments.

@@ -22,7 +22,7 @@ import (
 
 var storageFaults = []fault{
 	{"kill-merging", killMerging}, {"kill-staging", killStaging}, {"kill-layering", killLayering},
-	{"kill-copying", killCopying}, {"kill-migrating", killMigrating},
+	{"kill-copying", killCopying}, {"kill-migrating", killMigrating}, {"kill-saving", killSaving},
 	{"rot-segments", inTurn(rotSegments, storefault.RotRecords, storefault.RotChecksums)},
 	{"lose-segments", inTurn(loseSegments, storefault.Lose, storefault.Shorten)},
 	{"swap-segments", swapSegments},
@@ -58,6 +58,23 @@ func killLayering(ctx context.Context, n *Nemesis) {
 func killCopying(ctx context.Context, n *Nemesis) {
 	p := n.aSoundNode(ctx)
 	n.killDuring(ctx, storefault.Receiving, p, provocation{nth: 3, prepare: func() { empty(ctx, n, p) }, trigger: func() { n.awaitSegments(ctx, p) }})
+}
+
+// killSaving kills a node a few times as its delta's files change, which is just before it syncs them and names their revision.
+func killSaving(ctx context.Context, n *Nemesis) {
+	p := n.aSoundNode(ctx)
+	for i := 0; i < 3 && n.converge(ctx); i++ {
+		n.await(ctx, "have "+p.Name+" save its delta", func(context.Context) error {
+			watching, stop := context.WithTimeout(ctx, patience)
+			defer stop()
+			if !storefault.AwaitDelta(watching, p.Data) {
+				return errors.New("its files do not change")
+			}
+			return nil
+		})
+		n.end(syscall.SIGKILL, p)
+		n.start(p)
+	}
 }
 
 // killMigrating gives a node the store that the last release would have left.
