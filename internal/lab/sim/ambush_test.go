@@ -26,7 +26,7 @@ var (
 		{errorfs.OpOpen, "naming a durable segment"},
 	}
 	replacing = append([]step{{errorfs.OpRemove, "removing a replaced segment"}}, writing...)
-	saving = []step{
+	saving    = []step{
 		{errorfs.OpCreate, "beginning a file of the delta"},
 		{errorfs.OpFileWrite, "writing to the delta"},
 		{errorfs.OpFileSyncData, "syncing the delta"},

@@ -32,7 +32,7 @@ const (
 	Receiving     Work = "store.(*Store).Ingest"
 	Sending       Work = "store.(*Store).Export"
 	Migrating     Work = "store.(*Store).migrateShard"
-	Saving Work = "store.(*Store).Sync"
+	Saving        Work = "store.(*Store).Sync"
 	ReadingList   Work = "store.(*Store).Read"
 )
 
@@ -46,10 +46,14 @@ func IsSegment(path string) bool { return strings.HasSuffix(path, ".segment") }
 func IsDelta(path string) bool { return strings.HasSuffix(path, ".rows") }
 
 // Segments returns the paths of a node's segments.
-func Segments(fs vfs.FS, dir string) ([]string, error) { return pathsIn(fs, fs.PathJoin(dir, "store", "segments")) }
+func Segments(fs vfs.FS, dir string) ([]string, error) {
+	return pathsIn(fs, fs.PathJoin(dir, "store", "segments"))
+}
 
 // Delta returns the paths of the files of a node's delta.
-func Delta(fs vfs.FS, dir string) ([]string, error) { return pathsIn(fs, fs.PathJoin(dir, "store", "delta")) }
+func Delta(fs vfs.FS, dir string) ([]string, error) {
+	return pathsIn(fs, fs.PathJoin(dir, "store", "delta"))
+}
 
 func pathsIn(fs vfs.FS, dir string) (paths []string, _ error) {
 	names, err := fs.List(dir)
