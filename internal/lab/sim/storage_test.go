@@ -19,7 +19,6 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/plan"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/server/node"
@@ -95,11 +94,10 @@ func (w *world) countReshapings() (moved, dropped, returned int) {
 		if r.Kind != change.Schema {
 			continue
 		}
-		compiled, err := schema.Compile(r.Text)
+		after, err := plan.Load(r.Text)
 		if err != nil {
 			w.Fatal(err)
 		}
-		after := plan.Compile(compiled)
 		if before != nil {
 			dropped, returned = dropped+len(after.Dropped(before)), returned+min(dropped, len(before.Dropped(after)))
 			if !after.Keeps(before) {

@@ -174,7 +174,7 @@ func (r *Rows) Occupied() (slots ident.SlotSet) {
 	return slots
 }
 
-// Everything, as the revision of Without, removes all of the slots' rows for good.
+// Everything is the revision with which Without removes all of the slots' rows for good.
 const Everything = tuple.Revision(math.MaxUint64)
 
 // Without returns the rows less those that some slots have in files, up to a revision. It may leave a few of those.

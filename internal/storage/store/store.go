@@ -1,9 +1,9 @@
 // Package store keeps a node's slots of the graph, with their history.
 //
 // The present is a stack of immutable segments for each slot (layer.go), and a delta of the writes since. The
-// delta is in Pebble as rows, which make it durable, and in memory as edits to lists. Checks read the segments'
+// delta is rows in files, which make it durable (durable.go), and edits to lists in memory. Checks read the segments'
 // lists in place, with those edits (lists.go); all else reads rows (cursor.go). Merges move the delta into new
-// segments, and what that replaces into the history, which is in Pebble too (merge.go, schedule.go).
+// segments, and what that replaces into the history, which is in Pebble (merge.go, schedule.go).
 //
 // Invariant: for a slot that has been given every record, a read at revision r sees exactly the
 // records numbered r or lower, or it fails. A caller that reads rows must check afterwards that the slot
@@ -32,6 +32,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -68,6 +69,7 @@ type Store struct {
 	db          *pebble.DB
 	options     *pebble.Options
 	tableFormat sstable.TableFormat
+	files       *delta.Files
 	fs          vfs.FS
 	dir         string
 	failure     *disk.Guard
@@ -87,26 +89,25 @@ type Store struct {
 	layers  atomic.Pointer[Layers]
 
 	// The locks are taken in this order, after mergeTurn.
-	// syncMu keeps a Sync from raising durable across a Reset.
-	syncMu sync.Mutex
 	// removeMu keeps garbage collection from acting on rows that were dropped after it read them.
 	// It also guards changes to oldest.
 	removeMu sync.Mutex
-	// applyMu orders the batches of records with those that store the manifest. It guards tails.
+	// syncMu guards the delta's files, and the removal of rows from it. It keeps a Sync from raising durable across a Reset.
+	syncMu sync.Mutex
+	// applyMu orders the batches that commit imports with the others that store the manifest or a share.
 	applyMu sync.Mutex
-	tails   [shards]*tail
-	// headMu guards changes to layers, additions to their deltas, and the two fields below. It is never held during I/O.
+	// headMu guards changes to layers, additions to their deltas, and the three fields below. It is never held during I/O.
 	headMu   sync.Mutex
 	advanced tuple.Revision
 	linked   map[tuple.Revision]linked
+	noted    delta.Row
 	shares   shares
 
 	// mergeTurn is held by the merges in progress, or by whoever adds or removes slots.
 	mergeTurn    *semaphore.Weighted
 	cancelMerge  atomic.Pointer[context.CancelFunc]
 	interrupters atomic.Int32
-	// deltaRows counts each shard's, and deadShards has a bit for each in which a read met many deletions.
-	deltaRows  [shards]atomic.Int64
+	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
 	deadShards atomic.Uint64
 	busy       atomic.Bool
 	lastImport atomic.Pointer[time.Time]
@@ -148,7 +149,7 @@ func Open(config Config) (*Store, error) {
 	}
 	s.db, s.tableFormat = db, db.TableFormat()
 	if err := s.load(); err != nil {
-		s.closeSegments()
+		s.closeFiles()
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), db.Close())
 	}
 	return s, nil
@@ -171,11 +172,17 @@ func (s *Store) Close() error {
 	if !s.gate.shut() {
 		return nil
 	}
-	s.closeSegments()
-	return s.failure.Check(s.db.Close())
+	s.syncMu.Lock()
+	defer s.syncMu.Unlock()
+	err := s.save(s.head.Load(), 0, pebble.Sync, func(*batch) {})
+	s.closeFiles()
+	return s.failure.Check(errors.Join(err, s.db.Close()))
 }
 
-func (s *Store) closeSegments() {
+func (s *Store) closeFiles() {
+	if s.files != nil {
+		s.files.Close()
+	}
 	for _, l := range s.openLayers() {
 		l.segment.Release()
 	}
@@ -235,7 +242,8 @@ func (s *Store) Usage() (Usage, error) {
 	if err != nil && !errors.Is(err, vfs.ErrUnsupported) {
 		return Usage{}, err
 	}
-	usage := Usage{StoreBytes: s.db.Metrics().DiskSpaceUsage(), TotalBytes: disk.TotalBytes, FreeBytes: disk.AvailBytes}
+	start, _, end := s.files.Span()
+	usage := Usage{StoreBytes: s.db.Metrics().DiskSpaceUsage() + uint64(end-start), TotalBytes: disk.TotalBytes, FreeBytes: disk.AvailBytes}
 	for _, l := range s.openLayers() {
 		usage.StoreBytes += uint64(l.segment.SizeBytes)
 	}
@@ -259,6 +267,11 @@ func (s *Store) write(durability *pebble.WriteOptions, fill func(*batch)) error 
 		return err
 	}
 	defer s.gate.leave()
+	return s.commit(durability, fill)
+}
+
+// commit is write, for a caller that has entered the gate.
+func (s *Store) commit(durability *pebble.WriteOptions, fill func(*batch)) error {
 	b := batch{pebble: s.db.NewBatch()}
 	fill(&b)
 	if b.err == nil {
