@@ -68,6 +68,7 @@ func newRoot() *cobra.Command {
 	// Working with data.
 	root.AddCommand(newValidateCommand())
 	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newAuditCommand(), newUndoCommand())
 
 	// Measuring and testing it.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

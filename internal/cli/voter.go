@@ -38,7 +38,7 @@ func newVoterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), Version: version}
+			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: file.History, Version: version}
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
 			}

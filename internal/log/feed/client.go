@@ -133,7 +133,7 @@ func (c *Client) call(ctx context.Context, addr, method string, req request) (re
 	req.Cluster = c.clusterName()
 	var r reply
 	var err error
-	if method == readMethod {
+	if method == readMethod || method == archiveMethod {
 		r, err = mesh.Call[readRequest, reply](ctx, c.endpoint, addr, method, readRequest(req))
 	} else {
 		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)

@@ -27,6 +27,8 @@ const (
 	probeMethod      = "feed.probe"
 	proposeMethod    = "feed.propose"
 	readMethod       = "feed.read"
+	archiveMethod    = "feed.archive"
+	sinceMethod      = "feed.since"
 	checkpointMethod = "feed.checkpoint"
 	trimMethod       = "feed.trim"
 )
@@ -47,7 +49,7 @@ type request struct {
 	Placement tuple.Revision
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool
-	// Proposal is encoded.
+	// Proposal is encoded. In a search of the archive it is a time.
 	Proposal []byte
 
 	linger time.Duration

@@ -43,6 +43,10 @@ func (c *Client) recordsAfter(ctx context.Context, after tuple.Revision) ([]chan
 		}
 		b = batch{after: after, last: r.Revision, records: r.Encoded}
 	}
+	return b.decodeAfter(after)
+}
+
+func (b batch) decodeAfter(after tuple.Revision) ([]change.Record, error) {
 	records, err := change.DecodeRecords(b.records)
 	if err != nil {
 		return nil, fmt.Errorf("decode the log after revision %d: %w", b.after, err)

@@ -53,6 +53,8 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.handle(probeMethod, s.probe)
 	s.handle(proposeMethod, s.propose)
 	s.handle(readMethod, s.read)
+	s.handle(archiveMethod, s.readArchive)
+	s.handle(sinceMethod, s.since)
 	s.handle(checkpointMethod, s.checkpoint)
 	s.handle(trimMethod, s.trim)
 	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {

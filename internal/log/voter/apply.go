@@ -107,7 +107,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	}
 	if turned && c.appliedIndex > c.markedIndex {
 		c.write(raftlog.Write{Mark: c.mark()})
-		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom())))); ok {
+		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom()))), c.archiveFrom.Load()); ok {
 			c.write(cut)
 		}
 	}

@@ -32,6 +32,7 @@ type host struct {
 	member   Member
 	disk     *vfs.MemFS
 	wrap     func(vfs.FS) vfs.FS
+	history  time.Duration
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
 	// sent counts the bytes that it has sent to the other voters.
@@ -83,7 +84,7 @@ func (g *group) start(hosts ...*host) {
 		h.endpoint, err = mesh.Listen(metered{g.network.Host(h.member.Name), &h.sent}, h.member.Addr, nil)
 		g.must(err)
 		config := Config{
-			Name: h.member.Name, Members: g.members, FS: h.disk, Dir: "log", Endpoint: h.endpoint,
+			Name: h.member.Name, Members: g.members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		}
 		if h.wrap != nil {

@@ -36,10 +36,14 @@ type tail struct {
 // run holds the encoded records above after, through last.
 type run struct {
 	after, last tuple.Revision
-	records     []byte
+	// time is that of the last.
+	time    tuple.Time
+	records []byte
 }
 
-func runOf(b *sequence.Batch) run { return run{after: b.After, last: b.Last(), records: b.Records} }
+func runOf(b *sequence.Batch) run {
+	return run{after: b.After, last: b.Last(), time: b.Time, records: b.Records}
+}
 
 func (r run) footprint() int { return len(r.records) + 256 }
 
@@ -126,13 +130,17 @@ func (v *Voter) Lineage() (name [8]byte) {
 // Read returns the encoded records that follow a revision, and the revision of the last. They take at most
 // maxBytes, unless there is only one. It waits until there is one, and returns change.ErrTrimmed if it is gone.
 func (v *Voter) Read(ctx context.Context, after tuple.Revision, maxBytes int) ([]byte, tuple.Revision, error) {
+	return v.read(ctx, after, maxBytes, false)
+}
+
+func (v *Voter) read(ctx context.Context, after tuple.Revision, maxBytes int, evenIfTrimmed bool) ([]byte, tuple.Revision, error) {
 	for {
 		if status := v.status.Load(); status.Recovering {
 			return nil, 0, fault.Unavailable("%s", status.Problem)
 		}
 		found, state, index, grown := v.tail.read(after, maxBytes)
 		switch {
-		case after < state.Trimmed:
+		case after < state.Trimmed && !evenIfTrimmed:
 			return nil, 0, change.ErrTrimmed
 		case found.last > after:
 			return found.records, found.last, nil
@@ -151,16 +159,9 @@ func (v *Voter) Read(ctx context.Context, after tuple.Revision, maxBytes int) ([
 
 // readDisk finds the records after a revision among the entries through lastIndex, which holds a later one.
 func (v *Voter) readDisk(after tuple.Revision, lastIndex uint64, maxBytes int) ([]byte, tuple.Revision, error) {
-	start := sort.Search(int(lastIndex), func(i int) (reached bool) {
-		// An entry that cannot be read counts as early. If it is the one wanted, the scan below fails too.
-		_ = v.scanRuns(uint64(i), lastIndex, func(r run) bool {
-			reached = r.last > after
-			return false
-		})
-		return reached
-	})
+	start := v.search(lastIndex, func(_ uint64, r run) bool { return r.last > after })
 	found := run{after: after, last: after}
-	err := v.scanRuns(uint64(start), lastIndex, func(r run) bool { return r.after <= found.last && found.extend(r, maxBytes) })
+	err := v.scanRuns(start, lastIndex, func(r run) bool { return r.after <= found.last && found.extend(r, maxBytes) })
 	switch {
 	case found.last > after:
 		return found.records, found.last, nil
@@ -171,6 +172,18 @@ func (v *Voter) readDisk(after tuple.Revision, lastIndex uint64, maxBytes int) (
 	default:
 		return nil, 0, err
 	}
+}
+
+// search returns the first index from which the next batch is late enough, or else lastIndex.
+// An entry that cannot be read counts as early. If it is the one wanted, a scan from there fails too.
+func (v *Voter) search(lastIndex uint64, late func(index uint64, next run) bool) uint64 {
+	return uint64(sort.Search(int(lastIndex), func(i int) (reached bool) {
+		_ = v.scanRuns(uint64(i), lastIndex, func(r run) bool {
+			reached = late(uint64(i), r)
+			return false
+		})
+		return reached
+	}))
 }
 
 func (v *Voter) scanRuns(from, through uint64, visit func(run) bool) error {

@@ -13,6 +13,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ type Config struct {
 	Dir     string
 	// Endpoint reaches the other voters. A lone voter needs none.
 	Endpoint *mesh.Endpoint
+	// History is how long records stay on disk after they are trimmed, for ReadArchive. See archive.go.
+	History time.Duration
 	// Clock is the wall clock. The default is time.Now.
 	Clock  func() time.Time
 	Format format.Limit
@@ -57,6 +60,8 @@ type Voter struct {
 	onwardTrip atomic.Int64
 	// followed is a tuple.Revision. See SetFollowed.
 	followed atomic.Uint64
+	// archiveFrom is the first entry that the archive wants.
+	archiveFrom atomic.Uint64
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -75,6 +80,9 @@ func Open(config Config) (*Voter, error) {
 	}
 	v := &Voter{config: config, inbox: make(chan func(*core), 4096)}
 	v.running, v.stop = context.WithCancelCause(context.Background())
+	if config.History == 0 {
+		v.archiveFrom.Store(math.MaxUint64)
+	}
 	c, err := v.openCore(self)
 	if err != nil {
 		return nil, err
@@ -82,6 +90,9 @@ func Open(config Config) (*Voter, error) {
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
+	if config.History != 0 {
+		v.workers.Go(v.ageArchive)
+	}
 	if config.Endpoint != nil {
 		config.Endpoint.HandleStream(raftService, v.receive)
 		v.handleAdmin(config.Endpoint)

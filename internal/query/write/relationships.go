@@ -8,6 +8,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // Request is one atomic set of updates.
@@ -37,6 +38,20 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: req.Updates, Metadata: req.Metadata}
 		return w.requireNew(ctx, a, req.Creates)
+	})
+	return receipt.Revision, err
+}
+
+// Replace writes the updates that plan returns for a snapshot, provided that no later record has named the same
+// relationships. Otherwise it calls plan again, with a newer one.
+func (w *Writer) Replace(ctx context.Context, metadata []byte, plan func(*replica.Snapshot) ([]tuple.Update, error)) (tuple.Revision, error) {
+	receipt, err := w.commit(ctx, change.Idempotency{}, func(a *attempt) error {
+		updates, err := plan(a.snap)
+		for _, u := range updates {
+			a.proposal.Reads = append(a.proposal.Reads, u.Filter())
+		}
+		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: metadata}
+		return err
 	})
 	return receipt.Revision, err
 }

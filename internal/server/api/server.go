@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/query/audit"
 	"quillhouse.example/pemba/internal/query/bulk"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/lookup"
@@ -27,10 +28,16 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
+// Log is a node's end of the log.
+type Log interface {
+	write.Log
+	audit.Log
+}
+
 // Config names the parts of a node that the API serves from.
 type Config struct {
 	Replica  *replica.Replica
-	Feed     write.Log
+	Feed     Log
 	Checker  *check.Engine
 	Endpoint *mesh.Endpoint
 	Importer *bulk.Importer
@@ -52,6 +59,7 @@ type Server struct {
 
 	Config
 	writer  *write.Writer
+	trail   *audit.Trail
 	pace    pace
 	lookups *lookup.Engine
 	helpers helpers
@@ -69,6 +77,7 @@ func New(cfg Config) *Server {
 		cfg.Meter = new(meter.Meter)
 	}
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
+	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
@@ -93,6 +102,7 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	// These have no protobuf descriptors.
 	guarded.RegisterService(checkStreamService(), s)
 	guarded.RegisterService(loadingService(), s)
+	guarded.RegisterService(auditService(), s)
 }
 
 // HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.

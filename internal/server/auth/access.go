@@ -10,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/trail"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -24,6 +25,7 @@ const (
 	Read
 	Export
 	Watch
+	Audit
 	ReadSchema
 	Status
 	Write
@@ -40,8 +42,8 @@ const (
 )
 
 var callNames = map[string]Calls{
-	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "read-schema": ReadSchema,
-	"status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
+	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "audit": Audit,
+	"read-schema": ReadSchema, "status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
 }
 
 // String returns the name of one kind, as a key file has it.
@@ -71,6 +73,8 @@ func Needs(method string) Calls {
 		return Export
 	case v1.WatchService_Watch_FullMethodName:
 		return Watch
+	case trail.ListMethod, trail.UndoMethod:
+		return Audit
 	case v1.SchemaService_ReadSchema_FullMethodName, loading.BackupMethod,
 		v1.SchemaService_ReflectSchema_FullMethodName, v1.ExperimentalService_ExperimentalReflectSchema_FullMethodName,
 		v1.SchemaService_DiffSchema_FullMethodName, v1.ExperimentalService_ExperimentalDiffSchema_FullMethodName,

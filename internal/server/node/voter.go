@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // Host is the disk, network and log that a process runs on, and the formats that it reads.
@@ -44,6 +46,8 @@ type VoterConfig struct {
 	Name    string
 	Voters  []voter.Member
 	Version string
+	// History is how long the audit trail is. Zero means the default.
+	History time.Duration
 	// Clock is the wall clock. Nil means the machine's.
 	Clock func() time.Time
 }
@@ -76,7 +80,8 @@ func (v *Voter) assemble(c VoterConfig) error {
 	}
 	v.Log, err = voter.Open(voter.Config{
 		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
-		Format: c.Format, Version: c.Version,
+		History: cmp.Or(c.History, replica.DefaultHistory),
+		Format:  c.Format, Version: c.Version,
 	})
 	if err != nil {
 		return err

@@ -1,7 +1,8 @@
 // Package raftlog keeps one voter's Raft log on disk, in Pebble.
 //
 // Beside the entries it keeps marks: the caller's state at some of them. The first mark is where the log
-// starts, and serves as the Raft snapshot; the log is cut by dropping everything before a later one.
+// starts, and serves as the Raft snapshot; the log is cut by starting at a later one.
+// Entries before the start may stay on disk, where only Scan finds them.
 package raftlog
 
 import (
@@ -113,13 +114,14 @@ func (l *Log) State(m Mark) (state []byte, err error) {
 }
 
 // Cut makes the log start at a mark. It returns the write that frees the space, or false if there is none to free.
-func (l *Log) Cut(at Mark) (Write, bool) {
+// The entries from keepFrom on stay on disk.
+func (l *Log) Cut(at Mark, keepFrom uint64) (Write, bool) {
 	i, found := slices.BinarySearchFunc(l.marks, at.Index, func(m Mark, index uint64) int { return cmp.Compare(m.Index, index) })
 	if !found || i == 0 {
 		return Write{}, false
 	}
 	l.marks = slices.Delete(l.marks, 0, i)
-	return Write{cutAt: at.Index}, true
+	return Write{cutAt: at.Index, keepFrom: min(keepFrom, at.Index+1)}, true
 }
 
 // Committed makes a write visible, once Commit has returned.

@@ -62,7 +62,7 @@ func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 			commit(Write{Mark: &Mark{Index: marked + 1, Term: must(model.Term(marked + 1)), Revision: marked + 1}})
 		case kind < 8:
 			mark := log.MarkAtMost(marked - random.Uint64N(2))
-			if cut, ok := log.Cut(mark); ok {
+			if cut, ok := log.Cut(mark, mark.Index+2-min(mark.Index, uint64(step%4))); ok {
 				commit(cut)
 				must(0, model.Compact(mark.Index))
 			}

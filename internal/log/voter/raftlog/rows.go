@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -96,6 +97,16 @@ func (d *rows) each(kind byte, from, to uint64, visit func(index uint64, value [
 		}
 	}
 	return d.Check(it.Close())
+}
+
+// SizeFrom estimates the space that the entries from an index on take on disk.
+func (d *rows) SizeFrom(index uint64) (uint64, error) {
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if d.db == nil {
+		return 0, errClosed
+	}
+	return d.db.EstimateDiskUsage(key(entryKey, index), key(entryKey, math.MaxUint64))
 }
 
 // Close releases the log. Nothing that was synced depends on it.

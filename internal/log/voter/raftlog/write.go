@@ -19,7 +19,7 @@ type Write struct {
 	// Sync asks that the write, and all before it, be durable when Commit returns.
 	Sync bool
 
-	cutAt uint64
+	cutAt, keepFrom uint64
 }
 
 // Commit makes writes atomically. Only one goroutine at a time may call it. After an error the log is unusable.
@@ -50,7 +50,7 @@ func (d *rows) stage(b *pebble.Batch, w Write) error {
 		d.writtenIndex = w.Mark.Index
 	}
 	if w.cutAt > 0 {
-		drop(entryKey, 0, w.cutAt+1)
+		drop(entryKey, 0, max(w.keepFrom, 1))
 		drop(markKey, 0, w.cutAt)
 	}
 	if m := w.Mark; m != nil {

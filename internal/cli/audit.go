@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/trail"
+)
+
+func newAuditCommand() *cobra.Command {
+	var f trailFlags
+	cmd := &cobra.Command{
+		Use:   "audit [TOKEN [LAST_TOKEN]]",
+		Short: "List who changed what, and when",
+		Long: "List changes, oldest first, each with its time, token, key and metadata: one write, a range of them,\n" +
+			"or all that the cluster's history holds. A read-only key is enough.",
+		Example: "  pemba audit --since 2h --object document:plan\n  pemba audit --subject user:ana\n  pemba audit --by billing --json",
+		Args:    cobra.MaximumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			changes := 0
+			err := f.call(cmd, trail.ListMethod, args, func(e *trail.Entry) {
+				switch {
+				case e.Kind != trail.Gap:
+					changes++
+				case e.Token == "":
+					fmt.Fprintf(cmd.ErrOrStderr(), "The trail begins at %s: earlier changes are no longer kept.\n", e.Time.Format(trailTime))
+				default:
+					fmt.Fprintf(cmd.ErrOrStderr(), "The relationships of the import at %s are no longer kept.\n", e.Token)
+				}
+			})
+			if err == nil && changes == 0 {
+				fmt.Fprintln(cmd.ErrOrStderr(), "No change matches.")
+			}
+			return err
+		},
+	}
+	f.register(cmd)
+	return cmd
+}
+
+func newUndoCommand() *cobra.Command {
+	var f trailFlags
+	cmd := &cobra.Command{
+		Use:   "undo [TOKEN [LAST_TOKEN]]",
+		Short: "Put relationships back as they were before some writes",
+		Long: "Undo one write, a range of them, or those since a time, as pemba audit lists them. Without --apply it only shows\n" +
+			"what it would do. It leaves the schema, and any relationship that another write or deletion has named since.",
+		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing --apply",
+		Args:    cobra.MaximumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var touched, deleted, skipped int
+			err := f.call(cmd, trail.UndoMethod, args, func(e *trail.Entry) {
+				if touched, deleted, skipped = touched+len(e.Touched), deleted+len(e.Deleted), skipped+len(e.Skipped); e.Kind == trail.Schema {
+					fmt.Fprintf(cmd.ErrOrStderr(), "The change of the schema at %s is not undone.\n", e.Token)
+				}
+			})
+			switch {
+			case err != nil:
+			case f.request.Apply:
+				fmt.Fprintf(cmd.ErrOrStderr(), "Restored %d relationships, removed %d and skipped %d.\n", touched, deleted, skipped)
+			default:
+				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add --apply to do it.\n", touched, deleted, skipped)
+			}
+			return err
+		},
+	}
+	f.register(cmd)
+	cmd.Flags().BoolVar(&f.request.Apply, "apply", false, "make the changes, which needs a key that may write")
+	cmd.Flags().BoolVar(&f.request.InParts, "in-parts", false, "use several writes, if the changes do not fit one")
+	return cmd
+}
+
+const trailTime = "2006-01-02T15:04:05.000000Z07:00"
+
+// trailFlags select changes.
+type trailFlags struct {
+	clientFlags
+	request      trail.Request
+	since, until string
+	json         bool
+}
+
+func (f *trailFlags) register(cmd *cobra.Command) {
+	f.clientFlags.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.since, "since", "", "only changes from this `TIME`, which has a zone, or from so long ago, such as 20m")
+	flags.StringVar(&f.until, "until", "", "only changes up to this `TIME`")
+	flags.StringVar(&f.request.Object, "object", "", "only relationships on `TYPE[:ID][#RELATION]`")
+	flags.StringVar(&f.request.Subject, "subject", "", "only relationships whose subject is `TYPE[:ID][#RELATION]`")
+	flags.StringVar(&f.request.Key, "by", "", "only changes made with the key of this `NAME`")
+	flags.BoolVar(&f.json, "json", false, "print JSON Lines")
+}
+
+// complete fills in the request. An empty value, as an unset variable gives, would select more than was meant.
+func (f *trailFlags) complete(cmd *cobra.Command, tokens []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if flag.Value.String() == "" {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	if len(tokens) > 0 {
+		if f.request.First, f.request.Last = tokens[0], tokens[len(tokens)-1]; f.request.First == "" || f.request.Last == "" {
+			err = errors.New("a token is empty")
+		}
+	}
+	var sinceErr, untilErr error
+	f.request.Since, sinceErr = parseMoment(f.since)
+	f.request.Until, untilErr = parseMoment(f.until)
+	return cmp.Or(err, sinceErr, untilErr)
+}
+
+// call prints and visits the entries that a method returns.
+func (f *trailFlags) call(cmd *cobra.Command, method string, tokens []string, visit func(*trail.Entry)) error {
+	if err := f.complete(cmd, tokens); err != nil {
+		return err
+	}
+	conn, err := f.dial()
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	request, err := loading.Encode(f.request)
+	if err != nil {
+		return err
+	}
+	stream, err := conn.NewStream(cmd.Context(), &grpc.StreamDesc{ServerStreams: true}, method)
+	if err == nil {
+		_ = stream.SendMsg(request) // The first receive says why it failed.
+	}
+	out, last := bufio.NewWriter(cmd.OutOrStdout()), ""
+	for err == nil {
+		var entry trail.Entry
+		if entry, err = loading.Receive[trail.Entry](stream.RecvMsg); err != nil {
+			break
+		}
+		if visit(&entry); f.json {
+			encoder := json.NewEncoder(out)
+			encoder.SetEscapeHTML(false)
+			_ = encoder.Encode(entry) // Flush reports it.
+		} else if entry.Kind != trail.Gap {
+			printEntry(out, &entry, entry.Token != last && entry.Token != "")
+		}
+		last, err = entry.Token, out.Flush()
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return errors.New(status.Convert(err).Message())
+}
+
+func printEntry(out io.Writer, e *trail.Entry, headed bool) {
+	if headed && e.Kind == trail.Undo {
+		fmt.Fprintln(out, "written at", e.Token)
+	} else if headed {
+		parts := []string{e.Time.Format(trailTime), e.Token, cmp.Or(e.Key, "-"), string(e.Kind), e.Filter, string(e.Metadata)}
+		fmt.Fprintln(out, strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "  "))
+	}
+	for _, relationship := range e.Touched {
+		fmt.Fprintln(out, "  +", relationship)
+	}
+	for _, relationship := range e.Deleted {
+		fmt.Fprintln(out, "  -", relationship)
+	}
+	for _, skip := range e.Skipped {
+		fmt.Fprintf(out, "  = %s  (%s)\n", skip.Relationship, skip.Reason)
+	}
+}

@@ -1,0 +1,92 @@
+package feed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// archiveTimeout is how long one voter may take to answer from its archive, before the next is asked.
+const archiveTimeout = 5 * time.Second
+
+// Since returns a revision after which the voters have every record, and whether those include all from a time on.
+// If not, it is the earliest that any voter within reach has. It needs format.Level2.
+func (c *Client) Since(ctx context.Context, t tuple.Time) (after tuple.Revision, whole bool, err error) {
+	found := false
+	for _, addr := range c.archives() {
+		var r reply
+		if r, err = c.askArchive(ctx, addr, sinceMethod, request{Proposal: binary.AppendVarint(nil, int64(t))}); err != nil {
+			continue
+		}
+		if r.number() != 0 {
+			return r.Revision, true, nil
+		}
+		if !found || r.Revision < after {
+			after, found = r.Revision, true
+		}
+	}
+	if !found {
+		return 0, false, fault.Unavailable("no voter could be asked for its records: %v", err)
+	}
+	return after, false, nil
+}
+
+// Replay delivers the records after one revision and through another, which is committed, even if the log has been
+// trimmed past them. It returns change.ErrTrimmed if no voter has the next. It needs format.Level2.
+func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error {
+	var failure error
+	for addrs, next := c.archives(), 0; after < through; {
+		if next == len(addrs) {
+			return failure
+		}
+		r, err := c.askArchive(ctx, addrs[next], archiveMethod, request{Revision: after})
+		if err = change.Restore(err); err != nil {
+			if next++; failure == nil || !errors.Is(err, change.ErrTrimmed) {
+				failure = err
+			}
+			continue
+		}
+		records, err := batch{after: after, last: r.Revision, records: r.Encoded}.decodeAfter(after)
+		if err != nil {
+			return err
+		}
+		if err := deliver(records[:min(r.Revision, through)-after]); err != nil {
+			return err
+		}
+		addrs[0], addrs[next] = addrs[next], addrs[0]
+		after, next, failure = r.Revision, 0, nil
+	}
+	return nil
+}
+
+// archives lists the voters, with the one in use first.
+func (c *Client) archives() []string {
+	chosen := c.voters.current().addr
+	return append([]string{chosen}, slices.DeleteFunc(c.Voters(), func(addr string) bool { return addr == chosen })...)
+}
+
+func (c *Client) askArchive(ctx context.Context, addr, method string, req request) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+	defer cancel()
+	return c.call(ctx, addr, method, req)
+}
+
+func (s *Server) readArchive(ctx context.Context, req request) (reply, error) {
+	records, last, err := s.log.ReadArchive(ctx, req.Revision, batchBytes)
+	return reply{Revision: last, Encoded: records}, err
+}
+
+func (s *Server) since(_ context.Context, req request) (r reply, err error) {
+	t, _ := binary.Varint(req.Proposal)
+	var whole bool
+	if r.Revision, whole, err = s.log.Since(tuple.Time(t)); whole {
+		r.Encoded = encodeNumber(1)
+	}
+	return r, err
+}

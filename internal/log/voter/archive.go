@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// The archive is the entries that stay on a voter's disk after the log has been cut past them. It is the audit trail,
+// and costs a write nothing. Raft and the nodes do not see it, so whoever is that far behind is refilled as usual.
+// A voter that is refilled has none from before then, and readers turn to another.
+
+const (
+	// archiveShare is the part of the space open to the log, its own and what is free, that the archive may take.
+	archiveShare = 10
+	// archiveInterval is how often the archive's start is moved. The next cut then frees the space.
+	archiveInterval = time.Minute
+)
+
+func (v *Voter) ageArchive() {
+	for pause.For(v.running, archiveInterval) {
+		_, state, index, _ := v.tail.read(math.MaxUint64, 0)
+		room, oldest := v.archiveBytes(), state.Time-tuple.Time(v.config.History.Microseconds())
+		v.archiveFrom.Store(v.search(index, func(i uint64, r run) bool {
+			size, _ := v.log.SizeFrom(i) // If the log has failed, nothing is cut any more.
+			return r.time >= oldest && size <= room
+		}))
+	}
+}
+
+// archiveBytes has no limit on a disk that cannot be measured.
+func (v *Voter) archiveBytes() uint64 {
+	disk, err := v.config.FS.GetDiskUsage(v.config.Dir)
+	own, ownErr := v.log.SizeFrom(0)
+	if err != nil || ownErr != nil {
+		return math.MaxUint64
+	}
+	return (own + disk.AvailBytes) / archiveShare
+}
+
+// ReadArchive is Read, for any record that is still on this voter's disk.
+func (v *Voter) ReadArchive(ctx context.Context, after tuple.Revision, maxBytes int) ([]byte, tuple.Revision, error) {
+	return v.read(ctx, after, maxBytes, true)
+}
+
+// Since returns a revision after which ReadArchive has every record, and whether those include all from a time on.
+func (v *Voter) Since(t tuple.Time) (after tuple.Revision, whole bool, err error) {
+	if status := v.status.Load(); status.Recovering {
+		return 0, false, fault.Unavailable("%s", status.Problem)
+	}
+	_, state, index, _ := v.tail.read(math.MaxUint64, 0)
+	if state.Time < t {
+		return state.Revision, true, nil
+	}
+	first := v.search(index, func(uint64, run) bool { return true })
+	start := v.search(index, func(_ uint64, r run) bool { return r.time >= t })
+	after = state.Revision
+	err = v.scanRuns(start, index, func(r run) bool {
+		after = r.after
+		return false
+	})
+	if err != nil {
+		return 0, false, errors.Join(fault.Unavailable("the voter's log is being cut or refilled"), err)
+	}
+	return after, start > first || after == 0, nil
+}

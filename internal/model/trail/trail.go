@@ -1,0 +1,72 @@
+// Package trail is the protocol by which pemba audit lists past changes, and pemba undo reverses them.
+//
+// Like package loading, it is a gRPC service whose messages are JSON in a google.protobuf.BytesValue.
+package trail
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// The service and its methods. Each takes a Request, and streams Entries.
+const (
+	Service    = "pemba.v1.AuditService"
+	ListMethod = "/" + Service + "/List"
+	UndoMethod = "/" + Service + "/Undo"
+)
+
+// Request selects changes. A field that is not set selects all.
+type Request struct {
+	// First and Last are the tokens of writes. Both ends of each range are included.
+	First string    `json:"first,omitempty"`
+	Last  string    `json:"last,omitempty"`
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+	// Object and Subject are TYPE, TYPE:ID, or either with #RELATION.
+	Object  string `json:"object,omitempty"`
+	Subject string `json:"subject,omitempty"`
+	// Key is the name of a client key.
+	Key string `json:"key,omitempty"`
+
+	// Apply makes an undo more than a preview. InParts lets it take several writes, if it does not fit one.
+	Apply   bool `json:"apply,omitempty"`
+	InParts bool `json:"in_parts,omitempty"`
+}
+
+// Kind says what an entry stands for.
+type Kind string
+
+// The kinds of entry.
+const (
+	Write  Kind = "write"
+	Delete Kind = "delete"
+	// Import lists its relationships only if the request has an object or a subject.
+	Import Kind = "import"
+	// Schema is a change of the schema, which an undo leaves as it is.
+	Schema Kind = "schema"
+	// Gap says that the changes before its time, or the relationships of the import at its token, are no longer kept.
+	Gap Kind = "gap"
+	// Undo is what an undo has written at its token or, without one, what it would write or has left.
+	Undo Kind = "undo"
+)
+
+// Entry is one change, or a part of a large one.
+type Entry struct {
+	Kind  Kind      `json:"kind"`
+	Time  time.Time `json:"time,omitzero"`
+	Token string    `json:"token,omitempty"`
+	Key   string    `json:"key,omitempty"`
+	// Filter is that of a deletion.
+	Filter   string          `json:"filter,omitempty"`
+	Metadata json.RawMessage `json:"metadata,omitempty"`
+	// Touched and Deleted hold relationships in their text form.
+	Touched []string `json:"touched,omitempty"`
+	Deleted []string `json:"deleted,omitempty"`
+	Skipped []Skip   `json:"skipped,omitempty"`
+}
+
+// Skip is a relationship that an undo leaves as it is.
+type Skip struct {
+	Relationship string `json:"relationship"`
+	Reason       string `json:"reason"`
+}

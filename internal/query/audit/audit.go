@@ -1,0 +1,147 @@
+// Package audit lists past changes, and undoes them.
+//
+// The trail is the log itself, which voters keep on disk for as long as the history. There is no index, so a
+// write pays only for its author's name, and a search reads every record in its range.
+package audit
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// replayBytes is about what one read of the log holds, once it is decoded.
+const replayBytes = 6 << 20
+
+// Log is a node's end of the voters' archives. *feed.Client implements it.
+type Log interface {
+	Since(context.Context, tuple.Time) (after tuple.Revision, whole bool, _ error)
+	Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error
+}
+
+// Trail reads and undoes the changes of one cluster.
+type Trail struct {
+	Log     Log
+	Replica *replica.Replica
+	Writer  *write.Writer
+}
+
+// Selection picks records, and updates within them. A zero field picks all, and each range includes its ends.
+type Selection struct {
+	First, Last  tuple.Revision
+	Since, Until tuple.Time
+	Author       string
+	Filter       tuple.Filter
+}
+
+func (s *Selection) picks(r *change.Record) bool {
+	return r.Revision >= s.First && r.Time >= s.Since && !s.endsBefore(r) && (s.Author == "" || s.Author == r.Author)
+}
+
+func (s *Selection) endsBefore(r *change.Record) bool {
+	return s.Last != 0 && r.Revision > s.Last || s.Until != 0 && r.Time > s.Until
+}
+
+// Change is a record that a selection picks, or a part of one.
+type Change struct {
+	// Record has only the updates that the selection picks. An import has some only if the selection has a filter.
+	change.Record
+	// Gap marks the oldest record that is kept, if the selection begins before it, or an import whose rows are gone.
+	Gap bool
+}
+
+var errDone = errors.New("the selection ends here")
+
+// List visits the selected changes in order, up to a snapshot.
+func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, visit func(Change) error) error {
+	after, whole, err := t.start(ctx, s)
+	if err != nil {
+		return err
+	}
+	filtered := s.Filter != tuple.Filter{}
+	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
+		if !whole {
+			whole = true
+			if err := visit(Change{Record: change.Record{Time: r.Time}, Gap: true}); err != nil {
+				return err
+			}
+		}
+		switch {
+		case s.endsBefore(r):
+			return errDone
+		case !s.picks(r), r.Kind == change.Schema && filtered:
+			return nil
+		case r.Kind == change.Schema, !filtered && (r.Kind == change.Write || r.Kind == change.Import):
+			return visit(Change{Record: *r})
+		}
+		err := t.updates(ctx, r, s.Filter, func(updates []tuple.Update) error {
+			part := *r
+			part.Updates = updates
+			return visit(Change{Record: part})
+		})
+		if err != nil && fault.From(err).Code == codes.OutOfRange {
+			return visit(Change{Record: *r, Gap: true})
+		}
+		return err
+	})
+	if errors.Is(err, errDone) {
+		return nil
+	}
+	return err
+}
+
+// start returns the revision to read after, and whether nothing that the selection picks is lost before it.
+func (t *Trail) start(ctx context.Context, s Selection) (after tuple.Revision, whole bool, _ error) {
+	if err := budget.FromContext(ctx).Await(ctx, replayBytes); err != nil {
+		return 0, false, err
+	}
+	if s.First != 0 {
+		return s.First - 1, true, nil
+	}
+	return t.Log.Since(ctx, s.Since)
+}
+
+func (t *Trail) replay(ctx context.Context, after, through tuple.Revision, visit func(*change.Record) error) error {
+	err := t.Log.Replay(ctx, after, through, func(records []change.Record) (err error) {
+		for i := 0; err == nil && i < len(records); i++ {
+			err = visit(&records[i])
+		}
+		return err
+	})
+	if errors.Is(err, change.ErrTrimmed) {
+		return errForgotten()
+	}
+	return err
+}
+
+func errForgotten() error {
+	return fault.New(codes.OutOfRange, "", "the audit trail does not reach back that far; pemba audit shows where it begins")
+}
+
+// updates visits a record's updates that match a filter, in pages that are not empty. An import's are read from the nodes.
+func (t *Trail) updates(ctx context.Context, r *change.Record, f tuple.Filter, visit func([]tuple.Update) error) error {
+	matching := func(page []tuple.Update) error {
+		var found []tuple.Update
+		for _, u := range page {
+			if f.Matches(u.Key) {
+				found = append(found, u)
+			}
+		}
+		if len(found) == 0 {
+			return nil
+		}
+		return visit(found)
+	}
+	if r.Kind == change.Import {
+		return t.Replica.EachImported(ctx, r.Revision, []tuple.Filter{f}, matching)
+	}
+	return matching(r.Updates)
+}

@@ -1,0 +1,236 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"path"
+	"strings"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/trail"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/audit"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// auditService is the service of package trail.
+func auditService() *grpc.ServiceDesc {
+	method := func(name string, answer func(*auditCall) error) grpc.StreamDesc {
+		return grpc.StreamDesc{StreamName: path.Base(name), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
+			c := &auditCall{Server: impl.(*Server), stream: stream, ctx: stream.Context()}
+			if err := c.open(); err != nil {
+				return err
+			}
+			return answer(c)
+		}}
+	}
+	return &grpc.ServiceDesc{
+		ServiceName: trail.Service,
+		HandlerType: (*any)(nil),
+		Streams:     []grpc.StreamDesc{method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo)},
+	}
+}
+
+type auditCall struct {
+	*Server
+	stream    grpc.ServerStream
+	ctx       context.Context
+	request   trail.Request
+	selection audit.Selection
+	head      *replica.Snapshot
+}
+
+func (c *auditCall) open() (err error) {
+	if c.request, err = loading.Receive[trail.Request](c.stream.RecvMsg); err != nil {
+		return err
+	}
+	r, s := &c.request, &c.selection
+	s.Author, s.Since, s.Until = r.Key, timeOf(r.Since), timeOf(r.Until)
+	f := &s.Filter
+	f.ResourceType, f.ResourceID, f.Relation = splitPattern(r.Object)
+	f.SubjectType, f.SubjectID, f.SubjectRelation = splitPattern(r.Subject)
+	f.HasSubjectRelation = f.SubjectRelation != ""
+	if err := cmp.Or(c.permitted(), invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
+		return err
+	}
+	if c.head, err = c.latest(c.ctx); err != nil {
+		return err
+	}
+	if c.head.Format < format.Level2 {
+		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
+	}
+	for revision, text := range map[*tuple.Revision]string{&s.First: r.First, &s.Last: r.Last} {
+		if text != "" && err == nil {
+			*revision, err = c.revisionOf(&v1.ZedToken{Token: text})
+		}
+	}
+	if err == nil && (s.Last != 0 && s.Last < s.First || s.Until != 0 && s.Until < s.Since) {
+		return invalidf("the range ends before it begins")
+	}
+	return err
+}
+
+func timeOf(t time.Time) tuple.Time {
+	if t.IsZero() {
+		return 0
+	}
+	return tuple.Expiry(t)
+}
+
+func splitPattern(text string) (objectType, id, relation string) {
+	object, relation, _ := strings.Cut(text, "#")
+	objectType, id, _ = strings.Cut(object, ":")
+	return objectType, id, relation
+}
+
+// checkPattern refuses an empty part, such as an unset variable leaves, which would select more than was meant.
+func checkPattern(text string) error {
+	if strings.HasSuffix(text, ":") || strings.HasSuffix(text, "#") || strings.Contains(text, ":#") {
+		return invalidf("%.200q has an empty part; expected TYPE, TYPE:ID, or either with #RELATION", text)
+	}
+	return nil
+}
+
+// permitted is asked again for each entry, since the key may change.
+func (c *auditCall) permitted() error {
+	key, err := c.authorize(c.ctx, trail.ListMethod)
+	if err == nil && c.request.Apply {
+		err = key.Require(auth.Write)
+	}
+	if err != nil {
+		return err
+	}
+	return key.RequireType(c.selection.Filter.ResourceType)
+}
+
+func (c *auditCall) list() error {
+	return c.trail.List(c.ctx, c.head, c.selection, func(found audit.Change) error {
+		entry, err := c.entryOf(&found.Record)
+		if found.Gap {
+			entry.Kind = trail.Gap
+		}
+		if err != nil {
+			return err
+		}
+		return c.send(entry, found.Updates, nil)
+	})
+}
+
+func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
+	entry := trail.Entry{Kind: trail.Write, Time: r.Time.UTC(), Key: r.Author}
+	if r.Revision != 0 {
+		entry.Token = c.token(r.Revision).GetToken()
+	}
+	switch {
+	case r.Kind == change.Schema:
+		entry.Kind = trail.Schema
+	case r.Kind == change.Import:
+		entry.Kind = trail.Import
+	case r.Filter != nil:
+		entry.Kind, entry.Filter = trail.Delete, r.Filter.String()
+	}
+	if len(r.Metadata) == 0 {
+		return entry, nil
+	}
+	fields, err := tuple.DecodeContext(string(r.Metadata))
+	if err == nil {
+		entry.Metadata, err = json.Marshal(fields.AsMap())
+	}
+	return entry, err
+}
+
+func (c *auditCall) undo() error {
+	if c.selection.First == 0 && c.selection.Since == 0 {
+		return invalidf("an undo needs the token of a write, or a time to begin at")
+	}
+	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection)
+	if err != nil {
+		return err
+	}
+	for _, r := range undo.Schemas {
+		entry, _ := c.entryOf(&r) // Only metadata can fail.
+		if err := c.send(entry, nil, nil); err != nil {
+			return err
+		}
+	}
+	preview, err := undo.Preview(c.ctx, c.head)
+	if err != nil {
+		return err
+	}
+	if !c.request.Apply {
+		return c.sendUndoing(preview)
+	}
+	selected := c.request
+	selected.Apply, selected.InParts = false, false
+	text, _ := json.Marshal(map[string]any{"pemba_undo": selected}) // It was JSON before.
+	var fields structpb.Struct
+	if err := fields.UnmarshalJSON(text); err != nil {
+		return err
+	}
+	metadata, err := metadataOf(&fields)
+	if err == nil {
+		err = undo.Apply(c.ctx, preview.Updates, c.request.InParts, metadata, c.sendUndoing)
+	}
+	if err != nil {
+		return err
+	}
+	return c.sendUndoing(audit.Undoing{Skipped: preview.Skipped})
+}
+
+func (c *auditCall) sendUndoing(u audit.Undoing) error {
+	entry := trail.Entry{Kind: trail.Undo}
+	if u.Revision != 0 {
+		entry.Token = c.token(u.Revision).GetToken()
+	}
+	if len(u.Updates)+len(u.Skipped) == 0 {
+		return nil
+	}
+	return c.send(entry, u.Updates, u.Skipped)
+}
+
+// send sends an entry, in as many messages as its relationships need.
+func (c *auditCall) send(head trail.Entry, updates []tuple.Update, skipped []audit.Skip) error {
+	for first := true; first || len(updates)+len(skipped) > 0; first = false {
+		entry, sizeBytes := head, 0
+		for ; len(updates) > 0 && sizeBytes < importMessageBytes; updates = updates[1:] {
+			if sizeBytes += replyBytes(updates[0].Tuple); updates[0].Delete {
+				entry.Deleted = append(entry.Deleted, updates[0].Key.String())
+			} else {
+				entry.Touched = append(entry.Touched, updates[0].Tuple.String())
+			}
+		}
+		for ; len(skipped) > 0 && sizeBytes < importMessageBytes; skipped = skipped[1:] {
+			skip := trail.Skip{Relationship: skipped[0].String(), Reason: c.reasonFor(skipped[0])}
+			entry.Skipped, sizeBytes = append(entry.Skipped, skip), sizeBytes+len(skip.Relationship)+len(skip.Reason)
+		}
+		message, err := loading.Encode(entry)
+		if err = cmp.Or(err, c.permitted()); err == nil {
+			err = c.stream.SendMsg(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *auditCall) reasonFor(skip audit.Skip) string {
+	switch {
+	case skip.Unfit != nil:
+		return skip.Unfit.Error()
+	case skip.Superseded != 0:
+		return "superseded by " + c.token(skip.Superseded).GetToken()
+	default:
+		return "superseded by an import"
+	}
+}
