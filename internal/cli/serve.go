@@ -71,7 +71,7 @@ func runNode(
 		return err
 	}
 	c.Version, c.MemoryBytes = version, int64(cmp.Or(file.Memory, config.DefaultMemory(1)))
-	c.History, c.LogTail, c.DeadAfter = file.History, file.LogTail, file.DeadAfter
+	c.History, c.LogTail, c.DeadAfter = time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)
 	go paceCollector(ctx, c.MemoryBytes)
 	n, err := start(c)
 	if err != nil {

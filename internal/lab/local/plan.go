@@ -71,7 +71,7 @@ func (o Options) describe() (config.Cluster, error) {
 		Data: ".", Credentials: credentialsName, Proxy: port(proxyPort), Cells: cells,
 		Memory:  cmp.Or(o.Memory, config.DefaultMemory(regions*nodes)),
 		Clients: config.Clients{Key: cmp.Or(o.Key, old.Clients.Key, rand.Text()), Keys: o.Keys},
-		History: o.History, LogTail: o.LogTail, DeadAfter: o.DeadAfter,
+		History: config.Duration(o.History), LogTail: config.Duration(o.LogTail), DeadAfter: config.Duration(o.DeadAfter),
 	}
 	for i, region := range netem.Regions()[:regions] {
 		c.Voters = append(c.Voters, config.Voter{Name: region + "-log", Region: region, Address: port(firstVoterPort + i)})

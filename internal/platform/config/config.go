@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -31,12 +30,12 @@ type Cluster struct {
 	Memory Bytes `yaml:"memory,omitempty"`
 	// History is how long exact snapshots stay readable, LogTail how much of the log is kept for nodes and
 	// watchers that fall behind, and DeadAfter how long a node may be silent before its slots are copied again.
-	History   time.Duration `yaml:"history,omitempty"`
-	LogTail   time.Duration `yaml:"log_tail,omitempty"`
-	DeadAfter time.Duration `yaml:"dead_after,omitempty"`
-	Clients   Clients       `yaml:"clients,omitempty"`
-	Voters    []Voter       `yaml:"voters"`
-	Nodes     []Node        `yaml:"nodes,omitempty"`
+	History   Duration `yaml:"history,omitempty"`
+	LogTail   Duration `yaml:"log_tail,omitempty"`
+	DeadAfter Duration `yaml:"dead_after,omitempty"`
+	Clients   Clients  `yaml:"clients,omitempty"`
+	Voters    []Voter  `yaml:"voters"`
+	Nodes     []Node   `yaml:"nodes,omitempty"`
 }
 
 // Clients says how nodes admit their clients.

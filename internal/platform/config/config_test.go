@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 )
 
 const sample = `data: /var/lib/pemba
@@ -53,6 +54,15 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	} {
 		if got, err := load(t, dir, text); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s: got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestDaysAndKubernetesSizesAreRead(t *testing.T) {
+	for text, want := range map[string]time.Duration{"7d": 168 * time.Hour, "1.5 days": 36 * time.Hour, "1d12h": 36 * time.Hour, "90m": 90 * time.Minute, "7": 0, "d": 0, "1d5": 0} {
+		got, err := load(t, t.TempDir(), strings.Replace(sample, "1.5 GiB", "8Gi\nhistory: "+text, 1))
+		if (err != nil) != (want == 0) || err == nil && (got.History != Duration(want) || got.Memory != 8<<30) {
+			t.Errorf("%s: %+v, %v", text, got, err)
 		}
 	}
 }
