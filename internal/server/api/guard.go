@@ -123,7 +123,7 @@ func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
 	if s.Replica.Cluster() == nil {
 		return nil, fault.Unavailable("this node is starting, and has not yet heard from the log")
 	}
-	return key, nil
+	return key, s.unlessRestoring(ctx, method)
 }
 
 func (s *Server) authorize(ctx context.Context, method string) (*auth.Key, error) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,17 @@ import (
 	"quillhouse.example/pemba/internal/query/bulk"
 	"quillhouse.example/pemba/internal/storage/store"
 )
+
+// unlessRestoring refuses the calls of applications while a restore is unfinished. A node that has no schema to
+// serve from asks the log first, so that it neither misses the end of a restore nor misreads the tokens since.
+func (s *Server) unlessRestoring(ctx context.Context, method string) error {
+	if head := s.Replica.Head(); head.HasSchema() && !head.Restoring ||
+		strings.HasPrefix(method, "/"+loading.Service+"/") || strings.HasPrefix(method, "/grpc.") {
+		return nil
+	}
+	_, err := s.latest(ctx)
+	return err
+}
 
 func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (loading.Snapshot, error) {
 	if request.AsOf.After(time.Now()) {
