@@ -98,7 +98,7 @@ func TestWhatIsAmbiguousOrWrongIsNamed(t *testing.T) {
 		"doc,a,viewer,user,ana":                                    ":1: a table needs a header",
 		"doc,a,viewer,user,ana\n" + five:                           ":1: a table needs a header",
 		"resource_type,resource_id,relation,subject":               "no column subject_type",
-		five + ",deleted_at,expries":                               `--ignore-columns "deleted_at,expries"`,
+		five + ",deleted_at,valid_to":                              `--ignore-columns "deleted_at,valid_to"`,
 		five + ",expiry,Expiration":                                "two columns",
 		five + "\ndoc,a,viewer,user,NULL":                          ":2: the subject_id is NULL",
 		five + "\ndoc,a,viewer,doc,b#viewer":                       "invalid subject id",

@@ -19,7 +19,9 @@ package bulk
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 	"io"
 	"log/slog"
 
@@ -89,14 +91,18 @@ func New(config Config) *Importer {
 
 // Import creates all the relationships that next returns before io.EOF, or none. It returns their
 // number and the revision at which they appear.
-func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
+func (im *Importer) Import(ctx context.Context, key write.IdempotencyKey, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
+	digest := sha256.New()
+	if key.Key != "" {
+		next = hashing(next, digest)
+	}
 	var first []tuple.Tuple
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
 	for size := 0; len(first) <= loading.SmallRelationships && size <= loading.SmallBytes; {
 		batch, err := next()
 		if errors.Is(err, io.EOF) {
-			revision, err := writeSmall(ctx, im.Writer, first, write.Request{}, false)
+			revision, err := writeSmall(ctx, im.Writer, first, write.Request{IdempotencyKey: key}, false)
 			return uint64(len(first)), revision, err
 		}
 		if err != nil {
@@ -110,10 +116,23 @@ func (im *Importer) Import(ctx context.Context, next func() ([]tuple.Tuple, erro
 	held.Release()
 	var revision tuple.Revision
 	count, err := im.withSpool(ctx, first, next, true, func(tx *transaction) (err error) {
-		revision, err = tx.commit(ctx)
+		revision, err = tx.commit(ctx, key.OfImport(digest.Sum(nil)))
 		return err
 	})
 	return uint64(count), revision, err
+}
+
+// hashing adds the relationships that next returns to a digest, however they are divided into batches.
+func hashing(next func() ([]tuple.Tuple, error), digest hash.Hash) func() ([]tuple.Tuple, error) {
+	var encoded []byte
+	return func() ([]tuple.Tuple, error) {
+		batch, err := next()
+		for i := range batch {
+			encoded = tuple.AppendUpdate(encoded[:0], tuple.Update{Tuple: batch[i]})
+			digest.Write(encoded)
+		}
+		return batch, err
+	}
 }
 
 func sizeOf(batch []tuple.Tuple) (bytes int) {

@@ -56,12 +56,36 @@ func (im *Importer) persist(ctx context.Context, attempt func() error) (err erro
 	return fault.Unavailable("nothing was imported, after %d attempts: %v", maxAttempts, err)
 }
 
-func (tx *transaction) commit(ctx context.Context) (revision tuple.Revision, _ error) {
+func (tx *transaction) commit(ctx context.Context, named change.Idempotency) (tuple.Revision, error) {
+	revision, err := tx.recall(ctx, named)
+	if err != nil || revision != 0 {
+		return revision, err
+	}
 	slices.Sort(tx.fingerprints)
-	err := tx.persist(ctx, func() (err error) {
-		revision, err = tx.attempt(ctx)
+	err = tx.persist(ctx, func() (err error) {
+		revision, err = tx.attempt(ctx, named)
 		return err
 	})
+	if err == nil {
+		return revision, nil
+	}
+	// If another copy of the stream landed meanwhile, that is why the rows exist.
+	if revision, _ = tx.recall(ctx, named); revision != 0 {
+		return revision, nil
+	}
+	return 0, err
+}
+
+// recall returns the revision at which the log committed a request with this key, or zero.
+func (im *Importer) recall(ctx context.Context, named change.Idempotency) (tuple.Revision, error) {
+	if !named.Keyed() {
+		return 0, nil
+	}
+	head := im.Replica.Head()
+	revision, err := im.propose(ctx, change.Inquiry(named.In(head.Format), head.Revision))
+	if errors.Is(err, change.ErrConflict) {
+		return 0, nil
+	}
 	return revision, err
 }
 
@@ -77,7 +101,7 @@ func (tx *transaction) restage(ctx context.Context, life time.Duration) error {
 	return tx.stage(ctx)
 }
 
-func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
+func (tx *transaction) attempt(ctx context.Context, named change.Idempotency) (tuple.Revision, error) {
 	if err := tx.restage(ctx, stagingLife); err != nil {
 		return 0, err
 	}
@@ -102,7 +126,7 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 		return 0, err
 	}
 	revision, err := tx.commitRecord(ctx, change.Proposal{
-		ReadAt: snap.Revision, Creates: tx.fingerprints, Until: after(tx.staging.deadline, stagingGrace),
+		Idempotency: named.In(snap.Format), ReadAt: snap.Revision, Creates: tx.fingerprints, Until: after(tx.staging.deadline, stagingGrace),
 		Body: change.Body{Kind: change.Import, Data: tx.staging.recordData(tx.touched.Encode())},
 	})
 	if !errors.As(err, new(againError)) {
@@ -112,16 +136,16 @@ func (tx *transaction) attempt(ctx context.Context) (tuple.Revision, error) {
 }
 
 // commitRecord proposes a record. The Until of an Import must not be later than its shares expire: the log's time can step.
-// Any error but an againError leaves the outcome unknown.
+// Any error but an againError may leave the outcome unknown.
 func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, change.ErrKeyReused) && !errors.Is(err, change.ErrKeysFull) {
 		return 0, fault.New(fault.From(err).Code, "", "the import may or may not have been committed: %v", err)
 	}
-	return revision, nil
+	return revision, err
 }
 
 func (im *Importer) propose(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {

@@ -95,6 +95,14 @@ func describeSchema(text string) func(*digest) {
 	}
 }
 
+// OfImport names an import that is too large for a Request, by a hash of its relationships.
+func (k IdempotencyKey) OfImport(sum []byte) change.Idempotency {
+	return k.of(func(d *digest) {
+		digestField(d, "import", tuple.AppendString)
+		digestField(d, sum, tuple.AppendString)
+	})
+}
+
 // refuse returns a request's refusal, unless the log has committed the request already: then what
 // refuses it now may be its own effect, or any change since. It also ends the request's reservation.
 func (w *Writer) refuse(ctx context.Context, a *attempt, reserved uint64, refusal error) (change.Receipt, error) {

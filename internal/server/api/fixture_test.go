@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -107,8 +108,12 @@ func everything(t *testing.T, c *testcluster.Client) (texts []string) {
 }
 
 func importAll(t testing.TB, c *testcluster.Client, texts ...string) (*v1.ZedToken, error) {
+	return importIn(t.Context(), t, c, texts)
+}
+
+func importIn(ctx context.Context, t testing.TB, c *testcluster.Client, texts []string) (*v1.ZedToken, error) {
 	var trailer metadata.MD
-	stream := must(c.ImportBulkRelationships(t.Context(), grpc.Trailer(&trailer)))
+	stream := must(c.ImportBulkRelationships(ctx, grpc.Trailer(&trailer)))
 	for batch := range slices.Chunk(texts, 1000) {
 		req := &v1.ImportBulkRelationshipsRequest{}
 		for _, text := range batch {

@@ -23,7 +23,11 @@ const WrittenAtTrailer = "pemba-written-at"
 
 // ImportBulkRelationships creates all the relationships of a stream, or none.
 func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.ImportBulkRelationshipsRequest, v1.ImportBulkRelationshipsResponse]) error {
-	count, rev, err := s.Importer.Import(stream.Context(), batchesOf(stream))
+	key, err := s.idempotencyKeyOf(stream.Context())
+	if err != nil {
+		return err
+	}
+	count, rev, err := s.Importer.Import(stream.Context(), key, batchesOf(stream))
 	if err != nil {
 		return err
 	}
