@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,7 @@ func newVoterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: file.History, Version: version}
+			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: time.Duration(file.History), Version: version}
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
 			}
