@@ -1,16 +1,19 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sort"
 
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// A block is some records and a checksum. It starts a page and, unless one record is longer, ends within
-// it. So a cold object costs one read of one page.
+// A block is some records and a checksum, and no longer than a page unless one record is. A block of lists starts a
+// page, so a cold list costs one read of one page. A block of rows, whose compressed size cannot be foreseen, may
+// start where the one before it ends instead.
 const (
 	pageBytes     = 4 << 10
 	maxBlockBytes = 1<<31 - 1
@@ -27,9 +30,11 @@ var (
 type extent struct {
 	Page uint32 `cbor:"1,keyasint"`
 	Size uint32 `cbor:"2,keyasint"`
+	// skip is where in the page it starts.
+	skip uint16
 }
 
-func (e extent) offset() int64 { return int64(e.Page) * pageBytes }
+func (e extent) offset() int64 { return int64(e.Page)*pageBytes + int64(e.skip) }
 func (e extent) end() int64    { return e.offset() + int64(e.Size) }
 
 // checksum covers a block's place too: its page, and the salt of its file. The footer, which holds the salt, has none.
@@ -44,8 +49,13 @@ func (s *Segment) verified(block []byte, page uint32) ([]byte, error) {
 	return block[:end:end], nil
 }
 
-// index lists blocks in order: the high half of the first anchor's ID u64 | page u32 | size, and the flag continues u32.
-type index []byte
+// index lists blocks in order.
+type index struct {
+	// An entry is: the high half of the first anchor's ID u64 | page u32 | size, and the flag continues u32.
+	entries []byte
+	// skips is nil if every block starts a page.
+	skips []uint16
+}
 
 const (
 	entryBytes = 16
@@ -53,23 +63,37 @@ const (
 	continues = 1 << 31
 )
 
-func (x index) len() int             { return len(x) / entryBytes }
-func (x index) first(i int) uint64   { return le.Uint64(x[i*entryBytes:]) }
-func (x index) continues(i int) bool { return le.Uint32(x[i*entryBytes+12:])&continues != 0 }
-
-func (x index) extent(i int) extent {
-	return extent{Page: le.Uint32(x[i*entryBytes+8:]), Size: le.Uint32(x[i*entryBytes+12:]) &^ continues}
-}
-
-func (x index) add(first uint64, e extent, continued bool) index {
+func appendEntry(entries []byte, first uint64, e extent, continued bool) []byte {
 	if continued {
 		e.Size |= continues
 	}
-	return le.AppendUint32(le.AppendUint32(le.AppendUint64(x, first), e.Page), e.Size)
+	return le.AppendUint32(le.AppendUint32(le.AppendUint64(entries, first), e.Page), e.Size)
+}
+
+// rowIndex places each block after the one before it, if that ends in its page.
+func rowIndex(entries []byte) *index {
+	x := &index{entries: entries, skips: make([]uint16, len(entries)/entryBytes)}
+	for i := 1; i < x.len(); i++ {
+		x.skips[i] = uint16(max(x.extent(i-1).end()-x.extent(i).offset(), 0))
+	}
+	return x
+}
+
+func (x *index) len() int             { return len(x.entries) / entryBytes }
+func (x *index) sizeBytes() int       { return len(x.entries) + 2*len(x.skips) }
+func (x *index) first(i int) uint64   { return le.Uint64(x.entries[i*entryBytes:]) }
+func (x *index) continues(i int) bool { return le.Uint32(x.entries[i*entryBytes+12:])&continues != 0 }
+
+func (x *index) extent(i int) extent {
+	e := extent{Page: le.Uint32(x.entries[i*entryBytes+8:]), Size: le.Uint32(x.entries[i*entryBytes+12:]) &^ continues}
+	if x.skips != nil {
+		e.skip = x.skips[i]
+	}
+	return e
 }
 
 // span returns the first and the last block that may hold an anchor, or two zeros if all come after it.
-func (x index) span(hi uint64) (first, last int) {
+func (x *index) span(hi uint64) (first, last int) {
 	last = max(sort.Search(x.len(), func(i int) bool { return x.first(i) > hi })-1, 0)
 	if last == 0 || x.first(last) < hi || !x.continues(last) {
 		return last, last
@@ -87,18 +111,20 @@ type blockReader struct {
 	// offset is where buffer starts in the file, and ahead how much the next read in order may take.
 	offset int64
 	ahead  int64
+	// limit, unless it is zero, keeps ahead below extentBytes.
+	limit int64
 }
 
 func (r *blockReader) forget() { r.buffer, r.ahead = r.buffer[:0], 0 }
 
 // read returns the content of a block, which is valid until the next call.
-func (r *blockReader) read(s *Segment, x index, i int) ([]byte, error) {
+func (r *blockReader) read(s *Segment, x *index, i int) ([]byte, error) {
 	e := x.extent(i)
 	if end := r.offset + int64(len(r.buffer)); e.offset() < r.offset || e.end() > end {
 		if gap := e.offset() - end; len(r.buffer) == 0 || gap < 0 || gap > 2*r.ahead+pageBytes {
 			r.ahead = 0
 		} else {
-			r.ahead = min(2*r.ahead+pageBytes, extentBytes)
+			r.ahead = min(2*r.ahead+pageBytes, extentBytes, cmp.Or(r.limit, extentBytes))
 		}
 		size := int64(e.Size)
 		for j := i + 1; j < x.len() && x.extent(j).end()-e.offset() <= r.ahead; j++ {
@@ -115,63 +141,80 @@ func (r *blockReader) read(s *Segment, x index, i int) ([]byte, error) {
 
 // blockWriter cuts a series of records into blocks, and writes them an extent at a time.
 type blockWriter struct {
-	index index
-	// buffer holds the blocks from the one with number written on. The open one begins at start.
-	buffer         []byte
-	written, start int
-	first, last    uint64
-	continued      bool
+	// aligned starts each block at a page.
+	aligned bool
+	// entries is the index of the blocks that have been written.
+	entries []byte
+	// buffer holds the blocks that have ended, and then the records of the open one.
+	buffer, text []byte
+	ended        []bufferedBlock
+	open         bufferedBlock
+	// last is the last record's anchor, if any is set.
+	last uint64
+	any  bool
 }
 
-// room returns how many more bytes of records the open block's page holds.
-func (b *blockWriter) room() int { return pageBytes - crc32.Size - (len(b.buffer) - b.start) }
+type bufferedBlock struct {
+	first      uint64
+	continued  bool
+	start, end int
+}
 
-// begin makes way for a record, which the caller then appends to the buffer.
+// begin makes way for a record, which the caller then appends to the buffer and the text.
 func (b *blockWriter) begin(w *Writer, hi uint64, size int) {
-	if size > b.room() {
+	if len(b.buffer)-b.open.start+len(b.text)/textWeight+size > pageBytes-crc32.Size {
 		b.endBlock(w)
 	}
-	if len(b.buffer) == b.start {
-		b.first, b.continued = hi, len(b.index) > 0 && hi == b.last
+	if len(b.buffer) == b.open.start {
+		b.open.first, b.open.continued = hi, b.any && hi == b.last
 	}
-	b.last = hi
+	b.last, b.any = hi, true
 }
 
 func (b *blockWriter) endBlock(w *Writer) {
-	if len(b.buffer) == b.start {
+	if len(b.buffer) == b.open.start {
 		return
 	}
-	size := len(b.buffer) - b.start + crc32.Size
-	if size > maxBlockBytes {
-		w.fail(fmt.Errorf("one object's list takes %d bytes, which no block holds", size))
+	if len(b.text) > 0 {
+		b.buffer, b.text = slices.Insert(b.buffer, b.open.start, w.textEncoder.encode(b.text)...), b.text[:0]
 	}
-	b.index = b.index.add(b.first, extent{Page: uint32(b.start / pageBytes), Size: uint32(size)}, b.continued)
-	b.buffer = append(b.buffer, make([]byte, crc32.Size+padding(size))...)
-	if b.start = len(b.buffer); b.start >= extentBytes {
+	b.buffer = le.AppendUint32(b.buffer, 0)
+	b.open.end = len(b.buffer)
+	if b.ended = append(b.ended, b.open); b.aligned {
+		b.buffer = pad(b.buffer, len(b.buffer))
+	}
+	if b.open.start = len(b.buffer); b.open.start >= extentBytes {
 		b.flush(w)
 	}
 }
 
-func padding(size int) int { return (pageBytes - size%pageBytes) % pageBytes }
+// pad appends the zeros that bring a size to whole pages.
+func pad(b []byte, size int) []byte { return append(b, make([]byte, -size&(pageBytes-1))...) }
 
 // flush writes the blocks that have ended. Only now are their pages, and so their checksums, known.
 func (b *blockWriter) flush(w *Writer) {
-	for ; b.written < b.index.len(); b.written++ {
-		e := b.index.extent(b.written)
-		block := b.buffer[e.offset():e.end()]
-		end := len(block) - crc32.Size
-		le.PutUint32(block[end:], w.checksum(block[:end], w.pages+e.Page))
-		le.PutUint32(b.index[b.written*entryBytes+8:], w.pages+e.Page)
+	for _, block := range b.ended {
+		e := extent{Page: w.page() + uint32(block.start/pageBytes), Size: uint32(block.end - block.start)}
+		end := block.end - crc32.Size
+		le.PutUint32(b.buffer[end:], w.checksum(b.buffer[block.start:end], e.Page))
+		b.entries = appendEntry(b.entries, block.first, e, block.continued)
 	}
+	b.buffer = pad(b.buffer, len(b.buffer))
 	w.write(b.buffer)
-	b.buffer, b.start = b.buffer[:0], 0
+	b.buffer, b.ended, b.open.start = b.buffer[:0], b.ended[:0], 0
 }
 
-// finish returns the index, and starts another series.
-func (b *blockWriter) finish(w *Writer) index {
+// writeLong writes a record that has begun a block, in parts, without copying them.
+func (b *blockWriter) writeLong(w *Writer, parts ...[]byte) {
+	b.flush(w)
+	b.entries = appendEntry(b.entries, b.open.first, w.writeBlock(parts...), b.open.continued)
+}
+
+// finish returns the entries of the index, and starts another series.
+func (b *blockWriter) finish(w *Writer) []byte {
 	b.endBlock(w)
 	b.flush(w)
-	x := b.index
-	*b = blockWriter{buffer: b.buffer}
-	return x
+	entries := b.entries
+	b.entries, b.any = nil, false
+	return entries
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sort"
 
+	"github.com/klauspost/compress/s2"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -25,21 +27,27 @@ type Cursor struct {
 	table         *Table
 	number, block int
 	// records is what follows the record in its block, and rows what follows the row in its record.
-	records, record, rows []byte
+	records, record, rows record
 	anchor                ident.ID
 	state                 rowState
+	// text is that of the block at textOffset, unless it is empty.
+	text       []byte
+	textOffset int64
 
-	position, value []byte
+	position, value, name []byte
 	// runEnd and nameEnd are the lengths of the position up to the peer, and of the value up to the payload.
 	runEnd, nameEnd int
 }
 
 // Reset points the cursor at a segment, or at none. It keeps its memory.
 func (c *Cursor) Reset(s *Segment) {
-	c.segment, c.table, c.err = s, nil, nil
+	c.segment, c.table, c.err, c.text = s, nil, nil, c.text[:0]
 	c.blocks.forget()
 	c.lists.Reset()
 }
+
+// LimitReadAhead keeps what the cursor reads at once, and so its memory, to so many bytes or to one block.
+func (c *Cursor) LimitReadAhead(sizeBytes int) { c.blocks.limit = max(int64(sizeBytes), 1) }
 
 // Valid reports whether the cursor is at a row. If not, it has passed the last or met an error.
 func (c *Cursor) Valid() bool { return c.table != nil }
@@ -66,7 +74,7 @@ func (c *Cursor) stop(err error) bool {
 
 // Next moves a valid cursor to the next row, and reports whether there is one.
 func (c *Cursor) Next() bool {
-	if len(c.rows) > 0 {
+	if len(c.rows.bytes) > 0 {
 		return c.readRow()
 	}
 	return c.nextRecord() && c.readRow()
@@ -75,7 +83,7 @@ func (c *Cursor) Next() bool {
 // skipRecord moves from the first row of a record to that of the next, and returns how many it has passed.
 func (c *Cursor) skipRecord() int {
 	rows := 1
-	for ; len(c.rows) > 0; rows++ {
+	for ; len(c.rows.bytes) > 0; rows++ {
 		if _, _, ok := c.parseRow(); !ok {
 			c.stop(errMalformed)
 			return rows
@@ -108,7 +116,7 @@ func (c *Cursor) Seek(key []byte) bool {
 	first, last := tables[number].rows.span(sought.Hi)
 	// An anchor of many blocks is searched by their first rows.
 	block := first + sort.Search(last-first, func(i int) bool {
-		return c.err != nil || !c.enter(number, first+i+1) || bytes.Compare(c.position, key) > 0
+		return c.err != nil || bytes.Compare(c.firstRow(number, first+i+1), key) > 0
 	})
 	if c.err != nil {
 		return false
@@ -128,39 +136,70 @@ func (c *Cursor) Seek(key []byte) bool {
 	return c.Valid()
 }
 
+// firstRow returns the first position of a block, or nil after an error. It may move the cursor.
+func (c *Cursor) firstRow(number, block int) []byte {
+	known := &c.segment.Tables[number].firstRows
+	if position, ok := known.Load(block); ok {
+		return position.([]byte)
+	}
+	if !c.enter(number, block) {
+		return nil
+	}
+	known.Store(block, bytes.Clone(c.position))
+	return c.position
+}
+
 // enter moves to the first row of a block.
 func (c *Cursor) enter(number, block int) bool {
-	c.table, c.number, c.block, c.records = c.segment.Tables[number], number, block-1, nil
+	c.table, c.number, c.block, c.records = c.segment.Tables[number], number, block-1, record{}
 	return c.nextRecord() && c.readRow()
+}
+
+// nextBlock moves to just before the first record of the next block.
+func (c *Cursor) nextBlock() bool {
+	if c.block++; c.block == c.table.rows.len() {
+		if c.number++; c.number == len(c.segment.Tables) {
+			return c.stop(nil)
+		}
+		c.table, c.block = c.segment.Tables[c.number], 0
+	}
+	block, err := c.blocks.read(c.segment, c.table.rows, c.block)
+	if err != nil {
+		return c.stop(err)
+	}
+	compressed, records, ok := cutText(block)
+	if offset := c.table.rows.extent(c.block).offset(); len(c.text) == 0 || offset != c.textOffset {
+		if c.text, c.textOffset = c.text[:0], offset; len(compressed) > 0 {
+			c.text, err = s2.Decode(c.text[:cap(c.text)], compressed)
+		}
+	}
+	c.records = record{records, c.text}
+	return ok && err == nil || c.stop(errMalformed)
 }
 
 // nextRecord moves to just before the first row of the next record.
 func (c *Cursor) nextRecord() bool {
-	if len(c.records) == 0 {
-		if c.block++; c.block == c.table.rows.len() {
-			if c.number++; c.number == len(c.segment.Tables) {
-				return c.stop(nil)
-			}
-			c.table, c.block = c.segment.Tables[c.number], 0
-		}
-		var err error
-		if c.records, err = c.blocks.read(c.segment, c.table.rows, c.block); err != nil {
-			return c.stop(err)
-		}
+	if len(c.records.bytes) == 0 && !c.nextBlock() {
+		return false
 	}
 	var ok bool
-	if c.record, c.records, ok = row.Cut(c.records); !ok {
+	if c.rows.bytes, c.records.bytes, ok = row.Cut(c.records.bytes); !ok {
 		return c.stop(errMalformed)
 	}
-	c.rows, c.state = c.record, rowState{}
+	var textBytes uint64
+	if len(c.rows.bytes) > 0 && form(c.rows.bytes[0]) == textFollows {
+		c.rows.bytes = c.rows.bytes[1:]
+		textBytes = min(c.uvarint(), uint64(len(c.records.text)))
+	}
+	c.rows.text, c.records.text = c.records.text[:textBytes], c.records.text[textBytes:]
+	c.record, c.state = c.rows, rowState{}
 	f := form(c.uvarint())
-	packed, ok := c.take(f.packedBytes())
-	if !ok || len(c.rows) == 0 {
+	packed, ok := c.takeID(f)
+	if !ok || len(c.rows.bytes) == 0 {
 		return c.stop(errMalformed)
 	}
-	c.value = unpack(binary.AppendUvarint(c.value[:0], uint64(f.length())), packed, f)
-	c.nameEnd, c.runEnd = len(c.value), 0
-	c.anchor = ident.Of(&c.segment.cluster, c.table.anchorType(), c.value[c.nameEnd-f.length():])
+	c.name, c.runEnd = unpack(c.name[:0], packed, f), 0
+	c.anchor = ident.Of(&c.segment.cluster, c.table.anchorType(), c.name)
 	return true
 }
 
@@ -172,6 +211,8 @@ func (c *Cursor) readRow() bool {
 	}
 	if c.runEnd == 0 {
 		c.position = row.AppendID(append(c.position[:0], c.table.Prefix...), c.anchor)
+		c.value = tuple.AppendString(c.value[:0], c.name)
+		c.nameEnd = len(c.value)
 	}
 	if c.state.run != run {
 		c.position = append(c.position[:len(c.table.Prefix)+row.IDBytes], c.table.Runs[c.state.run-1].Names...)
@@ -183,8 +224,8 @@ func (c *Cursor) readRow() bool {
 }
 
 func (c *Cursor) parseRow() (peer, payload []byte, ok bool) {
-	flags := c.rows[0]
-	c.rows = c.rows[1:]
+	flags := c.rows.bytes[0]
+	c.rows.bytes = c.rows.bytes[1:]
 	if run := int(flags >> runShift); run == runFollows {
 		c.state.run = int(c.uvarint())
 	} else if run != 0 {
@@ -196,27 +237,33 @@ func (c *Cursor) parseRow() (peer, payload []byte, ok bool) {
 	if flags&hasRevision != 0 {
 		c.state.revision = tuple.Revision(c.uvarint())
 	}
-	if peer, ok = c.take(c.state.form.packedBytes()); ok && flags&hasPayload != 0 {
-		payload, c.rows, ok = row.Cut(c.rows)
+	if peer, ok = c.takeID(c.state.form); ok && flags&hasPayload != 0 {
+		payload, c.rows.bytes, ok = row.Cut(c.rows.bytes)
 	}
 	return peer, payload, ok && c.state.run > 0 && c.state.run <= len(c.table.Runs)
 }
 
 // uvarint leaves nothing to take if it fails.
 func (c *Cursor) uvarint() uint64 {
-	value, n := binary.Uvarint(c.rows)
+	value, n := binary.Uvarint(c.rows.bytes)
 	if n <= 0 {
-		c.rows = nil
+		c.rows = record{}
 		return 0
 	}
-	c.rows = c.rows[n:]
+	c.rows.bytes = c.rows.bytes[n:]
 	return value
 }
 
-func (c *Cursor) take(n int) (taken []byte, ok bool) {
-	if n <= 0 || n > len(c.rows) {
+// takeID returns the next id, still packed.
+func (c *Cursor) takeID(f form) (packed []byte, ok bool) {
+	if f == apart {
+		packed, c.rows.text, ok = bytes.Cut(c.rows.text, []byte{0})
+		return packed, ok && len(packed) > 0
+	}
+	n := f.packedBytes()
+	if n <= 0 || n > len(c.rows.bytes) {
 		return nil, false
 	}
-	taken, c.rows = c.rows[:n], c.rows[n:]
-	return taken, true
+	packed, c.rows.bytes = c.rows.bytes[:n], c.rows.bytes[n:]
+	return packed, true
 }

@@ -1,22 +1,35 @@
 package segment
 
 import (
+	"encoding/base64"
 	"encoding/hex"
 	"slices"
 )
 
-// form says how an object's id is packed: its length, and in the low bits its alphabet. Ids are most of a
-// segment, and most are numbers, digests or UUIDs, whose lower-case hexadecimal digits take half a byte each.
+// form says how an object's id is packed: its length, and in the low bits its alphabet. Ids are most of a segment.
+// Many are numbers, digests or UUIDs, whose digits are random: those are packed here, since no compressor does better,
+// and reading them then needs none. Other long ones go apart, to the text of their block (text.go).
 type form uint64
 
 const (
 	plainText form = iota
 	hexDigits
 	uuidText
+	// base64Text has, in the place of its length, that of the bytes and then the number of its encoding.
+	base64Text
 
 	alphabetBits = 2
 	uuidLength   = 36
+
+	// These would be base64Text of no bytes. An id that is apart ends with a zero there. No id has textFollows.
+	apart       = 0<<alphabetBits | base64Text
+	textFollows = 1<<alphabetBits | base64Text
+
+	// shortBytes is the length up to which an id is not worth a compressor.
+	shortBytes = 12
 )
+
+var base64Encodings = [2]*base64.Encoding{base64.StdEncoding.Strict(), base64.RawURLEncoding.Strict()}
 
 // uuidGroups holds the bounds of a UUID's groups of digits.
 var uuidGroups = [...][2]int{{0, 8}, {9, 13}, {14, 18}, {19, 23}, {24, 36}}
@@ -48,11 +61,13 @@ func (f form) packedBytes() int {
 		return (f.length() + 1) / 2
 	case f == uuidLength<<alphabetBits|uuidText:
 		return 16
+	case f.alphabet() == base64Text:
+		return f.length() / len(base64Encodings)
 	}
 	return -1
 }
 
-// pack appends an id in the shortest form that holds it.
+// pack appends an id in the shortest form of the old format that holds it.
 func pack(dst, id []byte) ([]byte, form) {
 	length := form(len(id)) << alphabetBits
 	if len(id) == uuidLength && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-' {
@@ -69,6 +84,24 @@ func pack(dst, id []byte) ([]byte, form) {
 	return append(dst, id...), length + plainText
 }
 
+// packBase64 appends an id that is base64 and looks random, as words in the same letters do not.
+func packBase64(dst, id []byte) (_ []byte, _ form, ok bool) {
+	var upper, lower int
+	for _, c := range id { // Without a branch, which random letters would defeat.
+		upper, lower = upper+(int(c-'A')-26)>>8&1, lower+(int(c-'a')-26)>>8&1
+	}
+	if 5*min(upper, lower) < len(id) {
+		return nil, 0, false
+	}
+	for number, encoding := range base64Encodings {
+		packed, err := encoding.AppendDecode(dst, id)
+		if n := len(packed) - len(dst); err == nil && encoding.EncodedLen(n) == len(id) {
+			return packed, form(n*len(base64Encodings)+number)<<alphabetBits | base64Text, true
+		}
+	}
+	return nil, 0, false
+}
+
 func packDigits(dst, text []byte) ([]byte, bool) {
 	var seen byte
 	for ; len(text) > 1 && seen < notDigit; text = text[2:] {
@@ -81,9 +114,14 @@ func packDigits(dst, text []byte) ([]byte, bool) {
 	return dst, seen < notDigit
 }
 
-// unpack appends the id that has been packed into f.packedBytes bytes.
+// unpack appends the id that has been packed into f.packedBytes bytes, or that was apart.
 func unpack(dst, packed []byte, f form) []byte {
 	switch start := len(dst); f.alphabet() {
+	case base64Text:
+		if f == apart {
+			return append(dst, packed...)
+		}
+		return base64Encodings[f.length()%len(base64Encodings)].AppendEncode(dst, packed)
 	case hexDigits:
 		return hex.AppendEncode(dst, packed)[:start+f.length()]
 	case uuidText:

@@ -32,7 +32,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// The versions of the file's layout. In the old one a file has no ID, and a block's checksum covers only its page.
+// The versions of the file's layout. The old one is a part of the new: a file has no ID, every block starts a page, and no
+// id is base64Text or apart.
 const (
 	oldFormat = 1
 	Format    = 2
@@ -96,9 +97,11 @@ type description struct {
 type Table struct {
 	description
 	segment     *Segment
-	rows, lists index
+	rows, lists *index
 	filter      func() (Filter, error)
 	resident    atomic.Pointer[Resident]
+	// firstRows maps the blocks that searches within one long anchor have passed through to their first positions.
+	firstRows sync.Map
 }
 
 // Open reads a segment's footer and indexes or, in the old format, all of it. If it succeeds, the file is closed by the last Release.
@@ -173,9 +176,9 @@ func (s *Segment) Within(slots ident.SlotSet) bool {
 func (s *Segment) openTable(d description) (*Table, error) {
 	t := &Table{description: d, segment: s}
 	t.filter = sync.OnceValues(func() (Filter, error) { return s.readBlock(d.Filter) })
-	var rowErr, listErr error
-	t.rows, rowErr = s.readBlock(d.RowIndex)
-	t.lists, listErr = s.readBlock(d.ListIndex)
+	rows, rowErr := s.readBlock(d.RowIndex)
+	lists, listErr := s.readBlock(d.ListIndex)
+	t.rows, t.lists = rowIndex(rows), &index{entries: lists}
 	if err := errors.Join(rowErr, listErr); err != nil {
 		return nil, err
 	}
@@ -196,7 +199,7 @@ func (t *Table) AnchorType() string { return string(t.anchorType()) }
 func (d *description) anchorType() []byte { return d.Prefix[1 : len(d.Prefix)-1] }
 
 // IndexBytes returns the memory that the table takes while it is open.
-func (t *Table) IndexBytes() int { return len(t.rows) + len(t.lists) }
+func (t *Table) IndexBytes() int { return t.rows.sizeBytes() + t.lists.sizeBytes() }
 
 // Table returns the table whose rows start with the prefix, or nil.
 func (s *Segment) Table(prefix []byte) *Table {
@@ -225,7 +228,7 @@ func (s *Segment) Verify(ctx context.Context) error {
 func (s *Segment) eachBlock(visit func(page uint32, content []byte) error) error {
 	var reader blockReader
 	for _, t := range s.Tables {
-		for _, x := range [...]index{t.rows, t.lists, index(nil).add(0, t.description.Filter, false)} {
+		for _, x := range [...]*index{t.rows, t.lists, {entries: appendEntry(nil, 0, t.description.Filter, false)}} {
 			for i := range x.len() {
 				content, err := reader.read(s, x, i)
 				if err == nil {

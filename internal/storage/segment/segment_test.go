@@ -55,8 +55,8 @@ func randomID(r *rand.Rand) string {
 		}
 		return b
 	}
-	length := pick(r, 1+r.IntN(8), 1+r.IntN(8), 1+r.IntN(40), uuidLength, pick(r, 31, 32, 127, 128, 1023, 1024))
-	id := text(pick(r, "0123456789abcdef", "0123456789abcdef", "0", "09afgAF/_|-=+"), length)
+	length := pick(r, 1+r.IntN(8), 1+r.IntN(8), 1+r.IntN(40), uuidLength, pick(r, 31, 32, 43, 44, 127, 128, 1023, 1024))
+	id := text(pick(r, "0123456789abcdef", "0123456789abcdef", "0", "09afgAF/_|-=+", "AQgw+/", "AQgwZz-_", "aAQw="), length)
 	if length == uuidLength && r.IntN(4) > 0 {
 		id[8], id[13], id[18], id[23] = '-', '-', '-', '-'
 	}

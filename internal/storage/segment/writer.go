@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"math/rand/v2"
@@ -22,7 +23,7 @@ import (
 
 // A record of rows holds those of one anchor, or as many as fit in a block. The anchor's ID is hashed from its name.
 //
-//	size | form of the anchor's id | the id | rows
+//	size | textFollows and the size of its part of the text, if it has one | form of the anchor's id | the id | rows
 //	row: flags | run, if the flags cannot hold it | form | revision | the peer's id | size and payload
 //
 // A row leaves out the run, the form and the revision unless they differ from those of the row before it,
@@ -60,10 +61,11 @@ type Writer struct {
 	// Like, if set, is the segment that most rows will be copied from.
 	Like *Segment
 
-	out    io.Writer
-	pages  uint32
-	err    error
-	footer footer
+	out         io.Writer
+	written     int64
+	err         error
+	footer      footer
+	textEncoder textEncoder
 
 	// The table being written. Its kinds are those of its runs, where its lists hold them.
 	table       description
@@ -72,28 +74,47 @@ type Writer struct {
 	rows, lists blockWriter
 	anchors     []uint64
 
-	// The anchor being written, if open is set. The record starts with its name, which takes nameBytes.
+	// The anchor being written, if open is set. The record starts with its name, which ends at rowsStart.
 	open      bool
 	anchor    ident.ID
-	record    []byte
-	nameBytes int
+	record    record
+	rowsStart recordOffset
 	state     rowState
 	builder   list.Builder
 
-	last, packed []byte
+	last, packed, head []byte
+}
+
+// record is one of rows, without its sizes.
+type record struct{ bytes, text []byte }
+
+type recordOffset struct{ bytes, text int }
+
+func (r record) end() recordOffset           { return recordOffset{len(r.bytes), len(r.text)} }
+func (r record) upTo(at recordOffset) record { return record{r.bytes[:at.bytes], r.text[:at.text]} }
+
+// addID appends what Writer.pack returned.
+func (r *record) addID(packed []byte, f form) {
+	if f == apart {
+		r.text = append(append(r.text, packed...), 0)
+	} else {
+		r.bytes = append(r.bytes, packed...)
+	}
 }
 
 // NewWriter returns a writer that has written nothing.
 func NewWriter(out io.Writer, layout Layout) *Writer {
-	return &Writer{Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1}}
+	return &Writer{Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1}, lists: blockWriter{aligned: true}}
 }
 
 // KeepTo makes a writer that has written nothing write a file that every program of the level can read.
 func (w *Writer) KeepTo(level format.Level) {
 	if level < format.Level2 {
-		w.footer = footer{Format: oldFormat}
+		w.footer, w.rows.aligned = footer{Format: oldFormat}, true
 	}
 }
+
+func (w *Writer) isOld() bool { return w.footer.Format == oldFormat }
 
 func (w *Writer) checksum(content []byte, page uint32) uint32 {
 	return checksum(content, page^uint32(w.footer.ID))
@@ -106,18 +127,41 @@ func (w *Writer) Err() error { return w.err }
 
 func (w *Writer) fail(err error) { w.err = cmp.Or(w.err, err) }
 
-// write takes whole pages.
-func (w *Writer) write(pages []byte) {
-	if w.pages += uint32(len(pages) / pageBytes); w.err == nil && len(pages) > 0 {
-		_, w.err = w.out.Write(pages)
+// page returns the next page to be written, which follows a whole one.
+func (w *Writer) page() uint32 { return uint32(w.written / pageBytes) }
+
+func (w *Writer) write(b []byte) {
+	if w.written += int64(len(b)); w.err == nil && len(b) > 0 {
+		_, w.err = w.out.Write(b)
 	}
 }
 
-// writeBlock may append to the content.
-func (w *Writer) writeBlock(content []byte) extent {
-	e := extent{Page: w.pages, Size: uint32(len(content) + crc32.Size)}
-	w.write(append(le.AppendUint32(content, w.checksum(content, e.Page)), make([]byte, padding(int(e.Size)))...))
-	return e
+// writeBlock writes one whose content is the parts, on pages of its own.
+func (w *Writer) writeBlock(parts ...[]byte) extent {
+	page, size := w.page(), crc32.Size
+	sum := w.checksum(nil, page)
+	for _, part := range parts {
+		sum, size = checksum(part, sum), size+len(part)
+		w.write(part)
+	}
+	if size > maxBlockBytes {
+		w.fail(fmt.Errorf("one object's list takes %d bytes, which no block holds", size))
+	}
+	w.write(pad(le.AppendUint32(nil, sum), size))
+	return extent{Page: page, Size: uint32(size)}
+}
+
+// pack puts an id in w.packed, in the shortest form that the format has for it.
+func (w *Writer) pack(id []byte) (f form) {
+	if w.packed, f = pack(w.packed[:0], id); f.alphabet() != plainText || len(id) <= shortBytes || w.isOld() {
+		return f
+	}
+	packed, f, ok := packBase64(w.packed[:0], id)
+	if !ok {
+		packed, f = append(w.packed[:0], id...), apart
+	}
+	w.packed = packed
+	return f
 }
 
 // Add adds a well-formed row that is not a deletion, and that comes after all before it.
@@ -142,8 +186,7 @@ func (w *Writer) Add(position row.Position, value []byte, revision tuple.Revisio
 	if row.Side(position[0]) == row.BySubject {
 		subject = name
 	}
-	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), revision: revision}
-	w.packed, next.form = pack(w.packed[:0], peer)
+	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), form: w.pack(peer), revision: revision}
 	w.addRow(next, payload)
 
 	var terms tuple.Payload
@@ -174,7 +217,7 @@ func (w *Writer) enterTable(position row.Position) {
 	}
 	w.endTable()
 	w.table, w.kinds, w.like = description{Prefix: bytes.Clone(position[:row.TableLen(position)])}, w.kinds[:0], nil
-	if w.Like == nil {
+	if w.Like == nil || w.Like.IsOld() != w.isOld() {
 		return
 	}
 	if like := w.Like.Table(w.table.Prefix); like != nil && like.isLaidOutBy(w.Plan) {
@@ -212,26 +255,26 @@ func (w *Writer) beginAnchor(id ident.ID, name []byte) {
 	if id != ident.Of(w.Cluster, w.table.anchorType(), name) {
 		w.fail(errOrder)
 	}
-	var f form
-	w.packed, f = pack(w.packed[:0], name)
-	w.record = append(binary.AppendUvarint(w.record[:0], uint64(f)), w.packed...)
-	w.open, w.anchor, w.nameBytes, w.state = true, id, len(w.record), rowState{}
+	f := w.pack(name)
+	w.record = record{binary.AppendUvarint(w.record.bytes[:0], uint64(f)), w.record.text[:0]}
+	w.record.addID(w.packed, f)
+	w.open, w.anchor, w.rowsStart, w.state = true, id, w.record.end(), rowState{}
 	w.anchors = append(w.anchors, id.Lo)
 }
 
 // addRow adds the row whose peer has been packed. If the record is then too long, the row starts another.
 func (w *Writer) addRow(next rowState, payload []byte) {
-	start := len(w.record)
-	if w.encodeRow(next, payload); len(w.record) > maxRecordBytes && start > w.nameBytes {
-		w.addRecord(w.anchor, w.record[:start])
-		w.record, w.state = w.record[:w.nameBytes], rowState{}
+	start := w.record.end()
+	if w.encodeRow(next, payload); len(w.record.bytes)+len(w.record.text)/textWeight > maxRecordBytes && start != w.rowsStart {
+		w.addRecord(w.anchor, w.record.upTo(start))
+		w.record, w.state = w.record.upTo(w.rowsStart), rowState{}
 		w.encodeRow(next, payload)
 	}
 	w.table.Rows++
 }
 
 func (w *Writer) encodeRow(next rowState, payload []byte) {
-	at, b := len(w.record), append(w.record, 0)
+	at, b := len(w.record.bytes), append(w.record.bytes, 0)
 	if next.run != w.state.run {
 		if b[at] = byte(min(next.run, runFollows)) << runShift; next.run >= runFollows {
 			b = binary.AppendUvarint(b, uint64(next.run))
@@ -245,30 +288,36 @@ func (w *Writer) encodeRow(next rowState, payload []byte) {
 		b[at] |= hasRevision
 		b = binary.AppendUvarint(b, uint64(next.revision))
 	}
-	if b = append(b, w.packed...); len(payload) > 0 {
-		b[at] |= hasPayload
-		b = tuple.AppendString(b, payload)
+	w.record.bytes, w.state = b, next
+	if w.record.addID(w.packed, next.form); len(payload) > 0 {
+		w.record.bytes[at] |= hasPayload
+		w.record.bytes = tuple.AppendString(w.record.bytes, payload)
 	}
-	w.record, w.state = b, next
 }
 
-func sizedBytes(b []byte) int {
-	var size [binary.MaxVarintLen64]byte
-	return binary.PutUvarint(size[:], uint64(len(b))) + len(b)
-}
-
-func (w *Writer) addRecord(anchor ident.ID, record []byte) {
-	w.rows.begin(w, anchor.Hi, sizedBytes(record))
-	w.rows.buffer = tuple.AppendString(w.rows.buffer, record)
+func (w *Writer) addRecord(anchor ident.ID, r record) {
+	var mark, size [1 + binary.MaxVarintLen64]byte
+	marked := mark[:0]
+	if len(r.text) > 0 {
+		marked = binary.AppendUvarint(append(marked, byte(textFollows)), uint64(len(r.text)))
+	}
+	sized := binary.AppendUvarint(size[:0], uint64(len(marked)+len(r.bytes)))
+	b := &w.rows
+	b.begin(w, anchor.Hi, len(sized)+len(marked)+len(r.bytes)+len(r.text)/textWeight)
+	b.buffer, b.text = append(append(append(b.buffer, sized...), marked...), r.bytes...), append(b.text, r.text...)
 }
 
 func (w *Writer) addList(anchor ident.ID, l list.List) {
 	if len(l) == 0 {
 		return
 	}
-	size := row.IDBytes + sizedBytes(l)
-	w.lists.begin(w, anchor.Hi, size)
-	w.lists.buffer = tuple.AppendString(le.AppendUint64(le.AppendUint64(w.lists.buffer, anchor.Hi), anchor.Lo), l)
+	w.head = binary.AppendUvarint(le.AppendUint64(le.AppendUint64(w.head[:0], anchor.Hi), anchor.Lo), uint64(len(l)))
+	size := len(w.head) + len(l)
+	if w.lists.begin(w, anchor.Hi, size); size > extentBytes {
+		w.lists.writeLong(w, w.head, l)
+	} else {
+		w.lists.buffer = append(append(w.lists.buffer, w.head...), l...)
+	}
 	w.table.Lists++
 	w.table.Entries += l.Count()
 	w.table.ListBytes += size
@@ -322,7 +371,7 @@ func (w *Writer) Finish() error {
 	if w.fail(err); w.err != nil {
 		return w.err
 	}
-	block := le.AppendUint32(slices.Clip(encoded), checksum(encoded, w.pages))
-	_, err = w.out.Write(le.AppendUint32(le.AppendUint32(le.AppendUint32(block, w.pages), uint32(len(block))), uint32(w.footer.Format)))
+	block := le.AppendUint32(slices.Clip(encoded), checksum(encoded, w.page()))
+	_, err = w.out.Write(le.AppendUint32(le.AppendUint32(le.AppendUint32(block, w.page()), uint32(len(block))), uint32(w.footer.Format)))
 	return err
 }

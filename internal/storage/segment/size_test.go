@@ -1,0 +1,116 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+func (m model) with(t tuple.Tuple, sides ...row.Side) model {
+	for _, side := range sides {
+		anchor, _ := side.Ends(&t.Key)
+		m = append(m, modelRow{position: row.AppendPosition(nil, side, testLayout.Cluster.Of(*anchor), &t.Key), value: row.AppendValue(nil, side, &t), revision: 1000})
+	}
+	return m
+}
+
+func (m model) sorted() model {
+	slices.SortFunc(m, func(a, b modelRow) int { return bytes.Compare(a.position, b.position) })
+	return m
+}
+
+func modelOfWorkload(name string, tuples int64) (m model, _ Layout) {
+	world := must(workload.New(workload.Spec{Workload: name, Seed: 1, Tuples: tuples}))
+	for t := range world.Part("", 0, 1) {
+		m = m.with(world.Spell(t), row.Sides[:]...)
+	}
+	return m.sorted(), Layout{Cluster: testLayout.Cluster, Plan: plan.Compile(must(schema.Compile(world.Schema()))), Limits: list.DefaultLimits}
+}
+
+func TestWhatATupleTakes(t *testing.T) {
+	t.Parallel()
+	for name, mostBytes := range map[string]int{"quillhouse": 54, "long-names": 96} {
+		m, layout := modelOfWorkload(name, 50_000)
+		data := m.encode(layout)
+		if err := m.compareRows(must(open(data))); err != nil || len(data) > mostBytes*len(m)/2 {
+			t.Errorf("%s takes %d bytes a tuple, want at most %d (%v)", name, 2*len(data)/len(m), mostBytes, err)
+		}
+	}
+}
+
+// oneGroup has members who are named like e-mail addresses.
+func oneGroup(members int) (m model) {
+	for i := range members {
+		m = m.with(tuple.MustParse(fmt.Sprintf("team:all#member@user:someone_%d=example_com", i)), row.ByResource)
+	}
+	return m.sorted()
+}
+
+func TestASeekInALongAnchorThatHasBeenSearchedReadsOneBlock(t *testing.T) {
+	m := oneGroup(20_000)
+	s := must(open(m.encode(testLayout)))
+	file := s.file.(*memFile)
+	for _, searched := range []bool{false, true} {
+		for i := 0; i < len(m); i += 97 {
+			var c Cursor
+			before := file.reads
+			c.Reset(s)
+			if c.Seek(m[i].position); m.at(&c, i) != nil || searched && file.reads > before+1 {
+				t.Fatalf("row %d took %d reads: %v", i, file.reads-before, m.at(&c, i))
+			}
+		}
+	}
+}
+
+// BenchmarkFormats gives the time for each tuple, or for each seek.
+func BenchmarkFormats(b *testing.B) {
+	for _, name := range []string{"quillhouse", "long-names", "one-group"} {
+		m, layout := oneGroup(200_000), testLayout
+		if name != "one-group" {
+			m, layout = modelOfWorkload(name, 400_000)
+		}
+		for _, level := range []format.Level{format.Level1, format.Newest} {
+			s := must(open(m.encodeFor(level, layout)))
+			var c Cursor
+			run := func(work string, count int, do func()) {
+				b.Run(fmt.Sprintf("%s/format=%d/%s", name, level, work), func(b *testing.B) {
+					for b.Loop() {
+						c.Reset(s)
+						do()
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/op")
+					b.ReportMetric(float64(s.SizeBytes)/float64(len(m)/2), "B/tuple")
+				})
+			}
+			merge := func(like *Segment) {
+				w := NewWriter(io.Discard, layout)
+				w.KeepTo(level)
+				for w.Like, _ = like, c.Seek(nil); c.Valid(); {
+					if !w.Copy(&c) {
+						w.Add(c.Position(), c.Value(), c.Revision())
+						c.Next()
+					}
+				}
+				check(w.Finish())
+			}
+			run("rewrite", len(m)/2, func() { merge(nil) })
+			run("copy", len(m)/2, func() { merge(s) })
+			run("scan", len(m)/2, func() {
+				for c.Seek(nil); c.Next(); {
+				}
+			})
+			run("seek", 1, func() { c.Seek(m[rand.N(len(m))].position) })
+		}
+	}
+}
