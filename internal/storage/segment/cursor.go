@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/klauspost/compress/s2"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -170,7 +168,7 @@ func (c *Cursor) nextBlock() bool {
 	compressed, records, ok := cutText(block)
 	if offset := c.table.rows.extent(c.block).offset(); len(c.text) == 0 || offset != c.textOffset {
 		if c.text, c.textOffset = c.text[:0], offset; len(compressed) > 0 {
-			c.text, err = s2.Decode(c.text[:cap(c.text)], compressed)
+			c.text, err = textDecoder.DecodeAll(compressed, c.text)
 		}
 	}
 	c.records = record{records, c.text}

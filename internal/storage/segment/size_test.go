@@ -40,7 +40,7 @@ func modelOfWorkload(name string, tuples int64) (m model, _ Layout) {
 
 func TestWhatATupleTakes(t *testing.T) {
 	t.Parallel()
-	for name, mostBytes := range map[string]int{"quillhouse": 54, "long-names": 96} {
+	for name, mostBytes := range map[string]int{"quillhouse": 54, "long-names": 78} {
 		m, layout := modelOfWorkload(name, 50_000)
 		data := m.encode(layout)
 		if err := m.compareRows(must(open(data))); err != nil || len(data) > mostBytes*len(m)/2 {

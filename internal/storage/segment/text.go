@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -9,7 +9,7 @@ import (
 
 // The text of a block of rows is the ids that are apart, in order. If there is any, the block starts with it:
 //
-//	0 | size | the text, compressed by S2
+//	0 | size | the text, compressed by Zstandard
 //
 // A block of packed ids has none, and costs no call of the compressor. Compressing whole blocks was larger, since
 // random bytes spoil the code for the letters, and slower.
@@ -20,14 +20,22 @@ const (
 	maxTextBytes = 64 << 10
 )
 
+// Options are the only cause of an error here.
+var textDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxTextBytes))
+
 // textEncoder takes memory only once it has met some text.
 type textEncoder struct {
+	zstd             *zstd.Encoder
 	compressed, head []byte
 }
 
 // encode returns what a block with the text starts with, which is valid until the next call.
 func (e *textEncoder) encode(text []byte) []byte {
-	e.compressed = s2.Encode(e.compressed[:cap(e.compressed)], text)
+	if e.zstd == nil {
+		e.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxTextBytes))
+	}
+	e.compressed = e.zstd.EncodeAll(text, e.compressed[:0])
 	e.head = tuple.AppendString(append(e.head[:0], 0), e.compressed)
 	return e.head
 }
