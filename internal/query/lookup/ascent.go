@@ -3,21 +3,33 @@ package lookup
 import (
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // ascent walks from a subject up to the resources on which it may have a permission. It yields each
 // candidate once, in an order that depends only on the query and the snapshot. So a count of
 // candidates is a position that any node can return to.
+//
+// It goes on from a userset that it reached through an intersection, an exclusion or a condition only after a check.
+// So a grant whose role lacks the permission ends there, and what lies under one that has it needs no checks.
 type ascent struct {
 	frontier
-	plan    *plan
-	subject tuple.Subject
+	plan  *plan
+	query ResourcesQuery
 	// seen holds the usersets whose probes are queued. Objects that nothing points to, which most
 	// documents are, are never in it.
 	seen     map[tuple.Subject]struct{}
 	distinct *distinct
+	// doubtful holds the usersets that await their checks.
+	doubtful []tuple.Subject
 
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
@@ -27,12 +39,30 @@ type ascent struct {
 type candidate struct {
 	id   string
 	role role
+	// arrow is the list that it was found in, if that has a from.
+	arrow *list
+}
+
+// order is a way to walk. It starts every position among resources.
+type order byte
+
+const (
+	// unpruned checks only the resources. It is for snapshots that nodes of format.Level1 may walk too.
+	unpruned order = iota + 1
+	pruned
+)
+
+func orderAt(s *replica.Snapshot) order {
+	if s.Format < format.Level2 {
+		return unpruned
+	}
+	return pruned
 }
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
 	a := &ascent{
-		plan:    newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}),
-		subject: q.Subject, distinct: newDistinct(c.sizes.distinct),
+		plan:  newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot)),
+		query: q, distinct: newDistinct(c.sizes.distinct),
 	}
 	a.start()
 	return a
@@ -40,29 +70,34 @@ func (c *call) newAscent(q ResourcesQuery) *ascent {
 
 func (a *ascent) start() {
 	a.frontier, a.seen = frontier{}, map[tuple.Subject]struct{}{}
-	a.reach(a.subject.Object, a.subject.Relation, wholeAnswer)
-	if a.subject.Relation == "" {
-		a.push(appendLists(nil, a.plan.wildcards[a.subject.Type], tuple.Wildcard, wholeAnswer)...)
+	subject := a.query.Subject
+	a.reach(subject.Object, subject.Relation, wholeAnswer, nil)
+	if subject.Relation == "" {
+		a.push(appendLists(nil, a.plan.wildcards[subject.Type], tuple.Wildcard, wholeAnswer)...)
 	}
 }
 
-// reach notes that the subject may be in object#name.
-func (a *ascent) reach(object tuple.Object, name string, r role) {
+// reach notes that the subject may be in object#name. The arrow is as in candidate.
+func (a *ascent) reach(object tuple.Object, name string, r role, arrow *list) {
 	var lists []*list
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
-		member := schema.Member{Type: object.Type, Name: implied.leads}
+		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role
 		if member == a.plan.goal && a.distinct.first(object.ID) {
-			a.pending = append(a.pending, candidate{object.ID, r & implied.role})
+			a.pending = append(a.pending, candidate{object.ID, r, arrow})
 		}
 		probes := a.plan.probes[member]
 		if probes == nil {
 			continue
 		}
 		set := tuple.Subject{Object: object, Relation: implied.leads}
-		if _, seen := a.seen[set]; !seen {
-			a.seen[set] = struct{}{}
-			a.heldBytes += seenBytes + len(object.ID)
-			lists = appendLists(lists, probes, object.ID, r&implied.role)
+		if _, seen := a.seen[set]; seen {
+			continue
+		}
+		a.seen[set] = struct{}{}
+		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order == pruned {
+			a.doubtful = append(a.doubtful, set)
+		} else {
+			lists = appendLists(lists, probes, object.ID, r)
 		}
 	}
 	a.push(lists...)
@@ -71,15 +106,61 @@ func (a *ascent) reach(object tuple.Object, name string, r role) {
 func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list {
 	for _, probe := range probes {
 		probe.filter.SubjectID = subjectID
-		lists = append(lists, &list{filter: probe.filter, leads: probe.leads, role: r & probe.role})
+		lists = append(lists, &list{filter: probe.filter, leads: probe.leads, role: r & probe.role, from: probe.from})
 	}
 	return lists
+}
+
+func (a *ascent) read(l *list) {
+	var arrow *list
+	if l.from != "" {
+		arrow = l
+	}
+	a.follow(l, func(far tuple.Object, conditional bool) {
+		if conditional {
+			a.reach(far, l.leads, l.role&^sufficient, arrow)
+		} else {
+			a.reach(far, l.leads, l.role, arrow)
+		}
+	})
+}
+
+// settle checks some doubtful usersets, and goes on from those that the subject may be in.
+func (a *ascent) settle(ctx context.Context, c *call) error {
+	sets := a.doubtful[:min(len(a.doubtful), c.sizes.chunk)]
+	a.doubtful = a.doubtful[len(sets):]
+	requests := make([]check.Request, len(sets))
+	for i, set := range sets {
+		requests[i] = a.query.request(set)
+	}
+	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)
+	for i, outcome := range outcomes {
+		r := wholeAnswer &^ sufficient
+		switch {
+		case outcome.Err != nil && !undefined(outcome.Err):
+			return outcome.Err
+		case outcome.Err != nil:
+		case outcome.Answer == check.No:
+			continue
+		case outcome.Answer == check.Yes:
+			r = wholeAnswer
+		}
+		a.push(appendLists(nil, a.plan.probes[schema.Member{Type: sets[i].Type, Name: sets[i].Relation}], sets[i].ID, r)...)
+	}
+	return err
+}
+
+// undefined reports whether a check failed as it would on any node, in a way that need not fail the checks above it:
+// on a condition, or on its own negation.
+func undefined(err error) bool {
+	s := status.Convert(err)
+	return s.Code() == codes.InvalidArgument || s.Code() == codes.FailedPrecondition && fault.ReasonOf(s) == ""
 }
 
 // advance reads until some candidate is pending, or none is left.
 func (a *ascent) advance(ctx context.Context, c *call) error {
 	for len(a.pending) == 0 {
-		if len(a.queue) == 0 {
+		if len(a.queue)+len(a.doubtful) == 0 {
 			if !a.distinct.nextPass() {
 				return nil
 			}
@@ -87,9 +168,10 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 			continue
 		}
 		err := c.page(ctx, func() error {
-			return a.step(ctx, c, func(l *list) {
-				a.follow(l, func(far tuple.Object, r role) { a.reach(far, l.leads, r) })
-			})
+			if len(a.doubtful) > 0 {
+				return a.settle(ctx, c)
+			}
+			return a.step(ctx, c, a.read)
 		})
 		if err != nil {
 			return err

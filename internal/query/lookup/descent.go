@@ -2,147 +2,147 @@ package lookup
 
 import (
 	"context"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// descent walks from a permission down through every userset that bears on it. What it finds are
-// the leaves: the lists that name subjects of the wanted kind. It reads only their first pages.
+// descent walks from a permission down through every userset that bears on it, each once. What it finds
+// are the leaves: the lists that name subjects of the wanted kind. It reads only their first pages.
 type descent struct {
 	frontier
+	circuit
 	schema *schema.Schema
 	// wanted is the subjects' type, and their relation if they are usersets.
 	wanted schema.Member
-	// roles holds all that is known of each userset and arrow. One is walked again if that grows.
-	roles  map[node]role
+	gateOf map[tuple.Subject]gateID
 	leaves []*list
-	// leafOf holds the leaves by the userset that they belong to.
-	leafOf map[node]*list
-	// public is set once a leaf that helps holds the wildcard.
-	public bool
 }
 
-// node is object#relation or, if target is set, the arrow relation->target on the object.
-type node struct {
-	object           tuple.Object
-	relation, target string
-}
-
-func (c *call) descend(ctx context.Context, q SubjectsQuery) (*descent, error) {
+// descend returns the leaves that can matter, each with its role and with its region as its gate, and whether the permission may be public.
+func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, isPublic bool, _ error) {
 	d := &descent{
+		circuit: circuit{gates: []gate{{operator: union}}}, gateOf: map[tuple.Subject]gateID{},
 		schema: c.snapshot.Schema, wanted: schema.Member{Type: q.SubjectType, Name: q.SubjectRelation},
-		roles: map[node]role{}, leafOf: map[node]*list{},
 	}
-	d.push(d.visit(nil, q.Resource, q.Permission, wholeAnswer)...)
+	d.push(d.visit(nil, q.Resource, q.Permission, 0)...)
 	for len(d.queue) > 0 {
 		if err := c.page(ctx, func() error { return d.step(ctx, c, d.read) }); err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		if err := c.charge(ctx, d.heldBytes); err != nil {
-			return nil, err
+		if err := c.charge(ctx, d.heldBytes+len(d.gates)*gateBytes); err != nil {
+			return nil, false, err
 		}
 	}
+	d.analyze()
 	for _, l := range d.leaves {
-		if len(l.rows) > 0 && l.rows[0].id == tuple.Wildcard {
-			d.public = d.public || l.role&helps != 0
-		}
+		l.role, l.gate = d.gates[l.gate].role, d.gates[l.gate].region
 	}
-	return d, nil
+	return slices.DeleteFunc(d.leaves, func(l *list) bool { return l.role == 0 }), d.gates[0].facts&public != 0, nil
 }
 
 func (d *descent) read(l *list) {
-	if l.leads != "" {
-		d.follow(l, func(far tuple.Object, r role) { d.push(d.visit(nil, far, l.leads, r)...) })
-	} else if len(l.rows) > 0 {
-		d.leaves = append(d.leaves, l)
-		d.heldBytes += l.rowsBytes()
+	if l.leads == "" {
+		d.addLeaf(l)
+		return
 	}
+	d.follow(l, func(far tuple.Object, conditional bool) {
+		to := l.gate
+		if conditional {
+			to = d.add(opaque, to)
+		}
+		d.push(d.visit(nil, far, l.leads, to)...)
+	})
 }
 
-// grows adds to a node's role, and reports whether that is news.
-func (d *descent) grows(n node, r role) bool {
-	old, seen := d.roles[n]
-	if !seen {
-		d.heldBytes += seenBytes + len(n.object.ID)
+func (d *descent) addLeaf(l *list) {
+	if len(l.rows) == 0 {
+		return
 	}
-	d.roles[n] = old | r
-	return r&^old != 0
+	l.gate = d.add(union, l.gate)
+	switch first := l.rows[0]; {
+	case first.id != tuple.Wildcard:
+		d.gates[l.gate].facts = possible
+	case first.condition != "":
+		d.gates[l.gate].facts = possible | public
+	default:
+		d.gates[l.gate].facts = possible | public | universal
+	}
+	d.leaves = append(d.leaves, l)
+	d.heldBytes += listBytes + l.rowsBytes()
 }
 
-// visit appends the lists that must be read to learn who is in object#name.
-func (d *descent) visit(lists []*list, object tuple.Object, name string, r role) []*list {
-	n, member := node{object: object, relation: name}, schema.Member{Type: object.Type, Name: name}
-	if !d.grows(n, r) {
+// visit makes object#name an input of a gate, and appends the lists that must be read to learn who is in it.
+func (d *descent) visit(lists []*list, object tuple.Object, name string, to gateID) []*list {
+	set, member := tuple.Subject{Object: object, Relation: name}, schema.Member{Type: object.Type, Name: name}
+	if id, seen := d.gateOf[set]; seen {
+		d.connect(id, to)
+		d.heldBytes += gateBytes / 2
 		return lists
 	}
-	if member == d.wanted {
-		d.addItself(n, r)
+	id := d.add(union, to)
+	d.gateOf[set] = id
+	d.heldBytes += seenBytes + len(object.ID)
+	if member == d.wanted { // A userset is in itself.
+		d.addLeaf(&list{gate: id, rows: []row{{id: object.ID}}})
 	}
 	relation := d.schema.Member(member)
-	if relation.Expr == nil {
-		return d.appendForms(lists, n, relation, r)
+	if relation.Expr != nil {
+		return d.expression(lists, object, relation.Expr, id)
 	}
-	operands(relation.Expr, r, firstOperand, func(e *schema.Expr, r role) {
-		switch {
-		case e.Op == schema.OpRef:
-			lists = d.visit(lists, object, e.Name, r)
-		case e.Op == schema.OpSelf:
-			if d.wanted == (schema.Member{Type: object.Type}) {
-				d.addItself(node{object: object}, r)
-			}
-		case d.grows(node{object, e.Name, e.Target}, r):
-			for _, target := range d.schema.Targets(object.Type, e) {
-				filter := tuple.Filter{ResourceType: object.Type, ResourceID: object.ID, Relation: e.Name, SubjectType: target.Type}
-				lists = append(lists, &list{filter: filter, leads: e.Target, role: r})
-			}
-		}
-	})
-	return lists
-}
-
-func (d *descent) appendForms(lists []*list, n node, relation *schema.Relation, r role) []*list {
-	for _, l := range formLists(n.object, relation) {
-		l.role = r
-		switch {
-		case l.leads != "":
-			lists = append(lists, l)
-		case d.wanted == schema.Member{Type: l.filter.SubjectType} && d.addLeaf(n, l):
+	for _, l := range formLists(object, relation) {
+		if l.gate = id; l.leads != "" || d.wanted == (schema.Member{Type: l.filter.SubjectType}) {
 			lists = append(lists, l)
 		}
 	}
 	return lists
 }
 
-// addItself adds the leaf that holds a node's own id: a userset is in itself, and an object in self.
-func (d *descent) addItself(n node, r role) {
-	if l := (&list{role: r, rows: []row{{id: n.object.ID}}}); d.addLeaf(n, l) {
-		d.leaves = append(d.leaves, l)
+// expression is visit for a part of a permission. The gate that it feeds is a union.
+func (d *descent) expression(lists []*list, object tuple.Object, e *schema.Expr, to gateID) []*list {
+	switch e.Op {
+	case schema.OpRef:
+		return d.visit(lists, object, e.Name, to)
+	case schema.OpSelf:
+		if d.wanted == (schema.Member{Type: object.Type}) {
+			d.addLeaf(&list{gate: to, rows: []row{{id: object.ID}}})
+		}
+	case schema.OpArrowAll:
+		to = d.add(opaque, to)
+		fallthrough
+	case schema.OpArrow:
+		for _, target := range d.schema.Targets(object.Type, e) {
+			filter := tuple.Filter{ResourceType: object.Type, ResourceID: object.ID, Relation: e.Name, SubjectType: target.Type}
+			lists = append(lists, &list{filter: filter, leads: e.Target, gate: to})
+		}
+	case schema.OpUnion:
+		for _, arg := range e.Args {
+			lists = d.expression(lists, object, arg, to)
+		}
+	case schema.OpIntersect, schema.OpExclude:
+		both := d.add(intersection, to)
+		for i, arg := range e.Args {
+			operand := both
+			if e.Op == schema.OpExclude && i > 0 {
+				operand = d.add(negation, both)
+			}
+			lists = d.expression(lists, object, arg, d.add(union, operand))
+		}
 	}
-}
-
-// addLeaf makes l the node's leaf. If it has one, it adds to that one's role and reports false.
-func (d *descent) addLeaf(n node, l *list) bool {
-	if old := d.leafOf[n]; old != nil {
-		old.role |= l.role
-		return false
-	}
-	d.leafOf[n] = l
-	d.heldBytes += seenBytes + listBytes
-	return true
+	return lists
 }
 
 // formLists returns a list for each type and userset that object#relation allows.
 func formLists(object tuple.Object, relation *schema.Relation) []*list {
 	var lists []*list
-	seen := map[schema.Member]bool{}
 	for _, a := range relation.Allowed {
-		if form := (schema.Member{Type: a.Type, Name: a.Relation}); !seen[form] {
-			seen[form] = true
-			lists = append(lists, &list{leads: a.Relation, filter: tuple.Filter{
-				ResourceType: object.Type, ResourceID: object.ID, Relation: relation.Name,
-				SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
-			}})
+		filter := tuple.Filter{
+			ResourceType: object.Type, ResourceID: object.ID, Relation: relation.Name,
+			SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
+		}
+		if !slices.ContainsFunc(lists, func(l *list) bool { return l.filter == filter }) {
+			lists = append(lists, &list{leads: a.Relation, filter: filter})
 		}
 	}
 	return lists

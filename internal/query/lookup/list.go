@@ -15,6 +15,10 @@ type list struct {
 	// leads is the relation or permission at the far end that a walk goes on to.
 	leads string
 	role  role
+	// from is as in rule.
+	from string
+	// gate is what the list feeds in a descent.
+	gate gateID
 
 	rows   []row
 	opened bool
@@ -192,13 +196,9 @@ func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
 }
 
 // follow calls visit for each row that the list has read, and queues the list for the rest.
-func (f *frontier) follow(l *list, visit func(far tuple.Object, r role)) {
+func (f *frontier) follow(l *list, visit func(far tuple.Object, conditional bool)) {
 	for _, r := range l.rows {
-		if r.condition == "" {
-			visit(l.far(r), l.role)
-		} else {
-			visit(l.far(r), l.role&^sufficient)
-		}
+		visit(l.far(r), r.condition != "")
 	}
 	if l.rows = nil; l.more != "" {
 		f.push(l)

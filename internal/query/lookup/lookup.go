@@ -3,7 +3,7 @@
 //
 // A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
 // of the answer. A candidate found by way of unions and unconditional relationships alone is in the
-// answer; any other is put to the check engine. So lookups agree with checks by construction, on
+// answer, and so is one whose other operands plainly hold for everyone; any other is put to the check engine. So lookups agree with checks by construction, on
 // cycles, exclusions and conditions alike.
 package lookup
 
@@ -45,7 +45,7 @@ type Engine struct {
 }
 
 // sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
-// so changing one changes positionVersion.
+// so changing one takes a new order.
 type sizes struct {
 	firstRows int // in the first read of an object or a list
 	laterRows int // in each later read of a list

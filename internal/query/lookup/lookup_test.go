@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 )
@@ -68,6 +69,7 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 		w := worldOf(c, len(c.Steps))
 		for i, q := range c.Queries[:min(30, len(c.Queries))] {
 			e := []*Engine{w.engine(), w.tinyEngine()}[i%2]
+			w.snapshot.Format = []format.Level{format.Level1, format.Newest, format.Newest}[i%3]
 			if err := errors.Join(w.verifyResources(t, e, q), w.verifySubjects(t, e, q)); err != nil {
 				t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
 			}
@@ -202,7 +204,7 @@ func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool) (
 		result, _ := w.Check(q)
 		return check.Answer(result.Answer)
 	}
-	engines := []*Engine{worlds.engine(), worlds.engine(), worlds.engine()}
+	engines := []*Engine{tiny(worlds.engine()), tiny(worlds.engine()), tiny(worlds.engine())}
 	listed := map[string]Found{}
 	var wrong error
 	for page, n, more := (Page{Limit: 1, First: worlds[0].snapshot}), 0, true; more; n++ {
@@ -260,6 +262,10 @@ func query(text string) reference.Query {
 
 // generated returns a world of the shapes' schema with the fixed relationships, and n of each pattern.
 func generated(fixed []string, n int, patterns ...string) *world {
+	return worldOf(&randomcase.Case{Steps: []randomcase.Step{randomcase.Shapes()[0].Steps[0], touch(fixed, n, patterns...)}}, 2)
+}
+
+func touch(fixed []string, n int, patterns ...string) randomcase.Step {
 	var step randomcase.Step
 	for _, pattern := range patterns {
 		for i := range n {
@@ -269,7 +275,7 @@ func generated(fixed []string, n int, patterns ...string) *world {
 	for _, text := range fixed {
 		step.Updates = append(step.Updates, tuple.Update{Tuple: tuple.MustParse(text)})
 	}
-	return worldOf(&randomcase.Case{Steps: []randomcase.Step{randomcase.Shapes()[0].Steps[0], step}}, 2)
+	return step
 }
 
 func TestWorkFollowsTheAnswer(t *testing.T) {
@@ -285,8 +291,8 @@ func TestWorkFollowsTheAnswer(t *testing.T) {
 	}{
 		{"a huge group under an exclusion takes a check a class", w.subjects(t, query("folder:f#view@user:any")), 0, n - 1, n + 200, 2},
 		{"a huge ban list is probed, not read", w.subjects(t, query("folder:g#view@user:any")), 0, 2, 500, 2},
-		{"unions take no checks", w.resources(t, query("doc:any#reach@user:u1")), 0, n, n + 200, 0},
-		{"pages on one node do not replay", w.resources(t, query("doc:any#reach@user:u1")), 500, n, n + 200, 0},
+		{"unions take no checks, and the user's group#active one", w.resources(t, query("doc:any#reach@user:u1")), 0, n, n + 200, 1},
+		{"pages on one node do not replay", w.resources(t, query("doc:any#reach@user:u1")), 500, n, n + 200, 1},
 	} {
 		w.rows.Store(0)
 		w.checks.Store(0)

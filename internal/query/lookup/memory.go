@@ -26,9 +26,8 @@ type parking struct {
 }
 
 type walkKey struct {
-	revision         tuple.Revision
-	typeName, action string
-	subject          tuple.Subject
+	revision tuple.Revision
+	query    string
 }
 
 type parked struct {

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"encoding/binary"
@@ -20,14 +21,8 @@ type merge struct {
 	drives          role
 	drivers, others leafHeap
 	// long holds the leaves that have rows left to read.
-	long []*leaf
-	hits []*leaf
-}
-
-// leaf is a merge's own place in a list.
-type leaf struct {
-	list
-	index int
+	long []*list
+	hits []*list
 }
 
 // sighting is where an id was found.
@@ -35,7 +30,7 @@ type sighting struct {
 	id string
 	// role joins the roles of the leaves.
 	role role
-	// class names the leaves and the conditions. The ids of one class have one answer, since nothing
+	// class names the leaves' regions and the conditions. The ids of one class have one answer, since nothing
 	// else can tell them apart. It is valid until the next sighting.
 	class []byte
 }
@@ -43,9 +38,9 @@ type sighting struct {
 // newMerge starts after an id, which may be the wildcard. Leaves that have the role drive.
 func (c *call) newMerge(ctx context.Context, lists []*list, drives role, after string) (*merge, error) {
 	m := &merge{call: c, drives: drives}
-	leaves := make([]*leaf, len(lists))
+	leaves := make([]*list, len(lists))
 	for i, l := range lists {
-		leaves[i] = &leaf{list: *l, index: i}
+		leaves[i] = new(*l) // A merge has its own place in each.
 		if m.skip(leaves[i], after); l.more != "" {
 			m.long = append(m.long, leaves[i])
 		}
@@ -59,7 +54,7 @@ func (c *call) newMerge(ctx context.Context, lists []*list, drives role, after s
 }
 
 // skip drops the leaf's ids up to and including the given one, read or not.
-func (m *merge) skip(l *leaf, through string) {
+func (m *merge) skip(l *list, through string) {
 	passed := len(l.rows) > 0 && l.rows[len(l.rows)-1].id < through
 	l.rows = l.rows[sort.Search(len(l.rows), func(i int) bool { return l.rows[i].id > through }):]
 	if passed && l.more != "" {
@@ -76,7 +71,7 @@ func justBefore(id string) string {
 }
 
 // requeue puts the leaf in its heap, unless it has ended.
-func (m *merge) requeue(ctx context.Context, l *leaf) error {
+func (m *merge) requeue(ctx context.Context, l *list) error {
 	if len(l.rows) == 0 && l.more != "" {
 		if err := m.refill(ctx, l); err != nil {
 			return err
@@ -91,14 +86,14 @@ func (m *merge) requeue(ctx context.Context, l *leaf) error {
 }
 
 // refill reads more of a leaf and, in the same round trip, of others that will soon need it.
-func (m *merge) refill(ctx context.Context, dry *leaf) error {
+func (m *merge) refill(ctx context.Context, dry *list) error {
 	sizes := m.call.sizes
-	m.long = slices.DeleteFunc(m.long, func(l *leaf) bool { return l.more == "" })
+	m.long = slices.DeleteFunc(m.long, func(l *list) bool { return l.more == "" })
 	rows := min(max(mergeRows/len(m.long), sizes.firstRows), sizes.laterRows)
-	low := []*list{&dry.list}
+	low := []*list{dry}
 	for _, l := range m.long {
 		if l != dry && len(l.rows) <= sizes.firstRows/2 && len(low)*rows < sizes.chunk*sizes.firstRows {
-			low = append(low, &l.list)
+			low = append(low, l)
 		}
 	}
 	return m.call.fill(ctx, low, func(l *list) int {
@@ -113,7 +108,7 @@ func (m *merge) refill(ctx context.Context, dry *leaf) error {
 func (m *merge) next(ctx context.Context, s *sighting) error {
 	*s = sighting{id: m.drivers[0].rows[0].id, class: s.class[:0]}
 	for len(m.others) > 0 && m.others[0].rows[0].id < s.id {
-		l := heap.Pop(&m.others).(*leaf)
+		l := heap.Pop(&m.others).(*list)
 		m.skip(l, justBefore(s.id))
 		if err := m.requeue(ctx, l); err != nil {
 			return err
@@ -122,17 +117,22 @@ func (m *merge) next(ctx context.Context, s *sighting) error {
 	m.hits = m.hits[:0]
 	for _, h := range []*leafHeap{&m.drivers, &m.others} {
 		for len(*h) > 0 && (*h)[0].rows[0].id == s.id {
-			m.hits = append(m.hits, heap.Pop(h).(*leaf))
+			m.hits = append(m.hits, heap.Pop(h).(*list))
 		}
 	}
-	for _, l := range m.hits {
+	slices.SortFunc(m.hits, compareClasses)
+	for i, l := range m.hits {
 		condition := l.rows[0].condition
 		if condition == "" {
 			s.role |= l.role
 		} else {
 			s.role |= l.role &^ sufficient
 		}
-		s.class = tuple.AppendString(binary.AppendUvarint(s.class, uint64(l.index)), condition)
+		if i == 0 || compareClasses(m.hits[i-1], l) != 0 {
+			s.class = tuple.AppendString(binary.AppendUvarint(s.class, uint64(l.gate)), condition)
+		}
+	}
+	for _, l := range m.hits {
 		l.rows = l.rows[1:]
 		if err := m.requeue(ctx, l); err != nil {
 			return err
@@ -141,17 +141,18 @@ func (m *merge) next(ctx context.Context, s *sighting) error {
 	return nil
 }
 
-// leafHeap orders leaves by their next id, then by index.
-type leafHeap []*leaf
+func compareClasses(a, b *list) int {
+	return cmp.Or(cmp.Compare(a.gate, b.gate), cmp.Compare(a.rows[0].condition, b.rows[0].condition))
+}
+
+// leafHeap orders leaves by their next id.
+type leafHeap []*list
 
 func (h leafHeap) Len() int      { return len(h) }
 func (h leafHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *leafHeap) Push(l any)   { *h = append(*h, l.(*leaf)) }
+func (h *leafHeap) Push(l any)   { *h = append(*h, l.(*list)) }
 
-func (h leafHeap) Less(i, j int) bool {
-	a, b := h[i].rows[0].id, h[j].rows[0].id
-	return a < b || a == b && h[i].index < h[j].index
-}
+func (h leafHeap) Less(i, j int) bool { return h[i].rows[0].id < h[j].rows[0].id }
 
 func (h *leafHeap) Pop() any {
 	last := (*h)[len(*h)-1]

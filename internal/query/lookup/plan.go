@@ -11,6 +11,7 @@ import (
 type plan struct {
 	schema *schema.Schema
 	goal   schema.Member
+	order  order
 	// implies holds the permissions of the same object that name a member.
 	implies map[schema.Member][]rule
 	// probes holds the relationships to look for, from an object whose member the subject is in.
@@ -26,11 +27,13 @@ type rule struct {
 	filter tuple.Filter
 	leads  string
 	role   role
+	// from is set for an arrow whose relationship a check can show to exist: the member that it starts from.
+	from string
 }
 
-func newPlan(s *schema.Schema, goal schema.Member) *plan {
+func newPlan(s *schema.Schema, goal schema.Member, o order) *plan {
 	p := &plan{
-		schema: s, goal: goal, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
+		schema: s, goal: goal, order: o, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
 		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{},
 	}
 	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
@@ -69,14 +72,18 @@ func (p *plan) add(m schema.Member) (inputs []schema.Member) {
 		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !p.public(m.Type, arg) }))
 	}
 	operands(relation.Expr, wholeAnswer, narrowest, func(e *schema.Expr, r role) {
-		switch {
-		case r&covering == 0:
-		case e.Op == schema.OpRef || e.Op == schema.OpSelf:
+		switch e.Op {
+		case schema.OpRef, schema.OpSelf:
 			record(p.implies, schema.Member{Type: m.Type, Name: e.Name}, rule{leads: m.Name, role: r})
 		default:
 			for _, target := range p.schema.Targets(m.Type, e) {
 				filter := tuple.Filter{ResourceType: m.Type, Relation: e.Name, SubjectType: target.Type}
-				record(p.probes, target, rule{filter, m.Name, r})
+				probe := rule{filter: filter, leads: m.Name, role: r}
+				left := p.schema.Member(schema.Member{Type: m.Type, Name: e.Name})
+				if !slices.ContainsFunc(left.Allowed, func(a schema.Allowed) bool { return a.Relation != "" || a.Wildcard }) {
+					probe.from = target.Name
+				}
+				record(p.probes, target, probe)
 			}
 		}
 	})
@@ -91,16 +98,26 @@ func appendNew(rules []rule, r rule) []rule {
 	return append(rules, r)
 }
 
-// public reports whether an expression names a relation that allows a wildcard, and so probably
-// holds for far more resources than the rest of an intersection does.
+// public reports whether an expression names a relation that allows a wildcard, or follows an arrow to nothing
+// but wildcards. It then probably holds for far more resources than the rest of an intersection does.
 func (p *plan) public(typeName string, e *schema.Expr) (found bool) {
 	e.Walk(func(e *schema.Expr) {
-		if e.Op == schema.OpRef {
+		switch {
+		case e.Op == schema.OpRef:
 			allowed := p.schema.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
 			found = found || slices.ContainsFunc(allowed, func(a schema.Allowed) bool { return a.Wildcard })
+		case e.Op == schema.OpArrow && p.order == pruned:
+			found = found || !slices.ContainsFunc(p.schema.Targets(typeName, e), p.namesSubjects)
 		}
 	})
 	return found
+}
+
+// namesSubjects reports whether a relation behind m can name a subject.
+func (p *plan) namesSubjects(m schema.Member) bool {
+	return slices.ContainsFunc(p.schema.Sources(m), func(source schema.Member) bool {
+		return slices.ContainsFunc(p.schema.Member(source).Allowed, func(a schema.Allowed) bool { return !a.Wildcard && a.Relation == "" })
+	})
 }
 
 // closure returns m and the permissions of the same object that it leads to, each with its best role.

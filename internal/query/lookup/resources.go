@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 
 	"google.golang.org/grpc/codes"
 
@@ -20,8 +21,9 @@ type ResourcesQuery struct {
 	Context          map[string]any
 }
 
-// positionVersion starts every position among resources, and changes whenever their order does.
-const positionVersion = 1
+func (q ResourcesQuery) request(set tuple.Subject) check.Request {
+	return check.Request{Resource: set.Object, Permission: set.Relation, Subject: q.Subject, Context: q.Context}
+}
 
 // spareChecks is how many candidates beyond a limit are checked, in case some are refused.
 const spareChecks = 8
@@ -32,12 +34,12 @@ const spareChecks = 8
 // The order is that of a walk, and a write would shift it. So every page walks the first page's snapshot,
 // and a page at another snapshot checks each candidate at its own.
 func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, page Page, emit func(Found) error) error {
-	position, err := decodePosition(page.After)
+	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
+	position, err := decodePosition(page.After, orderAt(c.snapshot))
 	if err != nil {
 		return err
 	}
-	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
-	key := walkKey{c.snapshot.Revision, q.Type, q.Permission, q.Subject}
+	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q)}
 	a := e.unpark(key, position)
 	if a == nil {
 		a = c.newAscent(q)
@@ -62,7 +64,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			results, err := c.confirm(ctx, at, q, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
-					encoded, emitted = binary.AppendUvarint(append(encoded[:0], positionVersion), a.position), emitted+1
+					encoded, emitted = binary.AppendUvarint(append(encoded[:0], byte(a.plan.order)), a.position), emitted+1
 					err = emit(Found{ID: candidates[i].id, Result: results[i], Position: encoded})
 				}
 			}
@@ -76,26 +78,75 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	return nil
 }
 
+// confirm returns the candidates' results at a snapshot.
 func (c *call) confirm(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
 	results := make([]check.Result, len(candidates))
-	requests, doubtful := make([]check.Request, 0, len(candidates)), make([]*check.Result, 0, len(candidates))
 	for i, candidate := range candidates {
-		if results[i].Answer = check.Yes; candidate.role&sufficient == 0 || at.Revision != c.snapshot.Revision {
+		if candidate.role&sufficient != 0 && at.Revision == c.snapshot.Revision {
+			results[i].Answer = check.Yes
+		}
+	}
+	if at.Revision != c.snapshot.Revision && at.SchemaRevision == c.snapshot.SchemaRevision {
+		if err := c.retrace(ctx, at, q, candidates, results); err != nil {
+			return nil, err
+		}
+	}
+	var requests []check.Request
+	var doubtful []*check.Result
+	for i, candidate := range candidates {
+		if results[i].Answer != check.Yes {
 			doubtful = append(doubtful, &results[i])
-			requests = append(requests, check.Request{
-				Resource: tuple.Object{Type: q.Type, ID: candidate.id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context,
-			})
+			requests = append(requests, q.request(tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}))
 		}
 	}
 	return results, c.checkAll(ctx, at, requests, doubtful)
 }
 
-func decodePosition(encoded string) (uint64, error) {
+// retrace allows, at a later snapshot, the candidates that are still in a folder that the subject is still in. That takes one
+// whole check for each folder, where each resource's own could pass through thousands of grants.
+func (c *call) retrace(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate, results []check.Result) error {
+	// A step is a candidate, with the indexes of the checks of its folder and of its being in that.
+	type step struct{ candidate, folder, inside int }
+	var steps []step
+	var requests []check.Request
+	var last *list
+	folderCheck := 0
+	for i, candidate := range candidates {
+		l := candidate.arrow
+		if l == nil || candidate.role&sufficient == 0 {
+			continue
+		}
+		folder := tuple.Object{Type: l.filter.SubjectType, ID: l.filter.SubjectID}
+		if l != last {
+			last, folderCheck, requests = l, len(requests), append(requests, q.request(tuple.Subject{Object: folder, Relation: l.from}))
+		}
+		steps = append(steps, step{i, folderCheck, len(requests)})
+		requests = append(requests, check.Request{
+			Resource: tuple.Object{Type: q.Type, ID: candidate.id}, Permission: l.filter.Relation, Subject: tuple.Subject{Object: folder}, Context: q.Context,
+		})
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	outcomes, err := c.checker.CheckAll(ctx, at, requests)
+	if err != nil {
+		return err
+	}
+	holds := func(i int) bool { return outcomes[i].Err == nil && outcomes[i].Answer == check.Yes }
+	for _, s := range steps {
+		if holds(s.folder) && holds(s.inside) {
+			results[s.candidate].Answer = check.Yes
+		}
+	}
+	return nil
+}
+
+func decodePosition(encoded string, o order) (uint64, error) {
 	if encoded == "" {
 		return 0, nil
 	}
 	position, size := binary.Uvarint([]byte(encoded[1:]))
-	if encoded[0] != positionVersion || size <= 0 {
+	if order(encoded[0]) != o || size <= 0 {
 		return 0, fault.New(codes.InvalidArgument, "INVALID_CURSOR", "the cursor comes from another version of Pemba; start the lookup again")
 	}
 	return position, nil

@@ -17,7 +17,10 @@ const (
 	wholeAnswer = sufficient | covering | helps
 )
 
-// operands calls visit for each name, arrow and self in an expression that has the given role.
+// negated returns the role of what is excluded from a userset of this role.
+func (r role) negated() role { return (r&helps)<<1 | (r&hinders)>>1 }
+
+// operands calls visit for each name, arrow and self that covers an expression of the given role.
 // cover chooses which operand of an intersection stands for it.
 func operands(e *schema.Expr, r role, cover func(*schema.Expr) int, visit func(*schema.Expr, role)) {
 	switch e.Op {
@@ -27,22 +30,12 @@ func operands(e *schema.Expr, r role, cover func(*schema.Expr) int, visit func(*
 			operands(arg, r, cover, visit)
 		}
 	case schema.OpIntersect:
-		chosen := cover(e)
-		for i, arg := range e.Args {
-			if i == chosen {
-				operands(arg, r&^sufficient, cover, visit)
-			} else {
-				operands(arg, r&(helps|hinders), cover, visit)
-			}
-		}
+		operands(e.Args[cover(e)], r&^sufficient, cover, visit)
 	case schema.OpExclude:
 		operands(e.Args[0], r&^sufficient, cover, visit)
-		operands(e.Args[1], (r&helps)<<1|(r&hinders)>>1, cover, visit)
 	case schema.OpArrowAll:
 		visit(e, r&^sufficient)
 	default:
 		visit(e, r)
 	}
 }
-
-func firstOperand(*schema.Expr) int { return 0 }

@@ -42,18 +42,18 @@ var errPageFull = errors.New("the page is full")
 // has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: at}
-	d, err := c.descend(ctx, q)
+	leaves, isPublic, err := c.descend(ctx, q)
 	if err != nil {
 		return err
 	}
-	s := &sifter{call: c, query: q, leaves: d.leaves}
+	s := &sifter{call: c, query: q, leaves: leaves}
 	after, suffix := strings.TrimSuffix(page.After, noWildcardYet), ""
 	if after != page.After || after == "" {
 		suffix = noWildcardYet
 	}
 	after = max(after, tuple.Wildcard)
 	drives := covering
-	if d.public {
+	if isPublic {
 		// The wildcard may stand in for an id in the covering leaves, so any leaf that helps may decide.
 		drives = helps
 		if suffix != "" && !q.OmitWildcard {

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -28,6 +29,8 @@ type world struct {
 	// failAt makes the use with that number, scans and checks counted together, fail.
 	failAt             int64
 	uses, rows, checks atomic.Int64
+	// checked, if set, is told of each check.
+	checked func(check.Request, check.Outcome)
 }
 
 type placed struct {
@@ -38,7 +41,7 @@ type placed struct {
 func worldOf(c *randomcase.Case, steps int) *world {
 	h, revision := c.History(), tuple.Revision(steps)
 	w := &world{Evaluator: h.At(revision, now), byAnchor: map[tuple.Filter][]placed{}}
-	w.snapshot = &replica.Snapshot{Revision: revision, Time: now, Schema: w.Schema}
+	w.snapshot = &replica.Snapshot{Revision: revision, Time: now, Schema: w.Schema, Format: format.Newest}
 	seen := map[tuple.Object]bool{}
 	for _, t := range h.Tuples(revision, now) {
 		for _, anchor := range []tuple.Filter{
@@ -64,8 +67,9 @@ func (w *world) engine() *Engine {
 }
 
 // tinyEngine returns an engine in which a handful of relationships crosses every boundary.
-func (w *world) tinyEngine() *Engine {
-	e := w.engine()
+func (w *world) tinyEngine() *Engine { return tiny(w.engine()) }
+
+func tiny(e *Engine) *Engine {
 	e.sizes.firstRows, e.sizes.laterRows, e.sizes.distinct, e.sizes.chunk = 2, 3, 2, 2
 	return e
 }
@@ -114,6 +118,9 @@ func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []chec
 			err = errInjected
 		}
 		outcomes[i].Result, outcomes[i].Err = check.Result{Answer: check.Answer(result.Answer), Missing: result.Missing}, err
+		if w.checked != nil {
+			w.checked(r, outcomes[i])
+		}
 	}
 	return outcomes, nil
 }
@@ -124,9 +131,7 @@ type timeline []*world
 func (l timeline) at(s *replica.Snapshot) *world { return l[s.Revision-l[0].snapshot.Revision] }
 
 func (l timeline) engine() *Engine {
-	e := l[0].tinyEngine()
-	e.graph, e.checker = l, l
-	return e
+	return New(l, l, l[0].engine().pace)
 }
 
 func (l timeline) Holds(f tuple.Filter) bool { return l[0].Holds(f) }
