@@ -12,8 +12,9 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/loading"
-	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -38,11 +39,11 @@ func (w *world) verify() {
 		case change.Import:
 			t.history.Apply(r.Revision, w.importedBy(r))
 		case change.Schema:
-			s, err := schema.Compile(r.Text)
+			p, err := plan.Load(r.Text)
 			if err != nil {
 				w.Fatal(err)
 			}
-			t.history.SetSchema(r.Revision, s)
+			t.history.SetSchema(r.Revision, p.Schema)
 		}
 	}
 	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
@@ -120,7 +121,7 @@ func (op *write) made(r change.Record) bool {
 	case op.load != loading.ID{}:
 		return loadOf(r) == op.load
 	case op.schema != "":
-		return r.Text == op.schema
+		return r.Text == change.MarkSchema(op.schema, format.Newest)
 	default:
 		return len(op.updates) > 0 && slices.Equal(r.Updates, op.updates)
 	}

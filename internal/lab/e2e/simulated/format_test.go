@@ -5,9 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
 	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -88,6 +91,43 @@ func TestTheLogDoesNotLowerTheFormat(t *testing.T) {
 		replica := cluster.Nodes[0].Node.Replica
 		if _, err := replica.ProposePlacement(t.Context(), replica.Routes().Placement.WithFormat(format.Level1), replica.Head().Revision); err == nil {
 			t.Error("the log took a lower format")
+		}
+	})
+}
+
+func TestListsAreLaidOutAgainAsTheFormatRises(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const text = `definition user {}
+			definition folder {
+				relation parent: folder
+				relation viewer: user
+				permission view = viewer + parent->view
+			}`
+		cluster := testcluster.Start(t, testcluster.Options{Nodes: 2, OldFormat: true})
+		client := cluster.Nodes[0].Client()
+		client.MustWriteSchema(text)
+		before := client.MustWrite(testcluster.Touch("folder:a#viewer@user:ana", "folder:a#viewer@user:bob", "folder:b#parent@folder:a"))
+		held := func() bool {
+			return must(cluster.Nodes[0].Node.Replica.Sync(t.Context())).Plan.Type("folder").Relation("viewer").Direct[0].Held
+		}
+		if held() {
+			t.Error("at the old format, a folder's viewers are in their own lists")
+		}
+		cluster.RaiseFormat()
+		if !held() {
+			t.Error("at the new format, a folder's viewers are in its list")
+		}
+		client.MustWrite(testcluster.Delete("folder:a#viewer@user:bob"))
+		for _, node := range cluster.Nodes {
+			c := node.Client()
+			if !c.MustAllow(wire.Latest(), "folder:b#view@user:ana") || c.MustAllow(wire.Latest(), "folder:b#view@user:bob") ||
+				!c.MustAllow(wire.Exactly(before), "folder:b#view@user:bob") {
+				t.Errorf("%s answers wrongly", node.Name)
+			}
+		}
+		if got := must(client.ReadSchema(t.Context(), &v1.ReadSchemaRequest{})).GetSchemaText(); got != text {
+			t.Errorf("the schema reads %q", got)
 		}
 	})
 }

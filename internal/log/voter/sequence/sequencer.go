@@ -152,6 +152,9 @@ func (s *Sequencer) conflicts(p *Prepared) bool {
 
 func (s *Sequencer) add(p *Prepared) {
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
+	if r.Kind == change.Schema {
+		r.Text = change.MarkSchema(r.Text, s.state.Format())
+	}
 	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
 	s.resolver.add(r.Revision, p)
 	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
@@ -163,4 +166,7 @@ func (s *Sequencer) add(p *Prepared) {
 	s.batch.Records = slices.Grow(s.batch.Records, p.SizeBytes)
 	s.batch.IDs = append(s.batch.IDs, p.ID)
 	s.batch.Records = change.AppendRecord(s.batch.Records, &r)
+	if r.Kind == change.Placement {
+		s.layOutAgain()
+	}
 }
