@@ -112,18 +112,31 @@ func (b *Budget) Usage() Usage {
 	return u
 }
 
+// need says how much choice a call has about some memory.
+type need uint8
+
+const (
+	optional need = iota
+	awaited
+	inUse
+)
+
 // admit adds to a grant if the rules allow it.
-func (b *Budget) admit(g *Grant, sizeBytes int, mayOverdraw bool) bool {
+func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 	a := g.account
 	free := b.limitBytes - b.usedBytes - sizeBytes
 	if a.kind > Checks {
 		free -= b.limitBytes / 8
 	}
+	// The rows of an import go on arriving while it waits, and it is lost if they find no room.
+	if a.kind == Imports && n == awaited {
+		free -= b.limitBytes / 4
+	}
 	switch overdrawn := &b.overdrawn[a.kind]; {
 	case *overdrawn == g:
 	case a.heldBytes+sizeBytes <= free:
 		b.count(a, sizeBytes)
-	case mayOverdraw && *overdrawn == nil && g.heldBytes+sizeBytes > largeBytes:
+	case n != optional && *overdrawn == nil && g.heldBytes+sizeBytes > largeBytes:
 		*overdrawn = g
 		b.count(a, -g.heldBytes)
 	default:
@@ -145,6 +158,10 @@ func (b *Budget) release(g *Grant, sizeBytes int) {
 	b.queued = slices.DeleteFunc(b.queued, func(a *account) bool {
 		for len(a.waiters) > 0 && a.waiters[0].settle() {
 			a.waiters = a.waiters[1:]
+		}
+		// Imports hold much as they wait, so the first in line may need one behind it to overdraw and finish.
+		if a.kind == Imports {
+			a.waiters = slices.DeleteFunc(a.waiters, (*waiter).settle)
 		}
 		return len(a.waiters) == 0
 	})

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"strings"
@@ -168,6 +169,31 @@ func FuzzValueBytes(f *testing.F) {
 		estimate := ValueBytes(message, request.ProtoReflect().Descriptor())
 		if estimate > len(message)*valueBytes || proto.Unmarshal(message, &request) == nil && estimate < len(request.Updates)*valueBytes {
 			t.Errorf("the estimate is %d", estimate)
+		}
+	})
+}
+
+func TestImportsThatHoldMemoryAsTheyWaitAllFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, ended := New(0), make(chan error, 2)
+		overdrawn, large, small := b.Open("key", Imports), b.Open("key", Imports), b.Open("key", Imports)
+		for err := overdrawn.Await(t.Context(), 100<<20); err == nil; {
+			err = large.Await(t.Context(), 1<<20)
+		}
+		// The first in line is too small to overdraw.
+		for _, g := range []*Grant{small, large} {
+			go func() {
+				defer g.Close()
+				ended <- g.Await(t.Context(), 1<<20)
+			}()
+			synctest.Wait()
+		}
+		if err := large.Take(1 << 20); err != nil {
+			t.Errorf("the rows that were on their way: %v", err)
+		}
+		overdrawn.Close()
+		if err := errors.Join(<-ended, <-ended); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -59,18 +59,18 @@ func (g *Grant) Sibling() *Grant {
 }
 
 // Take is Await without the wait, for memory that is in use already.
-func (g *Grant) Take(sizeBytes int) error { return g.take(sizeBytes, true) }
+func (g *Grant) Take(sizeBytes int) error { return g.take(sizeBytes, inUse) }
 
 // Spare is Take for memory that is shared or optional. It never overdraws.
-func (g *Grant) Spare(sizeBytes int) error { return g.take(sizeBytes, false) }
+func (g *Grant) Spare(sizeBytes int) error { return g.take(sizeBytes, optional) }
 
-func (g *Grant) take(sizeBytes int, mayOverdraw bool) error {
+func (g *Grant) take(sizeBytes int, n need) error {
 	if g == nil || sizeBytes == 0 {
 		return nil
 	}
 	g.budget.mu.Lock()
 	defer g.budget.mu.Unlock()
-	if settled, err := g.try(sizeBytes, mayOverdraw); settled {
+	if settled, err := g.try(sizeBytes, n); settled {
 		return err
 	}
 	return g.refuse()
@@ -85,7 +85,7 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	b, a := g.budget, g.account
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if settled, err := g.try(sizeBytes, true); settled {
+	if settled, err := g.try(sizeBytes, awaited); settled {
 		return err
 	}
 	w := &waiter{grant: g, sizeBytes: sizeBytes, settled: make(chan struct{})}
@@ -113,7 +113,7 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 }
 
 // try adds to the grant, and reports false only if waiting might help.
-func (g *Grant) try(sizeBytes int, mayOverdraw bool) (settled bool, err error) {
+func (g *Grant) try(sizeBytes int, n need) (settled bool, err error) {
 	switch {
 	case g.closed:
 		return true, errClosed
@@ -121,11 +121,11 @@ func (g *Grant) try(sizeBytes int, mayOverdraw bool) (settled bool, err error) {
 		g.budget.refusals[g.account.kind]++
 		return true, fault.New(codes.ResourceExhausted, "", "the call needs over %d MiB of memory; ask for less at once", maxGrantBytes>>20)
 	}
-	return g.budget.admit(g, sizeBytes, mayOverdraw), nil
+	return g.budget.admit(g, sizeBytes, n), nil
 }
 
 func (w *waiter) settle() (settled bool) {
-	if settled, w.err = w.grant.try(w.sizeBytes, true); settled {
+	if settled, w.err = w.grant.try(w.sizeBytes, awaited); settled {
 		close(w.settled)
 	}
 	return settled

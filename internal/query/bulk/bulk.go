@@ -45,9 +45,9 @@ const (
 	MaxRelationships = 4_000_000
 	// MaxBytes is the most that their ids and caveat contexts may add up to.
 	MaxBytes = 4 << 30
-	// largeBytes is what a large import holds besides its spool and fingerprints: frames, the buffers of tables,
-	// and the keys of the lists that it touches.
-	largeBytes = 7 << 20
+	// stagingBytes is what a large import holds once its stream has ended, besides its rows: frames, the buffers of
+	// tables, and the keys of the lists that it touches.
+	stagingBytes = 7 << 20
 	// tupleBytes is what a row of a small import holds beyond its text.
 	tupleBytes = 256
 	// fingerprintBytes is each row's share of the proposal, with its copies.
@@ -178,7 +178,7 @@ func (im *Importer) withSpool(
 				"nothing was imported: one stream may hold at most %d relationships and %d GiB; send several streams, or use pemba import",
 				MaxRelationships, MaxBytes>>30)
 		}
-		if err := held.Resize(ctx, largeBytes+tx.spool.SizeBytes()+len(tx.fingerprints)*fingerprintBytes); err != nil {
+		if err := held.Resize(ctx, tx.sizeBytes()); err != nil {
 			return 0, err
 		}
 		for i := range batch {
@@ -197,5 +197,12 @@ func (im *Importer) withSpool(
 	if !errors.Is(err, io.EOF) {
 		return 0, err
 	}
+	if err := held.Resize(ctx, tx.sizeBytes()+stagingBytes); err != nil {
+		return 0, err
+	}
 	return count, finish(&tx)
+}
+
+func (tx *transaction) sizeBytes() int {
+	return tx.spool.SizeBytes() + len(tx.fingerprints)*fingerprintBytes
 }
