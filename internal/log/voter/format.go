@@ -7,6 +7,20 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 )
 
+// UnmarshalCBOR fills in the Format of the second release, which says none. Only the first's reports lack Hauling.
+func (r *report) UnmarshalCBOR(data []byte) error {
+	type fields report
+	if err := decode(data, (*fields)(r)); err != nil || r.Format != 0 {
+		return err
+	}
+	var said struct{ Hauling *bool }
+	err := decode(data, &said)
+	if said.Hauling != nil {
+		r.Format = format.Level1
+	}
+	return err
+}
+
 // checkFormat refuses to raise the cluster's format to a level that some voter has not said it reads. A new cluster
 // does not wait to hear from all, since it may have been started without some.
 func (c *core) checkFormat(level format.Level) error {

@@ -8,8 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
-
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // maxPastRuns bounds the incarnations that are remembered of each peer.
@@ -83,9 +81,6 @@ func (c *core) open(in *inbound, e *envelope) {
 		c.enqueue(r)
 	}
 	if e.Report != nil {
-		if e.Report.Format == 0 && !in.stream.FromFirstRelease() {
-			e.Report.Format = format.Level1
-		}
 		c.hearReport(p, e.Report)
 	}
 	if e.Ping != nil {

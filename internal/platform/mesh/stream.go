@@ -61,9 +61,6 @@ type Stream struct {
 	pulse
 }
 
-// FromFirstRelease reports whether the peer runs the first release, which only the handshake tells from the second.
-func (s *Stream) FromFirstRelease() bool { return !s.current.Load() }
-
 func newStream(ctx context.Context, raw, conn net.Conn, opener bool) *Stream {
 	s := &Stream{raw: raw, conn: conn, opener: opener, sending: make(chan struct{}, 1), receiving: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
