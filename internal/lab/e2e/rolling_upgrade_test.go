@@ -2,65 +2,103 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
-	"io"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/grpc/metadata"
 
-	"quillhouse.example/pemba/internal/cluster/status"
-	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/chaos"
 	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/wire"
 )
 
-// TestRollingUpgrade follows CHANGELOG.md and docs/operating.md, under the load and the judges of pemba chaos.
+// TestRollingUpgrade replaces the last release's processes in several orders, under the load and the judges of
+// pemba chaos. Cells are two nodes wide, and each order has some in which the two differ.
 func TestRollingUpgrade(t *testing.T) {
-	if *release == "" {
-		t.Skip("it needs -release, the path of the last release's binary")
+	t.Parallel()
+	for name, order := range map[string]func(*loadedUpgrade){
+		"one node and the leader first": func(u *loadedUpgrade) {
+			cells := u.cells()
+			u.restart(cells[0][0], u.process(u.status().Leader))
+			u.exercise()
+			for _, cell := range cells[1:] {
+				u.restart(cell[0])
+			}
+			u.exercise()
+			for _, cell := range cells {
+				u.restart(cell[1])
+			}
+			u.exercise()
+			u.restart(u.voters()...)
+		},
+		"voters first, and disks are lost": func(u *loadedUpgrade) {
+			cells := u.cells()
+			u.restart(u.voters()...)
+			u.restart(cells[0][1])
+			u.refill(self(u.T), cells[0][1]) // Only old nodes have its slots.
+			last := cells[len(cells)-1]
+			for i, cell := range cells[:len(cells)-1] {
+				u.upgradeAndKill(cell, time.Duration(i)*50*time.Millisecond)
+			}
+			u.restart(last[0])
+			u.refill(*lastRelease, last[1]) // Only new nodes have its slots.
+			u.exercise()
+			u.restart(last[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) { upgradeUnderLoad(t, order) })
 	}
-	dir := t.TempDir()
-	u := &upgrade{T: t, running: map[string]*program{}}
-	_, u.Manifest = startLocalOf(t, *release, filepath.Join(dir, "cluster"),
-		"--regions", "3", "--nodes", "4", "--cells", "2", "--threads", "2", "--base-port", strconv.Itoa(freePorts(t)))
-	t.Cleanup(u.printLogs)
+}
+
+// loadedUpgrade is an upgrade beside a trial.
+type loadedUpgrade struct {
+	*upgrade
+	trial *chaos.Trial
+	// steady is odd while every process is up. A call that begins and ends in one such time may not be refused.
+	steady atomic.Int64
+}
+
+func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
+	u := &loadedUpgrade{upgrade: startRelease(t, *lastRelease, "--nodes", "4", "--cells", "2")}
 	var err error
 	u.trial, err = chaos.Open(t.Context(), chaos.Config{
 		Seed: 1, Length: 90 * time.Second, Tuples: 100_000, Rate: 200, WriteRate: 20, Progress: t.Output(),
-	}, u.Manifest, testcluster.Key, grpc.WithStreamInterceptor(excuseOldWatches))
+	}, u.Manifest, testcluster.Key, grpc.WithUnaryInterceptor(u.intercept), grpc.WithStreamInterceptor(u.interceptStream))
 	must(t, err)
 	defer u.trial.Close()
 
-	backup, backedUp := filepath.Join(dir, "backup"), u.takeSnapshot()
-	u.run(*release, "backup", backup, "--endpoint", u.trial.Target.Nodes[0].Addr)
+	backup, backedUp := filepath.Join(t.TempDir(), "backup"), u.takeSnapshot()
+	u.run(*lastRelease, "backup", backup, "--endpoint", u.nodes()[0].API)
 	snapshots := []snapshot{backedUp}
 	report, err := u.trial.Drive(t.Context(), func(ctx context.Context, origin time.Time) ([]nemesis.Episode, error) {
 		// The load waits for this goroutine, which a failed step would end.
 		t.Run("steps", func(t *testing.T) {
-			outer := u.T
-			defer func() { u.T = outer }()
-			u.T, u.owner = t, outer
-			time.Sleep(5 * time.Second)
+			defer func() { u.T = u.owner }()
+			u.T = t
+			time.Sleep(2 * time.Second)
 			u.trial.Witness.Import(ctx, u.trial.Target.Nodes[0])
 			snapshots = append(snapshots, u.takeSnapshot())
-			u.roll(ctx)
+			order(u)
+			// Nothing is refused even as the format rises, and lists are laid out again.
+			u.steadily(func() {
+				u.awaitFormat(format.Newest)
+				u.importAndPage()
+			})
+			u.refill(self(t), u.nodes()[1])
 			t.Logf("the upgrade ended %v into the load", time.Since(origin).Round(time.Second))
 		})
 		return nil, nil
@@ -69,198 +107,142 @@ func TestRollingUpgrade(t *testing.T) {
 	if must(t, err); len(report.Broken()) > 0 || report.Bench.Compared() == 0 || report.Witness.Logged == 0 {
 		t.Error("the record breaks a promise, or is empty")
 	}
-	for _, node := range u.trial.Target.Nodes {
+	for _, node := range u.nodes() {
 		for _, s := range snapshots {
-			if !slices.Equal(u.export(node.Addr, wire.Exactly(s.token)), s.rows) {
+			if !slices.Equal(export(t, node.API, wire.Exactly(s.token)), s.rows) {
 				t.Errorf("%s has changed the snapshot at revision %d", node.Name, testcluster.Revision(s.token))
 			}
 		}
 	}
 
 	fresh := loopback(freePorts(t))
-	start(t, "serve", "--data", filepath.Join(dir, "restored"), "--listen", fresh, "--key", testcluster.Key).
+	start(t, "serve", "--data", t.TempDir(), "--listen", fresh, "--key", testcluster.Key).
 		awaitServing(testcluster.Connect(t, fresh, testcluster.Key))
 	u.run(self(t), "restore", backup, "--endpoint", fresh)
-	if !slices.Equal(u.export(fresh, wire.Latest()), backedUp.rows) {
+	if !slices.Equal(export(t, fresh, wire.Latest()), backedUp.rows) {
 		t.Error("the old backup restores other relationships than it was made of")
 	}
 }
 
-// excuseOldWatches takes an old node's Watch, which ends at an import, for unavailable. So the watchers wait
-// there until a new node lists the import's rows.
-func excuseOldWatches(
-	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
-) (grpc.ClientStream, error) {
-	stream, err := open(ctx, desc, conn, method, options...)
-	return excusedStream{stream}, err
+// intercept gives each of the witness's writes a key, and repeats it through another node if it succeeds.
+func (u *loadedUpgrade) intercept(
+	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	write, isWrite := request.(*v1.WriteRelationshipsRequest)
+	if isWrite {
+		ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
+	}
+	began := u.steady.Load()
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if isWrite && err == nil {
+		first := reply.(*v1.WriteRelationshipsResponse).GetWrittenAt()
+		other := u.clients[int(testcluster.Revision(first))%len(u.clients)]
+		again, err := other.WriteRelationships(ctx, write)
+		if err == nil && again.GetWrittenAt().GetToken() != first.GetToken() || err != nil && !refused(err) {
+			u.owner.Errorf("a write of revision %d, repeated through %s, gave %v, %v", testcluster.Revision(first), other.Conn.Target(), again, err)
+		}
+	}
+	return u.judge(began, conn, method, err)
 }
 
-type excusedStream struct{ grpc.ClientStream }
+func (u *loadedUpgrade) interceptStream(
+	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	began := u.steady.Load()
+	return open(ctx, desc, conn, method, append(options, grpc.OnFinish(func(err error) { _ = u.judge(began, conn, method, err) }))...)
+}
 
-func (s excusedStream) RecvMsg(message any) error {
-	err := s.ClientStream.RecvMsg(message)
-	for _, detail := range grpcstatus.Convert(err).Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok && info.GetMetadata()["imported_at"] != "" {
-			return grpcstatus.Error(codes.Unavailable, err.Error())
-		}
+// judge fails the test if a call that began when steady had the given value should not have been refused.
+func (u *loadedUpgrade) judge(began int64, conn *grpc.ClientConn, method string, err error) error {
+	if refused(err) && began%2 == 1 && u.steady.Load() == began {
+		u.owner.Errorf("with every process up, %s refused %s: %v", conn.Target(), method, err)
 	}
 	return err
 }
 
-// upgrade is a cluster that the old release's `pemba local` started.
-type upgrade struct {
-	*testing.T
-	*local.Manifest
-	// owner is the test that the processes last for.
-	owner *testing.T
-	trial *chaos.Trial
-	// running holds the processes that have been started again.
-	running map[string]*program
+func (u *loadedUpgrade) steadily(do func()) {
+	u.steady.Add(1)
+	defer u.steady.Add(1)
+	do()
 }
 
-func (u *upgrade) roll(ctx context.Context) {
-	for _, p := range u.Nodes {
-		if p.Role == local.RoleLog {
-			u.stop(p)
-			u.start(self(u.T), p)
-			u.awaitCleanStatus("the upgrade of " + p.Name)
-		}
+// exercise shows that a mixed cluster does all its work, and keeps the old format.
+func (u *loadedUpgrade) exercise() {
+	u.steadily(u.importAndPage)
+	if r := u.status(); r.Format != format.Level1 || !strings.Contains(r.Upgrade, "keeps format 1") {
+		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)
 	}
+}
+
+// importAndPage imports through the node that is upgraded first and one that is upgraded last, and pages through all.
+func (u *loadedUpgrade) importAndPage() {
 	cells := u.cells()
-	for i, cell := range cells {
-		u.stop(cell...)
-		awaitSegments := storefault.WatchSegments(cell[0].Data)
-		u.start(self(u.T), cell...)
-		if !awaitSegments(ctx, 1+4*i) {
-			u.Fatal("no store was migrated")
-		}
-		u.running[cell[0].Name].signal(syscall.SIGKILL)
-		u.start(self(u.T), cell[0])
-		u.awaitCleanStatus("the upgrade of " + cell[0].Name + " and its cell")
-		u.requireSound(cell)
-
-		switch i {
-		case 0:
-			u.strand(self(u.T), cell[1]) // The next cell will be its source.
-		case len(cells)/2 - 1:
-			// While the cluster is mixed, a node of each release takes an import, and one of each loses its disk.
-			newer, older := cells[0][1], cells[len(cells)-1][1]
-			for _, p := range []local.Process{newer, older} {
-				u.trial.Witness.Import(ctx, u.node(p))
-				u.awaitCleanStatus("an import through " + p.Name)
-			}
-			u.refill(self(u.T), newer)
-			u.refill(*release, older)
-		case len(cells) - 2:
-			u.strand(*release, cells[i+1][1]) // It will refill once it is upgraded.
-		}
+	for _, p := range []local.Process{cells[0][0], cells[len(cells)-1][1]} {
+		i := slices.IndexFunc(u.nodes(), func(n local.Process) bool { return n.Name == p.Name })
+		u.trial.Witness.Import(u.Context(), u.trial.Target.Nodes[i])
 	}
-	u.trial.Witness.Import(ctx, u.trial.Target.Nodes[0])
-	u.refill(self(u.T), cells[1][0])
+	head, err := u.trial.Target.Head(u.Context(), u.trial.Target.Nodes...)
+	must(u.T, err)
+	token := &v1.ZedToken{Token: head.Token}
+	for _, at := range []*v1.Consistency{nil, wire.Latest(), wire.AtLeast(token), wire.Exactly(token)} {
+		u.pageThroughAll(at)
+	}
+	u.awaitCleanStatus("imports and paging")
 }
 
-func (u *upgrade) empty(binary string, p local.Process) {
-	u.stop(p)
-	must(u.T, os.RemoveAll(p.Data))
-	u.start(binary, p)
+// pageThroughAll lists the pages that the witness always lets one user read. Each comes from the next node.
+func (u *loadedUpgrade) pageThroughAll(at *v1.Consistency) {
+	const pages = 16
+	lookup := &v1.LookupResourcesRequest{
+		Consistency: at, ResourceObjectType: "page", Permission: "read", OptionalLimit: 1,
+		Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "w0"}},
+	}
+	read := &v1.ReadRelationshipsRequest{Consistency: at, OptionalLimit: 1, RelationshipFilter: &v1.RelationshipFilter{
+		ResourceType: "page", OptionalSubjectFilter: &v1.SubjectFilter{SubjectType: "user", OptionalSubjectId: "w0"},
+	}}
+	lookedUp, wasRead := map[string]bool{}, map[string]bool{}
+	for i := range pages {
+		client := u.clients[i%len(u.clients)]
+		resource, err := first(client.LookupResources(u.Context(), lookup))
+		row, readErr := first(client.ReadRelationships(u.Context(), read))
+		if err != nil || readErr != nil {
+			u.Fatalf("for page %d with {%v}, %s gave the lookup %v, and the read %v", i+1, at, client.Conn.Target(), err, readErr)
+		}
+		lookup.OptionalCursor, lookedUp[resource.GetResourceObjectId()] = resource.GetAfterResultCursor(), true
+		read.OptionalCursor, wasRead[row.GetRelationship().GetResource().GetObjectId()] = row.GetAfterResultCursor(), true
+	}
+	if len(lookedUp) != pages || len(wasRead) != pages {
+		u.Errorf("with {%v}, the lookup found %v, and the read %v", at, lookedUp, wasRead)
+	}
 }
 
-// strand empties a node whose slots only the other release has. Those cannot be copied, and the status must say so.
-func (u *upgrade) strand(binary string, p local.Process) {
-	u.empty(binary, p)
-	time.Sleep(5 * time.Second)
-	output, code := start(u.T, "status", "--endpoint", u.trial.Target.Nodes[0].Addr, "--key", testcluster.Key).wait()
-	if u.Logf("with %s stranded:\n%s", p.Name, output); code == 0 {
-		u.Error("the status is clean")
+func first[T any](stream grpc.ServerStreamingClient[T], err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv()
+}
+
+// upgradeAndKill restarts a whole cell at once, and kills one of its nodes as it first starts.
+func (u *loadedUpgrade) upgradeAndKill(cell []local.Process, after time.Duration) {
+	u.stop(cell...)
+	u.start(self(u.T), cell...)
+	time.Sleep(after)
+	u.running[cell[0].Name].signal(syscall.SIGKILL)
+	u.start(self(u.T), cell[0])
+	u.awaitCleanStatus("the upgrade of " + cell[0].Name + " and its cell")
+	for _, p := range cell {
+		if storefault.WasSetAside(vfs.Default, p.Data) {
+			u.Errorf("%s gave up its store in the upgrade", p.Name)
+		}
 	}
 }
 
 func (u *upgrade) refill(binary string, p local.Process) {
-	u.empty(binary, p)
+	u.stop(p)
+	must(u.T, os.RemoveAll(p.Data))
+	u.start(binary, p)
 	u.awaitCleanStatus("the refill of " + p.Name)
-}
-
-func (u *upgrade) requireSound(nodes []local.Process) {
-	for _, p := range nodes {
-		if storefault.WasSetAside(vfs.Default, p.Data) {
-			u.Errorf("%s gave up its store in the migration", p.Name)
-		}
-	}
-}
-
-func (u *upgrade) node(p local.Process) *target.Node {
-	return u.trial.Target.Nodes[slices.IndexFunc(u.trial.Target.Nodes, func(n *target.Node) bool { return n.Name == p.Name })]
-}
-
-// cells returns the nodes of each region's first cell, and then those of each one's second.
-func (u *upgrade) cells() [][]local.Process {
-	var report status.Report
-	must(u.T, json.Unmarshal([]byte(u.run(self(u.T), "status", "--json", "--endpoint", u.trial.Target.Nodes[0].Addr)), &report))
-	cells := make([][]local.Process, 2*len(report.Regions))
-	for i, region := range report.Regions {
-		for _, n := range region.Nodes {
-			cell := &cells[n.Cell*len(report.Regions)+i]
-			*cell = append(*cell, u.Nodes[slices.IndexFunc(u.Nodes, func(p local.Process) bool { return p.Name == n.Name })])
-		}
-	}
-	return cells
-}
-
-func (u *upgrade) stop(these ...local.Process) {
-	pid := func(p local.Process) int {
-		if again := u.running[p.Name]; again != nil {
-			return again.cmd.Process.Pid
-		}
-		return p.PID
-	}
-	for _, p := range these {
-		must(u.T, syscall.Kill(pid(p), syscall.SIGTERM))
-	}
-	for _, p := range these {
-		u.await(p.Name+" to stop", func() bool { return syscall.Kill(pid(p), 0) != nil })
-	}
-}
-
-func (u *upgrade) start(binary string, these ...local.Process) {
-	for _, p := range these {
-		u.running[p.Name] = startCommand(u.owner, append([]string{binary}, p.Command[1:]...))
-	}
-}
-
-func (u *upgrade) await(what string, holds func() bool) {
-	u.Helper()
-	for deadline := time.Now().Add(90 * time.Second); !holds(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			u.Fatalf("gave up waiting for %s", what)
-		}
-	}
-}
-
-// awaitCleanStatus asks a node that is upgraded first, and one that is upgraded last.
-func (u *upgrade) awaitCleanStatus(after string) {
-	u.Helper()
-	nodes, began, said := u.trial.Target.Nodes, time.Now(), ""
-	defer func() {
-		if u.Logf("%v after %s: %s", time.Since(began).Round(100*time.Millisecond), after, said[strings.LastIndex(said, "\n")+1:]); u.Failed() {
-			u.Log(said)
-		}
-	}()
-	for _, node := range []*target.Node{nodes[0], nodes[len(nodes)-1]} {
-		u.await("a clean status", func() bool {
-			output, code := start(u.T, "status", "--endpoint", node.Addr, "--key", testcluster.Key).wait()
-			said = strings.TrimSpace(output)
-			return code == 0
-		})
-	}
-}
-
-func (u *upgrade) run(argv ...string) string {
-	u.Helper()
-	output, code := startCommand(u.T, append(argv, "--key", testcluster.Key)).wait()
-	if code != 0 {
-		u.Fatalf("%v ended with %d", argv, code)
-	}
-	return output
 }
 
 // snapshot is a token, and all that it names.
@@ -269,36 +251,9 @@ type snapshot struct {
 	rows  []string
 }
 
-func (u *upgrade) takeSnapshot() snapshot {
+func (u *loadedUpgrade) takeSnapshot() snapshot {
 	head, err := u.trial.Target.Head(u.Context(), u.trial.Target.Nodes...)
 	must(u.T, err)
 	token := &v1.ZedToken{Token: head.Token}
-	return snapshot{token, u.export(u.trial.Target.Nodes[0].Addr, wire.Exactly(token))}
-}
-
-func (u *upgrade) export(address string, at *v1.Consistency) (rows []string) {
-	stream, err := testcluster.Connect(u.T, address, testcluster.Key).ExportBulkRelationships(u.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: at})
-	must(u.T, err)
-	for {
-		page, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			slices.Sort(rows)
-			return rows
-		}
-		must(u.T, err)
-		for _, r := range page.GetRelationships() {
-			t, err := wire.TupleOf(r)
-			must(u.T, err)
-			rows = append(rows, t.String())
-		}
-	}
-}
-
-// printLogs shows what the old release's processes logged, if the test has failed.
-func (u *upgrade) printLogs() {
-	for _, p := range u.Nodes {
-		if logged, _ := os.ReadFile(p.Output); u.Failed() {
-			u.Logf("%s logged:\n%s", p.Name, logged)
-		}
-	}
+	return snapshot{token, export(u.T, u.nodes()[0].API, wire.Exactly(token))}
 }

@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/lab/local"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/wire"
+)
+
+// TestUpgradeEndsWithoutADeadNode upgrades the nodes first, all but one that never comes back in time.
+func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
+	u := startRelease(t, *lastRelease, "--nodes", "2", "--cells", "1")
+	nodes := u.nodes()
+	upgraded, dead := nodes[0], nodes[3]
+	u.clients[0].MustWriteSchema(smallSchema)
+	u.restart(upgraded)
+
+	// The commands of both releases import, through nodes of both.
+	const rows = 10_100
+	files := 0
+	for _, binary := range []string{*lastRelease, self(t)} {
+		for _, through := range []local.Process{upgraded, dead} {
+			var text strings.Builder
+			for user := range rows {
+				fmt.Fprintln(&text, viewer(files, user))
+			}
+			file := filepath.Join(t.TempDir(), "relationships.txt")
+			must(t, os.WriteFile(file, []byte(text.String()), 0o600))
+			u.run(binary, "import", file, "--endpoint", through.API)
+			u.run(binary, "backup", filepath.Join(t.TempDir(), "backup"), "--endpoint", through.API)
+			files++
+		}
+	}
+
+	u.restart(slices.DeleteFunc(nodes, func(p local.Process) bool { return p.Name == dead.Name })...)
+	u.restart(u.voters()...)
+	if report := u.status(); !strings.HasSuffix(report.Upgrade, ": "+dead.Name+".") {
+		t.Errorf("the status does not wait for %s alone: %q", dead.Name, report.Upgrade)
+	}
+	u.stop(dead)
+	if output, code := start(t, "leave", dead.Name, "--config", dead.Command[3]).wait(); code != 0 {
+		t.Fatal(output)
+	}
+	u.awaitFormat(format.Newest)
+
+	// The last release is refused, with its own disk and with an empty one.
+	voter := u.voters()[1]
+	u.stop(voter)
+	for _, empty := range []bool{false, true} {
+		for _, p := range []local.Process{dead, voter} {
+			if empty {
+				must(t, os.RemoveAll(p.Data))
+			}
+			u.start(*lastRelease, p)
+			select {
+			case <-u.running[p.Name].exited:
+			case <-time.After(time.Minute):
+				t.Fatalf("the last release goes on as %s", p.Name)
+			}
+			if output, code := u.running[p.Name].wait(); code != 1 || !strings.Contains(output, "reads only") {
+				t.Errorf("as %s, the last release ended with %d:\n%s", p.Name, code, output)
+			}
+		}
+	}
+	u.start(self(t), voter)
+	u.awaitCleanStatus("the return of " + voter.Name)
+	if got := len(export(t, nodes[2].API, wire.Latest())); got != files*rows {
+		t.Errorf("%d of %d relationships are left", got, files*rows)
+	}
+	if u.clients[2].MustWrite(testcluster.Delete(viewer(0, 0))); u.clients[0].MustAllow(wire.Latest(), viewer(0, 0)) {
+		t.Error("a revocation had no effect")
+	}
+}
+
+// A voter of the first release stops at the log's first idempotency key.
+func TestUpgradeRefusesKeysWhileAVoterWouldStopAtThem(t *testing.T) {
+	u := startRelease(t, *release, "--nodes", "1", "--cells", "1")
+	u.clients[0].MustWriteSchema(smallSchema)
+	voters := u.voters()
+	u.restart(u.nodes()[0], voters[0])
+	keyed := metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", "k")
+	if _, err := u.clients[0].Write(keyed, testcluster.Touch(viewer(1, 1))); err == nil || !strings.Contains(err.Error(), "has been upgraded") {
+		t.Errorf("the keyed write gave %v", err)
+	}
+	u.clients[0].MustWrite(testcluster.Touch(viewer(2, 2)))
+	u.awaitCleanStatus("the keyed write")
+	if output, _ := start(t, "status", "--can-stop", voters[1].Name, "--endpoint", u.nodes()[1].API, "--key", testcluster.Key).wait(); !strings.Contains(output, "ask a node") {
+		t.Errorf("an old node's word on a stop was given as %q", output)
+	}
+
+	u.restart(voters...)
+	_, err := u.clients[0].Write(keyed, testcluster.Touch(viewer(1, 1)))
+	must(t, err)
+	u.restart(u.nodes()...)
+	u.awaitFormat(format.Newest)
+}
