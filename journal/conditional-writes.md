@@ -32,6 +32,37 @@ leader one more comparison for each matching update, and the proposal format two
 A true race, such as many clients swapping one value, still has one winner a round trip. The losers fail their
 precondition at the next attempt rather than retry, so 24 attempts are reached only if a condition flips back and forth.
 
+## A deletion that never won
+
+An outside test of 4706286 could not offboard an active user. With one matching row touched 20 times a second, a deletion by filter lost all 24 attempts.
+`TestActiveUsersCanBeOffboarded` showed three more forms: new matching rows, repeated DELETEs of an absent one, and a partial deletion whose rows' expiry keeps being renewed.
+
+| Option | |
+|---|---|
+| Ignore a touch of a row that the deletion removes anyway | Not built. It mends only the reported form, and would make a 64-bit fingerprint decide what is safe |
+| Let the leader add the late rows to the record | Not built. It would win at once, but the leader keeps only hashes, and would have to count, apply limits and judge expiry |
+| **Hold the rivals back for one attempt**, as imports already did | Kept. Safety still rests on the claims alone |
+
+Imports had one reservation between them. Now there is one for each *ticket*, a random number that a request puts in its later attempts. Two deletions of the same
+rows would each hold back the other, so a proposal waits only for reservations older than its own. That also bounds a held write's wait to one reservation's life.
+
+| Five simulated regions, from the two farthest | The deletion takes |
+|---|---|
+| No ticket (4706286) | ABORTED |
+| A ticket from the first attempt | 0.6 to 0.7 s |
+| **From the second** | 1.0 to 1.2 s |
+
+The faster one was a change of one condition, and was not committed. We chose the slower because most first conflicts are a stale node or a lost compare-and-swap,
+whose loser then fails its precondition. It would have held up the winner's next write for nothing.
+
+On `pemba local`, beside 20 touches a second, one row went in 1.2 s and 99,000 in 2.1 s. No touch failed, and the slowest took 0.6 and 1.0 s, against a median of 0.18.
+
+### The cursor
+
+authzed-go 1.11 lets a partial deletion resume. The obvious cursor, the last row's position, is wrong under an idempotency key: a repeat finds the *next* rows, gets the
+first try's receipt, and would return a cursor past rows that nobody deleted. So the cursor names the deletion's revision, and the next call reads the position from that record.
+The round that reaches the end starts over, so `COMPLETE` still means that no match is left, and a lost or wrong position costs only time.
+
 ## Refusals
 
 The log vouches for a commit, but it never sees a refusal. A node that is 300 ms behind would report ALREADY_EXISTS for

@@ -149,7 +149,7 @@ func (f *trailFlags) call(cmd *cobra.Command, method string, tokens []string, vi
 			encoder := json.NewEncoder(out)
 			encoder.SetEscapeHTML(false)
 			_ = encoder.Encode(entry) // Flush reports it.
-		} else if entry.Kind != trail.Gap {
+		} else if entry.Kind != trail.Gap && (method == trail.ListMethod || entry.Kind == trail.Undo) {
 			printEntry(out, &entry, entry.Token != last && entry.Token != "")
 		}
 		last, err = entry.Token, out.Flush()
