@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/front"
 )
 
 // guard registers services with each handler wrapped, so that no call can skip authentication, whichever
@@ -69,33 +70,20 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 	}
 }
 
-// stream runs the handler on a goroutine of its own, because only returning from here interrupts a send
-// or receive that waits for an idle client. The handler then finds its stream ended.
 func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler {
 	calls := s.Meter.Method(method)
 	return func(impl any, stream grpc.ServerStream) (err error) {
 		defer count(calls, time.Now(), &err)
+		defer s.finish(method, &err)
 		key, err := s.admit(stream.Context(), method)
 		if err != nil {
 			return err
 		}
-		timed := &timedStream{ServerStream: s.keyed(authored(stream.Context(), key), stream, method, desc)}
-		done := make(chan error, 1)
-		go func() {
-			var err error
-			defer func() { done <- err }()
-			defer s.finish(method, &err)
-			err = conceal(key, method, desc.Handler(impl, timed))
-		}()
-		idle, err := timed.await(done)
-		switch {
-		case !idle:
-			return err
-		case method == v1.WatchService_Watch_FullMethodName:
-			return fault.New(codes.ResourceExhausted, "", "the watcher read nothing for %v; resume from its last changes_through", idleTimeout)
-		default:
-			return fault.New(codes.DeadlineExceeded, "", "the client left the stream idle for %v", idleTimeout)
+		err = desc.Handler(impl, s.keyed(authored(stream.Context(), key), stream, method, desc))
+		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
+			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
+		return conceal(key, method, err)
 	}
 }
 

@@ -2,10 +2,14 @@ package api_test
 
 import (
 	"context"
+	"io"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,9 +17,11 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -102,8 +108,20 @@ func TestVersionAndReflection(t *testing.T) {
 
 		stream := must(grpc_reflection_v1.NewServerReflectionClient(c.Conn).ServerReflectionInfo(t.Context()))
 		_ = stream.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}})
-		if got := must(stream.Recv()).String(); !strings.Contains(got, "authzed.api.v1.WatchService") || !strings.Contains(got, "grpc.health.v1.Health") {
+		services := must(stream.Recv()).GetListServicesResponse()
+		if got := services.String(); !strings.Contains(got, "authzed.api.v1.WatchService") || !strings.Contains(got, "grpc.health.v1.Health") {
 			t.Errorf("reflection lists %s", got)
+		}
+		for _, service := range services.GetService() {
+			_ = stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
+				MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: service.Name},
+			})
+			if failure := must(stream.Recv()).GetErrorResponse(); failure != nil {
+				t.Errorf("%s has no descriptor: %v", service.Name, failure)
+			}
+		}
+		if list := must(healthpb.NewHealthClient(c.Conn).List(t.Context(), &healthpb.HealthListRequest{})); list.Statuses[""].GetStatus() != healthpb.HealthCheckResponse_SERVING {
+			t.Errorf("health lists %v", list)
 		}
 	})
 }
@@ -135,5 +153,47 @@ func TestIdleStreamsEnd(t *testing.T) {
 		_, err = drain(watch, nil)
 		wantError(t, err, codes.ResourceExhausted, "", "resume")
 		wantSame(t, everything(t, c), long)
+	})
+}
+
+// A client with a wide window, as Python's comes to have, says nothing while it works through what it was sent.
+func TestASteadyReaderIsNotIdle(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, writer *testcluster.Client) {
+		const rows, pause = 3000, time.Second / 5
+		must(importAll(t, writer, numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", rows)...))
+		node, request := cluster.Nodes[0], &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		readers.Go(func() {
+			c := testcluster.Connect(t, node.API, testcluster.Key, grpc.WithContextDialer(node.Dial), grpc.WithStaticStreamWindowSize(4<<20))
+			stream := must(c.ReadRelationships(t.Context(), request))
+			for i := range rows {
+				if _, err := stream.Recv(); err != nil {
+					t.Errorf("row %d of gRPC: %v", i, err)
+					return
+				}
+				if i < rows/5 {
+					time.Sleep(pause)
+				}
+			}
+		})
+		for version := 1; version <= 2; version++ {
+			readers.Go(func() {
+				transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true,
+					DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return node.Dial(ctx, node.API) }}
+				transport.Protocols.SetHTTP1(version == 1)
+				transport.Protocols.SetUnencryptedHTTP2(version == 2)
+				post := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/relationships/read", strings.NewReader(protojson.Format(request))))
+				post.Header.Set("Authorization", "Bearer "+testcluster.Key)
+				body := must(transport.RoundTrip(post)).Body //nolint:bodyclose // It is closed below.
+				defer body.Close()
+				first := must(io.ReadAll(io.LimitReader(body, 1<<20)))
+				time.Sleep(2 * time.Minute) // As a program does that reads a megabyte at a time.
+				rest, err := io.ReadAll(body)
+				if got := strings.Count(string(first)+string(rest), `{"result"`); got != rows || err != nil {
+					t.Errorf("HTTP/%d gave %d rows, %v", version, got, err)
+				}
+			})
+		}
 	})
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,17 +93,29 @@ func (p *healthPoller) current() *polledStatus {
 	return p.status
 }
 
+// healthServices holds the names that health may be asked about.
+var healthServices = []string{
+	"", v1.PermissionsService_ServiceDesc.ServiceName, v1.SchemaService_ServiceDesc.ServiceName,
+	v1.WatchService_ServiceDesc.ServiceName, v1.ExperimentalService_ServiceDesc.ServiceName,
+}
+
 func statusFor(service string, serving bool) healthpb.HealthCheckResponse_ServingStatus {
-	switch service {
-	case "", v1.PermissionsService_ServiceDesc.ServiceName, v1.SchemaService_ServiceDesc.ServiceName,
-		v1.WatchService_ServiceDesc.ServiceName, v1.ExperimentalService_ServiceDesc.ServiceName:
-		if serving {
-			return healthpb.HealthCheckResponse_SERVING
-		}
-		return healthpb.HealthCheckResponse_NOT_SERVING
-	default:
+	switch {
+	case !slices.Contains(healthServices, service):
 		return healthpb.HealthCheckResponse_SERVICE_UNKNOWN
+	case serving:
+		return healthpb.HealthCheckResponse_SERVING
+	default:
+		return healthpb.HealthCheckResponse_NOT_SERVING
 	}
+}
+
+func (h health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.HealthListResponse, error) {
+	list, serving := &healthpb.HealthListResponse{Statuses: map[string]*healthpb.HealthCheckResponse{}}, h.server.Serving()
+	for _, service := range healthServices {
+		list.Statuses[service] = &healthpb.HealthCheckResponse{Status: statusFor(service, serving)}
+	}
+	return list, nil
 }
 
 func (h health) Check(_ context.Context, req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {

@@ -24,8 +24,6 @@ const (
 	maxSchemaBytes         = 4 << 20
 	maxMetadataBytes       = 65_000
 	maxRequestContextBytes = 4096
-
-	idleTimeout = 30 * time.Second
 )
 
 const (

@@ -99,10 +99,10 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
 	reflection.Register(guarded)
-	// These have no protobuf descriptors.
-	guarded.RegisterService(checkStreamService(), s)
-	guarded.RegisterService(loadingService(), s)
-	guarded.RegisterService(auditService(), s)
+	describeOwnServices()
+	for _, service := range ownServices() {
+		guarded.RegisterService(service, s)
+	}
 }
 
 // HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.
@@ -119,6 +119,5 @@ func (s *Server) HTTP() http.Handler {
 			return s.Budget.Open(client, kind)
 		},
 		MaxMessageBytes: MaxMessageBytes,
-		IdleTimeout:     idleTimeout,
 	})
 }

@@ -4,14 +4,12 @@ import (
 	"container/list"
 	"encoding/binary"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 const (
@@ -46,18 +44,21 @@ type Call struct {
 	request
 	client     string
 	identified bool
+	readAt     time.Time
 
 	// These are guarded by the connection's lock.
 	stage    stage
-	readAt   time.Time
 	window   int
 	received []byte
 	// unsent is the rest of the message that is being sent.
 	unsent []byte
 	// heldBytes is the call's share of the connection's tally.
 	heldBytes int
-	// stalled is how long the call has waited for the client.
-	stalled time.Duration
+	// sentBytes counts the data sent. The watch runs while the call waits for the client, as it has for stalled.
+	sentBytes int
+	watch     *time.Timer
+	watching  bool
+	stalled   time.Duration
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
 	requestEnded, closed bool
 	context              inlineContext
@@ -71,24 +72,34 @@ func (call *Call) Client() string { return call.client }
 // Batch returns the connection's batch, for use until the inline handler returns.
 func (call *Call) Batch() Batch { return call.conn.batch }
 
-// HasHeader reports whether the request has a header of the application's own with this name.
-func (call *Call) HasHeader(name string) bool {
+// Header returns the first value of a header of the application's own.
+func (call *Call) Header(name string) (value string, found bool) {
 	for _, f := range call.extra {
 		if f.Name == name {
-			return true
+			return f.Value, true
 		}
 	}
-	return false
+	return "", false
+}
+
+// HasHeader reports whether the request has a header of the application's own with this name.
+func (call *Call) HasHeader(name string) bool {
+	_, found := call.Header(name)
+	return found
 }
 
 func appendPrefix(b []byte, length int) []byte {
 	return binary.BigEndian.AppendUint32(append(b, 0), uint32(length))
 }
 
-// end sends the call's last header block.
+// end sends the call's last header block, if it has one, and closes the stream.
 func (call *Call) end(block []byte) {
 	if c := call.conn; !call.closed && !c.failed {
-		c.headers(call.id, block, true)
+		if block == nil {
+			c.header(http2.FrameData, http2.FlagDataEndStream, call.id, 0)
+		} else {
+			c.headers(call.id, block, true)
+		}
 		if !call.requestEnded {
 			_ = c.framer.WriteRSTStream(call.id, http2.ErrCodeNo)
 		}
@@ -107,7 +118,9 @@ func (call *Call) release() {
 	if call.queued != nil {
 		c.replies.Remove(call.queued)
 	}
-	if call.stage <= inlined && cap(call.received) <= spareBytes && call.keptBytes <= spareBytes && len(c.spare) < maxStreams/4 {
+	if call.watch != nil {
+		call.watch.Stop()
+	} else if call.stage <= inlined && cap(call.received) <= spareBytes && call.keptBytes <= spareBytes && len(c.spare) < maxStreams/4 {
 		c.spare = append(c.spare, call)
 	}
 }
@@ -142,79 +155,26 @@ func (call *Call) cancel() {
 	}
 }
 
-func (c *conn) readHeaders(fragment []byte, last bool) error {
-	o := &c.opening
-	if o.encodedBytes += len(fragment) + 1; o.encodedBytes > 2*maxHeaderBytes {
-		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+// reset ends a call that cannot be given a status.
+func (call *Call) reset(code http2.ErrCode) {
+	if c := call.conn; !call.closed {
+		_ = c.framer.WriteRSTStream(call.id, code)
+		c.wakeWriter()
+		call.cancel()
 	}
-	if _, err := c.decoder.Write(fragment); err != nil || last && c.decoder.Close() != nil {
-		return http2.ConnectionError(http2.ErrCodeCompression)
-	}
-	if !last {
-		return nil
-	}
-	client, identified := c.server.config.Identify(o.authorization)
-	c.client = client
-	crowded := c.server.requested(c.socket, identified)
-	if identified && !c.keyed {
-		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
-	}
-	c.backlog.calls++
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.keyed = c.keyed || identified
-	if o.stream%2 == 0 || o.stream <= c.lastStream {
-		return http2.ConnectionError(http2.ErrCodeProtocol) // gRPC clients send no trailers.
-	}
-	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
-		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
-	}
-	call := c.open(o)
-	call.client, call.identified = client, identified
-	switch {
-	case crowded != nil:
-		call.refuse(statusBlock(crowded))
-	case o.bytes > maxHeaderBytes:
-		call.refuse(statusBlock(status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)))
-	case !o.grpc:
-		call.refuse(appendField(nil, ":status", strconv.Itoa(http.StatusUnsupportedMediaType)))
-	case call.method == nil:
-		call.refuse(statusBlock(status.Newf(codes.Unimplemented, "unknown method %q", o.path)))
-	case !identified && !call.method.public:
-		call.refuse(statusBlock(c.server.config.Refuse(o.path, o.authorization)))
-	case call.method.inline == nil || o.ended:
-		call.startHandler()
-	default:
-		if err := call.hold(openBytes + call.keptBytes); err != nil {
-			call.refuse(statusBlock(status.Convert(err)))
-		}
-	}
-	if o.keptBytes > spareBytes {
-		o.extra = nil
-	}
-	return nil
 }
 
-func (c *conn) open(o *opening) *Call {
-	var call *Call
-	if last := len(c.spare) - 1; last >= 0 {
-		call, c.spare = c.spare[last], c.spare[:last]
+// refuse ends a call that has had no response yet.
+func (call *Call) refuse(s *status.Status) {
+	if call.method.web {
+		call.refuseWith(appendField(nil, ":status", strconv.Itoa(http.StatusServiceUnavailable)))
 	} else {
-		call = new(Call)
+		call.refuseWith(statusBlock(s))
 	}
-	extra := append(call.extra[:0], o.extra...)
-	*call = Call{
-		conn: c, id: o.stream, method: c.server.methods[o.path], request: o.request,
-		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
-	}
-	call.extra, c.calls[call.id] = extra, call
-	c.sweepSoon()
-	return call
 }
 
-func (call *Call) refuse(block []byte) {
-	call.end(block)
+func (call *Call) refuseWith(block []byte) {
+	call.end(call.echo(slices.Clip(block)))
 	call.release()
 }
 
@@ -243,7 +203,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	}
 	// An inline handler holds the message, and what it has made of it.
 	if err := call.hold(2 * len(data)); err != nil {
-		call.refuse(statusBlock(status.Convert(err)))
+		call.refuse(status.Convert(err))
 		c.mu.Unlock()
 		return
 	}
@@ -254,7 +214,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	whole := ended && len(data) >= prefixBytes && (call.identified || len(data) <= strangerBytes) &&
 		data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
 	if whole {
-		call.stage, call.readAt = inlined, c.readAt
+		call.stage = inlined
 		c.inlined++
 		c.limit.inlined++
 		c.mu.Unlock()
@@ -265,7 +225,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	}
 	if ended || len(data) > maxInlineBytes {
 		call.received = append(call.received[:0], data...)
-		call.startHandler()
+		call.startHandler((*stream).serveGRPC)
 	}
 	c.mu.Unlock()
 }

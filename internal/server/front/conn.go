@@ -62,8 +62,9 @@ type conn struct {
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
 	output
-	calls      map[uint32]*Call
-	spare      []*Call
+	calls map[uint32]*Call
+	spare []*Call
+	// Only the reader sets lastStream.
 	lastStream uint32
 	// replies holds the calls in the replying stage, oldest first.
 	replies list.List
@@ -71,8 +72,8 @@ type conn struct {
 	keyed bool
 	// unreadBytes is the output's share of held.
 	unreadBytes int
-	sweeper     *time.Timer
-	sweeping    bool
+	// gathering holds the inline calls that were opened since the last read.
+	gathering []*Call
 	// inlined counts the calls that inline handlers have yet to end.
 	inlined int
 	// finalStream is the last stream that will be served, once the client has been told.
@@ -86,13 +87,11 @@ func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 	c.init(&c.mu)
 	socket.neverWait(c.wake)
 	socket.closeIfIdle = c.closeIfIdle
-	c.sweeper = time.AfterFunc(sweepEvery, c.sweep)
 	c.in = bufio.NewReaderSize(c, readBytes)
 	c.framer = http2.NewFramer(&c.output, c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
 	c.decoder = hpack.NewDecoder(headerTableSize, c.opening.add)
-	c.decoder.SetMaxStringLength(maxHeaderBytes)
 	// The framer writes to memory, which cannot fail, here or elsewhere.
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
@@ -106,6 +105,7 @@ func (c *conn) serve() {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.ctx = ctx
 	c.handlers.Go(c.writeLoop)
+	defer time.AfterFunc(time.Until(c.socket.retireAt), c.drain).Stop()
 	var err error
 	for err == nil {
 		err = c.readFrame()
@@ -120,7 +120,6 @@ func (c *conn) serve() {
 		c.sayGoodbye(http2.ErrCode(code))
 	}
 	c.fail()
-	c.sweeper.Stop()
 	c.mu.Unlock()
 	cancel()
 	c.socket.abort()
@@ -144,6 +143,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.endTurn()
 	c.mu.Lock()
 	c.readerWillFlush = false
+	c.awaitRequests()
 	c.flush()
 	err := c.chargeUnread()
 	c.mu.Unlock()
@@ -214,7 +214,13 @@ func (c *conn) handle(frame http2.Frame) error {
 		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame:
 		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
-	case *http2.DataFrame:
+	case *http2.PriorityFrame, *http2.UnknownFrame:
+		return nil
+	}
+	if frame.Header().StreamID > c.lastStream {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if f, ok := frame.(*http2.DataFrame); ok {
 		c.receive(f.StreamID, f.Data(), int(f.Length), f.StreamEnded())
 		return nil
 	}
@@ -227,9 +233,13 @@ func (c *conn) handle(frame http2.Frame) error {
 		}
 	case *http2.WindowUpdateFrame:
 		if f.StreamID == 0 {
-			c.window += int(f.Increment)
+			if c.window += int(f.Increment); c.window > math.MaxInt32 {
+				return http2.ConnectionError(http2.ErrCodeFlowControl)
+			}
 		} else if call := c.calls[f.StreamID]; call != nil {
-			call.window += int(f.Increment)
+			if call.window += int(f.Increment); call.window > math.MaxInt32 {
+				call.reset(http2.ErrCodeFlowControl)
+			}
 		}
 		c.resume()
 	case *http2.SettingsFrame:
@@ -255,18 +265,22 @@ func (c *conn) applySettings(f *http2.SettingsFrame) error {
 	if f.IsAck() {
 		return nil
 	}
-	if err := f.ForeachSetting(http2.Setting.Valid); err != nil {
+	was := c.newWindow
+	err := f.ForeachSetting(func(s http2.Setting) error {
+		if s.ID == http2.SettingInitialWindowSize {
+			c.newWindow = int(s.Val)
+		}
+		c.tableResized = c.tableResized || s.ID == http2.SettingHeaderTableSize
+		return s.Valid()
+	})
+	if err != nil {
 		return err
 	}
-	if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
+	if c.newWindow != was {
 		for _, call := range c.calls {
-			call.window += int(size) - c.newWindow
+			call.window += c.newWindow - was
 		}
-		c.newWindow = int(size)
-		c.resume()
-	}
-	if _, ok := f.Value(http2.SettingHeaderTableSize); ok {
-		c.tableResized = true
+		defer c.resume() // After the acknowledgement.
 	}
 	return c.framer.WriteSettingsAck()
 }
@@ -290,6 +304,8 @@ func (c *conn) closeIfIdle() bool {
 	if len(c.calls) > 0 {
 		return false
 	}
+	// This must come before the refusal of any stream, or the client would spend its one retry on this connection.
 	c.finalStream = min(c.finalStream, c.lastStream)
+	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
 	return c.socket.SetReadDeadline(time.Unix(1, 0)) == nil
 }

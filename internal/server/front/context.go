@@ -1,6 +1,9 @@
 package front
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // inlineContext is made on demand, since it would cost more than most inline calls do.
 type inlineContext struct {
@@ -22,13 +25,21 @@ func (call *Call) Context() context.Context {
 	if made.ctx != nil {
 		return made.ctx
 	}
-	if timeout, err := parseTimeout(call.timeout); err == nil && timeout > 0 {
-		made.ctx, made.stop = context.WithDeadline(c.ctx, call.readAt.Add(timeout))
-	} else {
-		made.ctx, made.stop = context.WithCancel(c.ctx)
-	}
+	made.ctx, made.stop = call.newContext()
 	if call.closed {
 		made.stop()
 	}
 	return made.ctx
+}
+
+func (call *Call) newContext() (context.Context, context.CancelFunc) {
+	if deadline, ok := call.deadline(); ok {
+		return context.WithDeadline(call.conn.ctx, deadline)
+	}
+	return context.WithCancel(call.conn.ctx)
+}
+
+func (call *Call) deadline() (_ time.Time, ok bool) {
+	timeout, _ := parseTimeout(call.timeout) // An ordinary handler refuses a malformed one.
+	return call.readAt.Add(timeout), timeout > 0
 }

@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/net/http2"
@@ -50,6 +52,8 @@ type echoServer struct {
 	*Server
 	entered chan struct{}
 	release chan struct{}
+	// failure, if set, replaces the usual one.
+	failure atomic.Pointer[status.Status]
 }
 
 func newEchoServer() *echoServer {
@@ -61,7 +65,7 @@ func newEchoServer() *echoServer {
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
 		MaxFiles:        maxFiles,
-		HTTP:            http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "page") }),
+		HTTP:            http.HandlerFunc(echoPage),
 	})}
 	s.RegisterService(&grpc.ServiceDesc{
 		ServiceName: "test",
@@ -77,7 +81,7 @@ func newEchoServer() *echoServer {
 			go call.Reply([]byte(message))
 		case strings.Contains(message, "fail"):
 			failure, _ := status.New(codes.Aborted, "100% naïve\n").WithDetails(&errdetails.ErrorInfo{Reason: strings.Repeat("r", 300)})
-			call.Fail(failure)
+			call.Fail(cmp.Or(s.failure.Load(), failure))
 		default:
 			return false
 		}
@@ -247,19 +251,6 @@ func TestAGracefulStopLetsCallsFinish(t *testing.T) {
 	<-stopped
 }
 
-func TestHTTP1SharesThePort(t *testing.T) {
-	_, client, _ := start(t)
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+client.Target(), nil)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); string(body) != "page" {
-		t.Errorf("got %q", body)
-	}
-}
-
 func TestABusyClientHasOneTurnForEachProcessor(t *testing.T) {
 	all := newTurns()
 	defer all.close()
@@ -284,7 +275,7 @@ func FuzzConnection(f *testing.F) {
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
 	for i, method := range []string{echoMethod, chatMethod} {
 		block.Reset()
-		for _, field := range [][2]string{{":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
+		for _, field := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		id := uint32(2*i + 1)
@@ -293,6 +284,9 @@ func FuzzConnection(f *testing.F) {
 		_ = framer.WriteWindowUpdate(id, 100)
 	}
 	_ = framer.WriteRSTStream(3, http2.ErrCodeCancel)
+	page := appendField(appendField(appendField(nil, ":method", "PUT"), ":path", "/"), "authorization", "key")
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: page, EndHeaders: true})
+	_ = framer.WriteData(5, true, []byte("abandon"))
 	f.Add(seed.Bytes())
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		s := newEchoServer()

@@ -4,16 +4,32 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 )
+
+// RequestID is the header by which a caller names a call. The response repeats it, unless it is over maxRequestIDBytes.
+const (
+	RequestID         = "x-request-id"
+	maxRequestIDBytes = 256
+)
+
+func isRequestID(id string) bool {
+	return id != "" && len(id) <= maxRequestIDBytes && httpguts.ValidHeaderFieldValue(id)
+}
+
+// echo completes the first header block of a response.
+func (r *request) echo(block []byte) []byte {
+	if !isRequestID(r.requestID) {
+		return block
+	}
+	return appendField(block, RequestID, r.requestID)
+}
 
 // opening gathers the headers that open a stream.
 type opening struct {
@@ -22,14 +38,19 @@ type opening struct {
 	// encodedBytes and bytes measure the headers before and after decoding.
 	encodedBytes, bytes int
 
-	path string
-	grpc bool
+	method, authority, path, contentType string
 	request
+}
+
+// isGRPC leaves out gRPC-Web, whose type only begins alike.
+func (o *opening) isGRPC() bool {
+	rest, found := strings.CutPrefix(o.contentType, "application/grpc")
+	return found && (rest == "" || rest[0] == '+' || rest[0] == ';')
 }
 
 // request is what a call keeps of its headers.
 type request struct {
-	authorization, timeout, encoding string
+	authorization, timeout, encoding, requestID string
 	// extra holds the application's own headers.
 	extra []hpack.HeaderField
 	// keptBytes is the size of all these.
@@ -45,14 +66,22 @@ func (o *opening) add(f hpack.HeaderField) {
 		return
 	}
 	switch f.Name {
-	case ":method", ":scheme", ":authority", "te", "user-agent", "grpc-accept-encoding", "accept-encoding":
+	case ":scheme", "te", "user-agent", "grpc-accept-encoding":
+		return
+	case ":method":
+		o.method = f.Value
+		return
+	case ":authority":
+		o.authority = f.Value
 		return
 	case ":path":
 		o.path = f.Value
 		return
 	case "content-type":
-		o.grpc = strings.HasPrefix(f.Value, "application/grpc")
+		o.contentType = f.Value
 		return
+	case RequestID:
+		o.requestID, o.extra = f.Value, append(o.extra, f)
 	case "authorization":
 		o.authorization = f.Value
 	case "grpc-timeout":
@@ -106,6 +135,8 @@ const (
 	// :status 200 and content-type by their static indexes; then grpc-status by name.
 	okHeaders  = "\x88\x0f\x10\x10application/grpc"
 	okTrailers = "\x00\x0bgrpc-status\x010"
+	// An inline reply leaves this out, to save its bytes.
+	acceptsGzip = "\x00\x14grpc-accept-encoding\x04gzip"
 )
 
 func appendField(block []byte, name, value string) []byte {
@@ -128,28 +159,6 @@ func appendMetadata(block []byte, md metadata.MD) []byte {
 			}
 			block = appendField(block, name, value)
 		}
-	}
-	return block
-}
-
-// Some clients refuse more than 8 KiB of trailers, and would then lose the code too.
-const (
-	maxStatusMessageBytes = 2048
-	maxStatusDetailsBytes = 3900
-)
-
-func appendStatus(block []byte, s *status.Status) []byte {
-	block = appendField(block, "grpc-status", strconv.Itoa(int(s.Code())))
-	p := s.Proto()
-	if len(p.GetMessage()) > maxStatusMessageBytes {
-		p.Message = p.Message[:maxStatusMessageBytes] + "..."
-	}
-	if p.GetMessage() != "" {
-		p.Message = strings.ToValidUTF8(p.Message, "?")
-		block = appendField(block, "grpc-message", strings.ReplaceAll(url.PathEscape(p.Message), "%20", " "))
-	}
-	if details, err := proto.Marshal(p); err == nil && len(p.GetDetails()) > 0 && len(details) <= maxStatusDetailsBytes {
-		block = appendField(block, "grpc-status-details-bin", base64.RawStdEncoding.EncodeToString(details))
 	}
 	return block
 }

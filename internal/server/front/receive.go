@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/binary"
 	"errors"
@@ -26,53 +27,53 @@ const (
 func (s *stream) receive(data []byte) {
 	call := s.call
 	switch size := len(call.received) + len(data); {
-	case s.overrun != nil:
+	case s.failure != nil:
 	case !call.identified && size > strangerBytes:
-		s.overrun = status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
+		s.failure = status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
 	case size+s.unacked > streamWindow:
-		_ = call.conn.framer.WriteRSTStream(call.id, http2.ErrCodeFlowControl)
-		call.cancel()
+		call.reset(http2.ErrCodeFlowControl)
 	default:
 		more := max(0, budget.Excess(size)-s.bufferBytes)
-		if s.overrun = s.grant.Take(more); s.overrun == nil {
+		if s.failure = s.grant.Take(more); s.failure == nil {
 			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
 		}
 	}
 	pause.Wake(s.arrived)
 }
 
-// read appends the next n bytes of the request. It returns io.EOF if the request has ended instead.
-func (s *stream) read(b []byte, n int) ([]byte, error) {
+// Read takes what has arrived of the request, and waits if that is nothing.
+func (s *stream) Read(p []byte) (int, error) {
 	call, c := s.call, s.call.conn
-	for {
-		c.mu.Lock()
-		taken := min(n, len(call.received))
-		b, call.received, n = append(b, call.received[:taken]...), call.received[taken:], n-taken
-		ended, overrun := call.requestEnded, s.overrun
-		if len(call.received) == 0 && !s.reserved {
-			s.grant.Return(s.bufferBytes)
-			call.received, s.bufferBytes = nil, 0
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(call.received) == 0 && !call.requestEnded && s.failure == nil {
+		if err := s.ctx.Err(); err != nil {
+			return 0, status.FromContextError(err).Err()
 		}
-		if s.unacked += taken; s.unacked >= streamWindow/4 && !ended && !call.closed {
-			_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
-			s.unacked = 0
-			c.wakeWriter()
-		}
+		s.reading = true
+		call.awaitClient()
 		c.mu.Unlock()
-		switch {
-		case overrun != nil:
-			return nil, overrun
-		case n == 0:
-			return b, nil
-		case ended:
-			return b, io.EOF
-		}
 		select {
 		case <-s.arrived:
 		case <-s.ctx.Done():
-			return nil, status.FromContextError(s.ctx.Err()).Err()
 		}
+		c.mu.Lock()
+		s.reading = false
 	}
+	if s.failure != nil || len(call.received) == 0 {
+		return 0, cmp.Or(s.failure, io.EOF)
+	}
+	n := copy(p, call.received)
+	if call.received = call.received[n:]; len(call.received) == 0 && !s.reserved {
+		s.grant.Return(s.bufferBytes)
+		call.received, s.bufferBytes = nil, 0
+	}
+	if s.unacked += n; s.unacked >= streamWindow/4 && !call.requestEnded && !call.closed {
+		_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
+		s.unacked = 0
+		c.wakeWriter()
+	}
+	return n, nil
 }
 
 func (s *stream) RecvMsg(m any) error {
@@ -81,19 +82,20 @@ func (s *stream) RecvMsg(m any) error {
 		limit = strangerBytes
 	}
 	s.request.Release()
-	prefix, err := s.read(nil, prefixBytes)
-	var message []byte
+	prefix, message := make([]byte, prefixBytes), []byte(nil)
+	begun, err := io.ReadFull(s, prefix)
 	if err == nil {
 		size := int(binary.BigEndian.Uint32(prefix[1:]))
 		if size > limit {
 			return tooLarge(limit)
 		}
 		if err = s.makeRoom(size); err == nil {
-			message, err = s.read(make([]byte, 0, size), size)
+			message = make([]byte, size)
+			_, err = io.ReadFull(s, message)
 		}
 	}
 	switch {
-	case errors.Is(err, io.EOF) && len(prefix) > 0:
+	case begun > 0 && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)):
 		return status.Error(codes.Internal, "the request ended in the middle of a message")
 	case err != nil:
 		return err

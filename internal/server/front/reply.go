@@ -2,6 +2,7 @@ package front
 
 import (
 	"container/list"
+	"slices"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -10,6 +11,9 @@ import (
 
 // smallReplyBytes is about what a refusal takes, so there is no gain in holding such a reply back.
 const smallReplyBytes = 256
+
+// okBlock has no room to spare, so that appending to it copies it.
+var okBlock = slices.Clip([]byte(okHeaders))
 
 // Reply ends the call with a message, which it does not keep. It does not block.
 func (call *Call) Reply(message []byte) {
@@ -22,7 +26,7 @@ func (call *Call) Reply(message []byte) {
 		call.replyInParts(message)
 		return
 	default:
-		c.headers(call.id, []byte(okHeaders), false)
+		c.headers(call.id, call.echo(okBlock), false)
 		c.header(http2.FrameData, 0, call.id, size)
 		c.pending = append(appendPrefix(c.pending, len(message)), message...)
 		c.window -= size
@@ -36,12 +40,12 @@ func (call *Call) Reply(message []byte) {
 func (call *Call) replyInParts(message []byte) {
 	c := call.conn
 	if err := call.hold(len(message)); err != nil {
-		call.refuse(statusBlock(status.Convert(err)))
+		call.refuse(status.Convert(err))
 		return
 	}
 	call.leaveInline()
 	call.stage, call.unsent = replying, append(appendPrefix(make([]byte, 0, prefixBytes+len(message)), len(message)), message...)
-	c.headers(call.id, []byte(okHeaders), false)
+	c.headers(call.id, call.echo(okBlock), false)
 	if !call.resumeReply() {
 		call.queued = c.replies.PushBack(call)
 	}
@@ -76,12 +80,13 @@ func (c *conn) hasRoom() bool { return c.window > 0 && len(c.pending) < maxPendi
 func (call *Call) sendData() bool {
 	c := call.conn
 	if !c.hasRoom() || call.window <= 0 {
+		call.awaitClient()
 		return false
 	}
 	n := min(len(call.unsent), maxFrameBytes, c.window, call.window)
 	c.header(http2.FrameData, 0, call.id, n)
 	c.pending = append(c.pending, call.unsent[:n]...)
-	c.window, call.window, call.stalled = c.window-n, call.window-n, 0
+	c.window, call.window, call.sentBytes, call.stalled = c.window-n, call.window-n, call.sentBytes+n, 0
 	if call.unsent = call.unsent[n:]; len(call.unsent) == 0 {
 		call.unsent = nil
 	}
@@ -99,7 +104,7 @@ func (call *Call) Shed() bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	call.refuse(floodRefusal)
+	call.refuseWith(floodRefusal)
 	return true
 }
 
@@ -108,8 +113,8 @@ func (call *Call) Fail(s *status.Status) {
 	block := statusBlock(s)
 	call.conn.mu.Lock()
 	defer call.conn.mu.Unlock()
-	call.refuse(block)
+	call.refuseWith(block)
 }
 
 // statusBlock returns the headers of a response that has only a status.
-func statusBlock(s *status.Status) []byte { return appendStatus([]byte(okHeaders), s) }
+func statusBlock(s *status.Status) []byte { return appendStatus([]byte(okHeaders+acceptsGzip), s) }

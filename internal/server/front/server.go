@@ -1,4 +1,4 @@
-// Package front is the client port: a gRPC server over HTTP/2, with HTTP/1.1 beside it.
+// Package front is the client port: gRPC and other requests over HTTP/2, with HTTP/1.1 beside it.
 //
 // It exists because a general gRPC server spends more on a small call than a check costs. Here a
 // method may have an inline handler, which runs on the connection's own goroutine with the raw
@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -26,8 +27,13 @@ import (
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
-// greetingTimeout bounds the wait for a new connection's TLS handshake and first bytes.
-const greetingTimeout = 10 * time.Second
+const (
+	// greetingTimeout bounds the wait for a new connection's TLS handshake and first bytes.
+	greetingTimeout = 10 * time.Second
+	// Between half of maxAge and all of it, a client is asked to make its next calls on a new connection. That
+	// lets a balancer of connections spread them over the nodes that have started since.
+	maxAge = 5 * time.Minute
+)
 
 // Config describes a server.
 type Config struct {
@@ -47,7 +53,7 @@ type Config struct {
 	NewBatch func() Batch
 	// MaxMessageBytes is the size of the largest request message.
 	MaxMessageBytes int
-	// HTTP serves the connections that do not begin as HTTP/2.
+	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
 }
 
@@ -59,9 +65,11 @@ type Batch interface{ Flush() }
 type InlineHandler func(call *Call, message string) bool
 
 type method struct {
-	name    string
-	kind    budget.Kind
-	public  bool
+	name   string
+	kind   budget.Kind
+	public bool
+	// web marks the method that stands for every request that is not gRPC.
+	web     bool
 	service any
 	unary   grpc.MethodHandler
 	stream  grpc.StreamHandler
@@ -72,6 +80,7 @@ type method struct {
 type Server struct {
 	config    Config
 	methods   map[string]*method
+	webMethod *method
 	web       *http.Server
 	webGate   *gate
 	turns     *turns
@@ -95,6 +104,7 @@ func New(c Config) *Server {
 	// As many descriptors as strangers may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.strangers = make(chan struct{}, files), newStrangers(min(maxStrangers, files/4))
 	s.keyed.limit = files - 2*s.strangers.limit
+	s.webMethod = &method{web: true, kind: budget.Reads}
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
@@ -107,14 +117,17 @@ func New(c Config) *Server {
 
 type greetedKey struct{}
 
-// serveHTTP notes whether the connection has shown a key, which a browser sends as a password.
+// serveHTTP serves a request of HTTP/1.1.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	authorization := r.Header.Get("Authorization")
-	if _, password, ok := r.BasicAuth(); ok {
-		authorization = "Bearer " + password
+	socket := r.Context().Value(greetedKey{}).(*greeted).socket
+	if time.Now().After(socket.retireAt) {
+		w.Header().Set("Connection", "close")
 	}
-	_, identified := s.config.Identify(authorization)
-	if refusal := s.requested(r.Context().Value(greetedKey{}).(*greeted).socket, identified); refusal != nil {
+	if id := r.Header.Get(RequestID); isRequestID(id) {
+		w.Header().Set(RequestID, id)
+	}
+	_, identified := s.config.Identify(bearer(r.Header.Get("Authorization")))
+	if refusal := s.requested(socket, identified); refusal != nil {
 		http.Error(w, refusal.Message(), http.StatusServiceUnavailable)
 		return
 	}
@@ -189,7 +202,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // arrive serves a new connection, which has its element of files. The caller holds the server's lock.
 func (s *Server) arrive(accepted net.Conn) {
-	socket := &socket{Conn: accepted}
+	socket := &socket{Conn: accepted, retireAt: time.Now().Add(maxAge - rand.N(maxAge/2))}
 	socket.closed = sync.OnceFunc(func() {
 		socket.visit.end()
 		s.keyed.remove(socket)

@@ -22,7 +22,8 @@ import (
 // nearly always everything, and queues the rest for the connection's writer to drain.
 type socket struct {
 	net.Conn
-	visit *visit
+	visit    *visit
+	retireAt time.Time
 	// closed tells the server, and closeIfIdle begins to end the connection unless it has a request open.
 	closed      func()
 	closeIfIdle func() bool

@@ -6,51 +6,81 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const (
-	// A call ends when the client has sent nothing more of its request for unsentTimeout, or read nothing of a
-	// response for unreadTimeout. That is longer, because no status can be sent in the middle of a message.
-	unsentTimeout = 30 * time.Second
+	// No status can be sent in the middle of a message, so a call that has failed waits unreadTimeout to send the rest.
 	unreadTimeout = 2 * time.Minute
-	sweepEvery    = 2 * time.Second
+	watchEvery    = time.Second
 
 	// A connection may have freeUnreadBytes waiting for the client. More is charged, up to maxUnreadBytes.
 	freeUnreadBytes = 2 * maxPendingBytes
 	maxUnreadBytes  = 16 << 20
 )
 
-var errUnsent = status.Newf(codes.DeadlineExceeded, "the client left the request unfinished for %v", unsentTimeout)
+var (
+	// ErrIdle is what a handler gets from a send or a receive that waited too long for the client.
+	ErrIdle = status.Errorf(codes.DeadlineExceeded, "the client left the stream idle for %v or more", budget.Patience)
+	errLate = status.New(codes.DeadlineExceeded, "the deadline passed before the whole request had arrived")
+)
 
-// sweepSoon has the calls looked at. One timer serves them all, since most end within microseconds.
-func (c *conn) sweepSoon() {
-	if !c.sweeping {
-		c.sweeping = true
-		c.sweeper.Reset(sweepEvery)
+// awaitClient notes that the call can do nothing until the client sends or reads. Most calls never do, and need no timer.
+func (call *Call) awaitClient() {
+	if call.watching {
+		return
+	}
+	wait := watchEvery
+	if deadline, ok := call.deadline(); ok {
+		wait = min(wait, time.Until(deadline))
+	}
+	if call.watching = true; call.watch == nil {
+		call.watch = time.AfterFunc(wait, call.look)
+	} else {
+		call.watch.Reset(wait)
 	}
 }
 
-// sweep ends the calls that hold memory while they wait for a client that has stalled.
-func (c *conn) sweep() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, call := range c.calls {
-		unread, unsent := len(call.unsent) > 0, !call.requestEnded && call.method.unary != nil
-		switch {
-		case call.closed || !unread && !unsent:
-		case unread && call.stalled >= unreadTimeout:
-			_ = c.framer.WriteRSTStream(call.id, http2.ErrCodeCancel)
-			call.cancel()
-			c.wakeWriter()
-		case !unread && call.stalled >= unsentTimeout:
-			call.end(statusBlock(errUnsent))
-			call.cancel()
-		default:
-			call.stalled += sweepEvery
+// awaitRequests is called before the reader waits, for the calls whose headers came without their whole request.
+func (c *conn) awaitRequests() {
+	for _, call := range c.gathering {
+		if call.stage == gathering && !call.closed {
+			call.awaitClient()
 		}
 	}
-	if c.sweeping = false; len(c.calls) > 0 && !c.failed {
-		c.sweepSoon()
+	clear(c.gathering)
+	c.gathering = c.gathering[:0]
+}
+
+// look ends a call that waits for its client, if its deadline has passed or the client has gone idle.
+func (call *Call) look() {
+	c := call.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, unread := call.stream, len(call.unsent) > 0
+	if call.watching = false; call.closed || c.failed || !unread && call.stage != gathering && (s == nil || !s.reading) {
+		return
+	}
+	deadline, ok := call.deadline()
+	late, idle := ok && time.Until(deadline) <= 0, call.stalled >= budget.Patience
+	switch handling := s != nil && !s.finished; {
+	case unread && (late || !handling && call.stalled >= unreadTimeout):
+		call.reset(http2.ErrCodeCancel)
+	case late && handling: // The handler's context has ended too.
+	case call.stage == gathering && late:
+		call.refuse(errLate)
+	case call.stage == gathering && idle:
+		call.refuse(status.Convert(ErrIdle))
+	case handling && idle && (!unread || s.grant.Abandoned(call.sentBytes, call.stalled)):
+		s.failure, call.stalled = ErrIdle, 0
+		pause.Wake(s.arrived)
+		c.changed.Broadcast()
+		call.awaitClient()
+	default:
+		call.stalled += watchEvery
+		call.awaitClient()
 	}
 }
 

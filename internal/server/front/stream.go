@@ -1,6 +1,7 @@
 package front
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,8 +31,10 @@ type stream struct {
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD
 	headerSent      bool
-	// watching says that the stream is counted in its visit's watches.
-	watching bool
+	// answered says that the stream is counted in its visit's watches.
+	answered bool
+	// reading is set while the handler waits for more of the request.
+	reading bool
 	// finished is set once the handler has returned, though another of its goroutines may still be sending.
 	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
@@ -39,23 +42,23 @@ type stream struct {
 	// bufferBytes is the grant's share for data that the handler has yet to take. It is kept if reserved.
 	bufferBytes int
 	reserved    bool
-	// overrun is set once the client has sent more than is kept.
-	overrun error
+	// failure is set once the client has sent more than is kept, or has gone idle.
+	failure error
 }
 
-// startHandler runs the method's ordinary handler, if there is memory for it. The caller holds the connection's lock.
-func (call *Call) startHandler() {
+// startHandler runs an ordinary handler, if there is memory for it. The caller holds the connection's lock.
+func (call *Call) startHandler(handle func(*stream) error) {
 	c, s := call.conn, &stream{call: call, arrived: make(chan struct{}, 1)}
 	if err := s.admit(); err != nil {
-		call.refuse(statusBlock(status.Convert(err)))
+		call.refuse(status.Convert(err))
 		return
 	}
-	s.ctx, s.cancel = context.WithCancel(c.ctx)
+	s.ctx, s.cancel = call.newContext()
 	call.leaveInline()
 	call.stage, call.stream = ordinary, s
 	c.handlers.Go(func() {
 		defer s.grant.Close()
-		s.finish(s.handle())
+		s.finish(handle(s))
 	})
 }
 
@@ -75,15 +78,9 @@ func (s *stream) admit() error {
 	return s.grant.Take(sizeBytes + s.bufferBytes)
 }
 
-func (s *stream) handle() error {
-	timeout, err := parseTimeout(s.call.timeout)
-	if err != nil {
+func (s *stream) serveGRPC() error {
+	if _, err := parseTimeout(s.call.timeout); err != nil {
 		return status.Error(codes.Internal, err.Error())
-	}
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		s.ctx, cancel = context.WithTimeout(s.ctx, timeout)
-		defer cancel()
 	}
 	s.ctx = budget.NewContext(s.ctx, s.grant)
 	s.ctx = grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(s.ctx, s.call.metadata()), transport{s})
@@ -114,14 +111,16 @@ func (s *stream) finish(err error) {
 		c.changed.Broadcast()
 		s.sendRest(func() bool { return false })
 	}
-	var block []byte
-	if len(s.header) > 0 {
+	switch {
+	case call.method.web:
+		call.end(nil)
+	case s.headerSent || len(s.header) > 0:
 		s.sendHeader()
-	} else if !s.headerSent {
-		block = []byte(okHeaders)
+		call.end(appendMetadata(appendStatus(nil, st), s.trailer))
+	default:
+		call.end(appendMetadata(call.echo(statusBlock(st)), s.trailer))
 	}
-	call.end(appendMetadata(appendStatus(block, st), s.trailer))
-	if call.release(); s.watching {
+	if call.release(); s.answered {
 		c.socket.visit.watches.Add(-1)
 	}
 	s.cancel()
@@ -175,12 +174,13 @@ func (s *stream) send(data []byte, wake bool) error {
 	c := s.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !s.finished {
+	ended := func() bool { return s.finished || errors.Is(s.failure, ErrIdle) }
+	if !ended() {
 		s.sendHeader()
 		s.call.unsent = data
 	}
-	if s.finished || !s.sendRest(func() bool { return s.finished }) {
-		return status.Error(codes.Canceled, "the call has ended")
+	if ended() || !s.sendRest(ended) {
+		return cmp.Or(s.failure, status.FromContextError(cmp.Or(s.ctx.Err(), context.Canceled)).Err())
 	}
 	if wake {
 		c.wakeWriter()
@@ -207,10 +207,10 @@ func (s *stream) sendRest(giveUp func() bool) bool {
 
 func (s *stream) sendHeader() {
 	if c := s.call.conn; !s.headerSent && !s.call.closed && !c.failed {
-		c.headers(s.call.id, appendMetadata([]byte(okHeaders), s.header), false)
+		c.headers(s.call.id, appendMetadata(s.call.echo([]byte(okHeaders+acceptsGzip)), s.header), false)
 	}
 	if !s.headerSent && !s.finished {
-		s.watching = true
+		s.answered = true
 		s.call.conn.socket.visit.watches.Add(1)
 	}
 	s.headerSent = true

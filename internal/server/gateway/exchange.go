@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // writeBytes is how much of a response gathers before it is written.
@@ -35,6 +36,7 @@ type exchange struct {
 
 	// messageBytes counts what was read since the last whole message.
 	messageBytes int64
+	sentBytes    int
 	unflushed    bool
 	unwritten    []byte
 }
@@ -75,7 +77,7 @@ func (x *exchange) charge() error {
 
 // discardBody reads past a refused message, since many clients look at no response until they have sent it all.
 func (x *exchange) discardBody() {
-	_ = x.control.SetReadDeadline(time.Now().Add(x.cfg.IdleTimeout))
+	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))
 	_, _ = io.CopyN(io.Discard, x.body, x.cfg.MaxMessageBytes) // The refusal stands however that ends.
 }
 
@@ -87,7 +89,7 @@ func (x *exchange) Read(p []byte) (int, error) {
 		return 0, fmt.Errorf("a message is larger than the limit of %d bytes", x.cfg.MaxMessageBytes)
 	}
 	// Deadlines fail only where the transport has none. One left set would end a long response.
-	_ = x.control.SetReadDeadline(time.Now().Add(x.cfg.IdleTimeout))
+	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))
 	n, err := x.body.Read(p)
 	if err == nil || errors.Is(err, io.EOF) {
 		_ = x.control.SetReadDeadline(time.Time{})
@@ -106,9 +108,28 @@ func (x *exchange) Write(p []byte) (int, error) {
 	return len(p), x.drain()
 }
 
+// await runs a write, and ends it if the client has abandoned the response.
+func (x *exchange) await(write func() error) error {
+	ctx, written := context.WithCancel(x.ctx)
+	defer written()
+	began, grant, sentBytes := time.Now(), x.grant, x.sentBytes
+	defer time.AfterFunc(budget.Patience, func() {
+		for !grant.Abandoned(sentBytes, time.Since(began)) && pause.For(ctx, time.Second) {
+			continue
+		}
+		if ctx.Err() == nil {
+			_ = x.control.SetWriteDeadline(began)
+		}
+	}).Stop()
+	return write()
+}
+
 func (x *exchange) drain() error {
-	_ = x.control.SetWriteDeadline(time.Now().Add(x.cfg.IdleTimeout))
-	_, err := x.ResponseWriter.Write(x.unwritten)
+	err := x.await(func() error {
+		n, err := x.ResponseWriter.Write(x.unwritten)
+		x.sentBytes += n
+		return err
+	})
 	if x.unwritten = x.unwritten[:0]; cap(x.unwritten) > 2*writeBytes {
 		x.unwritten = nil // Only the message that needed it was charged for it.
 	}
@@ -124,9 +145,7 @@ func (x *exchange) pause() error {
 		return nil
 	}
 	x.unflushed = false
-	err := errors.Join(x.drain(), x.control.Flush())
-	_ = x.control.SetWriteDeadline(time.Time{})
-	return err
+	return errors.Join(x.drain(), x.await(x.control.Flush))
 }
 
 // replyCost is what a reply holds until it is written: as a message, encoded, and as JSON twice over.

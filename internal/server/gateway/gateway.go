@@ -9,7 +9,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -37,8 +36,6 @@ type Config struct {
 	Open func(header, method string) *budget.Grant
 	// MaxMessageBytes bounds the JSON of each message of a request.
 	MaxMessageBytes int64
-	// IdleTimeout bounds each wait for the client to send or to read.
-	IdleTimeout time.Duration
 }
 
 // New returns the handler of /v1/... and /healthz.

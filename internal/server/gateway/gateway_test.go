@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -31,7 +30,7 @@ func gatewayOf(server v1.PermissionsServiceServer) http.Handler {
 	return New(Config{
 		Register:     func(r grpc.ServiceRegistrar) { v1.RegisterPermissionsServiceServer(r, server) },
 		Open:         func(string, string) *budget.Grant { return nil },
-		Authenticate: func(string) error { return nil }, MaxMessageBytes: 1 << 20, IdleTimeout: time.Minute,
+		Authenticate: func(string) error { return nil }, MaxMessageBytes: 1 << 20,
 	})
 }
 

@@ -44,9 +44,8 @@ func listenTLS(address string, c *certificate) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	// gRPC clients offer only h2. Browsers and curl offer both, and need HTTP/1.1 here.
 	return tlsListener{listener, c, &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1", "h2"},
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
 	}}, nil
 }

@@ -1,0 +1,55 @@
+package api
+
+import (
+	"path"
+	"sync"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protodesc"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/model/loading"
+)
+
+// ownServices lists the services that Pemba adds to SpiceDB's. They have no .proto file.
+func ownServices() []*grpc.ServiceDesc {
+	return []*grpc.ServiceDesc{checkStreamService(), loadingService(), auditService()}
+}
+
+// describeOwnServices gives reflection their descriptors. All their messages but one are a BytesValue.
+var describeOwnServices = sync.OnceFunc(func() {
+	file := &descriptorpb.FileDescriptorProto{
+		Name: new("pemba/v1/services.proto"), Package: new("pemba.v1"), Syntax: new("proto3"),
+		Dependency: []string{wrapperspb.File_google_protobuf_wrappers_proto.Path(), v1.File_authzed_api_v1_permission_service_proto.Path()},
+	}
+	nameOf := func(m proto.Message) *string { return new("." + string(proto.MessageName(m))) }
+	for _, desc := range ownServices() {
+		service := &descriptorpb.ServiceDescriptorProto{Name: new(path.Ext(desc.ServiceName)[1:])}
+		methods := desc.Streams
+		for _, m := range desc.Methods {
+			methods = append(methods, grpc.StreamDesc{StreamName: m.MethodName})
+		}
+		for _, m := range methods {
+			var request proto.Message = &wrapperspb.BytesValue{}
+			if "/"+desc.ServiceName+"/"+m.StreamName == loading.StageMethod {
+				request = &v1.ImportBulkRelationshipsRequest{}
+			}
+			service.Method = append(service.Method, &descriptorpb.MethodDescriptorProto{
+				Name: &m.StreamName, InputType: nameOf(request), OutputType: nameOf(&wrapperspb.BytesValue{}),
+				ClientStreaming: &m.ClientStreams, ServerStreaming: &m.ServerStreams,
+			})
+		}
+		file.Service = append(file.Service, service)
+	}
+	described, err := protodesc.NewFile(file, protoregistry.GlobalFiles)
+	if err == nil {
+		err = protoregistry.GlobalFiles.RegisterFile(described)
+	}
+	if err != nil {
+		panic(err) // It depends on nothing but the program.
+	}
+})

@@ -1,0 +1,118 @@
+package front
+
+import (
+	"net/http"
+	"strconv"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+)
+
+// Headers that are too long must still be decoded, or the connection's table would be lost. This is where that stops.
+const maxDecodedHeaderBytes = 16 * maxHeaderBytes
+
+var unknownMethod = new(method)
+
+// readHeaders takes a part of a header block, and opens a call with the last.
+func (c *conn) readHeaders(fragment []byte, last bool) error {
+	o := &c.opening
+	if o.encodedBytes += len(fragment) + 1; o.encodedBytes > maxDecodedHeaderBytes {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if _, err := c.decoder.Write(fragment); err != nil || last && c.decoder.Close() != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	switch old := o.stream <= c.lastStream; {
+	case !last:
+		return nil
+	case o.stream%2 == 0 || old && (!o.ended || o.path != ""):
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	case old: // Trailers say only that the request has ended.
+		c.receive(o.stream, nil, 0, true)
+		return nil
+	}
+	m, authorization := c.server.webMethod, o.authorization
+	if !o.isGRPC() {
+		authorization = bearer(authorization)
+	} else if m = c.server.methods[o.path]; m == nil {
+		m = unknownMethod
+	}
+	client, identified := c.server.config.Identify(authorization)
+	c.client = client
+	crowded := c.server.requested(c.socket, identified)
+	if identified && !c.keyed {
+		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
+	}
+	c.backlog.calls++
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.keyed = c.keyed || identified
+	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
+		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
+	}
+	call := c.open(o, m)
+	if call.client, call.identified = client, identified; crowded != nil {
+		call.refuse(crowded)
+	} else {
+		call.begin(o)
+	}
+	if o.keptBytes > spareBytes {
+		o.extra = nil
+	}
+	return nil
+}
+
+func (c *conn) open(o *opening, m *method) *Call {
+	var call *Call
+	if last := len(c.spare) - 1; last >= 0 {
+		call, c.spare = c.spare[last], c.spare[:last]
+	} else {
+		call = new(Call)
+	}
+	extra := append(call.extra[:0], o.extra...)
+	*call = Call{
+		conn: c, id: o.stream, method: m, request: o.request, readAt: c.readAt,
+		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
+	}
+	call.extra, c.calls[call.id] = extra, call
+	return call
+}
+
+// begin refuses a call, starts its handler, or leaves it to gather its request.
+func (call *Call) begin(o *opening) {
+	refuse := func(httpStatus int, s *status.Status) {
+		call.refuseWith(appendStatus(appendField(nil, ":status", strconv.Itoa(httpStatus)), s))
+	}
+	switch c, m := call.conn, call.method; {
+	case o.bytes > maxHeaderBytes && m.web:
+		refuse(http.StatusRequestHeaderFieldsTooLarge, errLongHeaders)
+	case o.bytes > maxHeaderBytes:
+		call.refuse(errLongHeaders)
+	case m.web:
+		if r := o.webRequest(); r == nil || r.Method == "" {
+			call.reset(http2.ErrCodeProtocol)
+		} else {
+			call.startHandler(func(s *stream) error { return s.serveWeb(r) })
+		}
+	case o.method != http.MethodPost:
+		refuse(http.StatusMethodNotAllowed, status.Newf(codes.Internal, "a gRPC call is a POST, and this is %.16q", o.method))
+	case m == unknownMethod:
+		call.refuse(status.Newf(codes.Unimplemented, "unknown method %q", o.path))
+	case !call.identified && !m.public:
+		call.refuse(c.server.config.Refuse(o.path, o.authorization))
+	case m.inline == nil || o.ended:
+		call.startHandler((*stream).serveGRPC)
+	default:
+		if err := call.hold(openBytes + call.keptBytes); err != nil {
+			call.refuse(status.Convert(err))
+		} else {
+			c.gathering = append(c.gathering, call)
+		}
+	}
+}
+
+var errLongHeaders = status.Newf(codes.ResourceExhausted, "the headers are over %d bytes", maxHeaderBytes)
