@@ -132,8 +132,8 @@ func (f fixture) wantRefusals(node *testcluster.Process, tokens ...*v1.ZedToken)
 			f.Errorf("%s gave %v", call, err)
 		}
 	}
-	if node.Node.API.Serving() {
-		f.Error("the node is healthy")
+	if problems := node.Node.Status.Report(ctx).Problems; node.Node.API.Serving() || !strings.Contains(strings.Join(problems, ""), "A restore") {
+		f.Errorf("the node is healthy, or its status says only %q", problems)
 	}
 }
 

@@ -95,6 +95,9 @@ func diagnose(r *Report) []string {
 			"What it shows as not answering may be well, so ask another node.", voterTimeout, r.SeenFrom)}
 	}
 	problems := append(diagnoseLog(r), slices.Concat(diagnoseSchema(r.schema), diagnoseKeys(r))...)
+	if r.restoring {
+		problems = append(problems, "A restore has not finished, so every other call is refused. If `pemba restore` has stopped, run it again with --resume.")
+	}
 	all := symptoms(r.quorum().works(), r.Format)
 	affected := make([][]string, len(all))
 	for _, region := range r.Regions {

@@ -70,7 +70,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	surveying.Wait()
 
 	report := &Report{
-		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema,
+		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema, restoring: head.Restoring,
 		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}

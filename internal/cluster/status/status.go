@@ -27,8 +27,9 @@ type Report struct {
 	Upgrade string `json:"upgrade,omitempty"`
 
 	// logMoves says that records went on reaching this node while it waited for the voters.
-	logMoves bool
-	schema   *schema.Schema
+	logMoves  bool
+	schema    *schema.Schema
+	restoring bool
 }
 
 // Program is what a process runs. It is unknown unless the process answers.
