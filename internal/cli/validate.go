@@ -17,7 +17,7 @@ func newValidateCommand() *cobra.Command {
 		Short: "Check a schema and its YAML assertions, without a server",
 		Long: `Check schemas without a server, for use in CI.
 
-A .zed file is compiled. Any other file is read as YAML in the format of "zed validate": a schema,
+A .zed file is compiled, with the files that it imports. Any other file is read as YAML in the format of "zed validate": a schema,
 sample relationships, assertions and expected relations. The exit status is 0 only if all of them hold.
 
 Every arrow that can match nothing is reported: as a failure if that widens access, and otherwise as a warning.`,

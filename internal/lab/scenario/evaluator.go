@@ -19,19 +19,19 @@ func (s *Scenario) Updates() []tuple.Update {
 
 // Evaluator checks the schema and the relationships, and returns the reference evaluator over them.
 func (s *Scenario) Evaluator(now tuple.Time) (reference.Evaluator, error) {
-	compiled, err := schema.Compile(s.Schema)
+	compiled, err := schema.CompileWithImports(s.Schema, s.imports)
 	if err != nil {
 		return reference.Evaluator{}, err
 	}
-	updates, seen := s.Updates(), map[tuple.Key]tuple.Payload{}
+	updates, seen := s.Updates(), map[tuple.Key]bool{}
 	for _, u := range updates {
 		if err := compiled.CheckUpdate(u); err != nil {
 			return reference.Evaluator{}, fmt.Errorf("relationship %s: %w", u.Tuple, err)
 		}
-		if earlier, found := seen[u.Key]; found && earlier != u.Payload {
-			return reference.Evaluator{}, fmt.Errorf("relationship %s is given twice, with different caveats or expiry", u.Key)
+		if seen[u.Key] {
+			return reference.Evaluator{}, fmt.Errorf("relationship %s is listed twice, which a write or an import would refuse", u.Key)
 		}
-		seen[u.Key] = u.Payload
+		seen[u.Key] = true
 	}
 	history := reference.New()
 	history.SetSchema(1, compiled)

@@ -37,7 +37,7 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 
 // Warnings returns a line for each arrow that matches nothing, yet widens no access.
 func (s *Scenario) Warnings() []string {
-	compiled, err := schema.Compile(s.Schema)
+	compiled, err := schema.CompileWithImports(s.Schema, s.imports)
 	if err != nil {
 		return nil // Run reports it.
 	}
@@ -55,7 +55,7 @@ func deadArrows(s *schema.Schema, widening bool) (lines []string) {
 
 // runExpected takes every caveat as undecided, whatever context is stored with it, as zed does.
 func (s *Scenario) runExpected(now tuple.Time) (failures []string, err error) {
-	undecided := Scenario{Schema: s.Schema, Tuples: slices.Clone(s.Tuples)}
+	undecided := Scenario{Schema: s.Schema, imports: s.imports, Tuples: slices.Clone(s.Tuples)}
 	var subjects []tuple.Subject
 	seen := map[tuple.Subject]bool{}
 	for i, t := range undecided.Tuples {

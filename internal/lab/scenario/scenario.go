@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -26,6 +27,9 @@ type Scenario struct {
 	Tuples     []tuple.Tuple
 	Assertions []Assertion
 	Expected   []Expectation
+
+	// imports is the folder of the file that holds the schema.
+	imports fs.FS
 }
 
 // Assertion is a check and its expected answer.
@@ -56,7 +60,7 @@ func Load(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))}
+	s := &Scenario{Name: strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)), imports: os.DirFS(filepath.Dir(path))}
 	if strings.EqualFold(filepath.Ext(path), ".zed") {
 		s.Schema = string(data)
 		return s, nil
@@ -74,6 +78,7 @@ func Load(path string) (*Scenario, error) {
 	if s.Schema, err = doc.schema(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
+	s.imports = os.DirFS(filepath.Join(filepath.Dir(path), filepath.Dir(doc.SchemaFile)))
 	if s.Tuples, err = parseTuples(doc.Relationships); err != nil {
 		return nil, err
 	}

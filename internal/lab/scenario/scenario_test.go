@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"quillhouse.example/pemba/internal/lab/scenario"
 )
@@ -58,6 +59,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"validation:", "---\nvalidation:", "second YAML document"},
 		{"group:eng#member@user:bo", "group:eng#member@doc:bo", "group:eng#member@doc:bo: subjects of type `doc` are not allowed"},
 		{"group:eng#member@user:bo", "group:eng#member user:bo", `relationship "group:eng#member user:bo"`},
+		{"group:eng#member@user:bo", "group:eng#member@user:bo\n  group:eng#member@user:bo", "group:eng#member@user:bo is listed twice"},
 		{"parent->view) - banned", "parent->view) - baned", "no relation or permission `baned`"},
 		{"is <group:eng#member>", "is <doc:roadmap#owner>", `found, but not expected: "[user:ana] is <group:eng#member>"`},
 		{"[user:* - {user:bo}]", "[user:*]", `expected, but not found: "[user:*] is <doc:handbook#viewer>"`},
@@ -65,6 +67,26 @@ func TestMistakesAreNamed(t *testing.T) {
 	} {
 		if got := run(t, strings.Replace(example(t), c.old, c.mistake, 1)); !strings.Contains(got, c.want) {
 			t.Errorf("%q gave %q; want %q", c.mistake, got, c.want)
+		}
+	}
+}
+
+func TestImportsStartAtTheSchemasFolder(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, fstest.MapFS{
+		"test.yaml":       {Data: []byte("schemaFile: schema/root.zed\nrelationships: doc:a#viewer@user:ana")},
+		"schema/root.zed": {Data: []byte("use import\nimport \"user.zed\"\ndefinition doc { relation viewer: user }")},
+		"schema/user.zed": {Data: []byte("definition user {}")},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"test.yaml", "schema/root.zed"} {
+		s, err := scenario.Load(filepath.Join(dir, name))
+		if err == nil {
+			_, err = s.Run(0)
+		}
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -1,13 +1,6 @@
 package schema
 
-import (
-	"strings"
-	"unicode/utf8"
-
-	"google.golang.org/grpc/codes"
-
-	"quillhouse.example/pemba/internal/model/fault"
-)
+import "io/fs"
 
 // Limits on a schema.
 const (
@@ -20,16 +13,12 @@ const (
 )
 
 // Compile parses and checks a schema. Its errors are *fault.Error, and give the line, column and cause.
-func Compile(text string) (*Schema, error) {
-	if len(text) > MaxSizeBytes {
-		return nil, fault.New(codes.InvalidArgument, "", "the schema has %d bytes, over the limit of %d", len(text), MaxSizeBytes)
-	}
-	if !utf8.ValidString(text) {
-		return nil, parseError(position{1, 1}, "", "the schema is not UTF-8 text")
-	}
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, "\ufeff"))
-	source, err := parse(text)
-	if err != nil {
+func Compile(text string) (*Schema, error) { return CompileWithImports(text, nil) }
+
+// CompileWithImports is Compile for a schema that may import the given files. The result's Text leaves them out.
+func CompileWithImports(text string, files fs.FS) (_ *Schema, err error) {
+	source := &file{partials: map[string]*block{}, imported: map[string]bool{}}
+	if err := (&parser{files: files, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 
@@ -22,7 +23,7 @@ func typeError(at position, source, format string, args ...any) *fault.Error {
 // locate gives the position twice: from 1 in the message, for people, and from 0 in the metadata, for tools.
 func (at position) locate(code codes.Code, reason, source, cause string) *fault.Error {
 	line, column := strconv.Itoa(at.line-1), strconv.Itoa(at.column-1)
-	return fault.New(code, reason, "schema line %d, column %d: %s", at.line, at.column, cause).
+	return fault.New(code, reason, "%s line %d, column %d: %s", cmp.Or(at.file, "schema"), at.line, at.column, cause).
 		With("start_line_number", line).With("start_column_position", column).
 		With("end_line_number", line).With("end_column_position", column).
 		With("source_code", abbreviate(source))

@@ -62,7 +62,7 @@ func (l *lexer) take(sizeBytes int) string {
 	taken := l.rest()[:sizeBytes]
 	for _, r := range taken {
 		if r == '\n' {
-			l.at = position{line: l.at.line + 1}
+			l.at.line, l.at.column = l.at.line+1, 0
 		}
 		l.at.column++
 	}

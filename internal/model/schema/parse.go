@@ -1,6 +1,15 @@
 package schema
 
-import "regexp"
+import (
+	"io/fs"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
 
 var (
 	relationName = regexp.MustCompile(`^[a-z][a-z0-9_]{1,62}[a-z0-9]$`)
@@ -16,6 +25,9 @@ type file struct {
 	definitions []*block
 	partials    map[string]*block
 	caveats     []*Caveat
+	// sizeBytes includes the files in imported, which says of each whether it has been read to its end.
+	sizeBytes int
+	imported  map[string]bool
 }
 
 // block is a definition or a partial.
@@ -39,37 +51,45 @@ type parser struct {
 	lexer lexer
 	token token
 	err   error
+	files fs.FS           // is nil if nothing may be imported
 	flags map[string]bool // from `use` lines
 	names map[string]bool // of definitions, caveats and partials, which share one space
 }
 
-func parse(text string) (*file, error) {
-	p := &parser{lexer: lexer{text: text, at: position{1, 1}}, flags: map[string]bool{}, names: map[string]bool{}}
-	f := &file{partials: map[string]*block{}}
+// parse adds the declarations of one file to f.
+func (p *parser) parse(name, text string, f *file) error {
+	if f.sizeBytes += len(text); f.sizeBytes > MaxSizeBytes {
+		return fault.New(codes.InvalidArgument, "", "the schema has %d bytes, over the limit of %d", f.sizeBytes, MaxSizeBytes)
+	}
+	if p.lexer.at = (position{1, 1, name}); !utf8.ValidString(text) {
+		return parseError(p.lexer.at, "", "the schema is not UTF-8 text")
+	}
+	p.lexer.text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, "\ufeff"))
+	declared := false
 	for p.advance(); p.token.kind != tokenEnd; {
 		switch start := p.token; {
 		case p.acceptTerminator():
 		case p.accept("use"):
-			p.useFlag(start, len(f.definitions)+len(f.caveats) > 0)
+			p.useFlag(start, declared)
 		case p.accept("definition"):
-			f.definitions = append(f.definitions, p.block(start, typeName))
+			f.definitions, declared = append(f.definitions, p.block(start, typeName)), true
 		case p.accept("caveat"):
 			if len(f.caveats) == MaxCaveats {
 				p.fail(start, "a schema may have at most %d caveats", MaxCaveats)
 			}
-			f.caveats = append(f.caveats, p.caveat(start))
+			f.caveats, declared = append(f.caveats, p.caveat(start)), true
 		case p.accept("partial"):
 			p.requireFlag(start, "partial")
 			b := p.block(start, caveatName)
 			f.partials[b.name] = b
 		case start.text == "import":
-			p.fail(start, "`import` needs other files; join them first with `zed schema compile`")
+			p.importFile(start, f)
 		default:
 			p.fail(start, "expected `definition` or `caveat`, found %s", start)
 		}
 	}
 	f.text = p.lexer.strictText()
-	return f, p.err
+	return p.err
 }
 
 func (p *parser) advance() {

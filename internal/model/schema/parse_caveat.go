@@ -46,9 +46,9 @@ func within(start position, err error) position {
 	case !errors.As(err, &syntax):
 		return start
 	case syntax.Line == 1:
-		return position{start.line, start.column + syntax.Column - 1}
+		return position{start.line, start.column + syntax.Column - 1, start.file}
 	}
-	return position{start.line + syntax.Line - 1, syntax.Column}
+	return position{start.line + syntax.Line - 1, syntax.Column, start.file}
 }
 
 func (p *parser) parameterType(depth int) condition.Type {

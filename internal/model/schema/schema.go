@@ -166,4 +166,8 @@ type Caveat struct {
 	at position
 }
 
-type position struct{ line, column int }
+type position struct {
+	line, column int
+	// file is empty unless it is an imported one.
+	file string
+}
