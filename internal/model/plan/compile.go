@@ -22,8 +22,8 @@ func Load(stored string) (*Plan, error) {
 	return compile(s, level), nil
 }
 
-// Compile returns the plan of a schema in format.Level1. A nil schema has an empty plan.
-func Compile(s *schema.Schema) *Plan { return compile(s, format.Level1) }
+// Compile returns the plan of a schema in the newest format. A nil schema has an empty plan.
+func Compile(s *schema.Schema) *Plan { return compile(s, format.Newest) }
 
 func compile(s *schema.Schema, level format.Level) *Plan {
 	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}, byName: map[string]*Kind{}}
@@ -51,7 +51,6 @@ func compile(s *schema.Schema, level format.Level) *Plan {
 	}
 	p.Relations = relations
 	p.chooseHomes(relations, level)
-	markFlat(relations)
 	p.Fingerprint = p.fingerprint()
 	return p
 }
@@ -161,53 +160,4 @@ func (p *Plan) chooseHomes(relations []*Relation, level format.Level) {
 			k.Relation.Tags = 0
 		}
 	}
-}
-
-// markFlat sets Flat and Nests. A relation is flat unless it, or one that it draws on, is not.
-func markFlat(relations []*Relation) {
-	users := map[*Relation][]*Relation{}
-	var spoiled []*Relation
-	for _, r := range relations {
-		r.Flat = !slices.ContainsFunc(r.Direct, func(k *Kind) bool { return !k.Held })
-		r.Expr.Walk(func(e *Expr) {
-			if e.Op == schema.OpRef {
-				users[e.Ref] = append(users[e.Ref], r)
-			} else if e.Op != schema.OpUnion && e.Op != schema.OpNil {
-				r.Flat = false
-			}
-		})
-		for _, k := range r.Usersets {
-			users[k.Userset] = append(users[k.Userset], r)
-		}
-		if !r.Flat {
-			spoiled = append(spoiled, r)
-		}
-	}
-	for i := 0; i < len(spoiled); i++ {
-		for _, user := range users[spoiled[i]] {
-			if user.Flat {
-				user.Flat, spoiled = false, append(spoiled, user)
-			}
-		}
-	}
-	for _, r := range relations {
-		r.Nests = len(r.Usersets) > 0 && !slices.ContainsFunc(r.Usersets, func(k *Kind) bool { return !k.Userset.Flat })
-		for _, k := range r.Usersets {
-			if k.Userset.Flat && k.Userset.Parts == nil {
-				k.Userset.Parts = partsOf(k.Userset)
-			}
-		}
-	}
-}
-
-func partsOf(r *Relation) []*Relation {
-	named, seen := []*Relation{r}, map[*Relation]bool{r: true}
-	for i := 0; i < len(named); i++ {
-		named[i].Expr.Walk(func(e *Expr) {
-			if e.Ref != nil && !seen[e.Ref] {
-				named, seen[e.Ref] = append(named, e.Ref), true
-			}
-		})
-	}
-	return slices.DeleteFunc(named, func(part *Relation) bool { return part.Expr != nil })
 }

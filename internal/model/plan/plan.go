@@ -54,13 +54,6 @@ type Relation struct {
 	Direct, Usersets []*Kind
 	// Tags has bit Tag%64 set for each of its kinds, if they are all Listed. Otherwise it is zero.
 	Tags uint64
-	// Flat is set if its members are exactly the subjects that are Held by it or by the sets
-	// below it: no arrow, intersection, exclusion or wildcard lies on the way.
-	Flat bool
-	// Nests is set if it has usersets and all of them are Flat.
-	Nests bool
-	// Parts is set if it is Flat and a userset names it. It holds the relations of the same object whose union it is.
-	Parts []*Relation
 }
 
 // Tag stands for a Kind inside lists. It is derived from the kind's name, so that lists outlive

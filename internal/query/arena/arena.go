@@ -3,8 +3,7 @@
 //
 // Values are appended to chunks and never changed, so a reader may keep one for as long as it
 // likes. The oldest chunk is reclaimed first: its current values are moved to the newest, or
-// evicted if the table is full and nobody has read them since they were last moved. Kept values
-// have chunks of their own, so that evicting others need not move them.
+// evicted if the table is full and nobody has read them since they were last moved.
 package arena
 
 import (
@@ -17,10 +16,8 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// A record is: key 16 | from u64 | older position 40 bits, weight 22, stale 1, kept 1 | length u32 | value.
+// A record is: key 16 | from u64 | older position 40 bits, weight 22, stale 1 | length u32 | value.
 // A position is a chunk's number and an offset in units of four bytes. Zero is none.
-// Chunk numbers wrap, so older never points into the other queue: a record is reclaimed before its
-// own queue can use a number again, but the other may go round any number of times meanwhile.
 const (
 	headerBytes   = 36
 	alignBytes    = 4
@@ -31,10 +28,9 @@ const (
 	positionMask  = 1<<positionBits - 1
 	maxWeight     = 1<<22 - 1
 	staleFlag     = 1 << 62
-	keptFlag      = 1 << 63
 )
 
-const chunksPerQueue = 16
+const chunksPerTable = 16
 
 var le = binary.LittleEndian
 
@@ -44,8 +40,6 @@ type Version struct {
 	Value []byte
 	// Weight is added up in Usage.
 	Weight int
-	// Kept values are evicted last.
-	Kept bool
 	// Stale is set if the key has had other values since From, which the table was not given.
 	Stale bool
 }
@@ -69,7 +63,7 @@ func (r record) value() []byte        { return r[headerBytes:][:le.Uint32(r[32:]
 
 func (r record) version() Version {
 	word := le.Uint64(r[24:])
-	return Version{From: r.from(), Value: r.value(), Weight: int(word >> positionBits & maxWeight), Kept: word&keptFlag != 0, Stale: r.stale()}
+	return Version{From: r.from(), Value: r.value(), Weight: int(word >> positionBits & maxWeight), Stale: r.stale()}
 }
 
 func recordBytes(value []byte) int {
@@ -87,17 +81,11 @@ type Table struct {
 	maxBytes int
 	// stride is how much is written between calls of tidy, and how much it sifts at a time.
 	stride, written int
-	// ordinary has the even chunk numbers, and kept the odd ones.
-	ordinary, kept queue
-	usage          Usage
-	pages          pages
-}
-
-// queue is a sequence of chunks.
-type queue struct {
-	oldest, newest uint32 // Chunk numbers, modulo chunkNumbers.
-	// bytes counts its chunks, and liveBytes the current versions in them.
-	bytes, liveBytes int
+	oldest, newest  uint32 // Chunk numbers, modulo chunkNumbers.
+	// chunkBytes counts the chunks, and liveBytes the current versions in them.
+	chunkBytes, liveBytes int
+	usage                 Usage
+	pages                 pages
 }
 
 // Usage is what a table holds.
@@ -109,11 +97,10 @@ type Usage struct {
 
 // New returns a table that stays near maxBytes.
 func New(maxBytes int) *Table {
-	t := &Table{maxBytes: maxBytes, ordinary: queue{oldest: 2}, kept: queue{oldest: 3, newest: 1}}
+	t := &Table{maxBytes: maxBytes, oldest: 1}
 	t.stride = min(max(maxBytes/64, 512), 64<<10)
 	t.ring = make([]atomic.Pointer[chunk], 1<<bits.Len(uint(4*maxBytes/maxChunkBytes+1024)))
-	t.addChunk(&t.ordinary, 0)
-	t.addChunk(&t.kept, 0)
+	t.addChunk(0)
 	return t
 }
 
@@ -122,9 +109,6 @@ func (t *Table) Usage() Usage { return t.usage }
 
 // LimitBytes sets the size that the table stays near. It must not be more than New was given.
 func (t *Table) LimitBytes(limit int) { t.maxBytes = limit }
-
-// CanKeep reports whether there is room for more Kept values. With their old versions they may take three quarters of the table.
-func (t *Table) CanKeep() bool { return t.kept.liveBytes < t.maxBytes/2 }
 
 // Get returns the key's value at the given revision and the revision that it is from, and notes the use.
 func (t *Table) Get(key ident.ID, at tuple.Revision) (_ []byte, from tuple.Revision, ok bool) {
@@ -172,15 +156,11 @@ func (t *Table) Newest(key ident.ID) (Version, bool) {
 }
 
 // Put copies in a version that directly follows the key's current one, if it has one.
-// A change of Kept forgets the earlier versions.
 func (t *Table) Put(key ident.ID, v Version) {
 	v.Weight = min(v.Weight, maxWeight)
 	if cell, word, r := t.find(key); r != nil {
-		was, older := r.version(), word&positionMask
-		if t.count(was, -1); was.Kept != v.Kept {
-			older = 0
-		}
-		cell.Store(cellOf(key, v, t.write(key, v, older)) | word&usedFlag)
+		t.count(r.version(), -1)
+		cell.Store(cellOf(key, v, t.write(key, v, word&positionMask)) | word&usedFlag)
 	} else {
 		t.insert(key, cellOf(key, v, t.write(key, v, 0)))
 	}
@@ -190,15 +170,8 @@ func (t *Table) Put(key ident.ID, v Version) {
 	}
 }
 
-func (t *Table) queueOf(v Version) *queue {
-	if v.Kept {
-		return &t.kept
-	}
-	return &t.ordinary
-}
-
 func (t *Table) count(v Version, sign int) {
-	t.queueOf(v).liveBytes += sign * recordBytes(v.Value)
+	t.liveBytes += sign * recordBytes(v.Value)
 	t.usage.Weight += sign * v.Weight
 }
 
@@ -216,29 +189,25 @@ func (t *Table) record(position uint64) (record, *chunk) {
 	return c.bytes[position%(1<<offsetBits)*alignBytes:], c
 }
 
-// following returns the number of a queue's next chunk. Zero is skipped, so that no position is zero.
-func following(number uint32) uint32 { return cmp.Or((number+2)%chunkNumbers, 2) }
+// following returns the number of the next chunk. Zero is skipped, so that no position is zero.
+func following(number uint32) uint32 { return cmp.Or((number+1)%chunkNumbers, 1) }
 
 // addChunk makes chunks grow with the table, so that there are few enough to stay in the processor's cache.
-func (t *Table) addChunk(q *queue, atLeastBytes int) *chunk {
-	q.newest = following(q.newest)
-	c := &chunk{number: q.newest, bytes: t.pages.take(max(atLeastBytes, t.stride, min(q.bytes/chunksPerQueue, maxChunkBytes)))}
+func (t *Table) addChunk(atLeastBytes int) *chunk {
+	t.newest = following(t.newest)
+	c := &chunk{number: t.newest, bytes: t.pages.take(max(atLeastBytes, t.stride, min(t.chunkBytes/chunksPerTable, maxChunkBytes)))}
 	t.place(c.number).Store(c)
-	t.usage.Bytes, q.bytes = t.usage.Bytes+len(c.bytes), q.bytes+len(c.bytes)
+	t.usage.Bytes, t.chunkBytes = t.usage.Bytes+len(c.bytes), t.chunkBytes+len(c.bytes)
 	return c
 }
 
 func (t *Table) write(key ident.ID, v Version, older uint64) (position uint64) {
-	size, q := recordBytes(v.Value), t.queueOf(v)
-	c := t.place(q.newest).Load()
+	size, c := recordBytes(v.Value), t.place(t.newest).Load()
 	if c.used+size > len(c.bytes) || c.used >= maxChunkBytes {
 		c.filled.Store(true)
-		c = t.addChunk(q, size)
+		c = t.addChunk(size)
 	}
 	word := older | uint64(v.Weight)<<positionBits
-	if v.Kept {
-		word |= keptFlag
-	}
 	if v.Stale {
 		word |= staleFlag
 	}

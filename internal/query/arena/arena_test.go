@@ -74,17 +74,16 @@ func TestReadersSeeTheRightVersionOrNone(t *testing.T) {
 	}
 }
 
-func TestUsedAndKeptValuesOutliveOthers(t *testing.T) {
+func TestUsedValuesOutliveOthers(t *testing.T) {
 	table := New(1 << 20)
-	used, kept, neither := keyOf(0), keyOf(1), keyOf(2)
+	used, neither := keyOf(0), keyOf(2)
 	table.Put(used, Version{Weight: 1})
-	table.Put(kept, Version{Weight: 1, Kept: true})
 	table.Put(neither, Version{Weight: 1})
 	for n := 3; n < 20_000; n++ {
 		table.Put(keyOf(n), Version{Weight: 1, Value: make([]byte, 100)})
 		table.Get(used, 1)
 	}
-	for key, want := range map[ident.ID]bool{used: true, kept: true, neither: false} {
+	for key, want := range map[ident.ID]bool{used: true, neither: false} {
 		if _, got := table.Newest(key); got != want {
 			t.Errorf("%v: present is %v, want %v", key, got, want)
 		}
@@ -131,19 +130,5 @@ func TestALargeTableUsesPreparedBlocksAndLosesNothing(t *testing.T) {
 	}
 	if _, found := table.Newest(key(keys)); found || table.Usage().Bytes > keys*valueBytes*5/4 || table.pages.slab == nil {
 		t.Errorf("an absent key is %v, in a table of %d bytes", found, table.Usage().Bytes)
-	}
-}
-
-func TestAPromotedValueLeadsToNoOtherOnceChunkNumbersWrap(t *testing.T) {
-	table := New(32 << 10)
-	promoted, other := keyOf(0), keyOf(1)
-	table.Put(promoted, Version{From: 10, Value: []byte("mine")})
-	table.Put(promoted, Version{From: 10, Value: []byte("mine"), Kept: true})
-	chunkful := make([]byte, table.stride-headerBytes)
-	for range chunkNumbers {
-		table.Put(other, Version{From: 1, Value: chunkful})
-		if value, from, found := table.Get(promoted, 5); found {
-			t.Fatalf("before its first version, the key has %d bytes from revision %d", len(value), from)
-		}
 	}
 }

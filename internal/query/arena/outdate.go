@@ -29,7 +29,7 @@ func (t *Table) Outdate(suffixes []uint64, from tuple.Revision) {
 	// A Put may move cells, and evict keys.
 	for _, key := range found {
 		if v, ok := t.Newest(key); ok && !v.Stale {
-			t.Put(key, Version{From: from, Kept: v.Kept, Stale: true})
+			t.Put(key, Version{From: from, Stale: true})
 		}
 	}
 }

@@ -12,45 +12,30 @@ const (
 	dropAll
 )
 
-// tidy reclaims chunks while the table is over a limit, or more than a third of a queue is old versions.
+// tidy reclaims chunks while the table is over its limit, or more than a third of it is old versions.
+// The chunk that is being written cannot be.
 func (t *Table) tidy() {
 	sifts := siftsPerStride * t.written / t.stride
 	t.written = 0
-	for i := 0; ; i++ {
-		q, p := t.mostPressed()
-		if q == nil || i >= sifts && p != dropAll {
+	for ; t.oldest != t.newest; sifts-- {
+		switch chunks := int((t.newest - t.oldest) % chunkNumbers); {
+		case t.usage.Bytes > t.maxBytes+t.maxBytes/8 || chunks > len(t.ring)*3/4:
+			t.reclaim(dropAll)
+		case sifts <= 0:
+			return
+		case t.usage.Bytes > t.maxBytes:
+			t.reclaim(dropUnused)
+		case t.chunkBytes > t.liveBytes+t.liveBytes/2+min(128*t.stride, t.maxBytes/8):
+			t.reclaim(dropNone)
+		default:
 			return
 		}
-		t.reclaim(q, p)
 	}
 }
 
-// mostPressed returns the queue to reclaim from and how, or nil. The chunk that is being written cannot be.
-func (t *Table) mostPressed() (*queue, pressure) {
-	u := t.usage
-	for _, q := range [...]*queue{&t.ordinary, &t.kept} {
-		numbers := int((q.newest - q.oldest) % chunkNumbers)
-		if numbers > 0 && (u.Bytes > t.maxBytes+t.maxBytes/8 || numbers > len(t.ring)*3/4) {
-			return q, dropAll
-		}
-	}
-	wasteful := func(q *queue) bool {
-		return q.oldest != q.newest && q.bytes > q.liveBytes+q.liveBytes/2+min(128*t.stride, t.maxBytes/8)
-	}
-	switch q := &t.ordinary; {
-	case wasteful(&t.kept):
-		return &t.kept, dropNone
-	case q.oldest != q.newest && u.Bytes > t.maxBytes:
-		return q, dropUnused
-	case wasteful(q):
-		return q, dropNone
-	}
-	return nil, dropNone
-}
-
-// reclaim sifts one stride of a queue's oldest chunk, and frees the chunk if that was its last.
-func (t *Table) reclaim(q *queue, p pressure) {
-	c := t.place(q.oldest).Load()
+// reclaim sifts one stride of the oldest chunk, and frees the chunk if that was its last.
+func (t *Table) reclaim(p pressure) {
+	c := t.place(t.oldest).Load()
 	for end := min(c.sifted+t.stride, c.used); c.sifted < end; {
 		r := record(c.bytes[c.sifted:])
 		key, v := r.key(), r.version()
@@ -72,6 +57,6 @@ func (t *Table) reclaim(q *queue, p pressure) {
 		return
 	}
 	t.place(c.number).Store(nil)
-	t.usage.Bytes, q.bytes = t.usage.Bytes-len(c.bytes), q.bytes-len(c.bytes)
-	q.oldest = following(q.oldest)
+	t.usage.Bytes, t.chunkBytes = t.usage.Bytes-len(c.bytes), t.chunkBytes-len(c.bytes)
+	t.oldest = following(t.oldest)
 }

@@ -1,8 +1,10 @@
 package check
 
 import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/fetch"
-	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -26,11 +28,8 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 		to.Checked(tag, Outcome{Err: err})
 		return
 	}
-	if b.engine.tap.listeners.Load() > 0 {
-		b.engine.tap.offer(r)
-	}
 	t.paced, t.receiver, t.tag = b.paced, to, tag
-	if b.tasks = append(b.tasks, t); len(b.tasks) == resident.ScoutBatch {
+	if b.tasks = append(b.tasks, t); len(b.tasks) == fetch.Batch {
 		b.Flush()
 	}
 }
@@ -41,29 +40,57 @@ func (b *Batch) Flush() {
 	b.tasks = b.tasks[:0]
 }
 
-// runAll takes some tasks as far as they can go, in two stages that each begin with a scout: as far
-// as the groups that they name, and then, for those still open, into the groups. It reorders them.
+// prefetcher is the working memory of prefetch.
+type prefetcher struct {
+	arena.Prefetcher
+	refs []list.Ref
+	ids  []ident.ID
+}
+
+// runAll takes some tasks as far as they can go.
 func (e *Engine) runAll(tasks []fetch.Waiter) {
-	if len(tasks) == 0 {
-		return
+	if len(tasks) > 1 {
+		p := e.prefetchers.Get().(*prefetcher)
+		p.prefetch(tasks)
+		e.prefetchers.Put(p)
 	}
-	scout, view := e.scouts.Get().(*resident.Scout), *tasks[0].View()
-	for _, waiter := range tasks {
-		if t := waiter.(*task); t.view.Plan == view.Plan {
-			t.announce(scout)
-		}
-	}
-	scout.Run(&view, false)
-	open, spare := tasks[:0], spareWork
+	spare := spareWork
 	for _, t := range tasks {
-		if t.View().Plan != view.Plan || !t.(*task).glance(scout, &spare) {
-			open = append(open, t)
-		}
-	}
-	scout.Run(&view, true)
-	e.scouts.Put(scout)
-	for _, t := range open {
 		t.(*task).run(&spare)
 	}
 	e.fetcher.Flush()
+}
+
+// prefetch brings into the processor's cache the tasks' two lists, and then the objects that the resources lead to.
+// One check is a chain of loads that each wait for the last, but those of many checks can overlap.
+func (p *prefetcher) prefetch(tasks []fetch.Waiter) {
+	first := tasks[0].(*task)
+	p.refs, p.ids = p.refs[:0], p.ids[:0]
+	for _, waiter := range tasks {
+		if t := waiter.(*task); t.view.Plan == first.view.Plan {
+			for _, ref := range [...]list.Ref{t.resourceRef(), list.RefOf(list.Subject, t.query.SubjectType, t.query.Subject)} {
+				if _, fetched := t.fetched.Get(ref.Key()); !fetched {
+					p.refs = append(p.refs, ref)
+				}
+			}
+		}
+	}
+	first.view.Prefetch(&p.Prefetcher, p.refs)
+	for _, waiter := range tasks {
+		t := waiter.(*task)
+		l, fetched := t.fetched.Get(t.query.Resource)
+		if !fetched {
+			l = t.view.Hint(t.resourceRef())
+		}
+		for id := range l.Onward(t.view.Plan) {
+			if p.ids = append(p.ids, id); len(p.ids) >= 4*len(tasks) {
+				break
+			}
+		}
+	}
+	p.Sink(first.skeleton.Warm(p.ids))
+}
+
+func (t *task) resourceRef() list.Ref {
+	return list.RefOf(list.Resource, t.query.Permission.Type, t.query.Resource)
 }

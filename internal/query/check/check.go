@@ -1,17 +1,16 @@
 // Package check answers "may this subject do this to this object?" at one snapshot.
 //
-// A check is evaluated where it arrives, over lists that name no user's question and no snapshot,
-// so all checks share them. The packages below this one, in the order of their imports:
+// A check is evaluated where it arrives. The node's skeleton has all that lies between the resource and the subject,
+// so the check needs only their two lists, and gets both in one round. The packages below this one:
 //
-//	plan      the schema, compiled
-//	list      the form of a list
-//	arena     the table that holds lists
-//	nest      closures of large hierarchies of groups
+//	skeleton  groups, folders and the like, on every node
+//	arena     the table that holds copies of lists
 //	resident  lists in memory, kept exact by the log
 //	fetch     lists from disk and from other nodes
-//	eval      one pass over the lists at hand
+//	eval      one pass over the skeleton and the lists at hand
 //
-// This package alternates passes with rounds of fetching until there is an answer.
+// This package alternates passes with rounds of fetching until there is an answer. So where the skeleton cannot
+// serve, a check takes more rounds, and no other path.
 package check
 
 import (

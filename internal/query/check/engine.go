@@ -13,14 +13,15 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -28,59 +29,57 @@ import (
 type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
-	// MemoryBytes bounds the lists in memory. Copies get what the store's own leave.
+	// MemoryBytes bounds the skeleton and the lists in memory. Copies get what the skeleton and the store's own lists leave.
 	MemoryBytes int
 	// Budget pays for the checks that wait.
 	Budget *budget.Budget
-	// ChecksPerSecond returns the rate at which clients ask.
-	ChecksPerSecond func() float64
-	Logger          *slog.Logger
-	Thresholds      Thresholds
+	// Busy reports whether the node is answering many checks.
+	Busy       func() bool
+	Logger     *slog.Logger
+	Thresholds Thresholds
 }
 
 // Thresholds say when a check changes its method. They never change an answer, and tests lower
 // them to take every path on small graphs. A zero field has its default.
 type Thresholds struct {
 	Limits list.Limits
-	// NestSteps is the length past which a walk through groups earns them a closure.
-	NestSteps int
 	// QuickSteps is the length past which a pass leaves the caller's goroutine, and queues.
 	QuickSteps int
 	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
 	AlwaysAsk bool
-	// BusyChecksPerSecond is the load on each node above which one that starts waits until it is warm.
-	BusyChecksPerSecond float64
+	// SkeletonBytes bounds the skeleton. By default it comes before all the store's own lists.
+	SkeletonBytes int
 }
 
 // Engine answers checks on one node.
 type Engine struct {
 	Config
-	cache   *resident.Cache
-	fetcher *fetch.Fetcher
+	cache    *resident.Cache
+	fetcher  *fetch.Fetcher
+	skeleton *skeleton.Keeper
 
 	ctx  context.Context
 	stop context.CancelFunc
 
-	// warmed is set once the node has read all its slots.
-	warmed   atomic.Bool
-	debuting sync.WaitGroup
-	tap      tap
+	keeping sync.WaitGroup
+	// warmed is set once the node has been warm.
+	warmed atomic.Bool
 
 	// longPasses counts those of all lanes that are on one of the cores.
 	longPasses atomic.Int32
 	cores      int
 
-	started               time.Time
-	seed                  maphash.Seed
-	lanes                 [lanes]lane
-	tasks, passes, scouts sync.Pool
+	started                    time.Time
+	seed                       maphash.Seed
+	lanes                      [lanes]lane
+	tasks, passes, prefetchers sync.Pool
 }
 
 // New starts an engine, and has it observe the replica.
 func New(cfg Config) *Engine {
 	t := &cfg.Thresholds
-	t.Limits, t.NestSteps, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.NestSteps, 512), cmp.Or(t.QuickSteps, 2048)
-	t.BusyChecksPerSecond = cmp.Or(t.BusyChecksPerSecond, 1000)
+	t.Limits, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.QuickSteps, 2048)
+	t.SkeletonBytes = cmp.Or(t.SkeletonBytes, cfg.Replica.Store().ListBytes())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
@@ -92,23 +91,36 @@ func New(cfg Config) *Engine {
 		e.lanes[i].running, e.lanes[i].begun = make(chan struct{}, share), make(chan struct{}, share*passesPerCore)
 	}
 	e.tasks.New = func() any { return &task{engine: e} }
-	e.passes.New = func() any { return &pass{Pass: eval.Pass{NestSteps: t.NestSteps}} }
-	e.scouts.New = func() any { return new(resident.Scout) }
+	e.passes.New = func() any { return new(pass) }
+	e.prefetchers.New = func() any { return new(prefetcher) }
 	e.cache.AdmitsNothing = t.AlwaysAsk
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
-	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll, e.decide)
-	e.tap.checks = make(chan Request, sampleChecks)
-	mesh.Handle(cfg.Endpoint, sampleMethod, e.sample)
-	e.debuting.Go(e.debut)
+	e.skeleton = skeleton.NewKeeper(skeleton.Config{
+		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: cfg.Replica.Store().Reserve, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
+	})
+	cfg.Replica.Observe(e.skeleton)
+	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll)
 	return e
 }
 
 // Close stops the engine.
 func (e *Engine) Close() {
 	e.stop()
-	e.debuting.Wait()
+	e.keeping.Wait()
 	e.fetcher.Close()
+}
+
+// Snapshot returns where a check had best be answered, given that the head is fresh and has its token's revision.
+// That is the head, unless the node is busy and its skeleton is waiting for an import. Then checks stay
+// before the import, as long as that is recent enough for their tokens and for the promise of freshness.
+func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica.Snapshot {
+	s := e.skeleton.Newest()
+	if s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Busy() && e.Replica.IsFresh(s) {
+		return s
+	}
+	return head
 }
 
 // Check answers one check.
@@ -164,22 +176,39 @@ func (g *gathering) Checked(tag int, o Outcome) {
 // Stats describes an engine's memory and traffic.
 type Stats struct {
 	// Own is what the store holds, and Copies what is held beside it.
-	Own    store.Memory
-	Copies arena.Usage
+	Own      store.Memory
+	Copies   arena.Usage
+	Skeleton skeleton.State
 	fetch.Counts
-	// Warming is set while the node is reading its lists into memory.
+	// Warming is set while the node is reading its lists or its skeleton into memory.
 	Warming bool
 }
 
-// Cold returns the slots that the node has on disk, and has yet to read into memory with the nesting above them.
-func (e *Engine) Cold() ident.SlotSet { return e.Replica.Routes().Served().Minus(e.fetcher.Warm()) }
+func (e *Engine) warming() bool { return !e.Replica.Store().IsLoaded() || e.skeleton.State().Filling }
+
+// Cold returns the slots that the node has on disk, while it is warming.
+func (e *Engine) Cold() ident.SlotSet {
+	if e.warming() {
+		return e.Replica.Routes().Served()
+	}
+	return ident.SlotSet{}
+}
+
+// Starting reports whether the node had better be spared its share of the clients, because it has never been warm.
+// It can answer meanwhile, and a node with no peers is needed as soon as its own lists are in memory.
+func (e *Engine) Starting() bool {
+	if !e.warmed.Load() && e.Replica.Ready() {
+		e.warmed.Store(!e.warming() || e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Region()) == 1)
+	}
+	return !e.warmed.Load()
+}
 
 // Trusts reports whether a peer has lately been neither slow nor down.
 func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(peer) }
 
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
-	view := e.cache.View(e.Replica.Head())
-	copies, _ := view.Usage()
-	return Stats{Own: e.Replica.Store().Layers().Memory(), Copies: copies, Counts: e.fetcher.Counts(), Warming: !e.Cold().Empty()}
+	return Stats{
+		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Counts: e.fetcher.Counts(), Warming: e.warming(),
+	}
 }

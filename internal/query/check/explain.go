@@ -86,10 +86,8 @@ func (n *namer) name(index int32) (tuple.Object, error) {
 // learn notes the subjects of an object's relationships of one kind.
 func (n *namer) learn(object tuple.Object, kind *plan.Kind) error {
 	r := n.task.engine.Replica
-	filter := tuple.Filter{
-		ResourceType: object.Type, ResourceID: object.ID, Relation: kind.Relation.Name,
-		SubjectType: kind.Subject.Name, SubjectRelation: kind.SubjectRelation(), HasSubjectRelation: true,
-	}
+	filter := kind.Filter()
+	filter.ResourceID = object.ID
 	for after := replica.Cursor(""); ; {
 		tuples, next, err := r.Scan(n.task.context(), n.task.view.Snapshot, filter, after, namingPage)
 		for _, t := range tuples {

@@ -45,7 +45,7 @@ func (t *task) runLong() {
 			since = e.takeCore(l)
 		}
 		return t.overdue(now)
-	}}, nil)
+	}})
 }
 
 // takeCore waits behind the lane's other passes, and returns the time.

@@ -15,8 +15,8 @@ import (
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
-	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const (
@@ -47,6 +47,7 @@ type job struct {
 	request  Request
 	query    eval.Query
 	view     resident.View
+	skeleton skeleton.View
 	receiver Receiver
 	tag      int
 	rounds   int
@@ -57,8 +58,6 @@ type job struct {
 	since  time.Duration
 	paced  bool
 	charge charge
-	// guest is set for a peer's question, which ends at once or not at all.
-	guest bool
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
@@ -71,7 +70,7 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 	}
 	cluster := e.Replica.Cluster()
 	t := e.tasks.Get().(*task)
-	t.job = job{request: *r, view: view, query: eval.Query{
+	t.job = job{request: *r, view: view, skeleton: e.skeleton.View(snapshot), query: eval.Query{
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
@@ -80,32 +79,10 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 	return t, nil
 }
 
-// announce tells a scout what the next pass will read, unless most of that has been fetched.
-func (t *task) announce(scout *resident.Scout) {
-	if !t.fetched.Few() {
-		return
-	}
-	subject := list.RefOf(list.Subject, t.query.SubjectType, t.query.Subject)
-	if _, ok := t.fetched.Get(subject.Key()); !ok {
-		scout.Read(subject)
-	}
-	if l, ok := t.fetched.Get(t.query.Resource); ok {
-		scout.WalkFrom(l, t.view.Plan, false)
-	} else {
-		scout.Walk(list.RefOf(list.Resource, t.query.Permission.Type, t.query.Resource))
-	}
-}
-
 // pass is the working memory of one pass.
 type pass struct {
 	eval.Pass
 	lists resident.Source
-}
-
-// glance makes a shallow pass, and reports whether that ended the check or started a round. If not,
-// it tells the scout where the check goes next.
-func (t *task) glance(scout *resident.Scout, spare *condition.Work) bool {
-	return t.roundErr == nil && !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Shallow: true, Spare: spare}, scout)
 }
 
 // run makes a quick pass, and hands the check on to a long one if that is not enough.
@@ -114,7 +91,7 @@ func (t *task) run(spare *condition.Work) {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}, nil) {
+	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
@@ -125,15 +102,12 @@ func (t *task) run(spare *condition.Work) {
 }
 
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
-func (t *task) pass(effort eval.Effort, scout *resident.Scout) bool {
+func (t *task) pass(effort eval.Effort) bool {
 	p := t.engine.passes.Get().(*pass)
 	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {
-	case effort.Pause == nil && (tooLong || out.Visits != nil || out.Unread != nil):
-		for _, ref := range out.Unread {
-			scout.Walk(ref)
-		}
+	case effort.Pause == nil && (tooLong || out.Visits != nil):
 		t.engine.passes.Put(p)
 		return false
 	case tooLong:
@@ -160,13 +134,14 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
-			*p = pass{Pass: eval.Pass{NestSteps: p.NestSteps}}
+			*p = pass{}
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
 		}
 	}()
 	v := &t.view
 	p.lists.Reset(v)
-	return p.Run(&t.query, eval.Graph{Lists: &p.lists, Schema: v.Schema, Revision: v.Revision, Time: v.Time, Nests: v.Nests}, &t.fetched, effort)
+	defer p.Release()
+	return p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}, &t.fetched, effort)
 }
 
 func answerOf(v eval.Verdict) Answer {
@@ -175,9 +150,6 @@ func answerOf(v eval.Verdict) Answer {
 
 // mayWait admits the check to its client's lane, or reports why it cannot go on.
 func (t *task) mayWait() error {
-	if t.guest {
-		return errGuest
-	}
 	if t.lane == nil {
 		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
 		if err := t.lane.enter(t.since, t.paced); err != nil {
@@ -229,12 +201,9 @@ func (t *task) Arrived(a *fetch.Arrival) bool {
 	if t.remote = t.remote || a.Remote; a.Err != nil {
 		t.roundErr = a.Err
 	}
-	if a.Answered != nil {
-		t.fetched.Answer(a.Of, a.Answered, a.Holds)
-	}
-	for i := range a.Readings {
-		// A list that came too late to be brought up to date is simply wanted again.
-		if r, err := t.view.Advance(a.Readings[i]); err == nil && t.roundErr == nil {
+	// A list that came too late to be brought up to date is simply wanted again.
+	if t.roundErr == nil {
+		if r, err := t.view.Advance(a.Reading); err == nil {
 			if t.roundErr = t.charge.add(t.lane, len(r.List)); t.roundErr == nil {
 				t.fetched.Add(r.Key, r.List)
 			}
@@ -259,13 +228,11 @@ func (t *task) finish(o Outcome) {
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.charge.end(t.lane)
-	}
-	if t.lane != nil || t.guest {
 		t.fetched.Clear()
 		t.roundErr = nil
 	}
 	receiver, tag := t.receiver, t.tag
-	t.view, t.receiver = resident.View{}, nil // A pooled task must not keep a generation of the cache alive.
+	t.view, t.skeleton, t.receiver = resident.View{}, skeleton.View{}, nil // A pooled task must not keep those alive.
 	t.engine.tasks.Put(t)
 	receiver.Checked(tag, o)
 }

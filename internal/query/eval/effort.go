@@ -23,9 +23,6 @@ var ErrTooLong = errors.New("the pass ran out of steps")
 type Effort struct {
 	// Steps are each about one list or relationship.
 	Steps int
-	// Shallow keeps the pass from reading the lists of groups, which are most of what a check can
-	// read. Most checks that succeed are decided by the subject's own sets, without them.
-	Shallow bool
 	// Spare is work on conditions that passes share. A condition that might need more is not begun.
 	Spare *condition.Work
 	// Pause is called all through the pass, even inside a condition. It may block, and its error ends the pass.
@@ -76,6 +73,9 @@ func (s *spending) pause() error {
 // condition evaluates a relationship's condition. One that is put off does not end the pass, since
 // other relationships may settle the answer.
 func (p *Pass) condition(payload tuple.Payload) value {
+	if p.putOff {
+		return wanted
+	}
 	p.steps += conditionSteps
 	compiled := p.view.Schema.Caveat(payload.Caveat).Compiled
 	var outcome condition.Outcome

@@ -36,7 +36,7 @@ type graph struct {
 }
 
 func newGraph(s *schema.Schema, tuples []tuple.Tuple, limits list.Limits) *graph {
-	g := &graph{plan: plan.Compile(s), lists: map[list.Key]list.List{}, pass: eval.Pass{NestSteps: 512}}
+	g := &graph{plan: plan.Compile(s), lists: map[list.Key]list.List{}}
 	edits := map[list.Key][]list.Edit{}
 	for _, t := range tuples {
 		c, _ := list.ChangeOf(&tuple.Update{Tuple: t}, g.plan, cluster)
@@ -66,7 +66,7 @@ func parseGraph(t *testing.T, text string, relationships ...string) *graph {
 }
 
 func (g *graph) get(key list.Key) (list.List, bool) {
-	if g.gets++; !g.Owns(key) {
+	if g.gets++; g.atHand != nil && !g.atHand(key) {
 		return nil, false
 	}
 	return g.lists[key], true
@@ -74,8 +74,6 @@ func (g *graph) get(key list.Key) (list.List, bool) {
 
 func (g *graph) Get(ref list.Ref) (list.List, bool)     { return g.get(ref.Key()) }
 func (g *graph) Probe(name list.Name) (list.List, bool) { return g.get(name.Key()) }
-func (g *graph) Prefetch([]list.Ref)                    {}
-func (g *graph) Owns(id ident.ID) bool                  { return g.atHand == nil || g.atHand(id) }
 
 func (g *graph) resolve(q reference.Query) *eval.Query {
 	subject := g.plan.Type(q.Subject.Type)
@@ -91,10 +89,10 @@ func (g *graph) parse(text string) *eval.Query {
 }
 
 func (g *graph) run(q *eval.Query, fetched *eval.Fetched, effort eval.Effort) eval.Outcome {
-	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Revision: 1, Time: now}, fetched, effort)
+	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Time: now}, fetched, effort)
 }
 
-// decide gives each pass what the one before it wanted. Where an owner's answer would do, and is plain, it gives that.
+// decide gives each pass what the one before it wanted.
 func (g *graph) decide(t *testing.T, q *eval.Query, paths map[string]int) (out eval.Outcome, rounds int) {
 	var fetched eval.Fetched
 	for ; ; rounds++ {
@@ -105,15 +103,6 @@ func (g *graph) decide(t *testing.T, q *eval.Query, paths map[string]int) (out e
 			t.Fatalf("it goes on wanting %v", out.Wants)
 		}
 		for _, want := range out.Wants {
-			if ask := want.Instead; ask != nil {
-				owner := &graph{plan: g.plan, lists: g.lists}
-				asked := &eval.Query{Resource: want.ID, Permission: ask.Relation, Subject: ask.Subject, SubjectType: ask.SubjectType, SubjectName: q.SubjectName, Blind: true}
-				if answer := owner.run(asked, new(eval.Fetched), unbounded); answer.Verdict != eval.Open {
-					fetched.Answer(want.ID, ask.Relation, answer.Verdict == eval.Yes)
-					paths["answer"]++
-					continue
-				}
-			}
 			paths[[...]string{list.Resource: "resource", list.Subject: "subject", list.Probe: "probe"}[want.Side]]++
 			fetched.Add(want.Key(), g.lists[want.Key()])
 		}
@@ -150,7 +139,6 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 		history, at := c.History(), tuple.Revision(len(c.Steps))
 		truth := history.At(at, now)
 		g := newGraph(truth.Schema, history.Tuples(at, 0), []list.Limits{list.DefaultLimits, {Resource: 1, Subject: 1}}[seed/2%2])
-		g.pass.NestSteps = []int{512, 2}[seed%2]
 		for _, asked := range c.Queries {
 			if truth.Schema.CheckQuery(asked.Resource.Type, asked.Permission, asked.Subject.Type, asked.Subject.Relation) != nil {
 				continue
@@ -169,26 +157,14 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 				}
 			}
 			// A pass that is held back may leave the answer open, but never gives another.
-			blind := *q
-			blind.Blind, blind.Context = true, nil
-			for how, run := range map[string]func() eval.Outcome{
-				"shallow": func() eval.Outcome {
-					return g.run(q, new(eval.Fetched), eval.Effort{Steps: unbounded.Steps, Shallow: true})
-				},
-				"short": func() eval.Outcome {
-					return g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)})
-				},
-				"blind": func() eval.Outcome { return g.run(&blind, new(eval.Fetched), unbounded) },
-			} {
-				if out := run(); out.Verdict != eval.Open {
-					expect(how, out)
-				} else if want == "yes" || want == "no" {
-					paths[how]++
-				}
+			if out := g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)}); out.Verdict != eval.Open {
+				expect("short", out)
+			} else if want == "yes" || want == "no" {
+				paths["short"]++
 			}
 		}
 	}
-	for _, path := range []string{"yes", "no", "conditional", "error", "resource", "subject", "probe", "answer", "shallow", "short", "blind"} {
+	for _, path := range []string{"yes", "no", "conditional", "error", "resource", "subject", "probe", "short"} {
 		if paths[path] == 0 {
 			t.Errorf("%q never came up in %v", path, paths)
 		}
@@ -234,7 +210,7 @@ func TestABanListThatIsNotAtHandAllowsNothing(t *testing.T) {
 			permission view = viewer - barred
 		}`, "folder:a#viewer@user:ana", "folder:a#parent@folder:b", "folder:a#parent@folder:c")
 	q := g.parse("folder:a#view@user:ana")
-	g.atHand = func(key list.Key) bool { return key == q.Resource }
+	g.atHand = func(key list.Key) bool { return key == q.Resource || key == list.SubjectKey(q.Subject) }
 	out := g.run(q, new(eval.Fetched), unbounded)
 	for _, id := range []string{"b", "c"} {
 		wanted := func(name list.Name) bool { return name.ID == cluster.Of(tuple.Object{Type: "folder", ID: id}) }

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -14,14 +12,6 @@ type Fetched struct {
 	bytes []byte
 	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
 	cells []int32
-	// answers holds what owners have said in place of sending their lists.
-	answers []answer
-}
-
-type answer struct {
-	id       ident.ID
-	relation *plan.Relation
-	value    value
 }
 
 type fetchedEntry struct {
@@ -61,31 +51,10 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 	}
 }
 
-// Answer notes whether the subject is in a relation of an object, at the check's revision.
-func (f *Fetched) Answer(id ident.ID, r *plan.Relation, holds bool) {
-	a := answer{id, r, no}
-	if holds {
-		a.value = yes
-	}
-	f.answers = append(f.answers, a)
-}
-
-func (f *Fetched) answer(id ident.ID, r *plan.Relation) (value, bool) {
-	for _, a := range f.answers {
-		if a.id == id && a.relation == r {
-			return a.value, true
-		}
-	}
-	return no, false
-}
-
-// Few reports whether the next pass will read mostly lists that have not been fetched.
-func (f *Fetched) Few() bool { return len(f.entries) <= 2 && len(f.answers) == 0 }
-
 // Clear forgets every list.
 func (f *Fetched) Clear() {
 	clear(f.entries)
-	f.entries, f.cells, f.bytes, f.answers = f.entries[:0], f.cells[:0], f.bytes[:0], f.answers[:0]
+	f.entries, f.cells, f.bytes = f.entries[:0], f.cells[:0], f.bytes[:0]
 	if cap(f.bytes) > keptBytes || cap(f.entries) > 1024 {
 		*f = Fetched{}
 	}

@@ -1,4 +1,4 @@
-// Package eval evaluates a check over the lists that are at hand. It never waits.
+// Package eval evaluates a check over the skeleton and the lists that are at hand. It never waits.
 //
 // What a pass cannot decide (a list that is not in memory, a condition that lacks context, a cycle)
 // becomes a gate of a small circuit, so it can never be mistaken for "no". Most passes make no gate.
@@ -17,8 +17,8 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/nest"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 // MaxDepth is the longest chain of relationships that a check follows.
@@ -38,20 +38,14 @@ type Lists interface {
 	// Get and Probe return a list as it is at the pass's snapshot, if it is at hand.
 	Get(list.Ref) (list.List, bool)
 	Probe(list.Name) (list.List, bool)
-	// Prefetch is told of lists that may soon be wanted.
-	Prefetch([]list.Ref)
-	// Owns reports whether an object's lists can be had without asking another node.
-	Owns(ident.ID) bool
 }
 
 // Graph is the relationships at one snapshot.
 type Graph struct {
 	Lists
+	Skeleton skeleton.View
 	Schema   *schema.Schema
-	Revision tuple.Revision
 	Time     tuple.Time
-	// Nests may be nil.
-	Nests *nest.Graph
 }
 
 // Query is a check, with its names resolved.
@@ -66,8 +60,6 @@ type Query struct {
 	SubjectName     string
 
 	Context map[string]any
-	// Blind leaves every condition undecided, for a verdict that must hold whatever the context.
-	Blind bool
 	// Trace asks for every step to be kept in Outcome.Visits.
 	Trace bool
 }
@@ -86,10 +78,8 @@ const (
 type Outcome struct {
 	Verdict Verdict
 	// An Open verdict has one of these causes, which are given in order of precedence.
-	// Unread holds groups that a shallow pass left out.
-	Unread []list.Ref
-	Wants  []list.Name
-	Err    error
+	Wants []list.Name
+	Err   error
 	// Missing names the context that conditions lacked.
 	Missing []string
 	// Cycle indexes the Visits that depend on their own negation.
@@ -115,9 +105,6 @@ type Visit struct {
 
 // Pass holds the working memory of evaluation. It is reused, by one goroutine at a time.
 type Pass struct {
-	// NestSteps is the length past which a walk through flat sets is handed to the graph of nests.
-	NestSteps int
-
 	query   *Query
 	view    Graph
 	fetched *Fetched
@@ -127,11 +114,9 @@ type Pass struct {
 	memo  memo
 	wants []list.Name
 	held  lazyList
-	// questions holds what the wants point at.
-	questions []list.Question
 
 	postponed []postponed
-	flat      flatWalk
+	searching
 
 	current        int32 // The visit in progress.
 	depth, nesting int
@@ -139,12 +124,27 @@ type Pass struct {
 
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
+	out := p.run(q, view, fetched, effort)
+	if !view.Skeleton.Exact() { // The check has taken so long that the skeleton has moved on.
+		view.Skeleton = skeleton.View{}
+		out = p.run(q, view, fetched, effort)
+	}
+	return out
+}
+
+// Release lets go of the last pass's graph.
+func (p *Pass) Release() { p.view, p.reader.View = Graph{}, skeleton.View{} }
+
+// Searches counts what the skeleton has done for the passes so far.
+func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
+
+func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	p.query, p.view, p.fetched = q, view, fetched
 	p.begin(effort)
-	p.flat.shallow, p.flat.unread = effort.Shallow, p.flat.unread[:0]
 	p.depth, p.current, p.held = 0, -1, lazyList{}
-	p.wants, p.questions, p.postponed = p.wants[:0], p.questions[:0], p.postponed[:0]
-	p.flat.usable, p.flat.filtered = q.SubjectRelation == nil && !q.Trace, false
+	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
+	p.reader.Reset(view.Skeleton, &p.spending)
+	p.usable, p.sought = q.SubjectRelation == nil && !q.Trace, false
 	p.reset()
 	p.memo.reset()
 
@@ -159,8 +159,6 @@ func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 		return Outcome{Verdict: Open, Err: p.ended}
 	case root <= yes && !q.Trace:
 		return Outcome{Verdict: Verdict(root)}
-	case len(p.flat.unread) > 0:
-		return Outcome{Verdict: Open, Unread: p.flat.unread}
 	case p.putOff:
 		return Outcome{Verdict: Open, Err: ErrTooLong}
 	case len(p.wants) > 0 && (root > yes || q.Trace):

@@ -5,6 +5,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 // lazyList is a list that is looked up when it is first needed.
@@ -19,6 +20,9 @@ type object struct {
 	lazyList
 	// tags has a bit for each run in the list, since most that are sought are absent.
 	tags uint64
+	// vertex is its number in the skeleton, once numbered is set.
+	vertex   skeleton.Vertex
+	numbered bool
 }
 
 func (p *Pass) lookUp(ref list.Ref) lazyList {
@@ -58,21 +62,12 @@ func (p *Pass) subjectList() (list.List, bool) {
 
 // relation evaluates whether the subject is in one relation or permission of an object.
 func (p *Pass) relation(o *object, r *plan.Relation) value {
-	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.flat.usable {
+	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.usable {
 		return no // The object has no such relationships.
 	}
 	// Neither of these can lead back here, so they need not be remembered.
 	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) && !p.query.Trace {
 		return p.direct(o, r)
-	}
-	if r.Nests && p.flat.usable && !p.exhausted() {
-		v := p.direct(o, r)
-		if v == yes {
-			return yes
-		}
-		if below, ok := p.below(o, r); ok {
-			return p.or(v, below)
-		}
 	}
 	if p.steps++; p.exhausted() {
 		return wanted
@@ -99,6 +94,8 @@ func (p *Pass) visit(o *object, index int32) value {
 	switch {
 	case p.isSubject(o, r):
 		v = yes
+	case p.searches(r):
+		v = p.searchObject(o, r)
 	case r.Expr != nil:
 		v = p.expression(o, r.Expr)
 	default:
@@ -174,13 +171,18 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
-	run, ok := p.resourceRun(o, kind)
-	if !ok {
+	ps, ok := p.peersOf(o, kind)
+	switch {
+	case !ok:
 		return wanted
+	case ps.len() == 0:
+		return no
+	case p.searches(target):
+		return p.searchPeers(&ps, target)
 	}
 	v := no
-	for i := 0; i < run.Len() && v != yes && !p.exhausted(); i++ {
-		v = p.or(v, p.follow(run, i, target))
+	for i := 0; i < ps.len() && v != yes && !p.exhausted(); i++ {
+		v = p.or(v, p.follow(&ps, i, target))
 	}
 	return v
 }
@@ -189,13 +191,13 @@ func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 func (p *Pass) all(o *object, steps []plan.Step) value {
 	v, some := yes, false
 	for _, step := range steps {
-		run, ok := p.resourceRun(o, step.Kind)
+		ps, ok := p.peersOf(o, step.Kind)
 		if !ok {
 			return wanted
 		}
-		for i := 0; i < run.Len() && v != no && !p.exhausted(); i++ {
-			if expired, _ := run.Terms(i, p.view.Time); !expired {
-				v, some = p.and(v, p.follow(run, i, step.Target)), true
+		for i := 0; i < ps.len() && v != no && !p.exhausted(); i++ {
+			if expired, _ := ps.terms(i, p.view.Time); !expired {
+				v, some = p.and(v, p.follow(&ps, i, step.Target)), true
 			}
 		}
 	}
@@ -206,44 +208,28 @@ func (p *Pass) all(o *object, steps []plan.Step) value {
 }
 
 // follow evaluates target on the subject of one relationship. A type that lacks it has a nil target.
-func (p *Pass) follow(run list.Run, i int, target *plan.Relation) value {
+func (p *Pass) follow(ps *peers, i int, target *plan.Relation) value {
 	p.steps++
 	if target == nil {
 		return no
 	}
-	guard := p.guard(run, i)
+	guard := p.guard(ps, i)
 	if guard == no {
 		return no
 	}
-	o, wants := object{id: run.ID(i)}, len(p.wants)
-	v, answered := p.fetched.answer(o.id, target)
-	if !answered {
-		p.depth++
-		v = p.relation(&o, target)
-		p.depth--
+	o := p.subject(ps, i)
+	if o.numbered && p.held.looked && !p.held.found {
+		return wanted // The skeleton would lead to no other list to want.
 	}
-	if o.looked && !o.found && len(p.wants) == wants+1 {
-		p.askInstead(o.id, target)
-	}
-	return p.and(guard, v)
+	return p.and(guard, p.onward(&o, target))
 }
 
-// guard evaluates whether a relationship is in force.
-func (p *Pass) guard(run list.Run, i int) value {
-	if !run.HasPayloads() {
-		return yes
-	}
-	switch expired, conditional := run.Terms(i, p.view.Time); {
-	case expired:
-		return no
-	case !conditional:
-		return yes
-	case p.query.Blind:
-		return p.doubt(nil, errBlind)
-	case p.putOff:
-		return wanted
-	}
-	return p.condition(run.Payload(i))
+// onward evaluates a relation of an object that a relationship has led to.
+func (p *Pass) onward(o *object, r *plan.Relation) value {
+	p.depth++
+	v := p.relation(o, r)
+	p.depth--
+	return v
 }
 
 // direct evaluates whether a relationship names the subject itself, or its type's wildcard.
@@ -258,30 +244,36 @@ func (p *Pass) direct(o *object, r *plan.Relation) value {
 }
 
 func (p *Pass) names(o *object, kind *plan.Kind) value {
-	var run list.Run
+	var ps peers
 	var ok bool
 	sought := p.query.Subject
-	if kind.Listed() {
-		run, ok = p.resourceRun(o, kind)
-	} else {
+	switch {
+	case kind.Wildcard:
+		ps, ok = p.peersOf(o, kind)
+	case kind.Held:
 		var held list.List
 		held, ok = p.subjectList()
-		run, sought = held.Find(kind.Tag), o.id
+		ps.run, sought = held.Find(kind.Tag), o.id
+	default:
+		ps.run, ok = p.resourceRun(o, kind)
 	}
-	if run.Overflowed() {
-		run, ok = p.probe(o, kind)
+	if ps.run.Overflowed() && kind.Walked {
+		ps.run, ok = p.resourceRun(o, kind)
+		sought = p.query.Subject
+	} else if ps.run.Overflowed() {
+		ps.run, ok = p.probe(o, kind)
 		sought = p.query.Subject
 	}
 	switch {
 	case !ok:
 		return wanted
-	case run.Len() == 0:
+	case ps.len() == 0:
 		return no
 	case kind.Wildcard:
-		return p.guard(run, 0)
+		return p.guard(&ps, 0)
 	}
-	if i, found := run.Search(sought); found {
-		return p.guard(run, i)
+	if i, found := ps.run.Search(sought); found {
+		return p.guard(&ps, i)
 	}
 	return no
 }

@@ -68,7 +68,7 @@ func (f *Fetcher) readDisk() {
 		} else if r, err := d.read(&job.flight.view, &job.flight.name); err != nil {
 			f.missed(job.flight, err)
 		} else {
-			f.resume(f.landed(nil, job.flight, &Arrival{Readings: []resident.Reading{r}}))
+			f.resume(f.landed(nil, job.flight, &Arrival{Reading: r}))
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (f *Fetcher) askEarlier(fl *flight) {
 	fl.askedEarlier = true
 	fl.mu.Unlock()
 	if wanted {
-		f.start(&name, &before, once, &earlier{fetcher: f, flight: fl, view: before})
+		f.start(&name, false, &earlier{fetcher: f, flight: fl, view: before})
 		f.Flush()
 	}
 }
@@ -40,7 +40,7 @@ func (e *earlier) Arrived(a *Arrival) bool {
 		return false
 	}
 	var err error
-	if a.Readings[0], err = e.flight.view.Advance(a.Readings[0]); err == nil {
+	if a.Reading, err = e.flight.view.Advance(a.Reading); err == nil {
 		e.fetcher.resume(e.fetcher.landed(nil, e.flight, a))
 	}
 	return false

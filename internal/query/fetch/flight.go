@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,25 +25,15 @@ const (
 
 var errNoSource = errors.New("no node that holds it can be reached")
 
-// use says what becomes of a list.
-type use uint8
-
-const (
-	// once is for a list that nobody has wanted lately, which is most of those that are fetched. It is
-	// not copied, and its flight is not shared, so it takes no lock that other checks take.
-	once use = iota
-	copied
-	// kept copies are evicted last.
-	kept
-)
-
 // flight is the fetch of one list.
 type flight struct {
 	name    list.Name
 	key     list.Key
 	view    resident.View
-	use     use
 	started time.Time
+	// copied is not set for a list that nobody has wanted lately, which is most of those that are fetched.
+	// Such a flight is not shared either, so it takes no lock that other checks take.
+	copied bool
 
 	mu      sync.Mutex // Guards the rest.
 	waiters []Waiter
@@ -54,25 +43,16 @@ type flight struct {
 	open  int
 	err   error
 	done  bool
-	// awaited is set if more than the keeping of a copy depends on the flight.
-	awaited bool
 	// askedEarlier is set once the list has also been asked for under the schema before.
 	askedEarlier bool
 	// overdue is set once the flight has been to this node's disk, which no link watches.
 	overdue *time.Timer
 }
 
-// start begins or joins a flight. The waiter may be nil.
-func (f *Fetcher) start(name *list.Name, view *resident.View, use use, w Waiter) {
-	fl := &flight{name: *name, key: name.Key(), view: *view, use: use, started: time.Now(), awaited: use != kept}
-	if fl.name.Instead = nil; use == once && name.Instead != nil {
-		fl.name.Instead = new(*name.Instead)
-		fl.name.Instead.Held = slices.Clone(name.Instead.Held) // It lies in the memory of a pass.
-	}
-	if fl.waiters = fl.first[:0]; w != nil {
-		fl.waiters = append(fl.waiters, w)
-	}
-	if use == once || !f.join(fl) {
+// start begins or joins a flight.
+func (f *Fetcher) start(name *list.Name, copied bool, w Waiter) {
+	fl := &flight{name: *name, key: name.Key(), view: *w.View(), copied: copied, started: time.Now()}
+	if fl.waiters = append(fl.first[:0], w); !copied || !f.join(fl) {
 		fl.mu.Lock()
 		f.proceed(fl, fl.started)
 	}
@@ -86,9 +66,8 @@ func (f *Fetcher) join(fl *flight) bool {
 	if earlier := f.flights[fl.key]; earlier != nil && fl.view.Follows(&earlier.view) {
 		earlier.mu.Lock()
 		defer earlier.mu.Unlock()
-		// One that nobody awaited has not been hedged, so if it is late already a check does better alone.
-		if !earlier.done && (earlier.awaited || !fl.awaited || fl.started.Sub(earlier.started) < nearPatience) {
-			earlier.waiters, earlier.awaited = append(earlier.waiters, fl.waiters...), earlier.awaited || fl.awaited
+		if !earlier.done {
+			earlier.waiters = append(earlier.waiters, fl.waiters...)
 			return true
 		}
 	}
@@ -174,18 +153,18 @@ func (f *Fetcher) ask(fl *flight, now time.Time) bool {
 
 // isOutdated reports whether the node has a copy that only needs bringing up to date.
 func (fl *flight) isOutdated() bool {
-	if fl.use == once {
+	if !fl.copied {
 		return false
 	}
 	_, outdated := fl.view.Outdated(fl.key)
 	return outdated
 }
 
-// hedge asks a second source, because an open one is slow. A list that is only wanted for keeping can wait.
+// hedge asks a second source, because an open one is slow.
 func (f *Fetcher) hedge(fl *flight, now time.Time) {
 	fl.mu.Lock()
 	defer fl.mu.Unlock()
-	if fl.awaited && !fl.done && fl.open > 0 && f.ask(fl, now) {
+	if !fl.done && fl.open > 0 && f.ask(fl, now) {
 		f.counts.hedged.Add(1)
 		f.Flush()
 	}
@@ -205,15 +184,13 @@ func (f *Fetcher) missed(fl *flight, err error) {
 
 // landed takes what a source has given, and appends to ready the waiters that the caller must resume.
 func (f *Fetcher) landed(ready []Waiter, fl *flight, a *Arrival) []Waiter {
-	if len(a.Readings) > 0 {
-		var err error
-		if a.Readings[0], err = fl.view.Advance(a.Readings[0]); err != nil {
-			f.missed(fl, err)
-			return ready
-		}
-		if fl.use != once {
-			fl.view.Adopt(fl.use == kept, a.Readings...)
-		}
+	var err error
+	if a.Reading, err = fl.view.Advance(a.Reading); err != nil {
+		f.missed(fl, err)
+		return ready
+	}
+	if fl.copied {
+		fl.view.Adopt(a.Reading)
 	}
 	fl.mu.Lock()
 	return f.finish(ready, fl, a)
@@ -229,7 +206,7 @@ func (f *Fetcher) finish(ready []Waiter, fl *flight, a *Arrival) []Waiter {
 	if ended {
 		return ready
 	}
-	if fl.use != once {
+	if fl.copied {
 		f.mu.Lock()
 		if f.flights[fl.key] == fl {
 			delete(f.flights, fl.key)

@@ -192,7 +192,7 @@ func (l *link) run() error {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return err
 		}
-		in, answered := reader{rest: frame}, uint64(0)
+		in := reader{rest: frame}
 		if kind := in.byte(); kind != follows {
 			l.acknowledged(kind == acknowledgesCold)
 		}
@@ -200,16 +200,12 @@ func (l *link) run() error {
 			if in.response(&r); !in.failed {
 				ready = l.deliver(ready, &r, &arrival)
 			}
-			if r.isAnswer() {
-				answered++
-			}
 			// One goroutine could not keep up with all the checks that wait for a busy peer.
-			if len(ready) >= resident.ScoutBatch {
+			if len(ready) >= Batch {
 				go f.resume(ready)
-				ready = make([]Waiter, 0, resident.ScoutBatch)
+				ready = make([]Waiter, 0, Batch)
 			}
 		}
-		f.counts.answered.Add(answered)
 		f.resume(ready)
 		if ready = ready[:0]; in.failed {
 			return errMalformed
@@ -271,10 +267,9 @@ func (l *link) deliver(ready []Waiter, r *response, a *Arrival) []Waiter {
 	switch {
 	case fl == nil:
 		return ready
-	case r.isAnswer() && fl.name.Instead != nil:
-		*a = Arrival{Answered: fl.name.Instead.Relation, Of: fl.name.ID, Holds: r.form == holds, Remote: true}
-	case r.form == lists && r.complete(fl.key, &fl.view):
-		*a = Arrival{Readings: r.readings, Remote: true}
+	case r.given && r.lag <= fl.view.Revision && r.age <= fl.view.Revision-r.lag:
+		through := fl.view.Revision - r.lag
+		*a = Arrival{Reading: resident.Reading{Key: fl.key, List: r.list, From: through - r.age, Through: through}, Remote: true}
 	default:
 		l.fetcher.missed(fl, errRefused)
 		l.fetcher.askEarlier(fl)

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,9 +19,9 @@ func connectedLink(f *Fetcher) *link {
 	return &link{fetcher: f, connected: true, wake: make(chan struct{}, 1)}
 }
 
-func sendQuestion(l *link, heldBytes int) bool {
-	question := &list.Question{Relation: new(plan.Relation), SubjectType: new(plan.Type), Held: make(list.List, heldBytes)}
-	return l.send(&flight{name: list.Name{Instead: question}, view: resident.View{Snapshot: &replica.Snapshot{Plan: new(plan.Plan)}}}, time.Now())
+func sendProbe(l *link, nameBytes int) bool {
+	name := list.Name{Side: list.Probe, Kind: new(plan.Kind), SubjectName: strings.Repeat("a", nameBytes)}
+	return l.send(&flight{name: name, view: resident.View{Snapshot: &replica.Snapshot{Plan: new(plan.Plan)}}}, time.Now())
 }
 
 // written does what the writer would, and returns how many requests it sent.
@@ -37,13 +38,13 @@ func TestAFlushThatIsHeldUpHidesNoLinkFromOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := new(Fetcher)
 		l, passed, stuck := connectedLink(f), connectedLink(f), connectedLink(f)
-		sendQuestion(l, 0)
+		sendProbe(l, 0)
 		f.Flush()
 		written(l)
 
 		// This Flush finds it too soon for l, and is then held up while l's peer answers everything.
 		for _, each := range []*link{l, passed, stuck} {
-			sendQuestion(each, 0)
+			sendProbe(each, 0)
 		}
 		var heldUp sync.WaitGroup
 		stuck.mu.Lock()
@@ -53,7 +54,7 @@ func TestAFlushThatIsHeldUpHidesNoLinkFromOthers(t *testing.T) {
 		written(l)
 		l.acknowledged(false)
 
-		sendQuestion(l, 0)
+		sendProbe(l, 0)
 		f.Flush()
 		stuck.mu.Unlock()
 		heldUp.Wait()
@@ -70,7 +71,7 @@ func TestAPeerThatIsStartingCountsAsSlow(t *testing.T) {
 			cold bool
 			want health
 		}{{true, slow}, {false, good}} {
-			sendQuestion(l, 0)
+			sendProbe(l, 0)
 			l.fetcher.Flush()
 			written(l)
 			if l.acknowledged(c.cold); l.health() != c.want {
@@ -82,7 +83,7 @@ func TestAPeerThatIsStartingCountsAsSlow(t *testing.T) {
 
 func TestRequestsForAStalledPeerFitInAFrame(t *testing.T) {
 	l := connectedLink(new(Fetcher))
-	for sendQuestion(l, 2<<10) {
+	for sendProbe(l, 2<<10) {
 		if len(l.outbox.bytes) > mesh.MaxFrameBytes {
 			t.Fatalf("%d requests have gathered, and no frame can hold them", l.outbox.count)
 		}

@@ -3,7 +3,6 @@ package fetch
 import (
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -19,16 +18,13 @@ import (
 //	snapshot: form u8 | revision | time                        likewise
 //	list:     side u8 | index of type | ID
 //	probe:    side u8 | index of kind | ID | subject's name
-//	question: form u8 | index of relation | ID | index of subject's type | subject's ID | subject's list
 //
 // A response frame is one byte, which says whether it acknowledges a request frame, and any number of
 //
 //	request's number less the last one in the frame, signed | form u8
-//	and if the form is lists: count u8 | wanted revision less through | count times: step | through less from | list
+//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list
 //
-// The first list is the one that was asked for, and has no step. Each later one is of an object that an
-// earlier one leads to, so it needs no key: its step counts on through what List.Onward yields for them in order.
-// Most are of groups with no subgroups, and a key would be most of their size.
+// Programs of format.Level1 add to a request, or to its list, what this one passes over: see questionForm and response.
 //
 // Names and lists follow their length. Numbers without a size are varints.
 const service = "lists/3"
@@ -43,6 +39,7 @@ const (
 
 // The forms of a request, after those that are a list.Side.
 const (
+	// questionForm asks for a resource's list by one of its relations. A subject's type, ID and list follow.
 	questionForm = byte(list.Probe) + 1 + iota
 	snapshotForm
 	planForm
@@ -51,9 +48,7 @@ const (
 // The forms of a response.
 const (
 	refused byte = iota
-	lists
-	holds
-	doesNotHold
+	given
 )
 
 var (
@@ -75,11 +70,8 @@ type asking struct {
 	form   byte
 	index  uint64
 	object ident.ID
-	// subjectName is a probe's. The rest is a question's, and held shares the frame's memory.
+	// subjectName is a probe's.
 	subjectName string
-	subjectType uint64
-	subject     ident.ID
-	held        list.List
 }
 
 // requestFrame is a frame of requests that is being built. The zero value is empty.
@@ -107,13 +99,9 @@ func (f *requestFrame) add(name *list.Name, view *resident.View) {
 	begin := func(form byte, index uint32) []byte {
 		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), name.ID)
 	}
-	switch q := name.Instead; {
-	case q != nil:
-		b = binary.AppendUvarint(begin(questionForm, q.Relation.Index), uint64(q.SubjectType.Index))
-		b = appendSized(appendID(b, q.Subject), q.Held)
-	case name.Side == list.Probe:
+	if name.Side == list.Probe {
 		b = appendSized(begin(byte(list.Probe), name.Kind.Index), name.SubjectName)
-	default:
+	} else {
 		b = begin(byte(name.Side), name.Type.Index)
 	}
 	f.bytes = b
@@ -123,49 +111,10 @@ func (f *requestFrame) add(name *list.Name, view *resident.View) {
 // response answers one request.
 type response struct {
 	number uint64
-	form   byte
-	// readings is a list with some of those that it leads to. All were read through one revision, which is
-	// lag below the wanted one, and have been exact for their ages in revisions.
-	readings []resident.Reading
-	lag      tuple.Revision
-	ages     []tuple.Revision
-	// places holds each reading's place among the objects that the readings lead to, counted from one.
-	// The first is zero.
-	places []uint64
-}
-
-func (r *response) isAnswer() bool { return r.form == holds || r.form == doesNotHold }
-
-func (r *response) begin(number uint64, form byte) {
-	*r = response{number: number, form: form, readings: r.readings[:0], ages: r.ages[:0], places: r.places[:0]}
-}
-
-func (r *response) add(l list.List, age tuple.Revision, place uint64) {
-	r.readings, r.ages, r.places = append(r.readings, resident.Reading{List: l}), append(r.ages, age), append(r.places, place)
-}
-
-// complete gives the readings their keys and ranges, and reports whether it could.
-func (r *response) complete(first list.Key, wanted *resident.View) bool {
-	if len(r.readings) == 0 || r.lag > wanted.Revision || slices.Max(r.ages) > wanted.Revision-r.lag {
-		return false
-	}
-	r.readings[0].Key = first
-	named, place := 1, uint64(0)
-	for i := 0; i < named; i++ {
-		reading := &r.readings[i]
-		reading.Through = wanted.Revision - r.lag
-		reading.From = reading.Through - r.ages[i]
-		if named == len(r.readings) {
-			continue
-		}
-		for _, id := range reading.List.Onward(wanted.Plan) {
-			if place++; named < len(r.readings) && place == r.places[named] {
-				r.readings[named].Key = id
-				named++
-			}
-		}
-	}
-	return named == len(r.readings)
+	given  bool
+	// The list was read through a revision that is lag below the wanted one, and has been exact for age revisions.
+	list     list.List
+	lag, age tuple.Revision
 }
 
 // responseFrame is a frame of responses that is being built.
@@ -177,15 +126,11 @@ type responseFrame struct {
 func (f *responseFrame) begin(first byte) { f.bytes, f.last = append(reusable(f.bytes), first), 0 }
 
 func (f *responseFrame) add(r *response) {
-	b := append(binary.AppendVarint(f.bytes, int64(r.number-f.last)), r.form)
-	if r.form == lists {
-		b = binary.AppendUvarint(append(b, byte(len(r.readings))), uint64(r.lag))
-	}
-	for i := range r.readings {
-		if i > 0 {
-			b = binary.AppendUvarint(b, r.places[i]-r.places[i-1])
-		}
-		b = appendSized(binary.AppendUvarint(b, uint64(r.ages[i])), r.readings[i].List)
+	b := binary.AppendVarint(f.bytes, int64(r.number-f.last))
+	if r.given {
+		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, given, 1), uint64(r.lag)), uint64(r.age)), r.list)
+	} else {
+		b = append(b, refused)
 	}
 	f.bytes, f.last = b, r.number
 }
@@ -242,27 +187,22 @@ func (r *reader) request(a *asking) {
 	case byte(list.Probe):
 		a.subjectName = string(r.sized())
 	case questionForm:
-		a.subjectType, a.subject, a.held = r.varint(), r.id(), r.list()
+		_, _, _ = r.varint(), r.id(), r.sized()
 	default:
 		r.failed = true
 	}
 }
 
-// response reads the response that follows an earlier one. Its lists share the frame's memory.
+// response reads the response that follows an earlier one. Its list shares the frame's memory.
 func (r *reader) response(into *response) {
 	zigzag := r.varint()
-	into.begin(into.number+(zigzag>>1^-(zigzag&1)), r.byte())
-	if into.form != lists {
+	if *into = (response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: r.byte() == given}); !into.given {
 		return
 	}
-	count := int(r.byte())
-	into.lag = r.revision()
-	for place := uint64(0); len(into.readings) < count; {
-		if len(into.readings) > 0 {
-			place += r.varint()
-		}
-		age := r.revision()
-		into.add(r.list(), age, place)
+	count := r.byte()
+	into.lag, into.age, into.list = r.revision(), r.revision(), r.list()
+	for r.failed = r.failed || count == 0; count > 1; count-- {
+		_, _, _ = r.varint(), r.varint(), r.sized()
 	}
 }
 

@@ -2,7 +2,6 @@ package resident
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"strconv"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/nest"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -85,7 +83,7 @@ func empty(key list.Key, at *View) Reading {
 
 // count returns the size of a list, or -1 if it is not in memory.
 func count(v *View, key list.Key) int {
-	if r, ok := v.Get(list.Ref{ID: key}, nil); ok {
+	if r, ok := v.Find(&list.Name{ID: key}, nil); ok {
 		return r.List.Count()
 	}
 	return -1
@@ -101,7 +99,7 @@ func TestAChangeThatLandsWhileACopyIsFetched(t *testing.T) {
 	if r, err := asked.Advance(fetched); err != nil || r.List.Count() != 1 {
 		t.Errorf("the check that asked sees %d bans, %v; want 1", r.List.Count(), err)
 	}
-	asked.Adopt(false, fetched)
+	asked.Adopt(fetched)
 	if got := count(latest, plan); got != 2 {
 		t.Errorf("later checks see %d bans, want 2", got)
 	}
@@ -123,7 +121,7 @@ func TestACopyFromBeforeWhatIsRememberedIsRefused(t *testing.T) {
 			time.Sleep(spanTime)
 			now = f.tick()
 		}
-		now.Adopt(false, fetched)
+		now.Adopt(fetched)
 		if _, err := now.Advance(fetched); !errors.Is(err, ErrBehind) || count(now, plan) != -1 {
 			t.Errorf("got %v and %d bans, want ErrBehind and a miss", err, count(now, plan))
 		}
@@ -148,44 +146,13 @@ func TestWhatEndsEveryRange(t *testing.T) {
 	} {
 		f := follow(t)
 		plan, before := f.id("doc", "plan"), f.tick()
-		before.Adopt(false, empty(plan, before))
+		before.Adopt(empty(plan, before))
 		after := c.change(f)
-		after.Adopt(false, empty(plan, before))
+		after.Adopt(empty(plan, before))
 		if got := count(after, plan); got != c.want {
 			t.Errorf("after %s the count is %d, want %d", name, got, c.want)
 		}
 	}
-}
-
-func TestARenestingMendsTheClosuresAboveIt(t *testing.T) {
-	f := follow(t)
-	start := f.tick()
-	ana := list.SubjectKey(f.id("user", "ana"))
-	start.Adopt(false, empty(ana, start), empty(f.id("group", "a"), start), empty(f.id("group", "b"), start), empty(f.id("group", "c"), start))
-	top := nest.Set{ID: f.id("group", "a"), Relation: start.Plan.Type("group").Relation("member")}
-	start.Nests.Learn(top)
-	expect := func(v *View, wantHolds, wantSure bool) {
-		t.Helper()
-		held, _ := v.Get(list.Ref{ID: ana}, nil)
-		if holds, sure := v.Nests.Holds(top, held.List, v.Revision, 0); holds != wantHolds || sure != wantSure {
-			t.Errorf("at %d: holds %v, sure %v", v.Revision, holds, sure)
-		}
-	}
-	f.write("group:c#member@user:ana", false)
-	expect(f.write("group:a#member@group:b#member", false), false, true)
-	f.write("group:c#member@group:a#member", false)
-	nested := f.write("group:b#member@group:c#member", false)
-	expect(nested, true, true)
-	expect(f.write("group:b#member@group:c#member", true), false, true)
-	expect(nested, true, true)
-	expect(f.write("group:b#member@group:unread#member", false), false, false)
-
-	if lacking := <-f.Lacking(); lacking.ID != f.id("group", "unread") {
-		t.Errorf("the cache asks for %v, want the group that it has not read", lacking)
-	}
-	now := f.tick()
-	now.Adopt(false, empty(f.id("group", "unread"), now))
-	expect(now, false, true)
 }
 
 func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
@@ -195,7 +162,7 @@ func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 	for i := range longBytes {
 		builder.Add(list.Entry{Tag: kind.Tag, ID: f.id("group", strconv.Itoa(i)), Limit: math.MaxInt})
 	}
-	start.Adopt(false, Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
+	start.Adopt(Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
 	f.write("group:top#member@group:new#member", false)
 	f.write("group:top#member@group:0#member", true)
 	now := f.write("group:top#member@group:1#member", true)
@@ -204,33 +171,7 @@ func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 	}
 	outdated, ok := now.Outdated(top)
 	current, err := now.Advance(outdated)
-	if now.Adopt(false, current); !ok || err != nil || count(now, top) != longBytes-1 {
+	if now.Adopt(current); !ok || err != nil || count(now, top) != longBytes-1 {
 		t.Errorf("after %v, %v it has %d, want %d", ok, err, count(now, top), longBytes-1)
-	}
-}
-
-func BenchmarkAddASubgroup(b *testing.B) {
-	for _, subgroups := range []int{1000, 200_000, 1_000_000} {
-		for _, closure := range []bool{false, true} {
-			b.Run(fmt.Sprintf("subgroups=%d/closure=%v", subgroups, closure), func(b *testing.B) {
-				f := followWithin(b, 1<<30)
-				start, top := f.tick(), f.id("group", "top")
-				member, builder := start.Plan.Type("group").Relation("member"), list.Builder{}
-				for i := range subgroups + 1 {
-					id := f.id("group", strconv.Itoa(i))
-					if start.Adopt(true, empty(id, start)); i > 0 {
-						builder.Add(list.Entry{Tag: member.Usersets[0].Tag, ID: id, Limit: math.MaxInt})
-					}
-				}
-				start.Adopt(true, Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision})
-				if root := (nest.Set{ID: top, Relation: member}); closure {
-					start.Nests.Learn(root)
-					start.Nests.Holds(root, nil, start.Revision, 0)
-				}
-				for n := 0; b.Loop(); n++ {
-					f.write(fmt.Sprintf("group:top#member@group:new%d#member", n), false)
-				}
-			})
-		}
 	}
 }

@@ -2,14 +2,12 @@ package resident
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
-	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // longBytes is the size past which the log does not rewrite a copy. It only marks it as stale, and the next
@@ -50,28 +48,6 @@ func (g *generation) limit(maxBytes int) {
 	g.copies.LimitBytes(maxBytes)
 }
 
-// newest returns a list as the last record left it, if it is in memory. The layers may be nil.
-func (g *generation) newest(ref list.Ref, layers func() *store.Layers) (Reading, bool) {
-	g.mu.Lock()
-	at := g.applied
-	g.mu.Unlock()
-	return g.get(ref, at, layers(), new(store.Scratch))
-}
-
-// get may be called on a nil generation, which has no copies.
-func (g *generation) get(ref list.Ref, at tuple.Revision, layers *store.Layers, scratch *store.Scratch) (r Reading, ok bool) {
-	r.Key, r.Through = ref.Key(), at
-	if layers != nil && layers.Holds(ref.ID.Slot()) {
-		if r.List, r.From, ok = layers.Get(ref, at, scratch); ok {
-			return r, true
-		}
-	}
-	if g != nil {
-		r.List, r.From, ok = g.copies.Get(r.Key, at)
-	}
-	return r, ok
-}
-
 // begin and end enclose the edits of one record, so that no list is adopted half way through it.
 func (g *generation) begin(revision tuple.Revision) {
 	g.mu.Lock()
@@ -89,7 +65,7 @@ func (g *generation) edit(key list.Key, e list.Edit) {
 // The arena finds copies by their short keys.
 const _ = uint(list.ShortKeyBits-arena.SuffixBits) + uint(arena.SuffixBits-list.ShortKeyBits)
 
-// void applies an import.
+// void ends the range of the copies that an import touches. Its rows do not pass through the log, so they cannot be edited.
 func (g *generation) void(revision tuple.Revision, touched *list.Touched) {
 	g.begin(revision)
 	defer g.end()
@@ -123,11 +99,11 @@ func (g *generation) end() {
 		switch v, found := g.copies.Newest(key); {
 		case !found || v.Stale:
 		case len(v.Value) > longBytes:
-			g.copies.Put(key, arena.Version{From: g.applied, Kept: v.Kept, Stale: true})
+			g.copies.Put(key, arena.Version{From: g.applied, Stale: true})
 		default:
 			g.edits, _ = g.recent.between(g.edits[:0], key, g.applied-1, g.applied)
 			g.scratch = list.Apply(g.scratch[:0], v.Value, g.edits)
-			g.copies.Put(key, arena.Version{From: g.applied, Value: g.scratch, Weight: g.scratch.Count(), Kept: v.Kept})
+			g.copies.Put(key, arena.Version{From: g.applied, Value: g.scratch, Weight: g.scratch.Count()})
 		}
 	}
 	g.touched = g.touched[:0]
@@ -152,31 +128,9 @@ func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
 	return r, nil
 }
 
-const adoptedTogether = 64
-
-func (g *generation) adoptAll(readings []Reading, keep bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for some := range slices.Chunk(readings, adoptedTogether) {
-		for i := 0; i < len(some) && len(some) > 1; i++ {
-			g.prefetcher.Add(g.copies, some[i].Key)
-		}
-		g.prefetcher.Flush()
-		for _, r := range some {
-			g.adopt(r, keep)
-		}
-	}
-}
-
-// adopt adds a list, with the changes that landed while it was being read.
-func (g *generation) adopt(r Reading, keep bool) {
-	v, found := g.copies.Newest(r.Key)
-	keep = v.Kept || keep && g.copies.CanKeep()
-	if found && !v.Stale {
-		if keep && !v.Kept {
-			v.Kept = true
-			g.copies.Put(r.Key, v)
-		}
+// adopt adds a list, with the changes that landed while it was being read. The caller holds g.mu.
+func (g *generation) adopt(r Reading) {
+	if v, found := g.copies.Newest(r.Key); found && !v.Stale {
 		return
 	}
 	if !g.unchanged(&r) && r.Through < g.applied {
@@ -188,5 +142,5 @@ func (g *generation) adopt(r Reading, keep bool) {
 			r.List, r.From = g.scratch, last
 		}
 	}
-	g.copies.Put(r.Key, arena.Version{From: r.From, Value: r.List, Weight: r.List.Count(), Kept: keep})
+	g.copies.Put(r.Key, arena.Version{From: r.From, Value: r.List, Weight: r.List.Count()})
 }

@@ -27,10 +27,9 @@ func TestCopiesUseTheMemoryThatOwnListsLeave(t *testing.T) {
 		fill := func() (copyBytes int) {
 			now := f.tick()
 			for end := next + maxBytes/16; next < end; next++ {
-				now.Adopt(false, empty(f.id("group", strconv.Itoa(next)), now))
+				now.Adopt(empty(f.id("group", strconv.Itoa(next)), now))
 			}
-			usage, _ := now.Usage()
-			return usage.Bytes
+			return f.Usage().Bytes
 		}
 		if copies := fill(); copies < maxBytes*3/4 {
 			t.Errorf("beside no lists of its own, a cache of %d bytes holds %d of copies", maxBytes, copies)

@@ -1,8 +1,6 @@
 package resident
 
 import (
-	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -12,9 +10,8 @@ const hotUses = 8
 
 // Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
 type Source struct {
-	view       *View
-	scratch    store.Scratch
-	prefetcher arena.Prefetcher
+	view    *View
+	scratch store.Scratch
 	// assembled holds some bits of the keys of lists that were put together lately, and in the lowest a count.
 	assembled [1 << 12]uint32
 }
@@ -46,7 +43,7 @@ func (s *Source) Get(ref list.Ref) (list.List, bool) {
 	// A check never waits for the lock: the list will be wanted again.
 	if ok && v.state != nil && s.isHot(key) && v.state.mu.TryLock() {
 		defer v.state.mu.Unlock()
-		v.state.adopt(Reading{Key: key, List: l, From: from, Through: v.Revision}, false)
+		v.state.adopt(Reading{Key: key, List: l, From: from, Through: v.Revision})
 	}
 	return l, ok
 }
@@ -66,9 +63,3 @@ func (s *Source) Probe(name list.Name) (list.List, bool) {
 	r, ok := s.view.Find(&name, &s.scratch)
 	return r.List, ok
 }
-
-// Prefetch makes Get of each of the lists quicker.
-func (s *Source) Prefetch(refs []list.Ref) { s.view.Prefetch(&s.prefetcher, refs) }
-
-// Owns reports whether an object's lists are in this node's store.
-func (s *Source) Owns(id ident.ID) bool { return s.view.Owns(id) }

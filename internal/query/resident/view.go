@@ -4,7 +4,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/arena"
-	"quillhouse.example/pemba/internal/query/nest"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -13,8 +12,6 @@ import (
 // View is the lists in memory at one snapshot. It stays exact however far the log moves on.
 type View struct {
 	*replica.Snapshot
-	// Nests is nil for a snapshot from before the current schema or generation.
-	Nests *nest.Graph
 	// Layers is nil for a snapshot from before the current schema.
 	Layers *store.Layers
 
@@ -31,37 +28,36 @@ type Reading struct {
 // View returns the cache at a snapshot that the node has applied.
 func (c *Cache) View(snapshot *replica.Snapshot) View {
 	s := c.state.Load()
-	v := View{Snapshot: snapshot, Layers: c.layersOf(snapshot.SchemaRevision)}
+	v := View{Snapshot: snapshot}
 	if snapshot.Revision >= s.since {
-		v.state, v.Nests = s, s.nests
+		v.state = s
 	}
-	if snapshot.Plan != s.plan {
-		v.Nests = nil
+	if layers := c.node.Store().Layers(); layers.SchemaRevision() == snapshot.SchemaRevision {
+		v.Layers = layers
 	}
 	return v
 }
 
-func (v *View) generation() *generation {
-	if v.state == nil {
-		return nil
-	}
-	return v.state.generation
-}
-
-// Get returns the list of a resource or a subject, if it is in memory. It may lie in the scratch.
-func (v *View) Get(ref list.Ref, scratch *store.Scratch) (Reading, bool) {
-	return v.generation().get(ref, v.Revision, v.Layers, scratch)
-}
-
-// Find is Get for a list of any side.
+// Find returns a list, if it is in memory. It may lie in the scratch.
 func (v *View) Find(name *list.Name, scratch *store.Scratch) (r Reading, ok bool) {
-	if name.Side != list.Probe {
-		return v.Get(name.Ref(), scratch)
+	r.Key, r.Through = name.Key(), v.Revision
+	if name.Side != list.Probe && v.Owns(name.ID) {
+		r.List, r.From, ok = v.Layers.Get(name.Ref(), v.Revision, scratch)
 	}
-	if r.Key, r.Through = name.Key(), v.Revision; v.state != nil {
+	if !ok && v.state != nil {
 		r.List, r.From, ok = v.state.copies.Get(r.Key, v.Revision)
 	}
 	return r, ok
+}
+
+// Hint returns a list, or what it was lately, if that is quick to find.
+func (v *View) Hint(ref list.Ref) (l list.List) {
+	if v.Owns(ref.ID) {
+		l, _ = v.Layers.Hint(ref)
+	} else if v.state != nil {
+		l, _, _ = v.state.copies.Get(ref.Key(), v.Revision)
+	}
+	return l
 }
 
 // Outdated returns a long copy as it was before the log last left it behind, if Advance can bring it up to date.
@@ -136,26 +132,19 @@ func (v *View) Advance(r Reading) (Reading, error) {
 	return r, nil
 }
 
-// Adopt copies into memory lists that were read at or before the view's revision, unless they
-// are too old. Copies that it is told to keep are evicted last.
-func (v *View) Adopt(keep bool, readings ...Reading) {
+// Adopt copies into memory a list that was read at or before the view's revision, unless it is too old.
+func (v *View) Adopt(r Reading) {
 	if v.state != nil {
-		v.state.adoptAll(readings, keep)
+		v.state.mu.Lock()
+		defer v.state.mu.Unlock()
+		v.state.adopt(r)
 	}
 }
 
-// Usage returns what the copies take, and whether more can be kept. A weight is a number of relationships.
-func (v *View) Usage() (_ arena.Usage, canKeep bool) {
-	if v.state == nil {
-		return arena.Usage{}, false
-	}
-	v.state.mu.Lock()
-	defer v.state.mu.Unlock()
-	return v.state.copies.Usage(), v.state.copies.CanKeep()
-}
-
-// CanKeep reports whether there is room for more copies that are evicted last.
-func (v *View) CanKeep() bool {
-	_, can := v.Usage()
-	return can
+// Usage returns what the copies take. A weight is a number of relationships.
+func (c *Cache) Usage() arena.Usage {
+	s := c.state.Load()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copies.Usage()
 }

@@ -108,9 +108,12 @@ func (c *inlineCall) accept(message string) bool {
 	if c.key == nil || !c.key.May(auth.Check) || !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
 		return false
 	}
-	if c.snapshot = r.Head(); !c.server.readyFor(c.message.Token, c.snapshot) {
+	head := r.Head()
+	token, ready := c.server.readyFor(c.message.Token, head)
+	if !ready {
 		return false
 	}
+	c.snapshot = c.server.Checker.Snapshot(head, token)
 	contextBytes := 0
 	for i := range c.message.Items {
 		item := &c.message.Items[i]
@@ -121,13 +124,13 @@ func (c *inlineCall) accept(message string) bool {
 	return true
 }
 
-// readyFor reports whether a check with the given token, or none, can start at a snapshot.
-func (s *Server) readyFor(text string, snapshot *replica.Snapshot) bool {
+// readyFor returns the revision of a check's token, if it has one, and reports whether the check can start at a snapshot.
+func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revision, bool) {
 	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
-		return usable
+		return 0, usable
 	}
 	revision, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
-	return err == nil && revision <= snapshot.Revision
+	return revision, err == nil && revision <= snapshot.Revision
 }
 
 // prepare decodes a check's context, and reports whether the check is valid.

@@ -51,7 +51,7 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 	}
 	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
-	head := c.Replica.Head()
+	head := c.Checker.Snapshot(c.Replica.Head(), 0)
 	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: head.Lineage.Encode(c.Replica.Cluster(), head.Revision)}
 	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
 	batch := c.Checker.NewBatch()
@@ -62,9 +62,10 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
 		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
+		_, ready := c.readyFor(q.Token, head)
 		if err := key.RequireType(q.Resource.Type); err != nil {
 			b.answer(b.asked[i], 0, nil, "", err)
-		} else if fresh && !q.FullyConsistent && c.readyFor(q.Token, head) && prepare(&item) {
+		} else if fresh && !q.FullyConsistent && ready && prepare(&item) {
 			request := requestOf(&item, c.client)
 			batch.Start(head, &request, b, i)
 		} else if err := c.grant.Take(slowBytes(q)); err != nil {

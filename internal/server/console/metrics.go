@@ -79,7 +79,8 @@ func (c collector) collectLists(out samples) {
 	stats := c.Engine.Stats()
 	out.gauge("warming", "1 while the node is reading its relationships into memory.", oneIf(stats.Warming))
 	own := arena.Usage{Bytes: stats.Own.ResidentBytes, Weight: stats.Own.ResidentEntries}
-	for kind, usage := range map[string]arena.Usage{"owned": own, "copies": stats.Copies} {
+	skeleton := arena.Usage{Bytes: stats.Skeleton.Bytes, Weight: stats.Skeleton.Relationships}
+	for kind, usage := range map[string]arena.Usage{"owned": own, "copies": stats.Copies, "skeleton": skeleton} {
 		labels := prometheus.Labels{"kind": kind}
 		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
 		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
@@ -91,8 +92,7 @@ func (c collector) collectLists(out samples) {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
 			float64(n), prometheus.Labels{"source": source})
 	}
-	out.add(prometheus.CounterValue, "questions_total", "Requests to peers that were answered with a yes or no in place of lists.",
-		float64(stats.Answered), nil)
+	out.gauge("skeleton_omitted_types", "Types that do not fit in the skeleton.", float64(stats.Skeleton.Omitted))
 }
 
 func (c collector) collectBudget(out samples) {

@@ -112,7 +112,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
-		Budget: n.Budget, ChecksPerSecond: func() float64 { return n.Meter.Load().ChecksPerSecond }, Logger: c.Logger,
+		Budget: n.Budget, Busy: n.isBusy, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{

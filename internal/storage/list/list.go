@@ -86,9 +86,9 @@ func (l List) Count() (count int) {
 	return count
 }
 
-// Onward yields the objects whose lists a check may go on to from a resource's list, and by which kind.
-func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Kind, ident.ID] {
-	return func(yield func(*plan.Kind, ident.ID) bool) {
+// Onward yields the objects that a check may go on to from a resource's list.
+func (l List) Onward(p *plan.Plan) iter.Seq[ident.ID] {
+	return func(yield func(ident.ID) bool) {
 		for len(l) > 0 {
 			var run Run
 			run, l = l.Next()
@@ -97,7 +97,7 @@ func (l List) Onward(p *plan.Plan) iter.Seq2[*plan.Kind, ident.ID] {
 				continue
 			}
 			for i := range run.Len() {
-				if !yield(kind, run.ID(i)) {
+				if !yield(run.ID(i)) {
 					return
 				}
 			}

@@ -30,17 +30,6 @@ type Name struct {
 	Kind        *plan.Kind
 	SubjectID   ident.ID
 	SubjectName string
-	// Instead, if set, is a question about the resource whose answer would do as well as its list.
-	Instead *Question
-}
-
-// Question asks whether a subject is in one relation of a resource. The resource's owner has
-// everything above it at hand, so it needs only the subject's list.
-type Question struct {
-	Relation    *plan.Relation
-	SubjectType *plan.Type
-	Subject     ident.ID
-	Held        List
 }
 
 // Key identifies a list. It lies in the slot of the object that the list belongs to.
@@ -79,10 +68,10 @@ func (r Ref) Key() Key { return Key{Hi: r.ID.Hi, Lo: r.ID.Lo ^ uint64(r.Table%2)
 // Ref returns the short name of a list that is not a probe.
 func (n *Name) Ref() Ref { return RefOf(n.Side, n.Type, n.ID) }
 
-// Under returns the same list's name under another plan, with no question, unless that plan lacks its type or kind.
+// Under returns the same list's name under another plan, unless that plan lacks its type or kind.
 func (n *Name) Under(p *plan.Plan) (Name, bool) {
 	other := *n
-	other.Type, other.Instead = p.Type(n.Type.Name), nil
+	other.Type = p.Type(n.Type.Name)
 	if n.Side == Probe {
 		other.Kind = p.Tagged(n.Kind.Tag)
 		return other, other.Kind != nil && other.Kind.String() == n.Kind.String()

@@ -6,18 +6,13 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-const (
-	importedMethod = "replica.imported"
-	// importedPageBytes ends a page of an import's rows.
-	importedPageBytes = 128 << 10
-)
+// Each row of a page of importedMethod is a slot and an update.
+const importedMethod = "replica.imported"
 
 // importedRequest asks for the rows of an import that match Range and, unless there are none, one of Filters.
 type importedRequest struct {
@@ -26,12 +21,6 @@ type importedRequest struct {
 	Filters  []tuple.Filter
 	Slots    ident.SlotSet
 	After    row.Position
-}
-
-type importedPage struct {
-	Rows []byte // each a slot and an update
-	// Next is the position to go on after, or empty at the end.
-	Next row.Position
 }
 
 // EachImported visits, a page at a time, what the import at a revision wrote, wherever that is held: all of it, or
@@ -92,39 +81,21 @@ func (r *Replica) slotsByOwner(f tuple.Filter) (shares []ident.SlotSet) {
 	return shares
 }
 
-// readImported follows a request to its end. Positions are the same on every node, so any holder may give the next page.
 func (r *Replica) readImported(ctx context.Context, first importedRequest, visit func([]tuple.Update) error) error {
-	for pending := []importedRequest{first}; len(pending) > 0; pending = pending[1:] {
-		request := pending[0]
-		parts, err := gather(ctx, r, request.Revision, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (importedPage, error) {
-			request := request
-			if request.Slots = slots; m == nil {
-				return r.importedLocal(ctx, request)
-			}
-			return mesh.Call[importedRequest, importedPage](ctx, r.config.Endpoint, m.Addr, importedMethod, request)
-		})
+	request := func(slots ident.SlotSet, after row.Position) importedRequest {
+		return importedRequest{Revision: first.Revision, Range: first.Range, Filters: first.Filters, Slots: slots, After: after}
+	}
+	return readPages(ctx, r, first.Revision, first.Slots, importedMethod, r.importedLocal, request, func(rows []byte, slots *ident.SlotSet) error {
+		updates, err := updatesIn(rows, slots)
 		if err != nil {
 			return err
 		}
-		for _, part := range parts {
-			updates, err := part.value.updatesIn(&part.slots)
-			if err != nil {
-				return err
-			}
-			if err := visit(updates); err != nil {
-				return err
-			}
-			if next := request; len(part.value.Next) > 0 {
-				next.Slots, next.After = part.slots, part.value.Next
-				pending = append(pending, next)
-			}
-		}
-	}
-	return nil
+		return visit(updates)
+	})
 }
 
-func (p *importedPage) updatesIn(slots *ident.SlotSet) (updates []tuple.Update, _ error) {
-	decoder := tuple.NewDecoder(string(p.Rows))
+func updatesIn(rows []byte, slots *ident.SlotSet) (updates []tuple.Update, _ error) {
+	decoder := tuple.NewDecoder(string(rows))
 	for decoder.Len() > 0 {
 		if slot, u := ident.Slot(decoder.Uvarint()%ident.Slots), decoder.Update(); slots.Has(slot) {
 			updates = append(updates, u)
@@ -133,13 +104,13 @@ func (p *importedPage) updatesIn(slots *ident.SlotSet) (updates []tuple.Update, 
 	return updates, decoder.Finish()
 }
 
-func (r *Replica) importedLocal(ctx context.Context, request importedRequest) (page importedPage, _ error) {
+func (r *Replica) importedLocal(ctx context.Context, request importedRequest) (page rowsPage, _ error) {
 	err := r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
 		page.Next, err = r.store.ScanImport(ctx, request.Range, request.Slots, request.Revision, request.After, func(slot ident.Slot, u *tuple.Update) bool {
 			if len(request.Filters) == 0 || matchesAny(request.Filters, u.Key) {
 				page.Rows = tuple.AppendUpdate(binary.AppendUvarint(page.Rows, uint64(slot)), *u)
 			}
-			return len(page.Rows) < importedPageBytes
+			return len(page.Rows) < rowsPageBytes
 		})
 		return err
 	})

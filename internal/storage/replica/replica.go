@@ -107,6 +107,7 @@ func Open(config Config) (*Replica, error) {
 	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.importedLocal)
+	mesh.Handle(config.Endpoint, edgesMethod, r.edgesLocal)
 	config.Endpoint.HandleStream(gapService, r.serveGap)
 	config.Endpoint.HandleStream(exportService, r.export)
 	return r, nil

@@ -53,10 +53,10 @@ func (s *Snapshot) Usable() error {
 func (r *Replica) Head() *Snapshot { return r.head.Load() }
 
 // Fresh reports whether a Head taken after this call is proved recent enough to answer from.
-func (r *Replica) Fresh() bool {
-	revision := r.Head().Revision
-	return revision != 0 && r.log.Fresh(revision)
-}
+func (r *Replica) Fresh() bool { return r.IsFresh(r.Head()) }
+
+// IsFresh reports whether a snapshot is proved recent enough to answer from.
+func (r *Replica) IsFresh(s *Snapshot) bool { return s.Revision != 0 && r.log.Fresh(s.Revision) }
 
 // Await returns the head once it has reached the revision. It gives up after a few seconds.
 func (r *Replica) Await(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {

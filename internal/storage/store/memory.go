@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -16,8 +17,32 @@ import (
 // Reads do not wait for that.
 func (s *Store) Loaded() <-chan struct{} { return s.loaded }
 
-// ResidentBytes returns the part of Config.ListBytes that the lists use, or soon will.
-func (s *Store) ResidentBytes() int { return int(s.residentBytes.Load()) }
+// IsLoaded reports whether Loaded is closed.
+func (s *Store) IsLoaded() bool {
+	select {
+	case <-s.loaded:
+		return true
+	default:
+		return false
+	}
+}
+
+// ListBytes returns Config.ListBytes.
+func (s *Store) ListBytes() int { return s.listBytes }
+
+// ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will.
+func (s *Store) ResidentBytes() int { return int(s.residentBytes.Load() + s.reservedBytes.Load()) }
+
+// Reserve sets aside so much of Config.ListBytes for the skeleton. It goes in steps, so that lists seldom move.
+func (s *Store) Reserve(sizeBytes int) {
+	step := s.listBytes/128 + 1
+	if reserved := int64((sizeBytes + step/2) / step * step); s.reservedBytes.Swap(reserved) != reserved {
+		pause.Wake(s.layersChanged)
+	}
+}
+
+// Pacer returns what a piece of background work calls between its steps, to give way to checks.
+func (s *Store) Pacer() func() { return s.pacer(needed) }
 
 // keepLoaded has the right lists in memory after each change of the layers.
 func (s *Store) keepLoaded(ctx context.Context) error {
@@ -41,7 +66,7 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 	current := s.layers.Load()
 	preview := &Layers{plan: current.plan, all: slices.Clone(current.all)}
 	preview.replace(l, replaced)
-	wanted, _ := preview.chooseResident(s.listBytes)
+	wanted, _ := preview.chooseResident(s.listBytes, int(s.reservedBytes.Load()))
 	for _, c := range wanted {
 		if c.layer.File == l.File {
 			if err := s.loadTable(ctx, c, pace); err != nil {
@@ -54,7 +79,7 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 
 // balance loads and unloads tables until those in memory are the ones that should be.
 func (s *Store) balance(ctx context.Context, level urgency) error {
-	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes)
+	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()))
 	changed := false
 	for _, c := range unwanted {
 		changed = changed || c.Resident() != nil
@@ -110,8 +135,9 @@ type candidate struct {
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
+// A skeleton stands in for the first of those, which then come last.
 // Within each of those, the types that take least come first.
-func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
+func (v *Layers) chooseResident(maxBytes, skeletonBytes int) (wanted, unwanted []candidate) {
 	var all []candidate
 	sizes := make([]int, 2*len(v.plan.Types))
 	for _, l := range v.all {
@@ -121,6 +147,8 @@ func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
 				c.class = 1
 			} else if !v.plan.Types[i/2].Inner {
 				c.class = 2
+			} else if skeletonBytes > 0 {
+				c.class = 3
 			}
 			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
 				unwanted = append(unwanted, c)
@@ -135,7 +163,7 @@ func (v *Layers) chooseResident(maxBytes int) (wanted, unwanted []candidate) {
 			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
 	})
 	for i, c := range all {
-		if maxBytes -= c.ResidentBytes(); maxBytes < 0 {
+		if maxBytes -= c.ResidentBytes(); maxBytes < skeletonBytes {
 			return all[:i], append(unwanted, all[i:]...)
 		}
 	}

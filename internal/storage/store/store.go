@@ -114,6 +114,8 @@ type Store struct {
 
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
+	// reservedBytes is what the skeleton takes of listBytes.
+	reservedBytes atomic.Int64
 
 	mergeWanted, layersChanged, loaded chan struct{}
 	lastFile, scratchFiles             atomic.Uint64

@@ -34,9 +34,9 @@ func shapes() map[string]testcluster.Options {
 		"merged at once":   {Nodes: 3, Configure: func(c *node.Config) { c.MergeRows = 1 }},
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
-		"every closure":    withThresholds(check.Thresholds{NestSteps: 2}),
-		"every question":   withThresholds(check.Thresholds{AlwaysAsk: true}),
-		"every probe":      withThresholds(check.Thresholds{NestSteps: 1, QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
+		"no skeleton":      withThresholds(check.Thresholds{SkeletonBytes: 1}),
+		"no copies":        withThresholds(check.Thresholds{AlwaysAsk: true}),
+		"every probe":      withThresholds(check.Thresholds{QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
 	}
 }
 

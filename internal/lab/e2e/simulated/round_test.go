@@ -60,7 +60,6 @@ func inForest(t *testing.T, test func(*forest)) {
 		f.history.SetSchema(testcluster.Revision(f.client.MustWriteSchema(foldersSchema)), compiled)
 		f.write(testcluster.Touch(inEachTree("doc:%d#parent@folder:low%[1]d", "folder:low%d#parent@folder:top%[1]d", "folder:top%d#viewer@group:staff#member")...))
 		awaitWarm(cluster)
-		f.compare(f.settled()) // An owner fetches what lies above its folders when it is first asked.
 		test(f)
 	})
 }
@@ -95,12 +94,11 @@ func (f *forest) settled() *replica.Snapshot {
 	return head
 }
 
-// compare checks every document for two users and with each context, and returns how many questions were answered.
-func (f *forest) compare(at *replica.Snapshot) uint64 {
+// compare checks every document for two users and with each context, and returns the most rounds that one took.
+func (f *forest) compare(at *replica.Snapshot) (rounds int) {
 	f.Helper()
 	answers := map[check.Answer]reference.Answer{check.No: reference.No, check.Yes: reference.Yes, check.Conditional: reference.Conditional}
 	engine := f.asker.Node.Engine
-	before := engine.Stats().Answered
 	for _, text := range inEachTree("doc:%d#"+f.permission+"@user:ana", "doc:%d#"+f.permission+"@user:bob") {
 		for _, arguments := range []map[string]any{nil, {"level": 1.0}, {"level": 5.0}} {
 			q := tuple.MustParse(text)
@@ -109,29 +107,30 @@ func (f *forest) compare(at *replica.Snapshot) uint64 {
 			if (err == nil) != (wantErr == nil) || answers[got.Answer] != want.Answer || !slices.Equal(got.Missing, want.Missing) {
 				f.Fatalf("%s with %v at %d is %v, %v; the reference says %v, %v", text, arguments, at.Revision, got, err, want, wantErr)
 			}
+			rounds = max(rounds, got.Rounds)
 		}
 	}
-	return engine.Stats().Answered - before
+	return rounds
 }
 
-func (f *forest) expectAnswers(at *replica.Snapshot, want bool) {
+func (f *forest) expectOneRound(at *replica.Snapshot) {
 	f.Helper()
-	if answered := f.compare(at); answered > 0 != want {
-		f.Errorf("at %d owners answered %d questions, want some to be %v", at.Revision, answered, want)
+	if rounds := f.compare(at); rounds != 1 {
+		f.Errorf("at %d a check took %d rounds, want 1", at.Revision, rounds)
 	}
 }
 
 func TestAnOwnerThatLeadsAnswersForTheAskersSnapshot(t *testing.T) {
 	inForest(t, func(f *forest) {
 		granted := f.write(testcluster.Touch(append(inEachTree("folder:top%d#viewer@user:bob"), "group:staff#member@user:ana")...))
-		f.expectAnswers(f.settled(), true)
+		f.expectOneRound(f.settled())
 		f.write(testcluster.Delete(append(inEachTree("folder:top%d#viewer@user:bob"), "group:staff#member@user:ana")...))
-		f.expectAnswers(f.settled(), true)
-		f.expectAnswers(granted, true)
+		f.expectOneRound(f.settled())
+		f.expectOneRound(granted)
 	})
 }
 
-func TestAnOwnerThatLagsGivesListsInstead(t *testing.T) {
+func TestAnOwnerThatLagsCostsNoRound(t *testing.T) {
 	inForest(t, func(f *forest) {
 		f.write(testcluster.Touch("group:staff#member@user:ana"))
 		granted := f.settled()
@@ -139,8 +138,8 @@ func TestAnOwnerThatLagsGivesListsInstead(t *testing.T) {
 			f.cluster.Network.Cut(f.cluster.Voters[0].Name, p.Name)
 		}
 		banned := f.write(testcluster.Touch(inEachTree("folder:top%d#banned@user:ana", "folder:low%d#viewer@user:bob")...))
-		f.expectAnswers(banned, false)
-		f.expectAnswers(granted, true)
+		f.expectOneRound(banned)
+		f.expectOneRound(granted)
 	})
 }
 
@@ -164,7 +163,7 @@ func TestAnOwnerThatLacksTheNewSchemaGivesListsUnderTheOld(t *testing.T) {
 	})
 }
 
-func TestAnOwnerJudgesExpiryAtTheAskersTime(t *testing.T) {
+func TestExpiryIsJudgedAtTheAskersTime(t *testing.T) {
 	inForest(t, func(f *forest) {
 		const life = 3 * time.Second
 		updates := testcluster.Touch(append(inEachTree("folder:top%d#viewer@user:bob"), "group:staff#member@user:ana")...)
@@ -172,35 +171,36 @@ func TestAnOwnerJudgesExpiryAtTheAskersTime(t *testing.T) {
 			updates[i].Expires = tuple.TimeOf(time.Now().Add(life))
 		}
 		live := f.write(updates)
-		time.Sleep(2 * life)
-		f.expectAnswers(f.settled(), true)
-		f.expectAnswers(live, true)
+		time.Sleep(3 * life)
+		f.expectOneRound(f.settled())
+		if rounds := f.compare(live); rounds < 2 {
+			f.Errorf("a snapshot that the skeleton has left behind took %d rounds", rounds)
+		}
 	})
 }
 
-func TestAnOwnerAnswersOnlyWhatNoConditionCanChange(t *testing.T) {
+func TestConditionsCostNoRound(t *testing.T) {
 	inForest(t, func(f *forest) {
 		f.write(testcluster.Touch(append(inEachTree("folder:top%d#viewer@user:bob[senior]"), "group:staff#member@user:ana[senior]")...))
-		f.expectAnswers(f.settled(), false)
+		f.expectOneRound(f.settled())
 		f.write(testcluster.Touch(inEachTree("folder:top%d#viewer@user:ana", "folder:top%d#banned@user:bob")...))
-		f.expectAnswers(f.settled(), true)
+		f.expectOneRound(f.settled())
 		f.write(testcluster.Touch(inEachTree("folder:top%d#banned@user:ana[senior]")...))
 		f.compare(f.settled())
 	})
 }
 
-func TestAnOwnerDoesNotAnswerWhatDependsOnItsOwnNegation(t *testing.T) {
+func TestWhatDependsOnItsOwnNegationIsAnErrorInACell(t *testing.T) {
 	inForest(t, func(f *forest) {
 		f.write(testcluster.Touch(inEachTree("folder:top%d#rival@folder:low%[1]d", "folder:top%d#viewer@user:ana", "folder:top%d#viewer@user:bob")...))
 		f.compare(f.settled())
-		f.expectAnswers(f.settled(), false)
 	})
 }
 
-func TestAnOwnerIsAskedAboutEachRelationOfAFolder(t *testing.T) {
+func TestTwoRelationsOfAFolderTakeOneRound(t *testing.T) {
 	inForest(t, func(f *forest) {
 		f.permission = "inherits"
 		f.write(testcluster.Touch(inEachTree("folder:top%d#viewer@user:ana", "folder:low%d#viewer@user:bob")...))
-		f.expectAnswers(f.settled(), true)
+		f.expectOneRound(f.settled())
 	})
 }

@@ -18,15 +18,20 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
-// inTwoRegions runs a test with two nodes in each, which count as busy from 10 checks a second. The log is short,
-// so an empty node must copy its slots.
+const subteams = 50
+
+// inTwoRegions runs a test with two nodes in each, and a skeleton. The log is short, so
+// an empty node must copy its slots.
 func inTwoRegions(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{Regions: 2, Nodes: 2, Configure: func(c *node.Config) {
-			c.LogTail, c.Thresholds.BusyChecksPerSecond = time.Second, 10
+			c.LogTail = time.Second
 		}})
-		cluster.AwaitTrimmed(testcluster.NewLedger(cluster.Nodes[0]).Write(100))
+		ledger, c := testcluster.NewLedger(cluster.Nodes[0]), cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema + "\ndefinition team { relation member: user | team#member }")
+		c.MustWrite(testcluster.Touch(numbered("team:all#member@team:%d#member", subteams)...))
+		cluster.AwaitTrimmed(ledger.Write(100))
 		test(t, cluster)
 	})
 }
@@ -56,7 +61,7 @@ func keepBusy(t *testing.T, nodes ...*testcluster.Process) (stop func()) {
 	}
 }
 
-// joinStuck adds a node to the first region's cell that can reach only its first node, and so cannot copy all its slots.
+// joinStuck adds a node to the first region's cell that can reach only its first node, and so cannot get the whole skeleton.
 func joinStuck(cluster *testcluster.Cluster) (joiner *testcluster.Process, heal func()) {
 	others := cluster.Nodes[1:]
 	for _, p := range others {
@@ -69,44 +74,31 @@ func joinStuck(cluster *testcluster.Cluster) (joiner *testcluster.Process, heal 
 	}
 }
 
-func TestANodeThatJoinsABusyRegionServesOnceItIsWarm(t *testing.T) {
+func TestANodeThatJoinsServesOnceItHasTheSkeleton(t *testing.T) {
 	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		defer keepBusy(t, cluster.Nodes[:2]...)()
 		joiner, heal := joinStuck(cluster)
-		time.Sleep(time.Minute)
+		time.Sleep(2 * time.Second)
 		if !joiner.Node.Replica.Ready() || joiner.Node.API.Serving() {
-			t.Fatalf("without its slots, the node can answer: %v; and serves: %v", joiner.Node.Replica.Ready(), joiner.Node.API.Serving())
+			t.Fatalf("without the skeleton, the node can answer: %v; and serves: %v", joiner.Node.Replica.Ready(), joiner.Node.API.Serving())
 		}
 		heal()
 		cluster.AwaitServing()
-		if stats := joiner.Node.Engine.Stats(); stats.Warming || stats.Own.ResidentEntries == 0 || stats.Remote == 0 {
-			t.Errorf("it serves without having read its lists and rehearsed: %+v", stats)
+		if stats := joiner.Node.Engine.Stats(); stats.Warming || stats.Skeleton.Relationships != subteams {
+			t.Errorf("it serves without having read the skeleton: %+v", stats)
 		}
 		cluster.AwaitSettled()
 	})
 }
 
-func TestANodeThatJoinsAQuietRegionServesAtOnce(t *testing.T) {
+func TestANodeThatCannotGetTheSkeletonServesWithoutIt(t *testing.T) {
 	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		joiner, _ := joinStuck(cluster)
-		if time.Sleep(3 * time.Second); !joiner.Node.API.Serving() {
-			t.Error("the node does not serve")
-		}
-	})
-}
-
-func TestANodeStopsHoldingBackWhenTheOthersAreGone(t *testing.T) {
-	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
-		stop := keepBusy(t, cluster.Nodes[:2]...)
-		joiner, _ := joinStuck(cluster)
-		if time.Sleep(10 * time.Second); joiner.Node.API.Serving() {
-			t.Error("the node serves beside a warm and busy one")
-		}
-		stop()
-		cluster.Nodes[0].Crash()
-		if time.Sleep(15 * time.Second); !joiner.Node.API.Serving() {
+		joiner, heal := joinStuck(cluster)
+		if time.Sleep(25 * time.Second); !joiner.Node.API.Serving() {
 			t.Error("the node still holds back")
 		}
+		heal()
+		cluster.Await("the skeleton", func() bool { return joiner.Node.Engine.Stats().Skeleton.Relationships == subteams })
 	})
 }
 

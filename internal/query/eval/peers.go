@@ -1,0 +1,75 @@
+package eval
+
+import (
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+// peers is an object's relationships of one kind that is walked, from its list or from the skeleton.
+type peers struct {
+	run   list.Run
+	links skeleton.Links
+}
+
+func (ps *peers) len() int { return ps.run.Len() + ps.links.Len() }
+
+// peersOf reports false if the object's list is wanted.
+func (p *Pass) peersOf(o *object, kind *plan.Kind) (ps peers, ok bool) {
+	if !p.reader.Holds(kind) {
+		ps.run, ok = p.resourceRun(o, kind)
+		return ps, ok
+	}
+	if !o.numbered {
+		o.vertex, o.numbered = p.reader.Find(o.id), true
+	}
+	return peers{links: p.reader.Links(o.vertex, kind)}, true
+}
+
+func (ps *peers) edge(i int) skeleton.Edge {
+	if i < len(ps.links.Plain) {
+		return ps.links.Plain[i]
+	}
+	return ps.links.Guarded[i-len(ps.links.Plain)].Edge
+}
+
+// subject returns the object that relationship i leads to.
+func (p *Pass) subject(ps *peers, i int) (o object) {
+	if ps.run.Len() > 0 {
+		return object{id: ps.run.ID(i)}
+	}
+	o.vertex, o.id = p.reader.Target(ps.edge(i))
+	o.numbered = true
+	return o
+}
+
+// terms tells whether relationship i has expired, and whether it has a condition.
+func (ps *peers) terms(i int, now tuple.Time) (expired, conditional bool) {
+	if ps.run.Len() > 0 {
+		return ps.run.Terms(i, now)
+	}
+	payload := ps.payload(i)
+	return payload.ExpiredAt(now), payload.Caveat != ""
+}
+
+func (ps *peers) payload(i int) tuple.Payload {
+	switch {
+	case ps.run.Len() > 0:
+		return ps.run.Payload(i)
+	case i < len(ps.links.Plain):
+		return tuple.Payload{}
+	}
+	return ps.links.Guarded[i-len(ps.links.Plain)].Payload
+}
+
+// guard evaluates whether relationship i is in force.
+func (p *Pass) guard(ps *peers, i int) value {
+	switch expired, conditional := ps.terms(i, p.view.Time); {
+	case expired:
+		return no
+	case !conditional:
+		return yes
+	}
+	return p.condition(ps.payload(i))
+}

@@ -1,0 +1,100 @@
+package eval
+
+import (
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+// linksPerStep is how many links a search follows in the time of one step of the walk.
+const linksPerStep = 4
+
+// searching is how a pass hands the skeleton the sets that are only unions, such as groups and most folders. They
+// are most of what a check visits, and need no gate and no memory of the path.
+type searching struct {
+	reader skeleton.Reader
+	// usable is cleared if every set must be walked. Sought is set once the reader has the subject's list.
+	usable, sought bool
+	// ways is a stack of the conditional ways that searches have left.
+	ways []skeleton.Conditional
+}
+
+// Allows implements skeleton.Budget.
+func (s *spending) Allows(links int) bool {
+	s.steps += links / linksPerStep
+	return !s.exhausted()
+}
+
+func (p *Pass) searches(r *plan.Relation) bool {
+	if !p.usable || !p.reader.Searches(r) {
+		return false
+	}
+	if !p.sought {
+		held, found := list.List(nil), true
+		if p.query.SubjectType.Holds {
+			held, found = p.subjectList()
+		}
+		p.usable, p.sought = !found || p.reader.Seek(p.query.SubjectType, held), found
+	}
+	return p.usable
+}
+
+// searchObject evaluates a relation that the pass searches.
+func (p *Pass) searchObject(o *object, r *plan.Relation) value {
+	if !p.sought {
+		return wanted
+	}
+	p.reader.Begin()
+	p.reader.From(o.id, r)
+	return p.search()
+}
+
+// searchPeers evaluates whether target, which the pass searches, holds on any of the peers.
+func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
+	if p.steps += ps.len() / linksPerStep; !p.sought || p.exhausted() {
+		return wanted
+	}
+	p.reader.Begin()
+	guarded := false
+	for i := range ps.len() {
+		switch expired, conditional := ps.terms(i, p.view.Time); {
+		case expired || conditional:
+			guarded = true
+		case ps.run.Len() > 0:
+			p.reader.From(ps.run.ID(i), target)
+		default:
+			p.reader.FromEdge(ps.edge(i), target)
+		}
+	}
+	v := p.search()
+	for i := 0; guarded && i < ps.len() && v != yes && !p.exhausted(); i++ {
+		if expired, conditional := ps.terms(i, p.view.Time); conditional && !expired {
+			v = p.or(v, p.follow(ps, i, target))
+		}
+	}
+	return v
+}
+
+func (p *Pass) search() value {
+	found, ways := p.reader.Search()
+	switch {
+	case found:
+		return yes
+	case p.ended != nil:
+		return wanted
+	}
+	v, below := no, len(p.ways)
+	p.ways = append(p.ways, ways...)
+	for i := below; i < below+len(ways) && v != yes && !p.exhausted(); i++ {
+		way, beyond := p.ways[i], yes
+		if way.Relation != nil {
+			beyond = p.onward(&object{id: way.ID}, way.Relation)
+		}
+		if beyond != no {
+			v = p.or(v, p.and(p.condition(way.Payload), beyond))
+		}
+	}
+	clear(p.ways[below:])
+	p.ways = p.ways[:below]
+	return v
+}

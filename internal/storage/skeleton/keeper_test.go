@@ -1,0 +1,219 @@
+package skeleton_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const roomy = 1 << 30
+
+func TestRandomCasesMatchTheReference(t *testing.T) {
+	paths := map[string]int{}
+	for seed := range uint64(60) {
+		synctest.Test(t, func(t *testing.T) {
+			w, random := newWorld(t, roomy), rand.New(rand.NewPCG(seed, 0))
+			c := randomcase.Generate(seed, randomcase.Options{
+				Now: tuple.TimeOf(time.Now()), ExpireWithin: 10 * time.Second, FailingConditions: seed%3 == 0, Acyclic: seed%4 == 1,
+			})
+			var recent []*snapshot
+			for _, step := range c.Steps {
+				switch {
+				case step.Schema != nil:
+					w.setSchema(step.Schema.Text)
+				case random.IntN(3) == 0:
+					w.importRows(step.Updates)
+				default:
+					w.write(step.Updates)
+				}
+				if random.IntN(6) == 0 {
+					w.Reset(w.head.Snapshot)
+				}
+				time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+				synctest.Wait()
+				recent = append(recent[max(0, len(recent)-2):], w.head)
+				for _, at := range recent {
+					for _, q := range c.Queries {
+						if at.Schema.CheckQuery(q.Resource.Type, q.Permission, q.Subject.Type, q.Subject.Relation) != nil {
+							continue
+						}
+						searches := w.pass.Searches().Searches
+						answer := w.compare(at, q)
+						if w.pass.Searches().Searches > searches {
+							paths[fmt.Sprint("searched ", answer[:2], " at the head ", at == w.head)]++
+						}
+						if traced := w.evaluate(&w.pass, source{at, new(int)}, q, true, math.MaxInt32); traced != answer {
+							t.Fatalf("seed %d: %v is %s with a trace, and %s without", seed, q, traced, answer)
+						}
+					}
+				}
+			}
+		})
+	}
+	for _, answer := range []string{"ye", "no", "co"} {
+		for _, atHead := range []bool{true, false} {
+			if path := fmt.Sprint("searched ", answer, " at the head ", atHead); paths[path] == 0 {
+				t.Errorf("%q never came up in %v", path, paths)
+			}
+		}
+	}
+}
+
+const documents = `definition user {}
+definition group { relation member: user | group#member }
+definition folder {
+	relation parent: folder
+	relation viewer: user | group#member
+	relation barred: group#member
+	permission view = viewer + parent->view
+}
+definition doc {
+	relation parent: folder
+	permission view = parent->view
+}`
+
+const anaViews = "doc:plan#view@user:ana"
+
+// inOffice starts a world in which Ana may view the plan, through two folders and two groups.
+func inOffice(t *testing.T, maxBytes int, test func(*world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, maxBytes)
+		w.setSchema(documents)
+		w.write(touch("doc:plan#parent@folder:low", "folder:low#parent@folder:top", "folder:top#viewer@group:staff#member",
+			"group:staff#member@group:team#member", "group:team#member@user:ana"))
+		synctest.Wait()
+		test(w)
+	})
+}
+
+func settle() {
+	time.Sleep(2 * time.Second)
+	synctest.Wait()
+}
+
+func TestWritesWaitInABacklogWhileTheSkeletonIsInTransit(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		w.stalled.Store(true)
+		w.Reset(w.head.Snapshot)
+		synctest.Wait()
+		before := w.head
+		revoked := w.write(remove("group:staff#member@group:team#member"))
+		w.expect(before, anaViews, "yes", false)
+		if w.expect(revoked, anaViews, "no", false); !w.State().Filling {
+			t.Error("the keeper does not say that it is filling")
+		}
+		w.stalled.Store(false)
+		settle()
+		w.expect(before, anaViews, "yes", true)
+		w.expect(revoked, anaViews, "no", true)
+	})
+}
+
+func TestAFailedTransferIsTriedAgain(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		w.broken.Store(true)
+		w.Reset(w.head.Snapshot)
+		settle()
+		if w.expect(w.write(remove("folder:low#parent@folder:top")), anaViews, "no", false); w.State().Filling {
+			t.Error("a node that cannot get the skeleton still holds back for it")
+		}
+		w.broken.Store(false)
+		settle()
+		w.expect(w.head, anaViews, "no", true)
+	})
+}
+
+func TestTheSkeletonStaysBeforeAnImportUntilItHasItsRows(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		before, fills := w.write(remove("group:staff#member@group:team#member")), w.fills.Load()
+		w.stalled.Store(true)
+		imported := w.importRows(touch("group:staff#member@group:new#member", "group:new#member@group:team#member"))
+		revoked := w.write(remove("group:new#member@group:team#member"))
+		synctest.Wait()
+		if w.Newest() != before.Snapshot || !w.State().Behind {
+			t.Errorf("the skeleton is at %d, and %+v", w.Newest().Revision, w.State())
+		}
+		w.expect(before, anaViews, "no", true)
+		w.expect(imported, anaViews, "yes", false)
+		w.stalled.Store(false)
+		settle()
+		for at, answer := range map[*snapshot]string{before: "no", imported: "yes", revoked: "no"} {
+			w.expect(at, anaViews, answer, true)
+		}
+		if w.fills.Load() != fills {
+			t.Error("an import cost the whole skeleton")
+		}
+	})
+}
+
+func TestASkeletonThatCannotGetAnImportIsFilledAfresh(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		fills := w.fills.Load()
+		w.stalled.Store(true)
+		w.importRows(touch("folder:top#viewer@group:guests#member", "group:guests#member@user:bob"))
+		time.Sleep(time.Minute)
+		w.stalled.Store(false)
+		settle()
+		if w.expect(w.head, "doc:plan#view@user:bob", "yes", true); w.fills.Load() == fills {
+			t.Error("the skeleton was not filled again")
+		}
+	})
+}
+
+func TestOnlyASchemaThatNeedsOtherLinksCostsTheSkeleton(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		w.write(touch("folder:top#barred@group:team#member"))
+		fills := w.fills.Load()
+		guests := strings.Replace(documents, "permission view = viewer +", "relation guest: group#member\npermission view = guest + viewer +", 1)
+		w.setSchema("definition agent {}\n" + guests)
+		w.expect(w.write(touch("folder:top#guest@group:out#member", "group:out#member@user:bob")), "doc:plan#view@user:bob", "yes", true)
+		w.write(remove("folder:top#guest@group:out#member"))
+		if w.expect(w.setSchema(documents), "doc:plan#view@user:bob", "no", true); w.fills.Load() != fills {
+			t.Error("adding and dropping a relation cost the whole skeleton")
+		}
+
+		w.stalled.Store(true)
+		barring := w.setSchema(strings.Replace(documents, "viewer + parent->view", "(viewer + parent->view) - barred", 1))
+		w.expect(barring, anaViews, "no", false)
+		w.stalled.Store(false)
+		settle()
+		w.expect(barring, anaViews, "no", true)
+	})
+}
+
+func TestAnOldSnapshotIsReadFromLists(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		granted := w.head
+		w.write(remove("folder:top#viewer@group:staff#member"))
+		w.expect(granted, anaViews, "yes", true)
+		view := w.View(granted.Snapshot)
+		time.Sleep(10 * time.Second)
+		w.expect(granted, anaViews, "yes", false)
+		if w.expect(w.head, anaViews, "no", true); view.Exact() || w.State().Relationships != 2 {
+			t.Errorf("an old view is exact: %v, in a skeleton of %+v", view.Exact(), w.State())
+		}
+	})
+}
+
+func TestNestingComesFirstInASmallBudget(t *testing.T) {
+	inOffice(t, 256<<10, func(w *world) {
+		var folders []string
+		for i := range 20_000 {
+			folders = append(folders, fmt.Sprintf("folder:%d#parent@folder:top", i))
+		}
+		w.importRows(touch(folders...))
+		settle()
+		w.expect(w.head, anaViews, "yes", false)
+		w.expect(w.head, "group:staff#member@user:ana", "yes", true)
+		if state := w.State(); state.Omitted != 1 || state.Bytes > 256<<10 {
+			t.Errorf("the skeleton is %+v", state)
+		}
+	})
+}

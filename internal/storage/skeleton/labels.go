@@ -1,0 +1,148 @@
+package skeleton
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+// label rules out that one group is below another. It has a level above a word of origins, and both only grow along a
+// nesting edge: a parent's level is at most its child's, and its origins are among the child's. That holds for every
+// edge that a reader can see, so removing an edge needs nothing. A vertex that has never been nested has label zero.
+type label uint64
+
+const (
+	originBits       = 48
+	origins    label = 1<<originBits - 1
+	oneLevel   label = 1 << originBits
+	topLevel         = ^origins
+)
+
+type labelPage [blockSize]atomic.Uint64
+
+const labelPageBytes = int(unsafe.Sizeof(labelPage{}))
+
+// mayHold reports whether a group may have another at or below it.
+func (l label) mayHold(below label) bool {
+	return l&^origins <= below&^origins && l&origins&^below == 0
+}
+
+// join returns the least label that both may hold.
+func (l label) join(other label) label { return max(l&^origins, other&^origins) | (l|other)&origins }
+
+func (l label) deeper() label { return l + min(oneLevel, topLevel-l&^origins) }
+
+// origin picks a bit for a connected part. Parts that share one are only harder to tell apart.
+func origin(part int) label { return 1 << (part % originBits) }
+
+func (g *graph) label(v Vertex) label {
+	if labels := g.block(v).labels.Load(); labels != nil {
+		return label(labels[v%blockSize].Load())
+	}
+	return 0
+}
+
+func (g *graph) setLabel(v Vertex, l label) {
+	place := &g.block(v).labels
+	if place.Load() == nil {
+		place.Store(new(labelPage))
+		g.Bytes += labelPageBytes
+	}
+	place.Load()[v%blockSize].Store(uint64(l))
+}
+
+type nesting struct{ parent, child Vertex }
+
+// labelling is the writer's account of the labels.
+type labelling struct {
+	// unflooded holds the edges that may break the rule. While it has any, the epoch is odd or they are unpublished.
+	unflooded []nesting
+	// raised holds the vertices whose edges have yet to be put there.
+	raised []Vertex
+	// sinceRelabel holds the edges added while relabel runs, and is nil otherwise.
+	sinceRelabel []nesting
+	// wear counts the labels that floods have raised, and labelled those that the last relabelling gave.
+	wear, labelled int
+	parts          int
+}
+
+func (g *graph) noteNesting(parent, child Vertex) {
+	if g.unflooded = append(g.unflooded, nesting{parent, child}); g.sinceRelabel != nil {
+		g.sinceRelabel = append(g.sinceRelabel, nesting{parent, child})
+	}
+}
+
+func (g *graph) labelsHold() bool { return g.labelEpoch.Load()%2 == 0 }
+
+func (g *graph) doubtLabels() {
+	if g.labelsHold() {
+		g.labelEpoch.Add(1)
+	}
+}
+
+// flood raises labels until all edges keep the rule, which ends even on a cycle. It must precede the publishing of
+// new edges. If that takes more than about so many links, it reports false, and searches do without labels until
+// a later call has finished. With mayOverrun it makes progress even past a vertex of more links than that.
+func (g *graph) flood(links int, mayOverrun bool) bool {
+	for links > 0 && len(g.unflooded)+len(g.raised) > 0 {
+		if n := len(g.unflooded); n > 0 {
+			g.relax(g.unflooded[n-1])
+			g.unflooded, links = g.unflooded[:n-1], links-1
+			continue
+		}
+		v := g.raised[0]
+		if words, at := g.entry(v, down); at.weight(words) > links && !mayOverrun {
+			break
+		}
+		g.raised = g.raised[1:]
+		// Links that are no nesting lead to vertices with no label, or raise one needlessly, which is safe.
+		g.eachEver(&g.scratch, v, down, func(child Vertex) {
+			if g.label(child) != 0 {
+				g.unflooded = append(g.unflooded, nesting{v, child})
+			}
+		})
+		links--
+	}
+	done := len(g.unflooded)+len(g.raised) == 0
+	if done != g.labelsHold() {
+		g.labelEpoch.Add(1)
+	}
+	return done
+}
+
+// relax makes one edge keep the rule. An end that is new takes its label from the other, so that nothing floods.
+func (g *graph) relax(n nesting) {
+	parent, child := g.label(n.parent), g.label(n.child)
+	switch {
+	case parent == 0 && child == 0:
+		g.parts++
+		g.setLabel(n.child, origin(g.parts).deeper())
+		g.setLabel(n.parent, origin(g.parts))
+	case parent == 0:
+		g.setLabel(n.parent, child)
+	case child == 0:
+		g.setLabel(n.child, parent.deeper())
+	case !parent.mayHold(child):
+		g.doubtLabels()
+		g.setLabel(n.child, child.join(parent))
+		g.raised = append(g.raised, n.child)
+		g.wear++
+	}
+}
+
+// eachEver visits the far ends of all the links that a vertex has at any revision.
+func (g *graph) eachEver(s *scratch, v Vertex, d direction, visit func(Vertex)) {
+	defer s.reset()
+	words, at := g.entry(v, d)
+	links := s.read(words, at, ever)
+	for _, e := range links.Plain {
+		visit(g.target(e))
+	}
+	for _, link := range links.Guarded {
+		visit(g.target(link.Edge))
+	}
+}
+
+// isWorn reports whether floods have blurred so many labels that new ones would repay their cost.
+func (g *graph) isWorn() bool { return g.wear*wornShare > g.labelled }
+
+const wornShare = 16

@@ -1,0 +1,257 @@
+package skeleton
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unsafe"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Edge is a lane above the number of the vertex that it leads to. So sorted edges lie in runs of one kind.
+type Edge uint32
+
+// lane stands for a kind of relationship among those of one type and direction.
+type lane uint32
+
+func (g *graph) edge(l lane, v Vertex) Edge { return Edge(l)<<g.vertexBits | Edge(v) }
+func (g *graph) lane(e Edge) lane           { return lane(e >> (g.vertexBits % 32)) }
+func (g *graph) target(e Edge) Vertex       { return Vertex(e & (1<<(g.vertexBits%32) - 1)) }
+
+// Link is an edge with its condition and expiry.
+type Link struct {
+	Edge
+	tuple.Payload
+}
+
+// Links is some of a vertex's links, in order of their edges.
+type Links struct {
+	// Plain holds those with no payload, which are nearly all.
+	Plain   []Edge
+	Guarded []Link
+}
+
+// Len returns the number of links.
+func (l Links) Len() int { return len(l.Plain) + len(l.Guarded) }
+
+type edit struct {
+	Link
+	remove bool
+}
+
+// entry says where in its page's words a vertex's links are:
+//
+//	bits of its ID 16 | edited 1 | long 1 | number of edges 14 | position 32
+//
+// A single edge stands in place of the position. So a search passes most objects with one load. At the position is
+//
+//	short record: the edges
+//	long record:  number of plain edges | number of guarded links | the edges | the links
+//	edit:         the entry before it 64 | revision 64 | weight | link
+//	link:         edge | length of the caveat's name, or removal | length of the context | expiry 64 | both, padded
+type entry uint64
+
+const (
+	hashMask   entry = 0xffff << 48
+	editedFlag entry = 1 << 47
+	longFlag   entry = 1 << 46
+	maxShort         = 1<<14 - 1
+
+	recordHeader, editHeader, linkHeader = 2, 5, 5
+	removal                              = math.MaxUint32
+	wordBytes                            = 4
+)
+
+func hashOf(id ident.ID) uint16 { return uint16(id.Lo) }
+func entryOf(id ident.ID) entry { return entry(hashOf(id)) << 48 }
+
+func (at entry) hash() uint16     { return uint16(at >> 48) }
+func (at entry) position() uint32 { return uint32(at) }
+func (at entry) shortLen() uint32 { return uint32(at>>32) & maxShort }
+func (at entry) edited() bool     { return at&editedFlag != 0 }
+func (at entry) isShort() bool    { return at&(editedFlag|longFlag) == 0 }
+func (at entry) isInline() bool   { return at&^hashMask>>32 <= 1 }
+func (at entry) isEmpty() bool    { return at&^hashMask == 0 }
+
+// weight returns about how many links and edits reading the vertex takes.
+func (at entry) weight(words []uint32) int {
+	switch {
+	case at.isShort():
+		return int(at.shortLen())
+	case at.edited():
+		return int(words[at.position()+4])
+	default:
+		return int(words[at.position()] + words[at.position()+1])
+	}
+}
+
+func wide(words []uint32) uint64 { return uint64(words[0]) | uint64(words[1])<<32 }
+
+func appendWide(words []uint32, n uint64) []uint32 { return append(words, uint32(n), uint32(n>>32)) }
+
+// lastEdit splits the entry of an edited vertex into the entry before, a revision, and the words that start with a link.
+func (at entry) lastEdit(words []uint32) (entry, tuple.Revision, []uint32) {
+	w := words[at.position():]
+	return entry(wide(w)), tuple.Revision(wide(w[2:])), w[editHeader:]
+}
+
+func edgesOf(words []uint32) []Edge {
+	return unsafe.Slice((*Edge)(unsafe.SliceData(words)), len(words))
+}
+
+func bytesOf(words []uint32) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*wordBytes)
+}
+
+func linkWords(l *Link) int {
+	return linkHeader + (len(l.Caveat)+len(l.Context)+wordBytes-1)/wordBytes
+}
+
+func appendLink(words []uint32, e *edit) []uint32 {
+	end, caveatLen := len(words)+linkWords(&e.Link), uint32(len(e.Caveat))
+	if e.remove {
+		caveatLen, end = removal, len(words)+linkHeader
+	}
+	words = appendWide(append(words, uint32(e.Edge), caveatLen, uint32(len(e.Context))), uint64(e.Expires))
+	text := bytesOf(words[len(words):end])
+	copy(text[copy(text, e.Caveat):], e.Context)
+	return words[:end]
+}
+
+// readLink copies no text: words never change once they have been published.
+func readLink(words []uint32) (e edit) {
+	if e.Edge, e.remove = Edge(words[0]), words[1] == removal; !e.remove {
+		if e.Expires = tuple.Time(wide(words[3:])); words[1]|words[2] != 0 {
+			text := unsafe.String(&bytesOf(words[linkHeader:])[0], words[1]+words[2])
+			e.Caveat, e.Context = text[:words[1]], text[words[1]:]
+		}
+	}
+	return e
+}
+
+// appendEdit puts an edit on top of an entry in the same words, which must have room for it.
+func appendEdit(words []uint32, at entry, e *edit, revision tuple.Revision) ([]uint32, entry) {
+	next := at&hashMask | editedFlag | entry(len(words))
+	words = append(appendWide(appendWide(words, uint64(at)), uint64(revision)), uint32(at.weight(words)+1))
+	return appendLink(words, e), next
+}
+
+// appendRecord returns the entry of a vertex that has the links. The words must have room for them.
+func appendRecord(words []uint32, at entry, l Links) ([]uint32, entry) {
+	switch at &= hashMask; {
+	case l.Len() == 0:
+	case len(l.Guarded) == 0 && len(l.Plain) == 1:
+		return words, at | 1<<32 | entry(l.Plain[0])
+	case len(l.Guarded) == 0 && len(l.Plain) <= maxShort:
+		at |= entry(len(l.Plain))<<32 | entry(len(words))
+	default:
+		at |= longFlag | entry(len(words))
+		words = append(words, uint32(len(l.Plain)), uint32(len(l.Guarded)))
+	}
+	start := len(words)
+	words = words[:start+len(l.Plain)]
+	copy(edgesOf(words[start:]), l.Plain)
+	for _, link := range l.Guarded {
+		words = appendLink(words, &edit{Link: link})
+	}
+	return words, at
+}
+
+// scratch is the memory of links that had to be put together. They live until it is reset.
+type scratch struct {
+	plain   []Edge
+	guarded []Link
+	edits   []edit
+}
+
+// keptScratch is the most of each that a scratch holds on to.
+const keptScratch = 1 << 14
+
+func (s *scratch) reset() {
+	if s.plain = s.plain[:0]; len(s.guarded) > 0 {
+		clear(s.guarded)
+		s.guarded = s.guarded[:0]
+	}
+	if max(cap(s.plain), cap(s.guarded), cap(s.edits)) > keptScratch {
+		*s = scratch{}
+	}
+}
+
+// ever, in place of a revision, selects every link that a vertex has at any revision.
+const ever = tuple.Revision(math.MaxUint64)
+
+// read returns a vertex's links at a revision.
+func (s *scratch) read(words []uint32, at entry, revision tuple.Revision) Links {
+	if at.isInline() {
+		s.plain = append(s.plain, Edge(at.position()))
+		return Links{Plain: s.plain[len(s.plain)-int(at.shortLen()):]}
+	}
+	if at.isShort() {
+		return Links{Plain: edgesOf(words[at.position():][:at.shortLen()])}
+	}
+	if !at.edited() {
+		w, start := words[at.position():], len(s.guarded)
+		for rest, left := w[recordHeader+w[0]:], w[1]; left > 0; left-- {
+			e := readLink(rest)
+			s.guarded, rest = append(s.guarded, e.Link), rest[linkWords(&e.Link):]
+		}
+		return Links{edgesOf(w[recordHeader:][:w[0]]), s.guarded[start:]}
+	}
+	edits := s.edits[:0]
+	for at.edited() {
+		before, made, link := at.lastEdit(words)
+		if e := readLink(link); made <= revision && (revision != ever || !e.remove) {
+			edits = append(edits, e)
+		}
+		at = before
+	}
+	s.edits = edits
+	defer clear(edits)
+	return s.merge(s.read(words, at, revision), edits)
+}
+
+// merge returns the links as edits, newest first, leave them. It rearranges the edits.
+func (s *scratch) merge(l Links, edits []edit) Links {
+	if len(edits) == 0 {
+		return l
+	}
+	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Compare(a.Edge, b.Edge) })
+	plain, guarded := len(s.plain), len(s.guarded)
+	for i := range edits {
+		e := &edits[i]
+		if i > 0 && e.Edge == edits[i-1].Edge {
+			continue
+		}
+		s.plain, l.Plain = moveBelow(s.plain, l.Plain, e.Edge)
+		s.guarded, l.Guarded = moveBelow(s.guarded, l.Guarded, e.Edge)
+		switch {
+		case e.remove:
+		case e.Payload == tuple.Payload{}:
+			s.plain = append(s.plain, e.Edge)
+		default:
+			s.guarded = append(s.guarded, e.Link)
+		}
+	}
+	s.plain, s.guarded = append(s.plain, l.Plain...), append(s.guarded, l.Guarded...)
+	return Links{s.plain[plain:], s.guarded[guarded:]}
+}
+
+// hasEdge is an Edge or a Link.
+type hasEdge interface{ edge() Edge }
+
+func (e Edge) edge() Edge { return e }
+
+func position[T hasEdge](sorted []T, e Edge) (int, bool) {
+	return slices.BinarySearchFunc(sorted, e, func(t T, e Edge) int { return cmp.Compare(t.edge(), e) })
+}
+
+// moveBelow appends to dst what comes before an edge, and returns what comes after it.
+func moveBelow[T hasEdge](dst, sorted []T, e Edge) (_, after []T) {
+	i, found := position(sorted, e)
+	if dst = append(dst, sorted[:i]...); found {
+		i++
+	}
+	return dst, sorted[i:]
+}

@@ -1,0 +1,165 @@
+package skeleton
+
+import (
+	"math"
+)
+
+// relabeller computes tight labels while the log goes on editing. A level is the longest way down to a group, with each
+// cycle counted as one step, and each connected part has one origin.
+type relabeller struct {
+	*graph
+	pace    func()
+	scratch scratch
+	// nodes has a page for each block that has a nested vertex.
+	nodes  []*[blockSize]relabelled
+	count  uint32
+	labels []*labelPage
+}
+
+type relabelled struct {
+	// order counts from one as vertices are reached, and low is the least that this one leads back to.
+	order, low uint32
+	// part leads, in the end, to the vertex that stands for its connected part. Zero is itself.
+	part  Vertex
+	level uint16
+}
+
+// settled is the low of a vertex whose level is final.
+const settled = math.MaxUint32
+
+// beginRelabel is the writer's.
+func (g *graph) beginRelabel(pace func()) *relabeller {
+	g.sinceRelabel = []nesting{}
+	return &relabeller{graph: g, pace: pace, nodes: make([]*[blockSize]relabelled, g.blocks), labels: make([]*labelPage, g.blocks)}
+}
+
+func (r *relabeller) node(v Vertex) *relabelled {
+	place := &r.nodes[v/blockSize]
+	if *place == nil {
+		*place = new([blockSize]relabelled)
+	}
+	return &(*place)[v%blockSize]
+}
+
+func (r *relabeller) part(v Vertex) Vertex {
+	for n := r.node(v); n.part != 0; n = r.node(v) {
+		if v = n.part; r.node(v).part != 0 {
+			n.part = r.node(v).part
+		}
+	}
+	return v
+}
+
+// compute only reads the graph.
+func (r *relabeller) compute() {
+	var c climb
+	for v := range Vertex(len(r.nodes) * blockSize) {
+		if _, at := r.entry(v, up); !at.isEmpty() && r.node(v).order == 0 {
+			r.settleAbove(&c, v)
+		}
+	}
+	parts := uint32(0)
+	for b, nodes := range r.nodes {
+		if nodes == nil {
+			continue
+		}
+		r.labels[b] = new(labelPage)
+		for i, n := range nodes {
+			if n.order == 0 {
+				continue
+			}
+			// Every low is settled by now, so that of a part's vertex can hold the part's number.
+			part := r.node(r.part(Vertex(b*blockSize + i)))
+			if part.low == settled {
+				part.low, parts = parts, parts+1
+			}
+			r.labels[b][i].Store(uint64(label(n.level)<<originBits | origin(int(part.low))))
+		}
+		r.pace()
+	}
+}
+
+// climb holds the stacks of Tarjan's algorithm.
+type climb struct {
+	// path holds the vertices being visited, each with the height of parents below its own.
+	path    []climbed
+	parents []Vertex
+	open    []Vertex
+}
+
+type climbed struct {
+	Vertex
+	parentsBelow int
+}
+
+// settleAbove finds the strongly connected parts above a vertex, by Tarjan's algorithm. It meets them parents first.
+func (r *relabeller) settleAbove(c *climb, first Vertex) {
+	r.enter(c, first)
+	for len(c.path) > 0 {
+		top := c.path[len(c.path)-1]
+		n := r.node(top.Vertex)
+		if len(c.parents) == top.parentsBelow {
+			if c.path = c.path[:len(c.path)-1]; n.low == n.order {
+				r.settle(c, top.Vertex)
+			}
+			continue
+		}
+		v := c.parents[len(c.parents)-1]
+		switch parent := r.node(v); {
+		case parent.order == 0:
+			r.enter(c, v)
+			continue
+		case parent.low == settled:
+			n.level = max(n.level, min(parent.level, math.MaxUint16-1)+1)
+		default:
+			n.low = min(n.low, parent.low)
+		}
+		if above, here := r.part(v), r.part(top.Vertex); above != here {
+			r.node(here).part = above
+		}
+		c.parents = c.parents[:len(c.parents)-1]
+	}
+}
+
+func (r *relabeller) enter(c *climb, v Vertex) {
+	if r.count++; r.count%blockSize == 0 {
+		r.pace()
+	}
+	*r.node(v) = relabelled{order: r.count, low: r.count}
+	c.path, c.open = append(c.path, climbed{v, len(c.parents)}), append(c.open, v)
+	r.eachEver(&r.scratch, v, up, func(parent Vertex) {
+		if int(parent/blockSize) < len(r.nodes) { // Any other has been nested since, and is flooded afterwards.
+			c.parents = append(c.parents, parent)
+		}
+	})
+}
+
+// settle gives the open vertices, from one on, the greatest of their levels.
+func (r *relabeller) settle(c *climb, first Vertex) {
+	start, level := len(c.open), uint16(0)
+	for found := false; !found; {
+		start--
+		level, found = max(level, r.node(c.open[start]).level), c.open[start] == first
+	}
+	for _, v := range c.open[start:] {
+		r.node(v).level, r.node(v).low = level, settled
+	}
+	c.open = c.open[:start]
+}
+
+// install is the writer's. It leaves the edges that have been added meanwhile to flood.
+func (r *relabeller) install() {
+	g := r.graph
+	g.doubtLabels()
+	for b := range g.blocks {
+		var labels *labelPage
+		if b < len(r.labels) && r.labels[b] != nil {
+			labels = r.labels[b]
+			g.Bytes += labelPageBytes
+		}
+		if g.block(Vertex(b*blockSize)).labels.Swap(labels) != nil {
+			g.Bytes -= labelPageBytes
+		}
+	}
+	g.labelling = labelling{unflooded: g.sinceRelabel, labelled: int(r.count), parts: g.parts}
+}

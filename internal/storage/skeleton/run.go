@@ -1,0 +1,281 @@
+package skeleton
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// A snapshot can be read for keptTicks after the next has come.
+	tick      = time.Second
+	keptTicks = 4
+	// Labels are recomputed for at most this share of the time.
+	relabelShare = 20
+)
+
+var (
+	errBehind  = errors.New("it has fallen behind the imports")
+	errGarbage = errors.New("most of its objects have no relationships left")
+)
+
+// Run fills the skeleton and tends it, again whenever it has to be given up, until the context ends.
+func (k *Keeper) Run(ctx context.Context) {
+	var omitted map[string]bool
+	var omittedUnder *plan.Plan
+	for ctx.Err() == nil {
+		attempt, end := context.WithCancelCause(ctx)
+		f := k.begin(end)
+		if f == nil {
+			select {
+			case <-k.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if f.through.Plan != omittedUnder {
+			omitted, omittedUnder = map[string]bool{}, f.through.Plan
+		}
+		began := time.Now()
+		err := k.fill(attempt, f, omitted)
+		filled := err == nil
+		if filled {
+			if u := k.State().Usage; u.Objects > 0 {
+				k.config.Logger.Info("read the skeleton", "objects", u.Objects, "relationships", u.Relationships, "bytes", u.Bytes, "took", time.Since(began))
+			}
+			err = k.tend(attempt, f, time.Since(began))
+		}
+		end(err)
+		err = context.Cause(attempt)
+		failed := !filled && !errors.Is(err, errFull) && !errors.Is(err, errGap)
+		k.mu.Lock()
+		if k.tried = failed; k.follower == f {
+			k.drop(err)
+		}
+		k.mu.Unlock()
+		if k.config.Reserve(0); ctx.Err() == nil && f.graph.Objects > 0 {
+			k.config.Logger.Info("reading the skeleton afresh", "cause", err)
+		}
+		if failed {
+			pause.For(ctx, max(tick, time.Since(began)))
+		}
+	}
+}
+
+// begin starts to collect a backlog, unless the cluster's nodes may not be asked for the skeleton yet.
+func (k *Keeper) begin(end context.CancelCauseFunc) *follower {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.head == nil || k.head.Format < format.Level2 {
+		k.tried = k.head != nil
+		end(nil)
+		return nil
+	}
+	k.follower = &follower{published: published{through: k.head}, behind: true, end: end}
+	return k.follower
+}
+
+// fill gives a follower its graph. If a type does not fit, it adds that to the omitted ones, and fails.
+func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool) error {
+	at := f.through
+	defer k.config.Source.Pin(at.Revision)()
+	f.layout = newLayout(at.Plan, k.config.Source.Cluster(), maps.Clone(omitted))
+	f.graph = newGraph(at.Revision, f.layout.laneBits)
+	filler := &filler{graph: f.graph, layout: f.layout, maxBytes: k.config.MaxBytes}
+	for _, kinds := range f.layout.tables() {
+		err := k.config.Source.EachEdge(ctx, at.Revision, kinds, func(edges []list.Edge) error {
+			sizeBytes, err := filler.add(edges)
+			k.config.Reserve(sizeBytes)
+			return err
+		})
+		if name := kinds[0].Relation.Type.Name; errors.Is(err, errFull) {
+			k.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory", "type", name)
+			omitted[name] = true
+		}
+		if err != nil {
+			return err
+		}
+	}
+	filler.finish(k.config.Pacer)
+	k.config.Reserve(f.graph.Bytes)
+	return k.locked(f, func() error { k.publish(f, at); return nil })
+}
+
+// locked runs a step as the writer, unless the graph has been given up.
+func (k *Keeper) locked(f *follower, step func() error) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.follower != f {
+		return context.Canceled
+	}
+	return step()
+}
+
+// repeat runs a step as the writer until it is done, and lets the log in between.
+func (k *Keeper) repeat(f *follower, step func() (done bool, _ error)) (err error) {
+	for done, pace := false, k.config.Pacer(); !done && err == nil; pace() {
+		err = k.locked(f, func() (err error) {
+			done, err = step()
+			return err
+		})
+	}
+	return err
+}
+
+// tend does what would hold up the log, until the graph has to be given up.
+func (k *Keeper) tend(ctx context.Context, f *follower, fillTime time.Duration) (err error) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var kept []*replica.Snapshot
+	var relabelAfter time.Time
+	for err == nil {
+		// Once catching up has cost more than filling would, and nobody can use the skeleton, it is filled.
+		catching, cancel := context.WithTimeoutCause(ctx, keptTicks*tick+2*fillTime, errBehind)
+		err = k.catchUp(catching, f)
+		if cancel(); err == nil {
+			err = k.repeat(f, func() (bool, error) { return f.graph.flood(sliceLinks, true), nil })
+		}
+		if err != nil {
+			break
+		}
+		select {
+		case <-k.wake:
+		case <-ticker.C:
+			if kept = append(kept, k.Newest()); len(kept) > keptTicks {
+				err, kept = k.fold(f, kept[0]), kept[1:]
+			}
+			if began := time.Now(); err == nil && began.After(relabelAfter) {
+				err = k.relabelIfWorn(f)
+				relabelAfter = began.Add(relabelShare * time.Since(began))
+			}
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// catchUp works through the backlog.
+func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
+	for {
+		var b batch
+		if err := k.locked(f, func() error {
+			if f.behind = len(f.backlog) > 0; f.behind {
+				b, f.backlog = f.backlog[0], f.backlog[1:]
+			} else {
+				f.backlog = nil
+			}
+			return nil
+		}); err != nil || b.head == nil {
+			return err
+		}
+		err := k.applyAll(f, b.changes)
+		if err == nil {
+			err = f.replan(b.head.Plan, k.config.Source.Cluster())
+		}
+		if err == nil && b.imports {
+			err = k.applyImport(ctx, f, b.head.Revision)
+		}
+		if err == nil {
+			err = k.locked(f, func() error { k.publish(f, b.head); return nil })
+		}
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+}
+
+func (k *Keeper) applyAll(f *follower, changes []stamped) error {
+	for some := range slices.Chunk(changes, sliceLinks/8) {
+		if err := k.locked(f, func() error {
+			err := f.apply(some)
+			f.graph.flood(sliceLinks, false)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyImport makes edits of what an import wrote.
+func (k *Keeper) applyImport(ctx context.Context, f *follower, revision tuple.Revision) error {
+	var filters []tuple.Filter
+	for _, kind := range slices.Concat(f.layout.tables()...) {
+		filters = append(filters, kind.Filter())
+	}
+	if len(filters) == 0 {
+		return nil
+	}
+	var changes []stamped
+	return k.config.Source.EachImported(ctx, revision, filters, func(updates []tuple.Update) error {
+		changes = changes[:0]
+		for i := range updates {
+			if c, allowed := list.ChangeOf(&updates[i], f.layout.plan, k.config.Source.Cluster()); allowed {
+				changes = append(changes, stamped{c, revision})
+			}
+		}
+		if err := k.applyAll(f, changes); err != nil {
+			return err
+		}
+		return k.locked(f, func() error { return k.checkSize(f.graph) })
+	})
+}
+
+// checkSize fails a graph that had better be filled afresh. Edits that wait to be folded may overstep the budget a little.
+func (k *Keeper) checkSize(g *graph) error {
+	switch k.config.Reserve(g.Bytes); {
+	case g.Bytes > k.config.MaxBytes+k.config.MaxBytes/8:
+		return errFull
+	case len(g.chains) == 0 && g.Objects > 2*g.Relationships+shelfSize*blockSize:
+		return errGarbage
+	}
+	return nil
+}
+
+// fold gives up the snapshots before one.
+func (k *Keeper) fold(f *follower, oldest *replica.Snapshot) error {
+	var chains []chain
+	if err := k.locked(f, func() error { chains = f.graph.forget(oldest.Revision, oldest.Time); return nil }); err != nil {
+		return err
+	}
+	return k.repeat(f, func() (bool, error) {
+		for links := 0; links < sliceLinks && len(chains) > 0; chains = chains[1:] {
+			links += 8 + f.graph.fold(chains[0])
+		}
+		if len(chains) > 0 {
+			return false, nil
+		}
+		return true, k.checkSize(f.graph)
+	})
+}
+
+func (k *Keeper) relabelIfWorn(f *follower) error {
+	var r *relabeller
+	err := k.locked(f, func() error {
+		if f.graph.isWorn() {
+			r = f.graph.beginRelabel(k.config.Pacer())
+		}
+		return nil
+	})
+	if r == nil {
+		return err
+	}
+	r.compute()
+	return k.locked(f, func() error {
+		r.install()
+		f.graph.Relabellings++
+		f.graph.flood(sliceLinks, false)
+		return nil
+	})
+}

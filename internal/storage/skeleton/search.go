@@ -1,0 +1,287 @@
+package skeleton
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+const (
+	filterWords = 16
+	// A run of more entries than this would fill the subject's filter.
+	filteredEntries = 512
+	// overlap is how many sets are loaded together, so that their waits for memory overlap.
+	overlap = 32
+	// firstEffort, and effortGrowth for each of the subject's own sets, is how many nesting links a search follows
+	// downward before it turns to both ends. Each round there takes effortGrowth times the effort of the last.
+	firstEffort, effortGrowth = 32, 4
+	// The budget hears of work in pieces of about workPiece links.
+	workPiece = 256
+)
+
+// Budget limits searches.
+type Budget interface {
+	// Allows is told of some links that are to be followed. It may block.
+	Allows(links int) bool
+}
+
+// Reader reads one view, for one subject. It is reused, by one goroutine at a time.
+//
+// It answers whether the subject is in any of some sets that are only unions, which is a matter of what can be
+// reached. It goes down in breadth, since that suits the few dozen sets of most checks. If the groups are many
+// more, it turns to meet, whose cost follows the smaller side.
+type Reader struct {
+	View
+	budget      Budget
+	subjectType *plan.Type
+	held        list.List
+	heldCount   int
+	// filter has a bit for each object in held.
+	filter [filterWords]uint64
+
+	found, refused bool
+	conditional    []Conditional
+	// roots holds the sets to start from, and named those of them that have yet to be numbered.
+	roots    []state
+	namedIDs []ident.ID
+	named    []setIndex
+
+	// queue holds the sets that have been reached, and deferred the groups among them that are left for meet.
+	queue, deferred []state
+	marks           marks
+	meeting
+	work   int
+	loaded [overlap]struct {
+		words []uint32
+		at    entry
+	}
+	// walked holds what Links has returned, and searched the links of one vertex.
+	walked, searched scratch
+	sink             uint64
+
+	// Counts is for tests and metrics, and is never reset.
+	Counts Counts
+}
+
+// Counts tells how many searches there were, how many went from both ends, and how many of those had no labels.
+type Counts struct{ Searches, Meetings, Unlabelled int }
+
+// state is one set of one object.
+type state struct {
+	vertex Vertex
+	set    setIndex
+}
+
+// Conditional is a way to the subject that a search has not taken, because it has a condition.
+type Conditional struct {
+	tuple.Payload
+	// Relation and ID name the set that the way leads to. Relation is nil if it leads to the subject itself.
+	Relation *plan.Relation
+	ID       ident.ID
+}
+
+// Reset points the reader at a view.
+func (r *Reader) Reset(v View, budget Budget) {
+	r.View, r.budget, r.subjectType, r.held, r.work, r.refused = v, budget, nil, nil, 0, false
+	r.walked.reset()
+	r.marks.reset()
+	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed)) > keptScratch {
+		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.meeting = nil, nil, nil, nil, nil, meeting{}
+	}
+}
+
+// Seek names the subject by its type and list. It reports false if a part of the list is too long to have been kept.
+func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
+	r.subjectType, r.held, r.heldCount, r.filter, r.seeded = subjectType, held, 0, [filterWords]uint64{}, false
+	for len(held) > 0 {
+		var run list.Run
+		if run, held = held.Next(); run.Overflowed() {
+			return false
+		}
+		if r.heldCount += run.Len(); run.Len() > filteredEntries {
+			for i := range r.filter {
+				r.filter[i] = ^uint64(0)
+			}
+			continue
+		}
+		for i := range run.Len() {
+			hash := hashOf(run.ID(i))
+			r.filter[hash/64%filterWords] |= 1 << (hash % 64)
+		}
+	}
+	return true
+}
+
+// Begin starts a search, to which From and FromEdge add sets.
+func (r *Reader) Begin() {
+	clear(r.conditional)
+	r.found, r.conditional, r.roots, r.namedIDs, r.named = false, r.conditional[:0], r.roots[:0], r.namedIDs[:0], r.named[:0]
+}
+
+// From adds a relation of an object, which the view Searches.
+func (r *Reader) From(id ident.ID, relation *plan.Relation) {
+	s := &r.layout.sets[relation.Index]
+	if r.mayHold(hashOf(id)) {
+		r.testDirect(id, s)
+	}
+	if s.moves[down] != nil {
+		r.namedIDs, r.named = append(r.namedIDs, id), append(r.named, setIndex(relation.Index))
+	}
+}
+
+// FromEdge is From for the far end of an edge.
+func (r *Reader) FromEdge(e Edge, relation *plan.Relation) {
+	r.roots = append(r.roots, state{r.graph.target(e), setIndex(relation.Index)})
+}
+
+func (r *Reader) mayHold(hash uint16) bool { return r.filter[hash/64%filterWords]&(1<<(hash%64)) != 0 }
+
+// testDirect notes whether the subject's own list puts it in a set.
+func (r *Reader) testDirect(id ident.ID, s *set) {
+	for _, kind := range s.direct {
+		if kind.Subject != r.subjectType {
+			continue
+		}
+		run := r.held.Find(kind.Tag)
+		if i, listed := run.Search(id); listed {
+			if expired, conditional := run.Terms(i, r.time); conditional && !expired {
+				r.conditional = append(r.conditional, Conditional{Payload: run.Payload(i)})
+			} else if !expired {
+				r.found = true
+			}
+		}
+	}
+}
+
+// Search reports whether the subject is in one of the sets by a way with no condition. If not, it is in them only
+// by the ways that are returned, which last until the next search. The result means nothing if the budget refused.
+func (r *Reader) Search() (bool, []Conditional) {
+	r.Counts.Searches++
+	for i := 0; i < len(r.namedIDs) && !r.found && r.spend(1); i++ {
+		if i%overlap == 0 && len(r.namedIDs) > 1 {
+			r.sink += r.graph.warm(r.namedIDs[i:min(i+overlap, len(r.namedIDs))])
+		}
+		if v := r.graph.find(r.namedIDs[i]); v != 0 {
+			r.roots = append(r.roots, state{v, r.named[i]})
+		}
+	}
+	// Labels that changed under a search may have hidden a way, so it is made again: in the end without them.
+	const triesWithLabels = 2
+	for try, direct := 0, len(r.conditional); r.goesOn(); try++ {
+		r.queue, r.deferred, r.conditional = r.queue[:0], r.deferred[:0], r.conditional[:direct]
+		for _, root := range r.roots {
+			r.queue = r.reach(r.queue, root)
+		}
+		if r.descend(firstEffort + effortGrowth*r.heldCount); len(r.deferred) == 0 || !r.goesOn() {
+			break
+		}
+		epoch := r.graph.labelEpoch.Load()
+		labelled := try < triesWithLabels && epoch%2 == 0
+		r.meet(labelled)
+		if r.marks.reset(); !labelled || r.graph.labelEpoch.Load() == epoch {
+			break
+		}
+	}
+	// The sets that a fruitless search has marked need not be searched again.
+	if r.found || len(r.conditional) > 0 {
+		r.marks.reset()
+	}
+	return r.found, r.conditional
+}
+
+func (r *Reader) goesOn() bool { return !r.found && !r.refused }
+
+// spend reports whether the search may follow so many more links.
+func (r *Reader) spend(links int) bool {
+	if r.work += links; r.work > workPiece && !r.refused {
+		r.refused, r.work = !r.budget.Allows(r.work), 0
+	}
+	return !r.refused
+}
+
+// reach appends a set that the roots lead to, unless it has been reached before.
+func (r *Reader) reach(states []state, s state) []state {
+	switch r.marks.mark(s, down) {
+	case unmarked:
+		return append(states, s)
+	case markedOpposite:
+		r.found = true
+	case markedAlready:
+	}
+	return states
+}
+
+// load finds the links of up to overlap sets. Each loop does nothing but load, so that the waits for memory overlap.
+func (r *Reader) load(some []state, d direction) {
+	loaded := r.loaded[:len(some)]
+	for i, s := range some {
+		loaded[i].words, loaded[i].at = r.graph.entry(s.vertex, d)
+	}
+	for i := range loaded {
+		if l := &loaded[i]; !l.at.isInline() {
+			r.sink += uint64(l.words[l.at.position()])
+		}
+	}
+}
+
+// descend empties the queue in breadth. Groups that would take it past so many nesting links are deferred.
+func (r *Reader) descend(effort int) {
+	g, sets := r.graph, r.layout.sets
+	for next := 0; next < len(r.queue) && r.goesOn(); {
+		some := r.queue[next:min(next+overlap, len(r.queue))]
+		next += len(some)
+		r.load(some, down)
+		for i, s := range some {
+			words, at, set := r.loaded[i].words, r.loaded[i].at, &sets[s.set]
+			if r.mayHold(at.hash()) {
+				r.testDirect(g.id(s.vertex), set)
+			}
+			if r.found = r.found || set.everyone == r.subjectType; r.found {
+				return
+			}
+			if at.isEmpty() || set.moves[down] == nil {
+				continue
+			}
+			weight := at.weight(words)
+			if set.nested && weight > effort {
+				r.deferred = append(r.deferred, s)
+				continue
+			}
+			if set.nested {
+				effort -= weight
+			}
+			if !r.spend(weight) {
+				return
+			}
+			r.queue = r.expand(r.queue, set, r.searched.read(words, at, r.revision))
+		}
+	}
+}
+
+// expand appends the sets directly below one.
+func (r *Reader) expand(states []state, from *set, links Links) []state {
+	g, moves := r.graph, from.moves[down]
+	for _, e := range links.Plain {
+		if l := g.lane(e); int(l) < len(moves) {
+			for _, to := range moves[l] {
+				states = r.reach(states, state{g.target(e), to})
+			}
+		}
+	}
+	for _, link := range links.Guarded {
+		l, v := g.lane(link.Edge), g.target(link.Edge)
+		if int(l) >= len(moves) || link.ExpiredAt(r.time) {
+			continue
+		}
+		for _, to := range moves[l] {
+			if s := &r.layout.sets[to]; link.Caveat == "" {
+				states = r.reach(states, state{v, to})
+			} else if s.relation != nil || s.everyone == r.subjectType {
+				r.conditional = append(r.conditional, Conditional{link.Payload, s.relation, g.id(v)})
+			}
+		}
+	}
+	r.searched.reset()
+	return states
+}

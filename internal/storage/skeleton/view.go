@@ -1,0 +1,69 @@
+package skeleton
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// View is the skeleton at one snapshot. The zero value holds nothing.
+type View struct {
+	graph    *graph
+	layout   *layout
+	revision tuple.Revision
+	time     tuple.Time
+}
+
+// Holds reports whether the skeleton has every relationship of a kind.
+func (v *View) Holds(kind *plan.Kind) bool { return v.graph != nil && v.layout.kinds[kind.Index].held }
+
+// Searches reports whether a Reader can search a relation.
+func (v *View) Searches(r *plan.Relation) bool {
+	return v.graph != nil && v.layout.sets[r.Index].searched
+}
+
+// Exact reports whether all that has been read from the view is right. That lasts for a few seconds of the log.
+func (v *View) Exact() bool { return v.graph == nil || v.graph.oldest.Load() <= uint64(v.revision) }
+
+// Warm brings a few dozen objects into the processor's cache. The result only keeps the compiler from dropping the loads.
+func (v *View) Warm(ids []ident.ID) (sink uint64) {
+	if v.graph == nil {
+		return 0
+	}
+	return v.graph.warm(ids)
+}
+
+// Find returns an object's number.
+func (v *View) Find(id ident.ID) Vertex { return v.graph.find(id) }
+
+// Target returns the object that an edge leads to.
+func (v *View) Target(e Edge) (Vertex, ident.ID) {
+	vertex := v.graph.target(e)
+	return vertex, v.graph.id(vertex)
+}
+
+// Links returns an object's relationships of a kind that the skeleton Holds. They last until the reader is reset.
+func (r *Reader) Links(v Vertex, kind *plan.Kind) Links {
+	if v == 0 {
+		return Links{}
+	}
+	words, at := r.graph.entry(v, down)
+	if at.isEmpty() {
+		return Links{}
+	}
+	all, first := r.walked.read(words, at, r.revision), r.graph.edge(r.layout.kinds[kind.Index].down, 0)
+	last := first | Edge(r.graph.target(^Edge(0)))
+	return Links{between(all.Plain, first, last), between(all.Guarded, first, last)}
+}
+
+func between[T hasEdge](sorted []T, first, last Edge) []T {
+	if len(sorted) == 0 {
+		return nil
+	}
+	start, _ := position(sorted, first)
+	end, found := position(sorted, last)
+	if found {
+		end++
+	}
+	return sorted[start:end]
+}

@@ -1,0 +1,235 @@
+package skeleton_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+// world plays a node's log and its peers for one keeper, inside a synctest bubble.
+type world struct {
+	*testing.T
+	*skeleton.Keeper
+	cluster ident.Cluster
+	history *reference.History
+	head    *snapshot
+	// imports holds each one's rows, by revision.
+	imports sync.Map
+	// While stalled is set the owners do not answer, and while stallImports is, not about imports. While broken is, they fail.
+	stalled, stallImports, broken atomic.Bool
+	// fills counts the tables that have been asked for.
+	fills atomic.Int32
+	pass  eval.Pass
+	// gets counts the lists of inner objects that passes have read.
+	gets int
+}
+
+// snapshot has all the lists of one revision.
+type snapshot struct {
+	*replica.Snapshot
+	lists map[list.Key]list.List
+}
+
+func newWorld(t *testing.T, maxBytes int) *world {
+	w := &world{T: t, cluster: ident.Cluster{HashKey: [16]byte{1}}, history: reference.New()}
+	w.head = &snapshot{Snapshot: &replica.Snapshot{Revision: 1, Plan: plan.Compile(nil), Format: format.Newest}}
+	w.Keeper = skeleton.NewKeeper(skeleton.Config{
+		Source: w, MaxBytes: maxBytes, Reserve: func(int) {}, Pacer: func() func() { return func() {} }, Logger: slog.New(slog.DiscardHandler),
+	})
+	w.Reset(w.head.Snapshot)
+	var running sync.WaitGroup
+	running.Go(func() { w.Keeper.Run(t.Context()) })
+	t.Cleanup(running.Wait)
+	synctest.Wait()
+	return w
+}
+
+func (w *world) Cluster() *ident.Cluster   { return &w.cluster }
+func (w *world) Pin(tuple.Revision) func() { return func() {} }
+
+func (w *world) answer(ctx context.Context, isImport bool) error {
+	for (w.stalled.Load() || isImport && w.stallImports.Load()) && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if w.broken.Load() {
+		return errors.New("no owner answers")
+	}
+	return ctx.Err()
+}
+
+func (w *world) EachEdge(ctx context.Context, at tuple.Revision, kinds []*plan.Kind, visit func([]list.Edge) error) error {
+	w.fills.Add(1)
+	var edges []list.Edge
+	for _, t := range w.history.Tuples(at, 0) {
+		for _, kind := range kinds {
+			if kind.Filter().Matches(t.Key) && kind.Wildcard == (t.Subject.ID == tuple.Wildcard) {
+				edges = append(edges, list.Edge{Kind: kind, Resource: w.cluster.Of(t.Resource), Subject: w.cluster.Of(t.Subject.Object), Payload: t.Payload})
+			}
+		}
+	}
+	err := w.answer(ctx, false)
+	for page := range slices.Chunk(edges, 1+len(edges)/7) {
+		if err == nil {
+			err = visit(page)
+		}
+	}
+	return err
+}
+
+func (w *world) EachImported(ctx context.Context, at tuple.Revision, filters []tuple.Filter, visit func([]tuple.Update) error) error {
+	if err := w.answer(ctx, true); err != nil {
+		return err
+	}
+	rows, _ := w.imports.Load(at)
+	return visit(slices.DeleteFunc(slices.Clone(rows.([]tuple.Update)), func(u tuple.Update) bool {
+		return !slices.ContainsFunc(filters, func(f tuple.Filter) bool { return f.Matches(u.Key) })
+	}))
+}
+
+// commit appends a record whose updates, or new schema, the history already has.
+func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Schema) *snapshot {
+	before := w.head
+	w.head = &snapshot{Snapshot: new(*before.Snapshot), lists: maps.Clone(before.lists)}
+	s := w.head
+	s.Revision, s.Time = s.Revision+1, tuple.TimeOf(time.Now())
+	if w.history.Apply(s.Revision, updates); next != nil {
+		w.history.SetSchema(s.Revision, next)
+		s.Schema, s.SchemaRevision, s.Plan, s.lists, updates = next, s.Revision, plan.Compile(next), map[list.Key]list.List{}, nil
+		for _, t := range w.history.Tuples(s.Revision, 0) {
+			updates = append(updates, tuple.Update{Tuple: t})
+		}
+	}
+	edits := map[list.Key][]list.Edit{}
+	for i := range updates {
+		c, allowed := list.ChangeOf(&updates[i], s.Plan, &w.cluster)
+		for _, side := range []list.Side{list.Resource, list.Subject} {
+			if allowed && side.Holds(c.Kind) {
+				key, e := c.Edit(side, list.Limits{Resource: math.MaxInt, Subject: math.MaxInt})
+				edits[key] = append(edits[key], e)
+			}
+		}
+	}
+	for key := range edits {
+		s.lists[key] = list.Apply(nil, s.lists[key], edits[key])
+	}
+	w.Apply([]list.Resolved{list.Resolve(&change.Record{Revision: s.Revision, Time: s.Time, Body: body}, before.Plan, &w.cluster, nil)}, s.Snapshot)
+	return s
+}
+
+func (w *world) write(updates []tuple.Update) *snapshot {
+	return w.commit(change.Body{Kind: change.Write, Updates: updates}, updates, nil)
+}
+
+func (w *world) importRows(updates []tuple.Update) *snapshot {
+	w.imports.Store(w.head.Revision+1, updates)
+	return w.commit(change.Body{Kind: change.Import}, updates, nil)
+}
+
+func (w *world) setSchema(text string) *snapshot {
+	s, err := schema.Compile(text)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return w.commit(change.Body{Kind: change.Schema}, nil, s)
+}
+
+func touch(texts ...string) (updates []tuple.Update) {
+	for _, text := range texts {
+		updates = append(updates, tuple.Update{Tuple: tuple.MustParse(text)})
+	}
+	return updates
+}
+
+func remove(texts ...string) []tuple.Update {
+	updates := touch(texts...)
+	for i := range updates {
+		updates[i].Delete = true
+	}
+	return updates
+}
+
+func query(text string) reference.Query {
+	k := tuple.MustParse(text).Key
+	return reference.Query{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject}
+}
+
+// source gives a pass every list of a snapshot.
+type source struct {
+	*snapshot
+	innerGets *int
+}
+
+func (s source) Probe(list.Name) (list.List, bool) { return nil, false }
+
+func (s source) Get(ref list.Ref) (list.List, bool) {
+	if ref.Side() == list.Resource && s.Plan.Types[ref.Table/2].Inner {
+		*s.innerGets++
+	}
+	return s.lists[ref.Key()], true
+}
+
+func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, trace bool, steps int) string {
+	subject := lists.Plan.Type(q.Subject.Type)
+	out := p.Run(&eval.Query{
+		Resource: w.cluster.Of(q.Resource), Permission: lists.Plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
+		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation), Trace: trace,
+	}, eval.Graph{Lists: lists, Skeleton: w.View(lists.Snapshot), Schema: lists.Schema, Time: lists.Time}, new(eval.Fetched), eval.Effort{Steps: steps})
+	switch {
+	case out.Verdict != eval.Open:
+		return [...]string{eval.No: "no", eval.Yes: "yes"}[out.Verdict]
+	case len(out.Missing) > 0:
+		return fmt.Sprint("conditional", out.Missing)
+	}
+	return "error"
+}
+
+func (w *world) truth(at *snapshot, q reference.Query) string {
+	switch result, err := w.history.At(at.Revision, at.Time).Check(q); {
+	case err != nil:
+		return "error"
+	case result.Answer == reference.Conditional:
+		return fmt.Sprint("conditional", result.Missing)
+	default:
+		return result.Answer.String()
+	}
+}
+
+// compare holds a check to the reference, and returns the answer.
+func (w *world) compare(at *snapshot, q reference.Query) string {
+	w.Helper()
+	got, want := w.evaluate(&w.pass, source{at, &w.gets}, q, false, math.MaxInt32), w.truth(at, q)
+	if got != want {
+		w.Fatalf("%v at revision %d is %s, and the reference says %s", q, at.Revision, got, want)
+	}
+	return got
+}
+
+// expect compares a check, and fails unless it has the answer, and took all inner objects from the skeleton or did not.
+func (w *world) expect(at *snapshot, text, answer string, fromSkeleton bool) {
+	w.Helper()
+	w.gets = 0
+	if got := w.compare(at, query(text)); got != answer || w.gets == 0 != fromSkeleton {
+		w.Fatalf("%s at revision %d is %s after %d inner lists, want %s and the skeleton used: %v", text, at.Revision, got, w.gets, answer, fromSkeleton)
+	}
+}
