@@ -24,6 +24,7 @@ import (
 type timer struct {
 	traffic *workload.Traffic
 	nodes   []*target.Node
+	only    string
 	samples int
 	// patience bounds the time given to each kind of lookup, and to any one lookup.
 	patience time.Duration
@@ -38,6 +39,7 @@ func main() {
 	flag.Int64Var(&spec.Tuples, "tuples", 20_000_000, "size of the loaded data set")
 	flag.Uint64Var(&spec.Seed, "seed", 1, "seed of the loaded data set")
 	scenarios := flag.String("scenario", "", "loaded scenarios to ask about too")
+	flag.StringVar(&t.only, "only", "", "time only the kinds whose names contain this")
 	flag.IntVar(&t.samples, "samples", 200, "most lookups of each kind")
 	flag.DurationVar(&t.patience, "patience", 30*time.Second, "time for each kind of lookup")
 	flag.Parse()
@@ -71,7 +73,9 @@ func (t *timer) run(spec workload.Spec, scenarios, endpoints []string, key strin
 		}
 	}
 	for kind := range history.Lookups {
-		t.compare(kind)
+		if strings.Contains(kind.String(), t.only) {
+			t.compare(kind)
+		}
 	}
 	return nil
 }
