@@ -39,14 +39,35 @@ func (c *call) page(ctx context.Context, work func() error) error {
 	return work()
 }
 
-// read is one scan and, once it is made, its result.
+// read is one scan, whose relationships go to one list, or to several unopened ones that share an anchor.
 type read struct {
-	filter tuple.Filter
-	after  replica.Cursor
-	limit  int
+	lists []*list
+	limit int
 
-	tuples []tuple.Tuple
-	err    error
+	count int
+	// last is set if count has reached the limit.
+	last tuple.Key
+	err  error
+}
+
+func (r *read) filter() tuple.Filter {
+	if len(r.lists) > 1 {
+		return r.lists[0].anchor()
+	}
+	return r.lists[0].filter
+}
+
+// take reports whether the read wants more.
+func (r *read) take(t *tuple.Tuple) bool {
+	for _, l := range r.lists {
+		if len(r.lists) == 1 || l.filter.Relation == t.Relation && l.filter.Matches(t.Key) {
+			l.add(t)
+		}
+	}
+	if r.count++; r.count == r.limit {
+		r.last = t.Key
+	}
+	return r.count < r.limit
 }
 
 // readAll makes the reads, in one round trip.
@@ -54,7 +75,7 @@ func (c *call) readAll(ctx context.Context, reads []read) error {
 	var remote sync.WaitGroup
 	var local []*read
 	for i := range reads {
-		if r := &reads[i]; c.graph.Holds(r.filter) {
+		if r := &reads[i]; c.graph.Holds(r.filter()) {
 			local = append(local, r)
 		} else {
 			remote.Go(func() { c.scan(ctx, r) })
@@ -62,9 +83,9 @@ func (c *call) readAll(ctx context.Context, reads []read) error {
 	}
 	err := c.scanLocal(ctx, local)
 	remote.Wait()
-	for _, r := range reads {
-		c.rows += len(r.tuples)
-		err = cmp.Or(err, r.err)
+	for i := range reads {
+		c.rows += reads[i].count
+		err = cmp.Or(err, reads[i].err)
 	}
 	return cmp.Or(err, ctx.Err())
 }
@@ -79,6 +100,13 @@ func (c *call) scanLocal(ctx context.Context, reads []*read) error {
 		}
 	}
 	for _, r := range reads {
+		before := len(r.lists[0].rows)
+		if c.graph.ScanHeld(ctx, c.snapshot, r.filter(), r.lists[0].more, r.take) == nil {
+			continue
+		}
+		for _, l := range r.lists {
+			l.rows, r.count = l.rows[:before], 0
+		}
 		c.scan(ctx, r)
 	}
 	return nil
@@ -87,11 +115,12 @@ func (c *call) scanLocal(ctx context.Context, reads []*read) error {
 // scan finds exactly the limit unless there are fewer. Where a page ends thus depends on the
 // snapshot alone, not on the node that read it.
 func (c *call) scan(ctx context.Context, r *read) {
-	r.tuples, r.after, r.err = c.graph.Scan(ctx, c.snapshot, r.filter, r.after, r.limit)
-	for r.err == nil && r.after != "" && len(r.tuples) < r.limit {
-		var rest []tuple.Tuple
-		rest, r.after, r.err = c.graph.Scan(ctx, c.snapshot, r.filter, r.after, r.limit-len(r.tuples))
-		r.tuples = append(r.tuples, rest...)
+	for after, more := r.lists[0].more, true; more; more = r.err == nil && after != "" && r.count < r.limit {
+		var tuples []tuple.Tuple
+		tuples, after, r.err = c.graph.Scan(ctx, c.snapshot, r.filter(), after, r.limit-r.count)
+		for i := range tuples {
+			r.take(&tuples[i])
+		}
 	}
 }
 

@@ -122,7 +122,7 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 			lists = append(lists, formLists(object, r)...)
 		}
 		x.lists[object] = lists
-		if err := x.page(ctx, func() error { return x.advance(ctx, [][]*list{lists}) }); err != nil {
+		if err := x.page(ctx, func() error { return x.advance(ctx, [][]*list{lists}, x.pageRows) }); err != nil {
 			return nil, err
 		}
 	}

@@ -75,32 +75,9 @@ func (l *list) rowsBytes() (size int) {
 	return size
 }
 
-// next returns the read of the list's next page.
-func (l *list) next(limit int) read { return read{filter: l.filter, after: l.more, limit: limit} }
-
 // fill appends the next page, of up to limit rows, to each list.
 func (c *call) fill(ctx context.Context, lists []*list, limit func(*list) int) error {
-	reads := make([]read, len(lists))
-	for i, l := range lists {
-		reads[i] = l.next(limit(l))
-	}
-	if err := c.readAll(ctx, reads); err != nil {
-		return err
-	}
-	for i, l := range lists {
-		c.append(l, &reads[i])
-	}
-	return nil
-}
-
-func (c *call) append(l *list, r *read) {
-	l.rows, l.opened, l.more = slices.Grow(slices.Clip(l.rows), len(r.tuples)), true, ""
-	for i := range r.tuples {
-		l.add(&r.tuples[i])
-	}
-	if len(r.tuples) == r.limit {
-		l.more = c.graph.CursorAfter(l.filter, r.tuples[r.limit-1].Key)
-	}
+	return c.advance(ctx, slices.Collect(slices.Chunk(lists, 1)), limit)
 }
 
 func (c *call) pageRows(l *list) int {
@@ -112,45 +89,38 @@ func (c *call) pageRows(l *list) int {
 
 // advance reads the next page of each group, which is one list or several unopened ones that share an
 // anchor. Most objects are small, so for several it first tries to read the whole object at once.
-func (c *call) advance(ctx context.Context, groups [][]*list) error {
+func (c *call) advance(ctx context.Context, groups [][]*list, limit func(*list) int) error {
 	reads := make([]read, len(groups))
 	for i, group := range groups {
-		if reads[i] = group[0].next(c.pageRows(group[0])); len(group) > 1 {
-			reads[i].filter = group[0].anchor()
+		reads[i] = read{lists: group, limit: limit(group[0])}
+		if l := group[0]; l.opened {
+			// A merge shares the first page with the descent.
+			l.rows = slices.Grow(slices.Clip(l.rows), reads[i].limit)
 		}
 	}
 	if err := c.readAll(ctx, reads); err != nil {
 		return err
 	}
-	var large []*list
-	for i, group := range groups {
-		switch r := &reads[i]; {
-		case len(group) == 1:
-			c.append(group[0], r)
-		case len(r.tuples) == r.limit:
-			large = append(large, group...)
-		default:
-			deal(r.tuples, group)
+	var unread []*list
+	for i := range reads {
+		r := &reads[i]
+		for _, l := range r.lists {
+			switch {
+			case r.count < r.limit, len(l.rows) > 0 && !l.filter.Matches(r.last):
+				l.opened, l.more = true, ""
+			case len(r.lists) == 1 || len(l.rows) == r.limit:
+				l.opened, l.more = true, c.graph.CursorAfter(l.filter, r.last)
+			default:
+				l.rows, unread = nil, append(unread, l)
+			}
 		}
 	}
-	for some := range slices.Chunk(large, c.sizes.chunk) {
-		if err := c.fill(ctx, some, c.pageRows); err != nil {
+	for some := range slices.Chunk(unread, c.sizes.chunk) {
+		if err := c.fill(ctx, some, limit); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// deal gives each list its part of all the relationships at their anchor.
-func deal(tuples []tuple.Tuple, lists []*list) {
-	for _, l := range lists {
-		l.opened = true
-		for i := range tuples {
-			if l.filter.Matches(tuples[i].Key) {
-				l.add(&tuples[i])
-			}
-		}
-	}
 }
 
 // frontier is the queue of a breadth-first walk. Reads end in any order but are used in the order
@@ -182,7 +152,7 @@ func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
 	}
 	groups := f.queue[:width]
 	f.queue = f.queue[width:]
-	if err := c.advance(ctx, groups); err != nil {
+	if err := c.advance(ctx, groups, c.pageRows); err != nil {
 		return err
 	}
 	for i, group := range groups {

@@ -23,6 +23,7 @@ type Graph interface {
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 	// Holds reports whether a scan needs no other node.
 	Holds(tuple.Filter) bool
+	ScanHeld(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, visit func(*tuple.Tuple) bool) error
 }
 
 // Checker answers checks. *check.Engine implements it.

@@ -283,14 +283,16 @@ func TestWorkFollowsTheAnswer(t *testing.T) {
 	w := generated([]string{
 		"folder:f#viewer@group:all#member", "folder:f#banned@user:u7",
 		"folder:g#viewer@user:ana", "folder:g#viewer@user:u9000", "folder:g#viewer@user:zoe", "folder:g#banned@group:all#member",
-	}, n, "group:all#member@user:u%d", "doc:d%d#parent@folder:f")
+		"folder:h#viewer@user:ana", "folder:h#viewer@user:u9000", "folder:h#viewer@user:zoe", "folder:h#banned@group:all#member",
+	}, n, "folder:h#viewer@user:v%d", "group:all#member@user:u%d", "doc:d%d#parent@folder:f")
 	for _, c := range []struct {
 		name                    string
 		lookup                  lister
 		limit, ids, rows, check int
 	}{
 		{"a huge group under an exclusion takes a check a class", w.subjects(t, query("folder:f#view@user:any")), 0, n - 1, n + 200, 2},
-		{"a huge ban list is probed, not read", w.subjects(t, query("folder:g#view@user:any")), 0, 2, 500, 2},
+		{"a few ids are checked against a huge ban list", w.subjects(t, query("folder:g#view@user:any")), 0, 2, 300, 3},
+		{"many are probed in it, and it is not read", w.subjects(t, query("folder:h#view@user:any")), 0, n + 2, n + 700, 2},
 		{"unions take no checks, and the user's group#active one", w.resources(t, query("doc:any#reach@user:u1")), 0, n, n + 200, 1},
 		{"pages on one node do not replay", w.resources(t, query("doc:any#reach@user:u1")), 500, n, n + 200, 1},
 	} {

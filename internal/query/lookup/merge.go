@@ -23,6 +23,8 @@ type merge struct {
 	// long holds the leaves that have rows left to read.
 	long []*list
 	hits []*list
+	// singly is set if the other leaves are left out, so that each id is a class of its own.
+	singly bool
 }
 
 // sighting is where an id was found.
@@ -36,14 +38,28 @@ type sighting struct {
 }
 
 // newMerge starts after an id, which may be the wildcard. Leaves that have the role drive.
+// A check costs less than a probe, so if the drivers are short and some other leaf is not, it reads no others.
 func (c *call) newMerge(ctx context.Context, lists []*list, drives role, after string) (*merge, error) {
 	m := &merge{call: c, drives: drives}
-	leaves := make([]*list, len(lists))
-	for i, l := range lists {
-		leaves[i] = new(*l) // A merge has its own place in each.
-		if m.skip(leaves[i], after); l.more != "" {
-			m.long = append(m.long, leaves[i])
+	var leaves []*list
+	driverRows := 0
+	for _, l := range lists {
+		if l.role&drives == 0 {
+			m.singly = m.singly || l.more != ""
+		} else if driverRows += len(l.rows); l.more != "" {
+			driverRows += c.sizes.laterRows
 		}
+	}
+	m.singly = m.singly && driverRows <= c.sizes.laterRows
+	for _, l := range lists {
+		if m.singly && l.role&drives == 0 {
+			continue
+		}
+		own := new(*l)
+		if m.skip(own, after); own.more != "" {
+			m.long = append(m.long, own)
+		}
+		leaves = append(leaves, own)
 	}
 	for _, l := range leaves {
 		if err := m.requeue(ctx, l); err != nil {
@@ -131,6 +147,9 @@ func (m *merge) next(ctx context.Context, s *sighting) error {
 		if i == 0 || compareClasses(m.hits[i-1], l) != 0 {
 			s.class = tuple.AppendString(binary.AppendUvarint(s.class, uint64(l.gate)), condition)
 		}
+	}
+	if m.singly {
+		s.class = append(s.class[:0], s.id...)
 	}
 	for _, l := range m.hits {
 		l.rows = l.rows[1:]

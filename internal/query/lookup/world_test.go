@@ -103,6 +103,21 @@ func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, aft
 	return found, "", nil
 }
 
+// ScanHeld fails after a row if pages are short, as on a node that has just lost the slot.
+func (w *world) ScanHeld(ctx context.Context, s *replica.Snapshot, f tuple.Filter, after replica.Cursor, visit func(*tuple.Tuple) bool) error {
+	for w.failAt == 0 {
+		found, next, _ := w.Scan(ctx, s, f, after, 1)
+		wanted := len(found) > 0 && visit(&found[0])
+		if w.shortPages > 0 {
+			break
+		}
+		if after = next; !wanted {
+			return nil
+		}
+	}
+	return replica.ErrNotServed
+}
+
 // Holds puts about half of the objects on other nodes.
 func (w *world) Holds(f tuple.Filter) bool {
 	id := f.ResourceID + f.SubjectID
@@ -146,4 +161,8 @@ func (l timeline) Scan(ctx context.Context, s *replica.Snapshot, f tuple.Filter,
 
 func (l timeline) CheckAll(ctx context.Context, s *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
 	return l.at(s).CheckAll(ctx, s, requests)
+}
+
+func (l timeline) ScanHeld(ctx context.Context, s *replica.Snapshot, f tuple.Filter, after replica.Cursor, visit func(*tuple.Tuple) bool) error {
+	return l.at(s).ScanHeld(ctx, s, f, after, visit)
 }

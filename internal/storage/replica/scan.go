@@ -35,6 +35,21 @@ func (r *Replica) Holds(filter tuple.Filter) bool {
 	return single && r.Routes().Serves(slot)
 }
 
+// ScanHeld is Scan for a filter that the node Holds, without copies: it passes each relationship to visit, which must not
+// keep it, until that returns false. If it fails, what was visited is in doubt, and Scan may still find another holder.
+func (r *Replica) ScanHeld(ctx context.Context, snapshot *Snapshot, filter tuple.Filter, after Cursor, visit func(*tuple.Tuple) bool) error {
+	var slots ident.SlotSet
+	slot, _ := store.ScanSlot(r.Cluster(), filter)
+	slots.Add(slot)
+	var visited tuple.Tuple
+	return r.readSlots(slots, snapshot.Revision, func() error {
+		return r.store.Scan(ctx, filter, slots, snapshot.Revision, row.Position(after), func(_ row.Position, t tuple.Tuple) bool {
+			visited = t
+			return t.ExpiredAt(snapshot.Time) || visit(&visited)
+		})
+	})
+}
+
 // Scan returns the first limit unexpired relationships after the cursor that match the filter, wherever they
 // are held. If it returns fewer, the scan is complete. Every node gives the same order.
 //
