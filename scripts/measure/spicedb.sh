@@ -1,10 +1,11 @@
 #!/bin/bash
 # SpiceDB and PostgreSQL, together on the cores of one-node.sh. It needs spicedb on the PATH, and
 # PostgreSQL's programs in POSTGRES_BIN. Answers can be verified only from 7 s into a run.
+# SpiceDB ends if it needs over SPICEDB_GIB of memory: on a mesh it would otherwise fill the machine.
 #
 #   scripts/measure/spicedb.sh "--rate 300 --warmup 10s --duration 30s"
 source "$(dirname "$0")/common.sh"
-: "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}" "${POSTGRES_BIN:=$(pg_config --bindir)}"
+: "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}" "${POSTGRES_BIN:=$(pg_config --bindir)}" "${SPICEDB_GIB:=8}"
 database=$WORK/postgres
 uri="postgres://postgres@127.0.0.1:$((PORT + 1))/postgres?sslmode=disable"
 
@@ -28,7 +29,8 @@ start() {
 	postgres=$pid
 	await "$POSTGRES_BIN/pg_isready" -d "$uri"
 	spicedb datastore migrate head --datastore-engine postgres --datastore-conn-uri "$uri" --skip-release-check >>"$WORK/spicedb.log" 2>&1
-	launch spicedb.log env GOGC=1600 taskset -c "$1" spicedb serve --grpc-addr "127.0.0.1:$PORT" --grpc-preshared-key "$PEMBA_KEY" \
+	launch spicedb.log env GOGC=1600 "GOMEMLIMIT=$((SPICEDB_GIB * 768))MiB" prlimit "--data=$((SPICEDB_GIB << 30))" \
+		taskset -c "$1" spicedb serve --grpc-addr "127.0.0.1:$PORT" --grpc-preshared-key "$PEMBA_KEY" \
 		--datastore-engine postgres --datastore-conn-uri "$uri&default_query_exec_mode=cache_statement&plan_cache_mode=force_generic_plan" \
 		--datastore-conn-pool-read-max-open 32 --datastore-conn-pool-read-min-open 32 \
 		--dispatch-max-depth 200 --grpc-max-conn-age 24h --streaming-api-response-delay-timeout 1h \

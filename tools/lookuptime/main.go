@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -25,6 +26,7 @@ type timer struct {
 	traffic *workload.Traffic
 	nodes   []*target.Node
 	only    string
+	fresh   bool
 	samples int
 	// patience bounds the time given to each kind of lookup, and to any one lookup.
 	patience time.Duration
@@ -40,6 +42,7 @@ func main() {
 	flag.Uint64Var(&spec.Seed, "seed", 1, "seed of the loaded data set")
 	scenarios := flag.String("scenario", "", "loaded scenarios to ask about too")
 	flag.StringVar(&t.only, "only", "", "time only the kinds whose names contain this")
+	flag.BoolVar(&t.fresh, "fresh", false, "create a resource before each lookup and send that write's token, so that no cached answer will do")
 	flag.IntVar(&t.samples, "samples", 200, "most lookups of each kind")
 	flag.DurationVar(&t.patience, "patience", 30*time.Second, "time for each kind of lookup")
 	flag.Parse()
@@ -85,11 +88,13 @@ func (t *timer) compare(kind history.Lookup) {
 	millis, failed, results := make([][]float64, len(t.nodes)), make([]int, len(t.nodes)), make([]int, len(t.nodes))
 	var ratios []float64
 	for i, began := 0, time.Now(); i < t.samples && (i == 0 || time.Since(began) < t.patience); i++ {
-		q := t.traffic.Query(uint64(kind)<<32 + uint64(i))
+		draw := uint64(kind)<<32 + uint64(i)
+		q := t.traffic.Query(draw)
 		for s, n := range t.nodes {
 			ctx, cancel := context.WithTimeout(context.Background(), t.patience)
+			at, err := t.consistency(ctx, n, draw)
 			start := time.Now()
-			if n.Lookup(ctx, t.traffic.World, kind, q, nil, func(target.Listed) { results[s]++ }) != nil {
+			if err != nil || n.Lookup(ctx, t.traffic.World, kind, q, at, func(target.Listed) { results[s]++ }) != nil {
 				failed[s]++
 			}
 			millis[s] = append(millis[s], time.Since(start).Seconds()*1000)
@@ -107,4 +112,12 @@ func (t *timer) compare(kind history.Lookup) {
 		fmt.Printf(" | times as fast: least %.1f, p10 %.1f, p50 %.1f", ratios[0], ratios[n/10], ratios[n/2])
 	}
 	fmt.Println()
+}
+
+func (t *timer) consistency(ctx context.Context, n *target.Node, draw uint64) (*v1.Consistency, error) {
+	if !t.fresh {
+		return &v1.Consistency{Requirement: &v1.Consistency_MinimizeLatency{MinimizeLatency: true}}, nil
+	}
+	written, err := n.Write(ctx, t.traffic.World, t.traffic.Write(workload.Edit{Draw: draw}).Updates)
+	return wire.AtLeast(&v1.ZedToken{Token: written.Token}), err
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	grpchealth "google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/bench/report"
@@ -61,12 +62,12 @@ func (f *fake) Accept() (net.Conn, error) {
 	}
 }
 
-func startFake(t *testing.T, region string) *fake {
+func startFake(t *testing.T, region string, options ...grpc.ServerOption) *fake {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	f := &fake{Listener: listener, region: region, server: grpc.NewServer(), health: grpchealth.NewServer(), checked: make(chan struct{})}
+	f := &fake{Listener: listener, region: region, server: grpc.NewServer(options...), health: grpchealth.NewServer(), checked: make(chan struct{})}
 	v1.RegisterPermissionsServiceServer(f.server, f)
 	v1.RegisterSchemaServiceServer(f.server, f)
 	healthpb.RegisterHealthServer(f.server, f.health)
@@ -155,6 +156,15 @@ func TestANodeJoinsAndAnotherLeavesWithoutAFailure(t *testing.T) {
 		}, leaving, joining)
 		if r.Checks.Failed > 0 {
 			t.Errorf("failures: %v", r.Failures)
+		}
+	})
+}
+
+func TestConnectionsThatAServerEndsAreReplacedWithoutAFailure(t *testing.T) {
+	forEachClient(t, func(t *testing.T, client string) {
+		aging := startFake(t, "home", grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionAge: 100 * time.Millisecond}))
+		if r := drive(t, client, nil, aging); r.Checks.Failed > 0 || r.Checks.Answered != uint64(aging.checks.Load()) {
+			t.Errorf("%d of %d checks were answered; failures: %v", r.Checks.Answered, aging.checks.Load(), r.Failures)
 		}
 	})
 }

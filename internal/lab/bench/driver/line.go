@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,9 @@ type line struct {
 	channel channel
 	dialing bool
 	dialed  chan channel
+	// replacing is set from a channel's end to that of the first try at another. held holds the calls that wait for that.
+	replacing atomic.Bool
+	held      []call
 	// unsent and blocked say whether the line is in its sender's lists, and started holds the calls since its last flush.
 	unsent, blocked bool
 	started         []report.Call
@@ -117,19 +121,27 @@ func (s *sender) dial(ctx context.Context, l *line) (channel, error) {
 func (s *sender) tend(ctx context.Context) (idle bool) {
 	idle = true
 	for _, l := range s.lines {
+		if l.channel != nil && !l.channel.Usable() {
+			s.retired, l.channel = append(s.retired, l.channel), nil
+			l.replacing.Store(true)
+		}
 		switch {
 		case len(l.dialed) > 0:
 			l.channel, l.dialing = <-l.dialed, false
+		case l.dialing:
+		case l.channel == nil && l.health.serves():
+			l.dialing = true
+			s.dialing.Go(func() { s.redial(ctx, l) })
 		case l.channel == nil:
-			if !l.dialing && l.health.serves() {
-				l.dialing = true
-				s.dialing.Go(func() { s.redial(ctx, l) })
-			}
-		case l.channel.Usable():
+			l.replacing.Store(false)
+		default:
 			l.channel.Flush()
 			idle = idle && l.channel.Idle()
-		default:
-			s.retired, l.channel = append(s.retired, l.channel), nil
+		}
+		held := l.held
+		l.held, idle = nil, idle && len(held) == 0
+		for _, c := range held {
+			s.start(c, l, &l.endpoint)
 		}
 	}
 	s.retired = slices.DeleteFunc(s.retired, func(c channel) bool {
@@ -149,6 +161,7 @@ func (s *sender) redial(ctx context.Context, l *line) {
 			l.dialed <- c
 			return
 		}
+		l.replacing.Store(false)
 		pause.For(ctx, redialPause)
 	}
 }

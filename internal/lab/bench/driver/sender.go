@@ -153,7 +153,12 @@ func (s *sender) draw(due time.Duration, from int) call {
 }
 
 // start begins a call on a line. If there is no line, or it is down, the call fails at the blamed endpoint.
+// As in a standard client, a call waits for a connection that has just been ended to be replaced.
 func (s *sender) start(c call, l *line, blamed *endpoint) {
+	if l != nil && !l.usable() && (l.channel != nil || l.replacing.Load()) {
+		l.held = append(l.held, c)
+		return
+	}
 	if l == nil || l.channel == nil {
 		blamed.failed(&c, codes.Unavailable, s.items)
 		return
