@@ -152,7 +152,7 @@ func (k *Kind) String() string {
 
 // Keeps reports whether each kind that both plans have is laid out alike by them. A kind that only one
 // has has no relationships when that one replaces the other.
-func (p *Plan) Keeps(old *Plan) bool { return !Homes(nil).With(old).MovedBy(p) }
+func (p *Plan) Keeps(old *Plan) bool { return len(Homes(nil).With(old).Moved(p)) == 0 }
 
 // Homes holds how kinds were last laid out, by name. It is immutable.
 type Homes map[string]home
@@ -174,14 +174,14 @@ func (h Homes) With(p *Plan) Homes {
 	return next
 }
 
-// MovedBy reports whether a plan lays out one of the kinds in another way.
-func (h Homes) MovedBy(p *Plan) bool {
+// Moved returns the old and the new tag of each kind that a plan lays out in another way.
+func (h Homes) Moved(p *Plan) (tags []Tag) {
 	for name, was := range h {
 		if k := p.byName[name]; k != nil && k.home() != was {
-			return true
+			tags = append(tags, was.tag, k.Tag)
 		}
 	}
-	return false
+	return tags
 }
 
 // Dropped returns the tags of the older plan's kinds that this one lacks.

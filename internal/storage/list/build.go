@@ -3,8 +3,13 @@ package list
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
+	"unsafe"
 
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -20,40 +25,108 @@ type Entry struct {
 	Limit int
 }
 
-// Builder makes lists from entries that come run by run. The zero value is ready for use.
+// MaxBytes is the size of the longest list that is kept: about 16 million plain relationships.
+const MaxBytes = 256 << 20
+
+// ErrTooLong is what a read of a longer one gives.
+var ErrTooLong = fault.New(codes.FailedPrecondition, "",
+	"the answer depends on an object whose subgroups, parents and groups take over %d MiB; delete some, or divide them among several objects", MaxBytes>>20)
+
+// Builder makes lists from entries that come run by run. It sorts IDs where they lie, so a long list takes little more
+// memory than its size. The zero value is ready for use.
 type Builder struct {
-	list     List
-	run      []Edit
-	overflow bool
+	// MaxBytes, unless it is zero, is the size past which a run that has a limit overflows, and any other makes the list TooLong.
+	MaxBytes int
+
+	// list ends with the count IDs of the open run, as they came.
+	list              List
+	tag               plan.Tag
+	count             int
+	overflow, tooLong bool
+	// ends has the end of each one's payload, up to the last that has one.
+	ends     []uint32
+	payloads []byte
 }
 
 // Add adds an entry, and reports whether its run has room for more.
 func (b *Builder) Add(e Entry) bool {
-	if len(b.run) > 0 && b.run[0].Tag != e.Tag {
+	if e.Tag != b.tag {
 		b.endRun()
+		b.tag = e.Tag
 	}
-	if b.overflow = len(b.run) >= e.Limit; !b.overflow {
-		b.run = append(b.run, Edit{Entry: e})
+	if full := b.MaxBytes != 0 && len(b.list)+len(b.payloads) >= b.MaxBytes; full || b.count >= e.Limit {
+		b.overflow, b.tooLong = true, b.tooLong || e.Limit == math.MaxInt
+		return false
 	}
-	return !b.overflow
+	if e.Payload != (tuple.Payload{}) {
+		b.endPayloads(b.count)
+		b.payloads = appendPayload(b.payloads, e.Payload)
+		b.endPayloads(b.count + 1)
+	}
+	b.list, b.count = le.AppendUint64(le.AppendUint64(b.list, e.ID.Hi), e.ID.Lo), b.count+1
+	return true
 }
+
+func (b *Builder) endPayloads(count int) {
+	for len(b.ends) < count {
+		b.ends = append(b.ends, uint32(len(b.payloads)))
+	}
+}
+
+// TooLong reports whether the list that Finish is about to return lacks entries for its size, and must not be used.
+func (b *Builder) TooLong() bool { return b.tooLong }
 
 // Finish returns the list, which is valid until the next call of Add, and starts another.
 func (b *Builder) Finish() List {
 	b.endRun()
 	list := b.list
-	b.list = b.list[:0]
+	b.list, b.tooLong = b.list[:0], false
 	return list
 }
 
 func (b *Builder) endRun() {
+	start, word := len(b.list)-b.count*idBytes, uint32(b.count)<<flagBits
 	if b.overflow {
-		b.list = appendHeader(b.list, b.run[0].Tag, overflowFlag)
-	} else if len(b.run) > 0 {
-		slices.SortFunc(b.run, func(x, y Edit) int { return compare(x.ID, y.ID) })
-		b.list = appendRun(b.list, Run{}, b.run)
+		b.list = appendHeader(b.list[:start], b.tag, overflowFlag)
+	} else if b.count > 0 {
+		if len(b.payloads) > 0 {
+			word |= payloadFlag
+			b.appendPayloads(start)
+		}
+		slices.SortFunc(b.ids(start), compareEncoded)
+		var header [2 * binary.MaxVarintLen32]byte
+		b.list = slices.Insert(b.list, start, appendHeader(header[:0], b.tag, word)...)
 	}
-	b.run, b.overflow = b.run[:0], false
+	b.count, b.overflow, b.ends, b.payloads = 0, false, b.ends[:0], b.payloads[:0]
+}
+
+func (b *Builder) ids(start int) [][idBytes]byte {
+	return unsafe.Slice((*[idBytes]byte)(b.list[start:]), b.count)
+}
+
+func compareEncoded(x, y [idBytes]byte) int {
+	return compare(ident.ID{Hi: le.Uint64(x[:]), Lo: le.Uint64(x[8:])}, ident.ID{Hi: le.Uint64(y[:]), Lo: le.Uint64(y[8:])})
+}
+
+// appendPayloads appends the offsets and the payloads in the order that their IDs will have.
+func (b *Builder) appendPayloads(start int) {
+	b.endPayloads(b.count)
+	ids, order := b.ids(start), make([]uint32, b.count)
+	for i := range order {
+		order[i] = uint32(i)
+	}
+	slices.SortFunc(order, func(i, j uint32) int { return compareEncoded(ids[i], ids[j]) })
+	offsets := len(b.list)
+	b.list = slices.Grow(b.list, b.count*offsetBytes+len(b.payloads)+2*binary.MaxVarintLen32)[:offsets+b.count*offsetBytes]
+	first := len(b.list)
+	for n, i := range order {
+		var from uint32
+		if i > 0 {
+			from = b.ends[i-1]
+		}
+		b.list = append(b.list, b.payloads[from:b.ends[i]]...)
+		le.PutUint32(b.list[offsets+n*offsetBytes:], uint32(len(b.list)-first))
+	}
 }
 
 // Edit sets an entry of a list, or removes it.

@@ -28,6 +28,8 @@ type Cursor struct {
 	records, record, rows record
 	anchor                ident.ID
 	state                 rowState
+	// starts is the memory of bisect.
+	starts []record
 	// text is that of the block at textOffset, unless it is empty.
 	text       []byte
 	textOffset int64
@@ -78,14 +80,16 @@ func (c *Cursor) Next() bool {
 	return c.nextRecord() && c.readRow()
 }
 
-// skipRecord moves from the first row of a record to that of the next, and returns how many it has passed.
-func (c *Cursor) skipRecord() int {
+// skipRecord moves from the first row of a record to that of the next, and returns how many it has passed. It marks
+// their runs as used, in a copy of the table's.
+func (c *Cursor) skipRecord(runs []run) int {
 	rows := 1
-	for ; len(c.rows.bytes) > 0; rows++ {
+	for runs[c.state.run-1].Unused = false; len(c.rows.bytes) > 0; rows++ {
 		if _, _, ok := c.parseRow(); !ok {
 			c.stop(errMalformed)
 			return rows
 		}
+		runs[c.state.run-1].Unused = false
 	}
 	c.Next()
 	return rows
@@ -123,7 +127,8 @@ func (c *Cursor) Seek(key []byte) bool {
 		return false
 	}
 	if c.anchor.Hi < sought.Hi {
-		for c.nextRecord() && c.number == number && c.anchor.Hi < sought.Hi {
+		c.bisect(sought.Hi)
+		for c.Valid() && c.nextRecord() && c.number == number && c.anchor.Hi < sought.Hi {
 		}
 		if !c.Valid() || !c.readRow() {
 			return false
@@ -132,6 +137,21 @@ func (c *Cursor) Seek(key []byte) bool {
 	for bytes.Compare(c.position, key) < 0 && c.Next() {
 	}
 	return c.Valid()
+}
+
+// bisect passes over the block's records whose anchors are below an ID's high half, and hashes the names of only a few.
+func (c *Cursor) bisect(hi uint64) {
+	c.starts = c.starts[:0]
+	for len(c.records.bytes) > 0 {
+		if c.starts = append(c.starts, c.records); !c.cutRecord() {
+			return
+		}
+	}
+	n := sort.Search(len(c.starts), func(i int) bool {
+		c.records = c.starts[i]
+		return !c.Valid() || !c.nextRecord() || c.anchor.Hi >= hi
+	})
+	c.records = append(c.starts, record{})[n]
 }
 
 // firstRow returns the first position of a block, or nil after an error. It may move the cursor.
@@ -175,12 +195,8 @@ func (c *Cursor) nextBlock() bool {
 	return ok && err == nil || c.stop(errMalformed)
 }
 
-// nextRecord moves to just before the first row of the next record.
-func (c *Cursor) nextRecord() bool {
-	if len(c.records.bytes) == 0 && !c.nextBlock() {
-		return false
-	}
-	var ok bool
+// cutRecord moves the next of the block's records to rows.
+func (c *Cursor) cutRecord() (ok bool) {
 	if c.rows.bytes, c.records.bytes, ok = row.Cut(c.records.bytes); !ok {
 		return c.stop(errMalformed)
 	}
@@ -190,6 +206,14 @@ func (c *Cursor) nextRecord() bool {
 		textBytes = min(c.uvarint(), uint64(len(c.records.text)))
 	}
 	c.rows.text, c.records.text = c.records.text[:textBytes], c.records.text[textBytes:]
+	return true
+}
+
+// nextRecord moves to just before the first row of the next record.
+func (c *Cursor) nextRecord() bool {
+	if len(c.records.bytes) == 0 && !c.nextBlock() || !c.cutRecord() {
+		return false
+	}
 	c.record, c.state = c.rows, rowState{}
 	f := form(c.uvarint())
 	packed, ok := c.takeID(f)

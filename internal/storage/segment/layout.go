@@ -17,6 +17,8 @@ type run struct {
 	layout
 	// Overflows is set if some list may mark the run as overflowed.
 	Overflows bool `cbor:"6,keyasint"`
+	// Unused is set if no row is left of it. It only keeps the numbers of the others, for rows that are copied.
+	Unused bool `cbor:"7,keyasint,omitempty"`
 }
 
 type layout struct {
@@ -52,6 +54,9 @@ func layoutOf(kind *plan.Kind, side row.Side) layout {
 func (t *Table) Suits(p *plan.Plan) bool {
 	for i := range t.Runs {
 		r := &t.Runs[i]
+		if r.Unused {
+			continue
+		}
 		kind := r.kind(p, &t.description)
 		if kind != nil && r.layout != layoutOf(kind, t.Side()) || kind == nil && r.Listed && (r.Overflows || p.Tagged(r.Tag) != nil) {
 			return false
@@ -63,7 +68,7 @@ func (t *Table) Suits(p *plan.Plan) bool {
 // isLaidOutBy reports whether the plan would give the table's rows exactly the lists that it has.
 func (t *Table) isLaidOutBy(p *plan.Plan) bool {
 	for i := range t.Runs {
-		if r := &t.Runs[i]; r.layout != layoutOf(r.kind(p, &t.description), t.Side()) {
+		if r := &t.Runs[i]; !r.Unused && r.layout != layoutOf(r.kind(p, &t.description), t.Side()) {
 			return false
 		}
 	}

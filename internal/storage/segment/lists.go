@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -25,6 +27,9 @@ func (r *ListReader) Reset() {
 
 // Get returns an anchor's list, which is valid until the next call.
 func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
+	if slices.Contains(t.TooLong, anchor) {
+		return nil, list.ErrTooLong
+	}
 	if resident := t.Resident(); resident != nil && r.table != t {
 		return resident.Get(anchor), nil
 	}

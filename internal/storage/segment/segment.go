@@ -87,6 +87,8 @@ type description struct {
 	ListBytes int `cbor:"5,keyasint"`
 	// EarliestExpiry is no later than that of any of its rows, or zero if none has one.
 	EarliestExpiry tuple.Time `cbor:"6,keyasint"`
+	// TooLong holds the anchors whose lists have been left out for their size.
+	TooLong []ident.ID `cbor:"11,keyasint,omitempty"`
 
 	RowIndex  extent `cbor:"7,keyasint"`
 	ListIndex extent `cbor:"8,keyasint"`

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
@@ -112,5 +114,34 @@ func BenchmarkFormats(b *testing.B) {
 			})
 			run("seek", 1, func() { c.Seek(m[rand.N(len(m))].position) })
 		}
+	}
+}
+
+// heapWatcher notes the most live heap at any write.
+type heapWatcher struct{ most uint64 }
+
+func (h *heapWatcher) Write(p []byte) (int, error) {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&m)
+	h.most = max(h.most, m.HeapAlloc)
+	return len(p), nil
+}
+
+func TestWritingALongListTakesLittleMoreHeapThanItsSize(t *testing.T) {
+	const subgroups = 400_000
+	var before, during heapWatcher
+	must(before.Write(nil))
+	w := NewWriter(&during, testLayout)
+	for i := range subgroups {
+		r := model(nil).with(tuple.Tuple{Key: tuple.Key{
+			Resource: tuple.Object{Type: "team", ID: "all"}, Relation: "member",
+			Subject: tuple.Subject{Object: tuple.Object{Type: "team", ID: strconv.Itoa(1e6 + i)}, Relation: "member"},
+		}}, row.ByResource)[0]
+		w.Add(r.position, r.value, 1)
+	}
+	check(w.Finish())
+	if grown := int(during.most - before.most); grown > 2*subgroups*row.IDBytes {
+		t.Errorf("a list of %d bytes took %d", subgroups*row.IDBytes, grown)
 	}
 }

@@ -53,6 +53,8 @@ type Layout struct {
 	Cluster *ident.Cluster
 	Plan    *plan.Plan
 	Limits  list.Limits
+	// MaxListBytes, unless it is zero, is the size past which a list is left out.
+	MaxListBytes int
 }
 
 // Writer writes a segment. After an error it does nothing, and Finish returns the error.
@@ -104,13 +106,16 @@ func (r *record) addID(packed []byte, f form) {
 
 // NewWriter returns a writer that has written nothing.
 func NewWriter(out io.Writer, layout Layout) *Writer {
-	return &Writer{Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1}, lists: blockWriter{aligned: true}}
+	return &Writer{
+		Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1},
+		lists: blockWriter{aligned: true}, builder: list.Builder{MaxBytes: layout.MaxListBytes},
+	}
 }
 
 // KeepTo makes a writer that has written nothing write a file that every program of the level can read.
 func (w *Writer) KeepTo(level format.Level) {
 	if level < format.Level2 {
-		w.footer, w.rows.aligned = footer{Format: oldFormat}, true
+		w.footer, w.rows.aligned, w.builder.MaxBytes = footer{Format: oldFormat}, true, 0
 	}
 }
 
@@ -223,6 +228,7 @@ func (w *Writer) enterTable(position row.Position) {
 	if like := w.Like.Table(w.table.Prefix); like != nil && like.isLaidOutBy(w.Plan) {
 		w.like = like
 		for _, r := range like.Runs {
+			r.Unused = true
 			w.addRun(r)
 		}
 	}
@@ -236,6 +242,7 @@ func (w *Writer) runOf(names []byte, wildcard bool) int {
 			i = 0
 		}
 		if runs[i].Wildcard == wildcard && bytes.Equal(runs[i].Names, names) {
+			runs[i].Unused = false
 			return i + 1
 		}
 	}
@@ -324,18 +331,23 @@ func (w *Writer) addList(anchor ident.ID, l list.List) {
 }
 
 func (w *Writer) endAnchor() {
-	if w.open {
-		w.addRecord(w.anchor, w.record)
-		w.addList(w.anchor, w.builder.Finish())
-		w.open = false
+	if !w.open {
+		return
 	}
+	w.addRecord(w.anchor, w.record)
+	if tooLong, l := w.builder.TooLong(), w.builder.Finish(); tooLong {
+		w.table.TooLong = append(w.table.TooLong, w.anchor)
+	} else {
+		w.addList(w.anchor, l)
+	}
+	w.open = false
 }
 
 // Copy adds all the rows of the anchor whose first row the cursor is at, and moves the cursor past them. It
 // takes no row apart, so it is several times as fast as Add. It reports false, and does nothing, unless the
 // cursor's table is in Like and has the lists that this writer would give it.
 func (w *Writer) Copy(c *Cursor) bool {
-	if w.enterTable(c.position); c.table != w.like || w.err != nil {
+	if w.enterTable(c.position); c.table != w.like || w.err != nil || slices.Contains(w.like.TooLong, c.anchor) {
 		return false
 	}
 	if bytes.Compare(c.position, w.last) <= 0 {
@@ -350,7 +362,7 @@ func (w *Writer) Copy(c *Cursor) bool {
 	w.addList(anchor, l)
 	for c.Valid() && c.table == w.like && c.anchor == anchor {
 		w.addRecord(anchor, c.record)
-		w.table.Rows += c.skipRecord()
+		w.table.Rows += c.skipRecord(w.table.Runs)
 	}
 	return true
 }

@@ -97,26 +97,34 @@ func (s *Store) note(v *Layers, record *list.Resolved) {
 			if r.Value = r.Value[:0]; !c.Delete {
 				r.Value = row.AppendValue(r.Value, side.Rows(), &c.Tuple)
 			}
-			if v.rows.Add(*r); side.Holds(c.Kind) {
+			d := &v.deltas[shardOf(anchor.Slot())]
+			if v.rows.Add(*r); c.Kind != nil {
+				d.written[c.Kind.Tag] = record.Revision
+			}
+			if side.Holds(c.Kind) {
 				e := delta.Edit{Revision: record.Revision}
 				e.Key, e.Edit = c.Edit(side, v.limits)
-				v.deltas[shardOf(anchor.Slot())].Add(&e)
+				d.Add(&e)
 			}
 		}
 	}
 }
 
 // replan follows a change of schema. If it moves a kind to another list, even one that was absent meanwhile, the
-// deltas lack that kind's edits, and lists are built from rows until the slots have been merged.
+// deltas lack that kind's edits, and lists are built from rows wherever the bases lack those too, until a merge.
 func (s *Store) replan(record *change.Record) error {
 	p, err := s.compile(record.Revision, record.Text)
 	if err != nil {
 		return err
 	}
 	s.change(func(v *Layers) {
-		if v.earlier = v.earlier.With(v.plan); v.earlier.MovedBy(p) {
-			v.resetDeltas(record.Revision)
-			v.earlier = nil
+		v.earlier = v.earlier.With(v.plan)
+		// Edits under its new tag are those of another kind.
+		for _, tag := range v.earlier.Moved(p) {
+			for shard := range v.deltas {
+				d := &v.deltas[shard]
+				d.since = max(d.since, d.written[tag])
+			}
 		}
 		v.plan, v.schemaRevision = p, record.Revision
 		v.rebind()
@@ -198,8 +206,13 @@ func (s *Store) loadDelta(shard int) (complete bool, _ error) {
 			if err != nil {
 				return false, err
 			}
-			if complete = complete && entries.kind != nil; listed {
-				v.deltas[shard].Add(&e)
+			if entries.kind == nil {
+				complete = false
+				continue
+			}
+			d := &v.deltas[shard]
+			if d.written[entries.kind.Tag] = max(d.written[entries.kind.Tag], r.Revision); listed {
+				d.Add(&e)
 			}
 		}
 	}

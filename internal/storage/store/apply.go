@@ -119,8 +119,8 @@ func (s *Store) empty(start *change.Checkpoint) error {
 	var spent []*layer
 	s.headMu.Lock()
 	s.change(func(v *Layers) {
-		spent, *v = v.all, Layers{rows: v.rows.Without(allSlots, delta.Everything), cluster: start.Cluster, limits: v.limits, plan: p, schemaRevision: start.SchemaRevision}
-		v.resetDeltas(0)
+		spent, *v = v.all, Layers{rows: v.rows.Without(allSlots, delta.Everything), cluster: start.Cluster, limits: v.limits, maxListBytes: v.maxListBytes, plan: p, schemaRevision: start.SchemaRevision}
+		v.resetDeltas()
 	})
 	s.advanced = start.Revision
 	s.headMu.Unlock()

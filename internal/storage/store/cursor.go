@@ -19,6 +19,9 @@ import (
 // within one block, but a seek searches every source.
 const stepsBeforeSeek = 48
 
+// readAheadBytes is shared by all the layers of a cursor, however many they are.
+const readAheadBytes = 4 << 20
+
 // selection says what a cursor reads.
 type selection struct {
 	// Rows of later revisions are passed over.
@@ -122,6 +125,7 @@ func (c *cursor) openSources() bool {
 		source := c.addSource(&slots)
 		source.layer = l
 		source.rows.Reset(l.segment)
+		source.rows.LimitReadAhead(readAheadBytes / len(layers))
 	}
 	if delta {
 		c.openDelta()
@@ -266,8 +270,11 @@ func (c *cursor) first(prefix []byte) *source {
 }
 
 // next finds the next row that exists at the cursor's revision: that of the newest version up to then.
-func (c *cursor) next() bool {
-	for s := c.first(c.prefix); s != nil; s = c.first(c.prefix) {
+func (c *cursor) next() bool { return c.nextWithin(c.prefix) }
+
+// nextWithin is next for a longer prefix than the cursor's. It passes no row that lacks it.
+func (c *cursor) nextWithin(prefix []byte) bool {
+	for s := c.first(prefix); s != nil; s = c.first(prefix) {
 		c.position, c.value = append(c.position[:0], s.position...), c.value[:0]
 		var newest rankedVersion
 		for steps := 1; s != nil; s, steps = c.first(c.position), steps+1 {
@@ -334,16 +341,21 @@ func newestFirst(versions []rankedVersion) []rankedVersion {
 
 // skip passes over the rows whose positions start with prefix, which ends with a name.
 func (c *cursor) skip(prefix []byte) {
+	c.target = row.Past(append(c.target[:0], prefix...))
+	c.passTo(c.target)
+}
+
+// passTo is seek for a key that is ahead, and has the cursor's prefix. It costs little if the key is near.
+func (c *cursor) passTo(key []byte) {
 	for steps := 0; ; steps++ {
-		s := c.first(prefix)
-		if s == nil {
+		s := c.first(c.prefix)
+		if s == nil || bytes.Compare(s.position, key) >= 0 {
 			return
 		}
 		if steps < stepsBeforeSeek {
 			s.next()
 		} else {
-			c.target = row.Past(append(c.target[:0], prefix...))
-			s.seek(c.target)
+			s.seek(key)
 		}
 		c.moved()
 	}

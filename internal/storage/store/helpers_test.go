@@ -87,7 +87,7 @@ func (t *tally) note(path string, taken bool) {
 // countingFS counts the segments that are open, and the bytes that are read from them.
 type countingFS struct {
 	vfs.FS
-	open, readBytes atomic.Int64
+	open, readBytes, longestRead atomic.Int64
 }
 
 type countedFile struct {
@@ -115,6 +115,7 @@ func (fs *countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 
 func (f countedFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.fs.readBytes.Add(int64(len(p)))
+	f.fs.longestRead.Store(max(f.fs.longestRead.Load(), int64(len(p))))
 	return f.File.ReadAt(p, offset)
 }
 

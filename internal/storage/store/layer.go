@@ -71,7 +71,7 @@ func (l layer) boundTo(p *plan.Plan) *layer {
 			continue
 		}
 		bound := &l.tables[list.RefOf(list.SideOf(t.Side()), anchor, ident.ID{}).Table]
-		if bound.stale = !t.Suits(p); t.Lists > 0 || bound.stale {
+		if bound.stale = !t.Suits(p); t.Lists+len(t.TooLong) > 0 || bound.stale {
 			bound.Table = t
 		}
 		if !l.isBase() {
@@ -82,7 +82,7 @@ func (l layer) boundTo(p *plan.Plan) *layer {
 	for i, t := range l.tables {
 		if t.Table == nil {
 			l.residents[i] = noLists
-		} else if !t.stale {
+		} else if !t.stale && len(t.TooLong) == 0 {
 			l.residents[i] = t.Resident()
 		}
 	}
@@ -111,7 +111,7 @@ func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.
 
 func (s *Store) encodeSegment(out io.Writer, fill func(*segment.Writer) error) error {
 	v := s.layers.Load()
-	w := segment.NewWriter(out, segment.Layout{Cluster: &v.cluster, Plan: v.plan, Limits: s.limits})
+	w := segment.NewWriter(out, segment.Layout{Cluster: &v.cluster, Plan: v.plan, Limits: s.limits, MaxListBytes: v.maxListBytes})
 	if err := fill(w); err != nil {
 		return err
 	}

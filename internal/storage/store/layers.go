@@ -40,6 +40,8 @@ type Layers struct {
 	all     []*layer
 	cluster ident.Cluster
 	limits  list.Limits
+	// maxListBytes is list.MaxBytes, unless a test has lowered it.
+	maxListBytes int
 
 	plan           *plan.Plan
 	schemaRevision tuple.Revision
@@ -58,6 +60,8 @@ type Layers struct {
 type shardDelta struct {
 	*delta.Table
 	since tuple.Revision
+	// written has the last revision that gave the shard a row of each kind, on either side. headMu guards it.
+	written map[plan.Tag]tuple.Revision
 }
 
 // stack is the layers of some slots of one shard, from the base up.
@@ -209,7 +213,7 @@ const filesOpenedAtOnce = 16
 // loadLayers opens the segments that the manifest names.
 func (s *Store) loadLayers() error {
 	head := s.Checkpoint()
-	v := &Layers{cluster: head.Cluster, limits: s.limits, schemaRevision: head.SchemaRevision}
+	v := &Layers{cluster: head.Cluster, limits: s.limits, maxListBytes: list.MaxBytes, schemaRevision: head.SchemaRevision}
 	encoded, err := s.get(manifestKey)
 	if err != nil {
 		return err
@@ -235,7 +239,7 @@ func (s *Store) loadLayers() error {
 	}
 	err = opening.Wait()
 	v.all = slices.DeleteFunc(v.all, func(l *layer) bool { return l.segment == nil })
-	v.resetDeltas(0)
+	v.resetDeltas()
 	v.restack()
 	s.layers.Store(v)
 	s.advanced = head.Revision
@@ -245,8 +249,8 @@ func (s *Store) loadLayers() error {
 	return s.write(pebble.NoSync, func(b *batch) { b.setManifest(v, head.Revision) })
 }
 
-func (v *Layers) resetDeltas(since tuple.Revision) {
+func (v *Layers) resetDeltas() {
 	for shard := range v.deltas {
-		v.deltas[shard] = shardDelta{Table: new(delta.Table), since: since}
+		v.deltas[shard] = shardDelta{Table: new(delta.Table), written: map[plan.Tag]tuple.Revision{}}
 	}
 }

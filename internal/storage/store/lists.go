@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -54,7 +55,7 @@ func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
 	st := v.stacks[ref.ID.Slot()]
 	resident := st.resident(ref)
-	if resident == nil || !st.readable || st.base > at || len(st.layers) > maxDepth || !st.delta.Newest(ref.Key()).Empty() {
+	if resident == nil || !st.readable || st.base > at || !st.delta.Newest(ref.Key()).Empty() {
 		return nil, false
 	}
 	for _, upper := range st.layers[1:] {
@@ -99,16 +100,16 @@ func (s *Store) Read(v *Layers, ref list.Ref, at tuple.Revision, reader *segment
 	}
 	defer reader.Reset()
 	l, from, ok, err := v.assemble(ref, at, v.stacks[ref.ID.Slot()].delta.Newest(ref.Key()), new(Scratch), reader)
-	if err != nil {
-		return nil, 0, false, s.failure.Check(err)
+	if err != nil && !errors.Is(err, list.ErrTooLong) {
+		err = s.failure.Check(err)
 	}
-	return l, from, ok, nil
+	return l, from, ok, err
 }
 
 // assemble applies to a base's list what the imports add, and then the edits. Without a reader it must be quick.
 func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, scratch *Scratch, reader *segment.ListReader) (l list.List, from tuple.Revision, ok bool, _ error) {
 	st, quick := v.stacks[ref.ID.Slot()], reader == nil
-	if !st.readable || quick && len(st.layers) > maxDepth {
+	if !st.readable {
 		return nil, 0, false, nil
 	}
 	from, uppers, size := v.since(st), scratch.uppers[:0], 0
@@ -181,6 +182,9 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 	t := &l.tables[ref.Table]
 	if t.Table == nil || !t.filter.MayHold(ref.ID) {
 		return nil, true, nil
+	}
+	if !t.stale && slices.Contains(t.TooLong, ref.ID) {
+		return nil, false, list.ErrTooLong
 	}
 	if resident := t.Resident(); resident != nil && !t.stale {
 		return resident.Get(ref.ID), true, nil

@@ -38,8 +38,6 @@ func (l Load) Name() ImportID {
 const (
 	// The id of one part.
 	oneStreamRecord = 1
-	// The ids of a load and its parts.
-	loadRecord = 2
 	// The id of a load, the number of its parts, their ids, and Touched.
 	touchedRecord = 3
 )
@@ -64,8 +62,6 @@ func LoadOf(record *change.Record) (load Load, _ error) {
 		switch rest := data[1+size:]; data[0] {
 		case oneStreamRecord:
 			parts = data[1:]
-		case loadRecord:
-			load.ID, parts = ImportID(data[1:]), rest
 		case touchedRecord:
 			if count, n := binary.Uvarint(rest); n > 0 && count <= uint64((len(rest)-n)/size) {
 				end := n + int(count)*size

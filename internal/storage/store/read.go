@@ -30,16 +30,16 @@ func (s *Store) Lookup(resourceType string, resource ident.ID, relation string, 
 	if err != nil {
 		return tuple.Payload{}, false, err
 	}
-	payload, found := c.payload()
+	payload, found := c.payload(c.prefix)
 	if err := c.close(); err != nil {
 		return tuple.Payload{}, false, err
 	}
 	return payload, found, nil
 }
 
-// payload returns that of the next row, if there is one.
-func (c *cursor) payload() (tuple.Payload, bool) {
-	if !c.next() {
+// payload returns that of the next row, if it has the position.
+func (c *cursor) payload(position row.Position) (tuple.Payload, bool) {
+	if !c.nextWithin(position) {
 		return tuple.Payload{}, false
 	}
 	_, payload, err := row.DecodeValue(c.value)
@@ -48,7 +48,7 @@ func (c *cursor) payload() (tuple.Payload, bool) {
 
 // BuildList makes a list from rows. So it serves any snapshot and plan, and probes too, at many times the cost of Layers.Get.
 func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (list.List, error) {
-	var builder list.Builder
+	builder := list.Builder{MaxBytes: s.layers.Load().maxListBytes}
 	if name.Side == list.Probe {
 		subject := tuple.Subject{Object: tuple.Object{Type: name.Kind.Subject.Name, ID: name.SubjectName}}
 		payload, found, err := s.Lookup(name.Type.Name, name.ID, name.Kind.Relation.Name, subject, at)
@@ -72,6 +72,9 @@ func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (lis
 		if wantsMore := listed && builder.Add(entry); !wantsMore && !entries.wildcard {
 			c.skip(entries.run)
 		}
+	}
+	if builder.TooLong() {
+		return nil, cmp.Or(c.close(), error(list.ErrTooLong))
 	}
 	return builder.Finish(), c.close()
 }

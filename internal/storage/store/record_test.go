@@ -10,18 +10,10 @@ import (
 
 func recordWith(data []byte) *change.Record { return &change.Record{Body: change.Body{Data: data}} }
 
-func TestEarlierImportRecordsAreRead(t *testing.T) {
-	load, part := ImportID{9}, ImportID{1}
-	for _, c := range []struct {
-		data []byte
-		want Load
-	}{
-		{slices.Concat([]byte{1}, part[:]), Load{Parts: []ImportID{part}}},
-		{slices.Concat([]byte{2}, load[:], part[:], load[:]), Load{ID: load, Parts: []ImportID{part, load}}},
-	} {
-		if got := must(LoadOf(recordWith(c.data))); !reflect.DeepEqual(got, c.want) {
-			t.Errorf("%x gave %v", c.data, got)
-		}
+func TestTheFirstReleasesImportRecordIsRead(t *testing.T) {
+	part := ImportID{1}
+	if got := must(LoadOf(recordWith(slices.Concat([]byte{1}, part[:])))); !reflect.DeepEqual(got, Load{Parts: []ImportID{part}}) {
+		t.Errorf("it gave %v", got)
 	}
 }
 

@@ -253,23 +253,17 @@ func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.Sl
 		return nil, err
 	}
 	var existing *tuple.Key
-	// Most imports bring new resources, so one look at an anchor settles all its rows.
 	var anchor []byte
-	anchorExists := false
 	errFound := errors.New("found")
 	err = s.eachStaged(ctx, ids, slots, func(position row.Position, value []byte) error {
+		// Most imports bring new resources, which the filters rule out. The rows of any other are passed once, in order.
 		if prefix := position[:row.AnchorLen(position)]; !bytes.Equal(prefix, anchor) {
 			anchor = append(anchor[:0], prefix...)
 			c.prefix = anchor
-			c.seek(anchor)
-			anchorExists = c.first(anchor) != nil
+			c.seek(position)
 		}
-		if !anchorExists {
-			return c.err
-		}
-		c.prefix = position
-		c.seek(position)
-		if payload, found := c.payload(); !found || payload.ExpiredAt(now) {
+		c.passTo(position)
+		if payload, found := c.payload(position); !found || payload.ExpiredAt(now) {
 			return c.err
 		}
 		t, err := row.DecodeTuple(position, value)
