@@ -29,6 +29,12 @@ doc,a,viewer,user,bo,...,near,"{""place"": ""a, \""b\""""}",2999-01-31 09:30:00.
 `,
 		"psql text": strings.ReplaceAll(header, ",", "\t") + "doc\t007\tviewer\tuser\t12345678901234567890\t\\N\t\\N\t\\N\t\\N\n" +
 			"doc\ta\tviewer\tdoc\tb\tviewer\tNULL\t\t\n" + "doc\ta\tviewer\tuser\tbo\t\tnear\t{\"place\": \"a, \\\"b\\\"\"}\t2999-01-31 05:00:00.5+01\n",
+		"psql aligned": strings.ReplaceAll(header, ",", " | ") + `-----+-----+--
+ doc | 007 | viewer | user | 12345678901234567890 |  |  |  |
+ doc | a   | viewer | doc  | b  | viewer |  |  |
+ doc | a   | viewer | user | bo |  | near | {"place": "a, \"b\""} | 2999-01-31 04:00:00.5+00
+(3 rows)
+`,
 		"spreadsheet": "\ufeffsep=;\r\nGrants of January;;;;;\r\n;;;;;\r\n" +
 			";Subject ID;Subject type;Relation;Resource type;resourceId;Note;Expires at;Caveat name;Context;Subject relation;\r\n" +
 			"0; 12345678901234567890 ;user;viewer;doc;\"007\";\"two\r\n// lines; \"\"here\"\"\";;;;;\r\n;;;;;;;;;;;\r\n" +

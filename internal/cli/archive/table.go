@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -13,6 +14,9 @@ import (
 const delimiters = ",\t;|"
 
 var errNoHeader = errors.New("a table needs a header above its first row; " + columnsRule)
+
+// psqlFrame matches the lines that psql prints below a header and below the last row.
+var psqlFrame = regexp.MustCompile(`^(-+(\+-+)+|\(\d+ rows?\))$`)
 
 // table reads CSV, or its like with another delimiter.
 type table struct {
@@ -74,6 +78,7 @@ func (t *table) read(titles []row, visit visitor) {
 			return
 		case err != nil:
 			more = visit(r, err)
+		case len(cells) == 1 && psqlFrame.MatchString(cells[0]):
 		case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
 		case !slices.Equal(cells, t.header): // It comes again where files have been joined.
 			r.text, err = t.relationship(fields, cells)
