@@ -9,7 +9,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -36,9 +35,7 @@ const docs = 40
 // simulate runs a test on a cluster with fake time, in which ana may view the even documents.
 // The client is told of one node.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *client.Client)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, o)
+	testcluster.Simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
 		admin := cluster.Nodes[0].Client()
 		admin.MustWriteSchema(schema)
 		relationships := []string{"doc:rota#viewer@user:ana[weekday]"}

@@ -35,9 +35,7 @@ definition doc {
 
 // simulate runs a test on a simulated clock, with three regions of two nodes.
 func simulate(t *testing.T, schema string, test func(fixture, *testcluster.Cluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1, Delays: true})
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		test(through(t, cluster.Nodes[0], schema), cluster)
 	})
 }

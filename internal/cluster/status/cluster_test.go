@@ -3,7 +3,6 @@ package status_test
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"quillhouse.example/pemba/internal/cluster/status"
@@ -13,9 +12,7 @@ import (
 )
 
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, o)
+	testcluster.Simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
 		time.Sleep(5 * time.Second)
 		test(t, cluster)
 	})

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,10 +22,8 @@ const deadAfter = 20 * time.Second
 
 // simulate runs a test on a simulated clock, against a cluster that keeps next to none of its log.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *testcluster.Ledger)) {
-	t.Parallel()
 	o.Configure = func(c *node.Config) { c.LogTail, c.DeadAfter = time.Second, deadAfter }
-	synctest.Test(t, func(t *testing.T) {
-		c := testcluster.Start(t, o)
+	testcluster.Simulate(t, o, func(t *testing.T, c *testcluster.Cluster) {
 		ledger := testcluster.NewLedger(c.Nodes[0])
 		ledger.Write(10)
 		test(t, c, ledger)

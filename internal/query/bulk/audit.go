@@ -207,7 +207,7 @@ func (a *auditor) read(ctx context.Context, s *shard, snap *replica.Snapshot) er
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.touched.Join(touched.Encode()); a.Overwrite {
+	if a.touched.Join(touched); a.Overwrite {
 		return nil
 	}
 	maps.Copy(a.relations, relations)

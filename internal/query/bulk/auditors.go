@@ -41,7 +41,7 @@ func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.S
 	}
 	touched := list.NewTouched(snap.Plan, c.Replica.Cluster())
 	for _, r := range reports {
-		touched.Join(r.Touched)
+		touched.Join(list.DecodeTouched(r.Touched, snap.Plan))
 		for _, relation := range r.Relations {
 			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}
 			if !c.load.Overwrite && !slices.Contains(a.claims, claim) {

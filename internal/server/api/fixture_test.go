@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -42,9 +41,7 @@ var sharded = testcluster.Options{Nodes: 3}
 
 // simulate runs a test on a fake clock, with a client of the first node of a cluster that has the schema.
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster, *testcluster.Client)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, o)
+	testcluster.Simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.Nodes[0].Client()
 		client.MustWriteSchema(documents)
 		test(t, cluster, client)

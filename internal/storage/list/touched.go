@@ -61,10 +61,9 @@ func (t *Touched) Add(key tuple.Key) {
 	t.bound(2 * maxTouched)
 }
 
-// Join adds the lists of an encoded set.
-func (t *Touched) Join(encoded []byte) {
-	other := DecodeTouched(encoded, t.plan)
-	if t.unknown = t.unknown || other == nil; !t.unknown {
+// Join adds the lists of another set under the same plan. Nil stands for any list.
+func (t *Touched) Join(other *Touched) {
+	if t.unknown = t.unknown || other == nil || other.unknown; !t.unknown {
 		maps.Copy(t.kinds, other.kinds)
 		t.keys = append(t.keys, other.keys...)
 		t.bound(2 * maxTouched)

@@ -31,7 +31,7 @@ func TestTooManyListsAreNotNamed(t *testing.T) {
 		t.Error("the set is not that of the rows")
 	}
 	many, _ := touching(t, 300_000)
-	if few.Join(many.Encode()); few.Encode() != nil {
+	if few.Join(many); few.Encode() != nil {
 		t.Error("a set names its lists, though a part of it does not")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -15,11 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// simulate runs a test against a cluster on a simulated clock.
-func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { test(t, testcluster.Start(t, o)) })
-}
+var simulate = testcluster.Simulate
 
 func snapshotAt(t *testing.T, p *testcluster.Process, revision tuple.Revision) *replica.Snapshot {
 	t.Helper()
