@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -57,9 +58,19 @@ func (call *Call) startHandler(handle func(*stream) error) {
 	call.leaveInline()
 	call.stage, call.stream = ordinary, s
 	c.handlers.Go(func() {
+		growStack()
 		defer s.grant.Close()
 		s.finish(handle(s))
 	})
+}
+
+// growStack gives a new goroutine the stack that a call needs, while there is nothing on it to move. Growing it
+// deep in a handler took a tenth of a write.
+//
+//go:noinline
+func growStack() {
+	var room [4 << 10]byte
+	runtime.KeepAlive(&room)
 }
 
 func (s *stream) admit() error {
