@@ -53,6 +53,8 @@ type Client struct {
 	probes        merger
 	proposals     atomic.Int32
 	lanes         [voter.Lanes]*semaphore.Weighted
+	limit         atomic.Pointer[func() int]
+	beside        atomic.Pointer[voter.Voter]
 	applied       atomic.Pointer[func() tuple.Revision]
 }
 
@@ -95,7 +97,7 @@ func (c *Client) Checkpoint(ctx context.Context) (change.Checkpoint, error) {
 
 // Trim lets the log forget records through a revision, if the placement is still the one given.
 func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) error {
-	_, _, err := c.insist(ctx, trimMethod, request{Revision: through, Placement: placement})
+	_, _, err := c.insist(ctx, trimMethod, request{Revision: through, Number: uint64(placement)})
 	return err
 }
 

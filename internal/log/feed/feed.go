@@ -45,8 +45,8 @@ type request struct {
 	Cluster clusterName
 	// Revision is where to read after, what to trim through or, in a standing probe, the node's progress.
 	Revision tuple.Revision
-	// Placement is the revision of the placement under which a trim was decided.
-	Placement tuple.Revision
+	// Number is the revision of the placement under which a trim was decided or, in a standing probe, the node's limit on writes.
+	Number uint64
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool
 	// Proposal is encoded. In a search of the archive it is a time.

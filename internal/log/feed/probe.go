@@ -48,7 +48,7 @@ func (c *Client) prove(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
 	asked := time.Now()
-	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress()})
+	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
 		c.proofs.add(proof{asked, r.Revision})
 		c.subscriptions.allowance.Store(int64(r.number()))

@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -19,35 +21,53 @@ type progress struct {
 
 type position struct {
 	applied tuple.Revision
+	limit   int
 	heardAt time.Time
 }
 
-func (p *progress) note(node mesh.Peer, applied tuple.Revision) {
+func (p *progress) note(node mesh.Peer, applied tuple.Revision, limit int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.nodes == nil {
 		p.nodes = map[mesh.Peer]position{}
 	}
-	p.nodes[node] = position{applied, time.Now()}
+	p.nodes[node] = position{applied, cmp.Or(limit, voter.NoLimit), time.Now()}
 }
 
-// least returns the slowest node's revision, or zero if none has said.
-func (p *progress) least() (least tuple.Revision) {
+// sum returns the slowest node's revision, or zero if none has said, and each node's limit on writes.
+func (p *progress) sum() (least tuple.Revision, limits []int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for node, at := range p.nodes {
 		if at.applied == 0 || time.Since(at.heardAt) > progressTime {
 			delete(p.nodes, node)
-		} else if least == 0 || at.applied < least {
-			least = at.applied
+		} else {
+			least, limits = min(cmp.Or(least, at.applied), at.applied), append(limits, at.limit)
 		}
 	}
-	return least
+	return least, limits
 }
 
 // SetProgress gives the client a way to tell how far this node has applied the log. The log then holds back large
 // writes while the node is behind, unless it is too far behind to answer checks anyway.
 func (c *Client) SetProgress(applied func() tuple.Revision) { c.applied.Store(&applied) }
+
+// SetWriteLimit gives the client a way to tell the weight of the writes that this node can follow each second, or zero for any.
+func (c *Client) SetWriteLimit(limit func() int) { c.limit.Store(&limit) }
+
+// writeCost is how many times more it costs to serve a write and commit it too than only to follow it.
+const writeCost = 4
+
+func (c *Client) writeLimit() int {
+	limit := c.limit.Load()
+	switch {
+	case limit == nil:
+		return 0
+	case c.beside.Load() != nil:
+		return ((*limit)() + writeCost - 1) / writeCost
+	}
+	return (*limit)()
+}
 
 // progress returns the revision that the log should wait for this node to pass, or zero if it should not.
 func (c *Client) progress() tuple.Revision {

@@ -49,15 +49,11 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	req := request{Proposal: change.AppendProposal(nil, &p)}
-	if inFlight >= busyProposals && !c.voters.lone() {
-		req.linger = proposalLinger
-	}
-	r, resent, err := c.insist(bounded, proposeMethod, req)
+	receipt, resent, err := c.send(bounded, &p, inFlight >= busyProposals)
 	switch {
 	case err == nil:
-		c.subscriptions.expect(r.Revision)
-		return change.Receipt{Revision: r.Revision, Result: uint32(r.number())}, nil
+		c.subscriptions.expect(receipt.Revision)
+		return receipt, nil
 	case ctx.Err() != nil:
 		return change.Receipt{}, ctx.Err()
 	case bounded.Err() != nil, resent && errors.Is(err, change.ErrTooOld):
@@ -67,4 +63,20 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 	default:
 		return change.Receipt{}, err
 	}
+}
+
+// ProposeTo has proposals go straight to the log's only voter, which is in this process. A call would cost a third of the write.
+func (c *Client) ProposeTo(only *voter.Voter) { c.beside.Store(only) }
+
+func (c *Client) send(ctx context.Context, p *change.Proposal, busy bool) (_ change.Receipt, resent bool, _ error) {
+	if only := c.beside.Load(); only != nil {
+		receipt, err := only.Propose(ctx, *p)
+		return receipt, false, err
+	}
+	req := request{Proposal: change.AppendProposal(nil, p)}
+	if busy && !c.voters.lone() {
+		req.linger = proposalLinger
+	}
+	r, resent, err := c.insist(ctx, proposeMethod, req)
+	return change.Receipt{Revision: r.Revision, Result: uint32(r.number())}, resent, err
 }

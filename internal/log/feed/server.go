@@ -64,7 +64,9 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.running.Go(s.pump)
 	s.running.Go(func() {
 		for pause.For(s.ctx, gatherTime) {
-			log.SetFollowed(s.progress.least())
+			least, limits := s.progress.sum()
+			log.SetFollowed(least)
+			log.SetLimits(limits)
 		}
 	})
 	return s
@@ -139,7 +141,7 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 		revision, err := s.probes.ask(ctx, 0)
 		return reply{Revision: revision}, err
 	}
-	s.progress.note(mesh.PeerOf(ctx), req.Revision)
+	s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
 	revision, err := s.probes.ask(ctx, gatherTime)
 	status := s.log.Status()
 	return reply{Revision: revision, Voters: nearestFirst(status), Encoded: excuse(status)}, err
@@ -204,5 +206,5 @@ func (s *Server) checkpoint(ctx context.Context, _ request) (reply, error) {
 }
 
 func (s *Server) trim(ctx context.Context, req request) (reply, error) {
-	return reply{}, s.log.Trim(ctx, req.Revision, req.Placement)
+	return reply{}, s.log.Trim(ctx, req.Revision, tuple.Revision(req.Number))
 }

@@ -55,7 +55,7 @@ func newCore(v *Voter, self Member) *core {
 		Voter: v, self: self, id: self.id(), incarnation: binary.BigEndian.Uint64(random[:]), started: time.Now(),
 		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
 		peering:   peering{peers: map[uint64]*peer{}},
-		proposing: proposing{pending: map[change.RequestID]*pending{}},
+		proposing: proposing{pending: map[change.RequestID]*pending{}, limit: NoLimit},
 		writing:   writing{toDisk: make(chan []diskWrite, 1)},
 	}
 }
@@ -109,6 +109,7 @@ func (c *core) run() (err error) {
 func (c *core) tick() {
 	c.ticks++
 	c.tickPeers()
+	c.tickLimit()
 	c.survey()
 	if c.raft != nil {
 		c.tickElection()

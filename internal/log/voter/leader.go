@@ -17,6 +17,9 @@ const (
 	// batchInterval is the least time between two entries in a group of voters. Each entry costs a sync on every
 	// voter and a frame to every node, so under load this buys much for the 4 ms that a write waits on average.
 	batchInterval = 8 * time.Millisecond
+	// A lone voter whose nodes need their cores leaves loneGap after a batch for each request in it. That delays
+	// nothing below 10,000 writes a second, and above it the batches grow until each sync is shared by dozens.
+	loneGap = 100 * time.Microsecond
 	// idleInterval is how long the log's time may stand still.
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
@@ -35,6 +38,9 @@ type leading struct {
 	inFlightBytes int
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
+	// creditedAt is the uptime at which the lanes were last given credit, and batched counts the requests of the last batch.
+	creditedAt time.Duration
+	batched    int
 	// outshoneTicks counts the ticks for which another voter would have made a better leader.
 	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
@@ -46,11 +52,13 @@ type queue struct {
 	requests []request
 	bytes    int
 	backlog  backlog
+	// creditBytes is what the nodes' limit lets it append now. A large request may overdraw it.
+	creditBytes int
 }
 
 // ready reports whether the next request may be appended, after so many bytes that the backlog does not count yet.
 func (q *queue) ready(lane Lane, moreBytes int) bool {
-	return len(q.requests) > 0 && lane.admits(q.backlog.bytes+moreBytes, q.requests[0].footprint())
+	return len(q.requests) > 0 && moreBytes < q.creditBytes && lane.admits(q.backlog.bytes+moreBytes, q.requests[0].footprint())
 }
 
 // readyBytes is the size of the queues from which something may be appended.
@@ -89,15 +97,12 @@ func (c *core) enqueue(r request) {
 
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
+	c.grantCredit()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval, c.readyBytes()
-	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None {
+	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || len(c.members.Seats) == 1 && c.diskBusy {
 		return 0
 	}
-	if len(c.members.Seats) == 1 {
-		if c.diskBusy {
-			return 0
-		}
-	} else if wait := batchInterval - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
+	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
 		return wait
 	}
 	now, known := c.logTime()
@@ -112,12 +117,23 @@ func (c *core) appendRequests() time.Duration {
 	return 0
 }
 
+// batchGap is the least time from the last batch to the next.
+func (c *core) batchGap() time.Duration {
+	switch {
+	case len(c.members.Seats) > 1:
+		return batchInterval
+	case c.limit == NoLimit:
+		return 0
+	}
+	return min(time.Duration(c.batched)*loneGap, batchInterval/2)
+}
+
 func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
 	before := s.Revision()
 	began := time.Now()
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
-	c.batchedAt = began
+	c.batchedAt, c.batched = began, 0
 	if before == 0 {
 		s.Genesis(newCluster())
 	}
@@ -142,7 +158,7 @@ func (c *core) fillFrom(lane Lane) {
 	for q.ready(lane, size) && (size == 0 || size < maxMessageBytes && time.Since(c.batchedAt) < maxFillTime) {
 		r := q.requests[0]
 		q.requests[0], q.requests = request{}, q.requests[1:]
-		size += r.footprint()
+		size, c.batched = size+r.footprint(), c.batched+1
 		if r.Trim != nil {
 			c.sequencer.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
 		} else if err := r.prepare(); err == nil {
@@ -151,7 +167,7 @@ func (c *core) fillFrom(lane Lane) {
 			c.config.Logger.Error("dropped a proposal", "cause", err)
 		}
 	}
-	if q.bytes -= size; size > 0 {
+	if q.bytes, q.creditBytes = q.bytes-size, q.creditBytes-size; size > 0 {
 		q.backlog.add(backlogged{last: c.sequencer.Revision(), at: c.uptime(), bytes: size})
 	}
 }

@@ -179,7 +179,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
 		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
-		Format: c.config.Format.Reads(),
+		Format: c.config.Format.Reads(), Limits: c.nodesLimits(),
 	}
 }
 

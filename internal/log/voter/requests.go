@@ -31,6 +31,8 @@ type request struct {
 	prepared *sequence.Prepared
 	// result is the proposal's Result, on the voter that it was made at.
 	result uint32
+	// isWrite is set there too. No other kind is refused for the nodes' limit.
+	isWrite bool
 	// weightBytes is set once the proposal has been decoded.
 	weightBytes int
 }
@@ -70,6 +72,8 @@ type proposing struct {
 	pending     map[change.RequestID]*pending
 	outboxes    [Lanes]outbox
 	forwardedAt time.Duration
+	// limit is the cluster's. See limit.go.
+	limit int
 }
 
 // outbox is one lane of a voter's pending requests.
@@ -91,7 +95,7 @@ func (c *core) submit(id change.RequestID, r request, w waiter) {
 	case c.refuse(w):
 	case p != nil:
 		p.waiters = append(p.waiters, w)
-	case o.pendingBytes+r.footprint() > maxPendingBytes:
+	case o.pendingBytes+r.footprint() > maxPendingBytes, r.isWrite && c.overLimit(r):
 		w.answer(0, change.ErrBusy)
 	default:
 		p = &pending{request: r, waiters: []waiter{w}}

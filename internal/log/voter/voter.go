@@ -60,6 +60,8 @@ type Voter struct {
 	onwardTrip atomic.Int64
 	// followed is a tuple.Revision. See SetFollowed.
 	followed atomic.Uint64
+	// limitsHere is set by SetLimits.
+	limitsHere atomic.Pointer[[]int]
 	// archiveFrom is the first entry that the archive wants.
 	archiveFrom atomic.Uint64
 
@@ -128,30 +130,35 @@ func (v *Voter) Err() error {
 
 // Propose commits a proposal and returns its receipt, which for an id or a key that is already committed is the
 // first one. It waits through elections. A change.Refusal is a rejection; after any other error the proposal
-// may or may not be committed.
+// may or may not be committed. It keeps what the proposal refers to, which must not change.
 func (v *Voter) Propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	return v.ProposeEncoded(ctx, change.AppendProposal(nil, &p))
+	return v.propose(ctx, &p, change.AppendProposal(nil, &p))
 }
 
 // ProposeEncoded is Propose for a proposal that is encoded already, and has an id. It keeps the bytes.
 func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Receipt, error) {
-	if len(encoded) > change.MaxProposalBytes {
-		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
-			change.MaxProposalBytes>>20, len(encoded)>>20)
-	}
 	p, err := change.DecodeProposal(encoded)
 	if err != nil {
 		return change.Receipt{}, err
 	}
+	return v.propose(ctx, &p, encoded)
+}
+
+func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte) (change.Receipt, error) {
+	if len(encoded) > change.MaxProposalBytes {
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
+			change.MaxProposalBytes>>20, len(encoded)>>20)
+	}
 	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
 		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
 	}
-	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(&p)}
+	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
+	r.isWrite = p.Kind == change.Write
 	if v.status.Load().Leader == v.config.Name {
-		r.prepareFrom(&p)
+		r.prepareFrom(p)
 	}
 	return v.await(ctx, func(c *core, w waiter) {
 		err := c.checkFormat(level)
@@ -222,6 +229,11 @@ func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (change.Re
 
 // post has the core run a step, unless the context or the voter ends first.
 func (v *Voter) post(ctx context.Context, step func(*core)) {
+	select {
+	case v.inbox <- step: // Alone, this takes no lock but the inbox's.
+		return
+	default:
+	}
 	select {
 	case v.inbox <- step:
 	case <-ctx.Done():

@@ -66,6 +66,8 @@ type report struct {
 	OnwardTrip, Reach time.Duration
 	// Followed is the revision that the voter and its nodes have all applied. See backlog.go.
 	Followed tuple.Revision
+	// Limits stand for those of its nodes. See limit.go.
+	Limits []int
 	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
 	Hauling bool
 	// Format is the highest level that the voter reads.

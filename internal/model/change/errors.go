@@ -55,7 +55,7 @@ func (r Refusal) describe() *fault.Error {
 	case ErrKeysFull:
 		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
 	case ErrBusy:
-		return fault.Unavailable("the log has too many writes of this size waiting; try again later")
+		return fault.Unavailable("writes of this size are coming faster than the nodes can take them without delaying checks; send fewer, or try again later")
 	default:
 		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
 	}

@@ -200,6 +200,11 @@ func (im *Importer) withSpool(
 	if err := held.Resize(ctx, tx.sizeBytes()+stagingBytes); err != nil {
 		return 0, err
 	}
+	done, err := im.Store.AdmitImport(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer done()
 	return count, finish(&tx)
 }
 

@@ -109,6 +109,7 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.own(n.Replica.Close)
 	n.Feed.SetProgress(n.Replica.Store().Applied)
+	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
@@ -144,7 +145,8 @@ func (n *Node) assemble(c Config) error {
 // divideMemory returns the store's sizes, and what its lists and the engine's copies share.
 func (c Config) divideMemory() (_ store.Config, listBytes int) {
 	sizes := store.Config{Limits: c.Thresholds.Limits, ColumnBlocks: c.ColumnBlocks, MergeRows: c.MergeRows}
-	sizes.CacheBytes, sizes.DeltaBytes = int(min(c.MemoryBytes/8, 256<<20)), int(c.MemoryBytes/16)
+	sizes.CacheBytes = int(min(c.MemoryBytes/16, 128<<20))
+	sizes.DeltaBytes = int(c.MemoryBytes/16) + sizes.CacheBytes
 	listBytes = int(c.MemoryBytes) - sizes.CacheBytes - sizes.DeltaBytes
 	sizes.ListBytes = listBytes - listBytes/8
 	return sizes, listBytes

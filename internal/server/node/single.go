@@ -32,5 +32,8 @@ func StartSingle(c Config) (*Node, error) {
 	n := &Node{process: newProcess()}
 	n.own(v.Close)
 	n.failWith(v.Done(), v.Err)
-	return n.start(c, singleStart)
+	if n, err = n.start(c, singleStart); err == nil {
+		n.Feed.ProposeTo(v.Log)
+	}
+	return n, err
 }

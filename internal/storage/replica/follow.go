@@ -46,6 +46,8 @@ type follower struct {
 	// at is the last record taken. It is published as the head only once there is a placement, so no
 	// relationship can be written before the first placement, and that placement's slots start out whole.
 	at Snapshot
+	// updates counts those since the store was last asked for room.
+	updates int
 }
 
 func (r *Replica) follow(ctx context.Context) error {
@@ -196,6 +198,9 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		}
 		batch := records[start : i+1]
 		start = i + 1
+		if err := f.awaitRoom(ctx, batch); err != nil {
+			return err
+		}
 		resolved, err := f.store.Follow(batch)
 		if err != nil {
 			return err
@@ -206,6 +211,19 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		}
 	}
 	return nil
+}
+
+// awaitRoom lets a node whose merges cannot keep up fall behind the log, rather than run out of memory.
+func (f *follower) awaitRoom(ctx context.Context, records []change.Record) error {
+	const updatesPerLook = 1 << 14
+	for i := range records {
+		f.updates += len(records[i].Updates)
+	}
+	if f.updates < updatesPerLook {
+		return nil
+	}
+	f.updates = 0
+	return f.store.AwaitRoom(ctx)
 }
 
 func (f *follower) place(revision tuple.Revision, encoded []byte) error {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +16,7 @@ type compactions struct {
 	db         pebble.DBForCompaction
 	wake, stop chan struct{}
 	granting   sync.WaitGroup
-	givingWay  atomic.Bool
+	pebblePace
 
 	mu      sync.Mutex // guards running
 	running int
@@ -81,10 +80,10 @@ func (c *compactions) UpdateGetAllowedWithoutPermission() {
 // grant is the permission for one compaction.
 type grant struct {
 	from *compactions
-	pacer
+	pace func()
 }
 
-func (c *compactions) newGrant() *grant { return &grant{c, pacer{givingWay: &c.givingWay}} }
+func (c *compactions) newGrant() *grant { return &grant{c, c.pacer()} }
 
 func (*grant) Started()                                  {}
 func (*grant) MeasureCPU(pebble.CompactionGoroutineKind) {}

@@ -76,6 +76,8 @@ func TestRecordsThatACrashUndidLeaveNothingBehind(t *testing.T) {
 	saved := w.head()
 	w.write()
 	w.update(tuple.Update{Tuple: relationship("doc:a#own@doc:lost", 0)})
+	check(w.store.Advance(w.log))
+	must(w.store.Sync())
 	w.applyAll()
 	check(w.store.writeRows(w.head()))
 	w.fs = afterCrash(w.fs, 100)

@@ -2,14 +2,13 @@ package store
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 const (
-	// Work that gives way runs and rests in turn.
-	workSlice, restSlice = 250 * time.Microsecond, 750 * time.Microsecond
 	// flushCategory is Pebble's name for the files of a flush.
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 	// Pebble is behind once a read may have to consult so many of its tables.
@@ -18,55 +17,45 @@ const (
 	usualWriteBuffers = 2
 )
 
-// GiveWay says whether merges, flushes and compactions should leave most of their processors to other work. They do
-// so only while they keep up, so it must be called again every second or so.
+// GiveWay says whether background work should leave to checks the cores that they need. Call it about once a second.
 func (s *Store) GiveWay(busy bool) {
-	s.busy.Store(busy)
+	s.governor.Sample(busy)
 	if s.enter() == nil {
 		defer s.gate.leave()
 		m := s.db.Metrics()
-		s.compactions.givingWay.Store(busy && m.Levels[0].Sublevels < deepLevel0 && m.MemTable.Count <= usualWriteBuffers)
+		s.compactions.behind.Store(m.Levels[0].Sublevels >= deepLevel0 || m.MemTable.Count > usualWriteBuffers)
 	}
 }
 
-// pacer returns what one piece of background work calls between its steps.
-func (s *Store) pacer(level urgency) func() {
-	givingWay := &s.busy
-	switch level {
-	case overdue:
+// pacer returns what one piece of work other than a merge calls between its steps.
+func (s *Store) pacer(level urgency) func() { return s.pacerOf(pace.Requested, level) }
+
+func (s *Store) pacerOf(class pace.Class, level urgency) func() {
+	if level == overdue {
 		return func() {} // Work that yielded at each step would starve on a node that is overloaded for want of it.
-	case worthwhile:
-		givingWay = new(atomic.Bool)
-		givingWay.Store(true)
-	case unneeded, needed:
 	}
-	// Rests shorten as the edits grow past their budget, so merges find the pace that the writes need.
-	haste := min(max(float64(s.layers.Load().DeltaBytes())/float64(s.deltaBytes)-1, 0), 1)
-	return (&pacer{givingWay: givingWay, spared: time.Duration(haste * float64(restSlice))}).pace
+	return s.governor.Pacer(class)
 }
 
-// pacer paces one merge, flush or compaction.
-type pacer struct {
-	givingWay *atomic.Bool
-	// spared is taken off each rest.
-	spared time.Duration
-	// resumed is when the work last ended a rest, or had no need of one.
-	resumed time.Time
+// pebblePace paces Pebble's flushes and compactions, while they keep up.
+type pebblePace struct {
+	governor *pace.Governor
+	behind   atomic.Bool
 }
 
-func (p *pacer) pace() {
-	if time.Since(p.resumed) > workSlice {
-		if p.givingWay.Load() {
-			time.Sleep(restSlice - p.spared)
+func (p *pebblePace) pacer() func() {
+	rest := p.governor.Pacer(pace.Upkeep)
+	return func() {
+		if !p.behind.Load() {
+			rest()
 		}
-		p.resumed = time.Now()
 	}
 }
 
 // pacedFlushes paces flushes as they write, since Pebble does not put them through its scheduler.
 type pacedFlushes struct {
 	vfs.FS
-	givingWay *atomic.Bool
+	*pebblePace
 }
 
 func (fs pacedFlushes) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -74,12 +63,12 @@ func (fs pacedFlushes) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	if err != nil || category != flushCategory {
 		return file, err
 	}
-	return &pacedFile{file, pacer{givingWay: fs.givingWay}}, nil
+	return &pacedFile{file, fs.pacer()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	pacer
+	pace func()
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {

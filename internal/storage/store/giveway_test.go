@@ -1,29 +1,43 @@
 package store
 
 import (
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/tuple"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// On a simulated clock, a flush takes time only if it rests.
+// On a simulated clock each write of Pebble's takes a millisecond, so a flush takes longer only if it rests.
 func TestAFlushRestsOnlyWhileTheNodeIsBusy(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		s := must(Open(Config{FS: vfs.NewMem(), Dir: "store", ColumnBlocks: true}))
+		var slept atomic.Int64
+		s := must(Open(Config{ColumnBlocks: true, Dir: "store", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+				time.Sleep(time.Millisecond)
+				slept.Add(int64(time.Millisecond))
+			}
+			return nil
+		}))}))
 		defer func() { check(s.Close()) }()
-		applyOne(s, change.Body{Kind: change.Genesis, Cluster: testCluster})
 		for _, busy := range []bool{false, true} {
-			applyOne(s, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: viewers(1)[0]}}})
+			value := make([]byte, 32<<10)
+			for n := range uint64(20) {
+				_, _ = rand.NewChaCha8([32]byte{byte(n)}).Read(value)
+				check(s.db.Set(schemas.key(n), value, nil))
+			}
 			s.GiveWay(busy)
-			start := time.Now()
+			start, before := time.Now(), slept.Load()
 			check(s.db.Flush())
-			if took := time.Since(start); took > 0 != busy {
-				t.Errorf("busy is %v, and the flush rested for %v", busy, took)
+			if rested := time.Since(start) - time.Duration(slept.Load()-before); rested > 0 != busy {
+				t.Errorf("busy is %v, and the flush rested for %v", busy, rested)
 			}
 		}
 	})

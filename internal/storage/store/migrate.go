@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"runtime"
@@ -63,7 +62,7 @@ func (s *Store) migrate() error {
 	if err != nil {
 		return err
 	}
-	return s.compactDelta()
+	return s.flush() // Pebble then drops the tables by itself.
 }
 
 // moveDelta moves the delta of format 2 from Pebble to files, in one step.
@@ -87,21 +86,7 @@ func (s *Store) moveDelta() error {
 	if err := s.save(s.head.Load(), 0, pebble.Sync, func(b *batch) { b.deleteRange(deltaStart, deltaEnd) }); err != nil {
 		return err
 	}
-	return s.compactDelta()
-}
-
-// compactDelta frees the space of the old rows. No compaction starts once the disk has failed, so it stops waiting then.
-func (s *Store) compactDelta() error {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		select {
-		case <-s.Failed():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return s.failure.Check(s.db.Compact(ctx, deltaStart, deltaEnd, true))
+	return s.flush()
 }
 
 // migrateShard makes a base of a shard's rows. It leaves out those past the applied revision, which the log will bring again.

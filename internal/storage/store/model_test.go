@@ -517,12 +517,12 @@ func (w *world) merge() {
 	s := w.store
 	s.listBytes = pick(w.random, 1, 2000, 1<<20)
 	check(s.balance(w.Context(), overdue))
-	if s.busy.Store(true); w.random.IntN(2) == 0 {
-		defer s.busy.Store(false)
+	if s.GiveWay(true); w.random.IntN(2) == 0 {
+		defer s.GiveWay(false)
 		must(s.mergeOnce(w.Context(), true))
 		return
 	}
-	s.busy.Store(false)
+	s.GiveWay(false)
 	w.paths.note("a merge has a later plan than the disk", s.Layers().SchemaRevision() > s.Applied())
 	oldestTime := must(s.oldestTime())
 	w.paths.note("a merge removes expired rows", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.hasExpired(oldestTime) }))

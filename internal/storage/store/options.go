@@ -39,7 +39,7 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		MaxOpenFiles:               16384,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
-	failure.Watch(o, pacedFlushes{config.FS, &compactions.givingWay}, config.Logger)
+	failure.Watch(o, pacedFlushes{config.FS, &compactions.pebblePace}, config.Logger)
 	// Pebble takes the rows of one prefix for versions of one key, and would store all values but the first apart.
 	o.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil

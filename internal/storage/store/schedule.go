@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -11,7 +12,9 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/delta"
 )
 
 const (
@@ -37,9 +40,9 @@ type urgency int
 
 const (
 	unneeded urgency = iota
-	// worthwhile merges take a tenth of a core at most.
+	// worthwhile merges wait until merging has taken no more than a tenth of the time.
 	worthwhile
-	// needed merges give way to checks, and do not rest.
+	// needed merges give way to checks, and do not rest otherwise.
 	needed
 	// overdue merges do not give way: checks are slow until they end, or memory is running out.
 	overdue
@@ -49,6 +52,8 @@ const (
 type backlog struct {
 	slots   ident.SlotSet
 	urgency urgency
+	// crowded is set if the delta is over its budget, and this shard has its part of that.
+	crowded bool
 	// The rows in its bases, in the layers above them, and in its delta.
 	base, imported, written int
 }
@@ -69,11 +74,9 @@ func (s *Store) keepMerging(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if merged == worthwhile {
-			// It took a quarter of a core while it ran, so this makes it a tenth.
-			rested = time.Now().Add(time.Since(began) * 3 / 2)
-		}
-		if merged == unneeded {
+		if merged != unneeded {
+			rested = time.Now().Add(9 * time.Since(began))
+		} else {
 			select {
 			case <-s.mergeWanted:
 			case <-time.After(scheduleEvery):
@@ -97,10 +100,10 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 	}
 	v, applied := s.layers.Load(), s.Applied()
 	backlogs := s.backlogs(v, applied, oldestTime)
-	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.busy.Load())
+	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.governor.Busy())
 	switch {
-	case most < overdue && imports != nil:
-		most, err = needed, s.mergeImports(merging, imports, s.pacer(needed))
+	case imports != nil && (most < needed || most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2)):
+		most, err = needed, s.mergeImports(merging, imports, s.pacerOf(pace.Upkeep, needed))
 	case most == unneeded || most == worthwhile && !rested:
 		return unneeded, nil
 	default:
@@ -114,10 +117,7 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 
 // mergeBases merges the first few of the shards that are so urgent.
 func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
-	workers := max(1, runtime.GOMAXPROCS(0)/2)
-	if level == worthwhile || level == needed && s.busy.Load() {
-		workers = 1
-	}
+	workers := map[urgency]int{worthwhile: 1, needed: int(math.Ceil(s.governor.Cores())), overdue: max(1, runtime.GOMAXPROCS(0)/2)}[level]
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
@@ -126,26 +126,35 @@ func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgenc
 			slots, rows = slots.Union(b.slots), rows+b.base+b.imported+b.written
 			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
 		}
-		merges.Go(func() error { return s.mergeBase(ctx, slots, s.pacer(level)) })
+		merges.Go(func() error { return s.mergeBase(ctx, slots, s.pacerOf(pace.Upkeep, level)) })
 	}
 	return merges.Wait()
 }
 
 // backlogs returns one for each shard, the most urgent first.
 func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
-	deltaBytes := v.DeltaBytes()
-	afterLoad := !s.busy.Load() && !s.Loading()
+	debt, mergeable, busy := s.debt(v), v.mergeable(), s.governor.Busy()
+	var deltaBytes [shards]int
+	var written [shards]delta.Size
+	for shard := range written {
+		if written[shard] = v.rows.Size(mergeable.Intersect(slotsOfShard(shard))); written[shard].Rows > 0 {
+			deltaBytes[shard] = written[shard].MemoryBytes + v.deltas[shard].SizeBytes()
+		}
+	}
+	largest := slices.Max(deltaBytes[:])
+	afterLoad := !busy && !s.Loading()
 	start, firstEnd, end := s.files.Span()
 	sprawling := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes)
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
 		b := &backlogs[shard]
-		var stale, deep, expired, wasteful bool
-		for slot := range v.whole.Minus(v.blind).Intersect(slotsOfShard(shard)).All() {
+		var stale, deep, hindering, expired, wasteful bool
+		for slot := range mergeable.Intersect(slotsOfShard(shard)).All() {
 			// A base that was copied from another node may be ahead of this disk.
 			if st := v.stacks[slot]; st.base <= applied && v.deltas[shard].since <= applied {
 				b.slots.Add(slot)
 				stale, deep = stale || !st.readable, deep || len(st.layers) > maxDepth && st.layers[maxDepth].Last <= applied
+				hindering = hindering || busy && len(st.layers) > importDepth && st.layers[importDepth].Last <= applied
 			}
 		}
 		for _, l := range v.all {
@@ -160,16 +169,15 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
 			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || l.segment.IsOld()
 		}
-		written := v.rows.Size(b.slots)
-		b.written, wasteful = written.Rows, wasteful || written.Offset < firstEnd && sprawling
-		crowded := (v.deltas[shard].SizeBytes()+written.MemoryBytes)*shards >= deltaBytes && b.written >= s.mergeRowsAtLeast
+		b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling
+		b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
-		case stale || deep || crowded && deltaBytes > 2*s.deltaBytes:
+		case stale || deep || b.crowded && debt > overdueDebt:
 			b.urgency = overdue
-		case crowded && deltaBytes > s.deltaBytes, b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
+		case b.crowded, hindering, b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
 			b.urgency = needed
-		case b.imported+b.written >= worth && (s.busy.Load() || afterLoad), expired, wasteful, s.deadShards.Load()>>shard&1 != 0:
+		case b.imported+b.written >= worth && (busy || afterLoad), expired, wasteful, s.deadShards.Load()>>shard&1 != 0:
 			b.urgency = worthwhile
 		}
 	}
@@ -186,7 +194,7 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	for end > 0 && v.all[end-1].First > applied {
 		end--
 	}
-	mergeable := v.whole.Minus(v.blind)
+	mergeable := v.mergeable()
 	start, rows := end, 0
 	for ; start > 0; start-- {
 		l := v.all[start-1]
@@ -207,12 +215,16 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	return v.all[start:end]
 }
 
+func (v *Layers) mergeable() ident.SlotSet { return v.whole.Minus(v.blind) }
+
 // DeltaBytes returns the memory that the delta takes.
-func (v *Layers) DeltaBytes() (size int) {
+func (v *Layers) DeltaBytes() int { return v.editBytes() + v.rows.Size(allSlots).MemoryBytes }
+
+func (v *Layers) editBytes() (size int) {
 	for _, d := range v.deltas {
 		size += d.SizeBytes()
 	}
-	return size + v.rows.Size(allSlots).MemoryBytes
+	return size
 }
 
 // reportDead notes that a read of the slot has had to pass over many deletions.

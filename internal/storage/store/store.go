@@ -32,6 +32,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -74,6 +75,7 @@ type Store struct {
 	dir         string
 	failure     *disk.Guard
 	gate        gate
+	governor    pace.Governor
 	compactions compactions
 
 	logger *slog.Logger
@@ -109,8 +111,8 @@ type Store struct {
 	interrupters atomic.Int32
 	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
 	deadShards atomic.Uint64
-	busy       atomic.Bool
 	lastImport atomic.Pointer[time.Time]
+	importing  *semaphore.Weighted
 
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
@@ -129,13 +131,13 @@ func Open(config Config) (*Store, error) {
 		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
 		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
-		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1),
+		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
 	if s.compile == nil {
 		s.compile = Compile
 	}
-	s.gate.idle, s.compactions.failure = make(chan struct{}), s.failure
+	s.gate.idle, s.compactions.failure, s.compactions.governor = make(chan struct{}), s.failure, &s.governor
 	s.layers.Store(new(Layers))
 	dir := s.fs.PathJoin(s.dir, "tuples")
 	sealing, err := disk.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))

@@ -1,0 +1,71 @@
+package voter
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+)
+
+// Each node says how many bytes of writes a second it can take, by weight, without delaying its checks or outgrowing
+// its memory. The leader appends no faster, in each lane, so debt slows writers and never readers. It heeds the second
+// lowest of the limits that the voters pass on. So one slow node slows nobody: it falls behind, and others answer for it.
+
+// NoLimit is the limit of a node that can take whatever the lanes admit.
+const NoLimit = math.MaxInt32
+
+const (
+	// burstTime is how much of its limit a lane may save up.
+	burstTime = 250 * time.Millisecond
+	// A voter refuses a write that would wait for longer than maxQueueTime.
+	maxQueueTime = 2 * time.Second
+)
+
+// SetLimits tells the log the limits of the nodes that use this voter. It takes over the slice.
+func (v *Voter) SetLimits(limits []int) {
+	// Two stand for all, from about a quarter of the way up: the more nodes there are, the more are slow at any time.
+	slices.Sort(limits)
+	limits = limits[max(len(limits)-2, 0)/4:]
+	v.limitsHere.Store(new(limits[:min(2, len(limits))]))
+}
+
+func (v *Voter) nodesLimits() []int {
+	if limits := v.limitsHere.Load(); limits != nil {
+		return *limits
+	}
+	return nil
+}
+
+// tickLimit takes the cluster's limit from the voters' last reports.
+func (c *core) tickLimit() {
+	limits := slices.Clone(c.nodesLimits())
+	for _, p := range c.healthyVoters() {
+		if p.report.Standing == recovery.Sound {
+			limits = append(limits, p.report.Limits...)
+		}
+	}
+	if c.limit = NoLimit; len(limits) > 0 {
+		slices.Sort(limits)
+		c.limit = limits[min(1, len(limits)-1)]
+	}
+}
+
+func (c *core) bytesIn(d time.Duration) int { return int(math.Ceil(float64(c.limit) * d.Seconds())) }
+
+// grantCredit gives the lanes what they may append for the time that has passed.
+func (c *core) grantCredit() {
+	now := c.uptime()
+	for lane := range c.queues {
+		q := &c.queues[lane]
+		if q.creditBytes += c.bytesIn(now - c.creditedAt); q.creditBytes > c.bytesIn(burstTime) || c.limit == NoLimit {
+			q.creditBytes = c.bytesIn(burstTime)
+		}
+	}
+	c.creditedAt = now
+}
+
+// overLimit reports whether a write would wait too long behind this voter's others.
+func (c *core) overLimit(r request) bool {
+	return c.outboxes[r.lane()].pendingBytes > c.bytesIn(maxQueueTime)
+}

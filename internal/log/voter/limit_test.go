@@ -1,0 +1,70 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+)
+
+// offer has a voter propose 300 writes a second, each as it is due, and returns what became of them.
+func offer(g *group, h *host, seconds int) (committedBytes, refused int64, longest time.Duration) {
+	var writers sync.WaitGroup
+	var mu sync.Mutex
+	var refusals atomic.Int64
+	for range 30 * seconds {
+		time.Sleep(time.Second / 30)
+		for n := range 10 {
+			writers.Go(func() {
+				p, began := touch(h, fmt.Sprint(time.Now().UnixMilli(), "-", n)), time.Now()
+				_, err := h.Propose(g.within(time.Minute), p)
+				if errors.Is(err, change.ErrBusy) {
+					refusals.Add(1)
+					return
+				}
+				g.must(err)
+				mu.Lock()
+				defer mu.Unlock()
+				committedBytes, longest = committedBytes+int64(WeightBytes(&p)), max(longest, time.Since(began))
+			})
+		}
+	}
+	writers.Wait()
+	return committedBytes, refusals.Load(), longest
+}
+
+func TestTheLogKeepsToTheNodesLimitUnlessOnlyOneAsks(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		const limit, seconds = 25_000, 8 // That is a third of what is offered.
+		leader.SetLimits([]int{NoLimit})
+		others[0].SetLimits([]int{NoLimit, limit, NoLimit})
+		time.Sleep(time.Second)
+		if _, refused, longest := offer(g, others[1], seconds); refused > 0 || longest > time.Second/2 {
+			g.Errorf("beside one slow node, %d writes were refused and one took %v", refused, longest)
+		}
+		others[1].SetLimits([]int{limit})
+		time.Sleep(time.Second)
+		began := time.Now()
+		committed, refused, longest := offer(g, others[1], seconds)
+		if rate := float64(committed) / time.Since(began).Seconds(); refused == 0 || longest > maxQueueTime+time.Second/2 || rate < 0.9*limit || rate > 1.1*limit {
+			g.Errorf("%.0f bytes were committed a second, %d writes were refused and one took %v", rate, refused, longest)
+		}
+	})
+}
+
+func TestAFewSlowNodesAmongManyAreNotHeeded(t *testing.T) {
+	var v Voter
+	limits := []int{1, 2, 3}
+	for range 37 {
+		limits = append(limits, NoLimit)
+	}
+	if v.SetLimits(limits); v.nodesLimits()[0] != NoLimit {
+		t.Errorf("the voter passes on %v", v.nodesLimits())
+	}
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// Debt is what merges have yet to do. It slows writers, and never readers. As the delta outgrows its budget:
+//
+//	at 1     shards are merged, with the cores that checks leave
+//	from 1.5 the node asks the log for fewer writes: half as many for each further sixteenth
+//	at 2     merges no longer give way. It comes to that only on a node that is much slower than the others
+//	at 4     the node stops following the log, until it has merged some
+const (
+	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.5, 2, 4
+	halvingDebt                                        = 1.0 / 16
+	// leastBytesPerMergeRow makes the least budget 8 MiB, below which shards would be merged for a few rows each.
+	leastBytesPerMergeRow = 8 << 20 / DefaultMergeRows
+
+	// writeBytesPerCore is the weight of the writes that a node follows each second, for each core that is left to its
+	// merges. An ordinary write weighs about 650 bytes. One goroutine follows the log, so more than a core adds nothing.
+	writeBytesPerCore = 160 << 20
+
+	// While the node is busy, it stages and commits importsAtOnce at most, and none above importDepth layers.
+	importsAtOnce = 4
+	importDepth   = 12
+
+	// debtPause is how often one who waits for merges looks again.
+	debtPause = 10 * time.Millisecond
+)
+
+// debt returns the size of the delta that merges could take, as a multiple of its budget.
+func (s *Store) debt(v *Layers) float64 {
+	all, mergeable := v.rows.Size(allSlots), v.rows.Size(v.mergeable())
+	budget := max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
+	return float64(v.editBytes()+all.MemoryBytes) * float64(mergeable.Rows) / float64(max(all.Rows, 1)) / float64(budget)
+}
+
+// WriteLimit returns the weight of the writes that the node can take each second, or zero if it sets no limit.
+func (s *Store) WriteLimit() int {
+	excess := min(s.debt(s.layers.Load()), overdueDebt) - slowingDebt
+	if excess <= 0 && !s.governor.Busy() {
+		return 0
+	}
+	return int(min(s.governor.Cores(), 1) * writeBytesPerCore * math.Exp2(-max(excess, 0)/halvingDebt))
+}
+
+// AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of updates.
+func (s *Store) AwaitRoom(ctx context.Context) error {
+	for s.debt(s.layers.Load()) > stoppingDebt {
+		if !pause.For(ctx, debtPause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// AdmitImport waits, while the node is busy, until merges have caught up with earlier imports. The import must then call done.
+func (s *Store) AdmitImport(ctx context.Context) (done func(), _ error) {
+	if !s.governor.Busy() {
+		return func() {}, nil
+	}
+	if err := s.importing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	for s.governor.Busy() && s.layers.Load().mergeableDepth() > importDepth {
+		if !pause.For(ctx, debtPause) {
+			s.importing.Release(1)
+			return nil, ctx.Err()
+		}
+	}
+	return func() { s.importing.Release(1) }, nil
+}
+
+func (v *Layers) mergeableDepth() (depth int) {
+	for slot := range v.mergeable().All() {
+		depth = max(depth, len(v.stacks[slot].layers))
+	}
+	return depth
+}

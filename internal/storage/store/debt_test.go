@@ -1,0 +1,75 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+func ended(t *testing.T) context.Context {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	return ctx
+}
+
+func TestTheLimitOnWritesFallsWithTheDebtAndMergesLiftIt(t *testing.T) {
+	s := groupsStore(t)
+	s.deltaBytes = 64 << 10
+	var limits []int
+	for n := 0; s.AwaitRoom(ended(t)) == nil; n++ {
+		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", n), 0, 10, false)
+		if limit, debt := s.WriteLimit(), s.debt(s.Layers()); limit > 0 != (debt > slowingDebt) {
+			t.Fatalf("at a debt of %v the limit is %d", debt, limit)
+		} else if limit > 0 {
+			limits = append(limits, limit)
+		}
+	}
+	if first, last := limits[0], limits[len(limits)-1]; last > first/128 || s.Layers().DeltaBytes() > (stoppingDebt+1)*s.deltaBytes {
+		t.Errorf("the limit went from %d to %d, and the delta to %d bytes", first, last, s.Layers().DeltaBytes())
+	}
+	// No merge can help slots that are being copied, and the copying needs the log.
+	if s.Hold(ident.SlotSet{}, allSlots); s.WriteLimit() != 0 || s.AwaitRoom(ended(t)) != nil {
+		t.Error("rows that cannot be merged count as debt")
+	}
+	s.Hold(allSlots, ident.SlotSet{})
+	for must(s.mergeOnce(t.Context(), false)) != unneeded {
+	}
+	if s.WriteLimit() != 0 || s.debt(s.Layers()) > neededDebt {
+		t.Errorf("merges left a debt of %v", s.debt(s.Layers()))
+	}
+	if s.GiveWay(true); s.WriteLimit() == 0 {
+		t.Error("a node that is busy with checks sets no limit")
+	}
+}
+
+func TestImportsWaitForMergesOnlyWhileTheNodeIsBusy(t *testing.T) {
+	w := newWorld(t, 1, nil)
+	s := w.store
+	admit := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*debtPause)
+		defer cancel()
+		done, err := s.AdmitImport(ctx)
+		if err == nil {
+			done()
+		}
+		return err
+	}
+	for range importDepth + 1 {
+		check(admit())
+		w.load([][]tuple.Tuple{filler(3)}, s)
+		w.applyAll()
+	}
+	check(admit())
+	if s.GiveWay(true); !errors.Is(admit(), context.DeadlineExceeded) {
+		t.Fatal("an import was admitted above all those layers")
+	}
+	for must(s.mergeOnce(t.Context(), false)) != unneeded {
+	}
+	for range 2 * importsAtOnce {
+		must(s.AdmitImport(t.Context()))()
+	}
+}
