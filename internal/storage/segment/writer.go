@@ -62,6 +62,8 @@ type Writer struct {
 	Layout
 	// Like, if set, is the segment that most rows will be copied from.
 	Like *Segment
+	// Brief is set for a file that will soon be merged, and never copied from. Its ids are not worth compressing.
+	Brief bool
 
 	out         io.Writer
 	written     int64
@@ -158,7 +160,7 @@ func (w *Writer) writeBlock(parts ...[]byte) extent {
 
 // pack puts an id in w.packed, in the shortest form that the format has for it.
 func (w *Writer) pack(id []byte) (f form) {
-	if w.packed, f = pack(w.packed[:0], id); f.alphabet() != plainText || len(id) <= shortBytes || w.isOld() {
+	if w.packed, f = pack(w.packed[:0], id); f.alphabet() != plainText || len(id) <= shortBytes || w.isOld() || w.Brief {
 		return f
 	}
 	packed, f, ok := packBase64(w.packed[:0], id)

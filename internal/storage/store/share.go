@@ -76,7 +76,10 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 }
 
 func (s *Store) stage(share Share, fill func(*segment.Writer) error) error {
-	l, err := s.writeSegment(share.Slots, false, fill)
+	l, err := s.writeSegment(share.Slots, false, func(w *segment.Writer) error {
+		w.Brief = true
+		return fill(w)
+	})
 	if err != nil {
 		return err
 	}
