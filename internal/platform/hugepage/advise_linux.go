@@ -1,6 +1,8 @@
 package hugepage
 
 import (
+	"bytes"
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -8,17 +10,30 @@ import (
 
 const pageBytes = 2 << 20
 
-// back puts a block of zeros on huge pages, which may take in some of its neighbours in the heap. It needs Linux 6.1.
+// setting is the kernel's policy, such as "always [madvise] never". It is empty if the kernel has no huge pages.
+var setting, _ = os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+
+func back(zeros []byte) { backUnder(setting, zeros) }
+
+// backUnder faults a block of zeros in as huge pages, which may take in some of its neighbours in the heap.
 //
-// It leaves no advice on the range, since none can be withdrawn. MADV_HUGEPAGE would have the kernel fill the range
-// again after the collector had given it back, and MADV_NOHUGEPAGE would deny huge pages to whatever came to lie there.
-func back(zeros []byte) {
-	// The kernel passes over a huge page of which nothing has been touched.
-	for i := 0; i < len(zeros); i += pageBytes {
-		zeros[i] = 0
-	}
-	zeros[len(zeros)-1] = 0
+// Advice cannot be withdrawn, only reversed. If MADV_HUGEPAGE stood, the kernel would fill the range again after the
+// collector had given it back, and MADV_NOHUGEPAGE bans huge pages from then on. So both are given only where huge
+// pages need advice, and the ban therefore changes nothing. MADV_COLLAPSE leaves none, but holds up every page fault.
+func backUnder(setting, zeros []byte) {
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(zeros)))
-	first, end := start/pageBytes*pageBytes, (start+uintptr(len(zeros))+pageBytes-1)/pageBytes*pageBytes
-	_, _, _ = unix.Syscall(unix.SYS_MADVISE, first, end-first, unix.MADV_COLLAPSE) // Small pages are only slower.
+	if bytes.Contains(setting, []byte("[madvise]")) {
+		first, end := start/pageBytes*pageBytes, (start+uintptr(len(zeros))+pageBytes-1)/pageBytes*pageBytes
+		advise := func(advice uintptr) { _, _, _ = unix.Syscall(unix.SYS_MADVISE, first, end-first, advice) } // It is only advice.
+		advise(unix.MADV_HUGEPAGE)
+		defer advise(unix.MADV_NOHUGEPAGE)
+	} else if !bytes.Contains(setting, []byte("[always]")) {
+		return
+	}
+	inside := zeros[min(-start%pageBytes, uintptr(len(zeros))):]
+	_ = unix.Madvise(inside[:len(inside)/pageBytes*pageBytes], unix.MADV_DONTNEED) // Small pages would stay small.
+	zeros[0] = 0
+	for i := 0; i < len(inside); i += pageBytes {
+		inside[i] = 0
+	}
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestNoAdviceOutlastsTheCall(t *testing.T) {
+func TestNoRangeIsBannedWhereHugePagesNeedNoAdvice(t *testing.T) {
 	advised := func() int {
 		maps, err := os.ReadFile("/proc/self/smaps")
 		if err != nil {
@@ -16,7 +16,8 @@ func TestNoAdviceOutlastsTheCall(t *testing.T) {
 		return len(regexp.MustCompile(`(?m)^VmFlags:.* (hg|nh)\b`).FindAll(maps, -1))
 	}
 	before := advised()
-	block := Make[uint32](2 * pageBytes)
+	block := make([]byte, 4*pageBytes)
+	backUnder([]byte("[always] madvise never"), block)
 	if after := advised(); after > before {
 		t.Errorf("%d ranges had advice, and now %d have", before, after)
 	}
