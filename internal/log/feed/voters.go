@@ -74,9 +74,9 @@ func (s *voterState) standing(now time.Time) standing {
 	}
 }
 
-// choose reconsiders the choice, and returns the chosen voter's rank and standing.
-func (v *voters) choose() (rank int, best standing) {
-	now := time.Now()
+// choose reconsiders the choice, and returns the chosen voter's rank.
+func (v *voters) choose() (rank int) {
+	now, best := time.Now(), silent
 	rank = max(0, v.index(v.chosen.addr))
 	current := rank
 	loyal := v.ranked[current].standing(now) == reachable
@@ -93,7 +93,7 @@ func (v *voters) choose() (rank int, best standing) {
 		v.chosen.addr = addr
 		v.chosen.ctx, v.chosen.cancel = context.WithCancel(v.ctx)
 	}
-	return rank, best
+	return rank
 }
 
 func (v *voters) index(addr string) int {
@@ -130,17 +130,19 @@ func (v *voters) replace(gone, reached string) {
 	v.note(gone, healthy, false)
 }
 
-// toProbe returns the chosen voter and those nearer or, if it is not healthy, all of them.
+// toProbe returns the chosen voter and those nearer or, if it is not healthy, all of them. The search begins once its
+// answers are overdue, so that the next voter is connected by the time that it is given up.
 func (v *voters) toProbe() (addrs []string, searching bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	rank, best := v.choose()
+	rank := v.choose()
+	searching = v.ranked[rank].standing(time.Now().Add(patience/2)) != healthy
 	for i, s := range v.ranked {
-		if i <= rank || best != healthy {
+		if i <= rank || searching {
 			addrs = append(addrs, s.addr)
 		}
 	}
-	return addrs, best != healthy
+	return addrs, searching
 }
 
 // note records whether a voter has just passed or failed the test for a standing.

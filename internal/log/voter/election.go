@@ -20,8 +20,8 @@ const (
 	// quorumTicks is how long a leader goes on without hearing from a majority.
 	quorumTicks = 30
 	// forgetTicks of silence make a follower willing to vote, and campaignTicks make the first in line stand.
-	forgetTicks   = 16
-	campaignTicks = 20
+	forgetTicks   = 10
+	campaignTicks = 12
 	// staggerTicks separates the voters in line. It is longer than a round trip between regions.
 	staggerTicks = 6
 	// electionTicks is the extra time that an election under way is given.
@@ -40,7 +40,15 @@ func (c *core) tickElection() {
 		c.raft.Tick()
 		return
 	}
-	c.silentTicks++
+	// A large record may hold up the leader's loop or its links, so silence then counts half.
+	if p := c.peers[c.leader]; p == nil || p.report == nil || !p.report.Hauling || p.doubted || c.ticks%2 == 0 {
+		c.silentTicks++
+	}
+	if c.leaderIsLate() { // The line must be settled by the time that it is needed.
+		for _, p := range c.healthyVoters() {
+			c.ping(p)
+		}
+	}
 	if c.silentTicks >= forgetTicks && c.leader != raft.None {
 		_ = c.raft.ForgetLeader() // It cannot fail.
 	}
@@ -91,7 +99,7 @@ func (c *core) placeInLine() (place int) {
 	own := c.cost()
 	for _, p := range c.healthyVoters() {
 		better := p.report.Cost < own || p.report.Cost == own && p.id < c.id
-		if better && p.report.Standing == recovery.Sound && !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval {
+		if better && p.report.Standing == recovery.Sound && c.inTouch(p) {
 			place++
 		}
 	}
@@ -107,11 +115,33 @@ func (c *core) cost() time.Duration {
 	}
 	slices.Sort(trips)
 	missing := max(c.roster.voters()-len(trips), 0)
-	if c.resigned {
+	if c.resigned || c.outrun() {
 		missing = c.roster.voters()
 	}
 	cost := trips[len(trips)-1] + trips[min(c.roster.quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
 	return cost.Round(yieldMargin / 2)
+}
+
+// leaderIsLate reports whether heartbeats have been missed, so that the voters' logs have stopped growing.
+func (c *core) leaderIsLate() bool { return c.silentTicks >= pingTicks }
+
+// outrun reports whether the leader is late, and so many of the others have longer logs that they would not elect this voter.
+func (c *core) outrun() bool {
+	if !c.leaderIsLate() {
+		return false
+	}
+	refusals := 1 // The leader's.
+	for _, p := range c.healthyVoters() {
+		if c.inTouch(p) && p.id != c.leader && c.lastPosition().Before(p.report.Last) {
+			refusals++
+		}
+	}
+	return c.roster.voters()-refusals < c.roster.quorum()
+}
+
+// inTouch reports whether a healthy voter has been heard from as lately as a leader must be.
+func (c *core) inTouch(p *peer) bool {
+	return !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.

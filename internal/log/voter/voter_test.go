@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -172,6 +173,24 @@ func TestWritesResumeWithinThreeSecondsOfASilentLeader(t *testing.T) {
 		_, err := others[3].Propose(g.within(3*time.Second), touch(others[3], "w"))
 		g.must(err)
 		g.Logf("the write took %v", time.Since(began))
+	})
+}
+
+func TestTheFirstInLineStandsBackIfItsLogIsTooShortToWin(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		first := g.hosts[2] // eu-west is the best connected, once us-east has gone.
+		g.cut([]*host{leader}, []*host{first})
+		g.write(leader, "missed")
+		g.cut([]*host{leader}, others)
+		began := time.Now()
+		g.eventually("a new leader", func() bool {
+			return slices.ContainsFunc(others, func(h *host) bool { return h.Status().Leader == h.member.Name })
+		})
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the election ended after %v", took)
+		}
 	})
 }
 
