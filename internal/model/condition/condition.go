@@ -9,11 +9,14 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	_ "time/tzdata" // A container may have no time zones of its own.
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/checker"
+	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 	fast "github.com/planetscale/vtprotobuf/types/known/structpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -22,8 +25,10 @@ import (
 )
 
 const (
-	// CostLimit bounds one evaluation, in CEL's units of roughly one operation.
-	CostLimit = 100_000
+	// costLimit bounds one evaluation, in CEL's units of roughly one operation.
+	costLimit = 1_000_000
+	// An evaluation that may be more work than this can be paused.
+	pausingWork = 100_000
 	// maxValueSize is more than the elements of any one value, since the API bounds contexts in bytes.
 	maxValueSize = 32 << 10
 )
@@ -94,10 +99,10 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 	}
 	// Metering costs more than most expressions do, so it is left out where no input can reach the limit.
 	var extras []cel.ProgramOption
-	if cost, err := env.EstimateCost(ast, largestInputs{}); err != nil || cost.Max > CostLimit {
-		extras = append(extras, cel.CostLimit(CostLimit))
+	if cost, err := env.EstimateCost(ast, largestInputs{}); err != nil || cost.Max > costLimit {
+		extras = append(extras, cel.CostLimit(costLimit), cel.CostTracking(prices{}))
 	}
-	if c.work = newWorkTable(ast.NativeRep(), parameters); c.work.of(maxValueSize) > CostLimit {
+	if c.work = newWorkTable(ast.NativeRep(), parameters); c.work.of(maxValueSize) > pausingWork {
 		extras = append(extras, cel.CustomDecoratorV2(addCheckpoints))
 	}
 	c.program, err = env.Program(ast, extras...)
@@ -252,4 +257,19 @@ func (largestInputs) EstimateSize(checker.AstNode) *checker.SizeEstimate {
 
 func (largestInputs) EstimateCallCost(string, string, *checker.AstNode, []checker.AstNode) *checker.CallEstimate {
 	return nil
+}
+
+// prices is an interpreter.ActualCostEstimator. CEL charges a whole operation for each item that `in` compares,
+// which takes a tenth as long, and so would refuse to compare two lists that fit in their contexts.
+type prices struct{}
+
+func (prices) CallCost(_, overload string, args []ref.Val, _ ref.Val) *uint64 {
+	if overload != overloads.InList {
+		return nil
+	}
+	list, ok := args[1].(traits.Lister)
+	if !ok {
+		return nil
+	}
+	return new(1 + uint64(list.Size().(types.Int))/10)
 }

@@ -86,7 +86,7 @@ func TestEval(t *testing.T) {
 		{"v ipaddress", "v.in_cidr('nowhere')", `{}`, `{"v": "::1"}`, failed},
 		{"v string", "v.matches('(')", `{}`, `{"v": "a"}`, failed},
 		{"v any", "v.matches('a')", `{}`, `{"v": 1}`, failed},
-		{"v string", "v.matches(v)", `{}`, `{"v": "` + strings.Repeat("a", 2500) + `"}`, failed},
+		{"v string", "v.matches(v)", `{}`, `{"v": "` + strings.Repeat("a", 8000) + `"}`, failed},
 		{"v any", "v.in_cidr('::/0')", `{}`, `{"v": "::1"}`, failed},
 		{"v list<int>", "v.all(a, v.all(b, v.all(c, v.all(d, a+b+c+d > 0))))", `{}`, `{"v": [1` + strings.Repeat(",1", 500) + `]}`, failed},
 	} {
@@ -109,6 +109,22 @@ func BenchmarkEval(b *testing.B) {
 	for b.Loop() {
 		if outcome, err := compiled.Eval(stored, request); err != nil || !outcome.Holds {
 			b.Fatal(outcome, err)
+		}
+	}
+}
+
+func TestTwoLongListsCanBeCompared(t *testing.T) {
+	list := func(name string, from, to int) string {
+		var items []string
+		for i := from; i < to; i++ {
+			items = append(items, fmt.Sprintf(`"%d"`, i))
+		}
+		return fmt.Sprintf(`{%q: [%s]}`, name, strings.Join(items, ","))
+	}
+	for expression, asked := range map[string]int{"a.exists(x, x in b)": 500, "a.exists(x, b.exists(y, x == y))": 20} {
+		stored, request := contexts(t, list("b", 0, 3000), list("a", -asked, 1))
+		if outcome, err := compile(t, "a list<string>, b list<string>", expression).Eval(stored, request); err != nil || !outcome.Holds {
+			t.Errorf("%s gave %v, %v", expression, outcome, err)
 		}
 	}
 }
