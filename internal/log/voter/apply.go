@@ -55,6 +55,7 @@ func (c *core) mark() *raftlog.Mark {
 // restore replaces the state with that of a mark.
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
 	c.machine, c.members = sequence.NewMachine(s.State), s.Members
+	c.machine.Fit(c.config.MemoryBytes/3, c.config.MemoryBytes/6)
 	c.appliedIndex, c.appliedTerm = m.Index, m.Term
 	c.tail.reset(c.machine.State, m.Index)
 }
@@ -94,7 +95,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	c.batchTerm = e.GetTerm()
 	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
-	c.tail.append(batch, c.machine.State, c.appliedIndex)
+	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes())
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
 			if p := c.pending[id]; p != nil {

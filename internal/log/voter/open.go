@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,11 +16,18 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
+// FullMemoryBytes is all that a voter has use for: a third to find conflicts, a sixth for idempotency keys, a sixth for
+// recent proposals' ids, and five buffers of the log.
+const FullMemoryBytes = 480 << 20
+
+func (c Config) bufferBytes() int { return c.MemoryBytes / 15 }
+
 // complete fills in the defaults, and finds the voter among the members.
 func (c Config) complete() (Config, Member, error) {
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
+	c.MemoryBytes = cmp.Or(c.MemoryBytes, FullMemoryBytes)
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
@@ -66,7 +74,7 @@ func (v *Voter) setAside(cause error) error {
 }
 
 func (v *Voter) load(self Member) (c *core, err error) {
-	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.Logger); err != nil {
+	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.bufferBytes(), v.config.Logger); err != nil {
 		return nil, err
 	}
 	c = newCore(v, self)

@@ -16,9 +16,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// maxTailBytes bounds the newest records that are read from memory.
-const maxTailBytes = 32 << 20
-
 // tail is what the core shows to readers.
 type tail struct {
 	// mu guards every field.
@@ -75,12 +72,13 @@ func (t *tail) reset(state sequence.State, index uint64) {
 	t.show(state, index)
 }
 
-func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64) {
+// append keeps up to maxBytes of the newest records.
+func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, maxBytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.runs = append(t.runs, runOf(b))
 	t.bytes += runOf(b).footprint()
-	for t.bytes > maxTailBytes && len(t.runs) > 1 {
+	for t.bytes > maxBytes && len(t.runs) > 1 {
 		t.bytes -= t.runs[0].footprint()
 		t.runs[0], t.runs = run{}, t.runs[1:]
 	}

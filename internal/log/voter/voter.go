@@ -44,6 +44,8 @@ type Config struct {
 	// Clock is the wall clock. The default is time.Now.
 	Clock  func() time.Time
 	Format format.Limit
+	// MemoryBytes is about what the voter holds under heavy writes. The default is FullMemoryBytes.
+	MemoryBytes int
 	// Version is the program's, for Status.
 	Version string
 	Logger  *slog.Logger

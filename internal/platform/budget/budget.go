@@ -70,9 +70,12 @@ type account struct {
 	waiters   []*waiter // oldest first
 }
 
-// New returns the budget of a node whose caches may take memoryBytes. It is a quarter as much again.
+// LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
+func LimitFor(memoryBytes int64) int { return max(leastBytes, int(memoryBytes/4)) }
+
+// New returns the budget of such a node.
 func New(memoryBytes int64) *Budget {
-	return &Budget{limitBytes: max(leastBytes, int(memoryBytes/4)), accounts: map[accountKey]*account{}}
+	return &Budget{limitBytes: LimitFor(memoryBytes), accounts: map[accountKey]*account{}}
 }
 
 // Open returns an empty grant for a call of the named key.

@@ -23,9 +23,6 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// maxCachedBytes bounds the newest entries that are kept in memory.
-const maxCachedBytes = 32 << 20
-
 // Mark is the caller's state once the entry at Index has been applied.
 type Mark struct {
 	Index, Term uint64
@@ -42,18 +39,18 @@ type Log struct {
 	// marks is in order of index, without states. It is empty only in a log that has never held anything.
 	marks []Mark
 	// cached holds the entries that end at lastIndex, or none.
-	cached              []*raftpb.Entry
-	cachedBytes         int
-	lastIndex, lastTerm uint64
+	cached                      []*raftpb.Entry
+	cachedBytes, maxCachedBytes int
+	lastIndex, lastTerm         uint64
 }
 
-// Open opens or creates the log in dir.
-func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Log, error) {
-	d, err := openRows(fs, dir, logger)
+// Open opens or creates the log in dir. It holds up to four times bufferBytes: the newest entries, and three write buffers.
+func Open(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*Log, error) {
+	d, err := openRows(fs, dir, bufferBytes, logger)
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{rows: d, hard: &raftpb.HardState{}}
+	l := &Log{rows: d, maxCachedBytes: bufferBytes, hard: &raftpb.HardState{}}
 	if err := l.load(); err != nil {
 		l.Close()
 		return nil, err
@@ -151,7 +148,7 @@ func (l *Log) cache(entries []*raftpb.Entry) {
 		l.cachedBytes += footprint(e)
 		l.lastIndex, l.lastTerm = e.GetIndex(), e.GetTerm()
 	}
-	for l.cachedBytes > maxCachedBytes {
+	for l.cachedBytes > l.maxCachedBytes {
 		l.cachedBytes -= footprint(l.cached[0])
 		l.cached[0], l.cached = nil, l.cached[1:]
 	}

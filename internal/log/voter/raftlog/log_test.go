@@ -39,7 +39,7 @@ func describe(s raft.Storage) string {
 // TestAgreesWithRaftsOwnStorage appends, overwrites, cuts and replaces the log, with power cuts in between.
 func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 	random, fs, logger := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
-	log, model := must(Open(fs, "log", logger)), raft.NewMemoryStorage()
+	log, model := must(Open(fs, "log", 32<<20, logger)), raft.NewMemoryStorage()
 	defer func() { log.Close() }()
 	commit := func(w Write) {
 		w.Sync = true
@@ -57,7 +57,7 @@ func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 		case kind < 3:
 			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 			log.Close()
-			fs, log = crashed, must(Open(crashed, "log", logger))
+			fs, log = crashed, must(Open(crashed, "log", 32<<20, logger))
 		case kind < 6 && marked < last:
 			commit(Write{Mark: &Mark{Index: marked + 1, Term: must(model.Term(marked + 1)), Revision: marked + 1}})
 		case kind < 8:

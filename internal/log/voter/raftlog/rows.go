@@ -40,11 +40,11 @@ type rows struct {
 	db   *pebble.DB
 }
 
-func openRows(fs vfs.FS, dir string, logger *slog.Logger) (*rows, error) {
+func openRows(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*rows, error) {
 	d := &rows{Guard: disk.NewGuard(), dir: dir}
 	options := &pebble.Options{
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		MemTableSize:       32 << 20,
+		MemTableSize:       uint64(bufferBytes),
 		// The log is written in order and cut from its start, so it must never wait for a compaction.
 		L0StopWritesThreshold: 1000,
 	}

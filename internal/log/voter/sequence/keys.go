@@ -20,6 +20,7 @@ const (
 	usualKeyAge   = 24 * time.Hour * 106 / 100
 	usualKeys     = 1 << 22
 	usualLogBytes = 512 << 20
+	keyBytes      = 20
 	// maxKeys allows about 40,000 keyed writes a second. Past it new keys are refused, for the old ones are promised.
 	maxKeys = 1 << 24
 	// cohortAge is the span of the keys that are forgotten at once.
@@ -50,6 +51,8 @@ type keys struct {
 	live    int
 	// count is the number of keys, and expired that of those in expired cohorts.
 	count, expired int
+	// fewerKeys, if set, replaces usualKeys.
+	fewerKeys int
 	// logBytes is the size of the log since the machine began.
 	logBytes int
 }
@@ -128,7 +131,7 @@ func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
 func (k *keys) hasExpired(c *cohort, now *State) bool {
 	age := now.Uptime - c.ended
 	return age >= usualKeyAge ||
-		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > usualKeys || k.logBytes-c.logBytes > usualLogBytes)
+		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys) || k.logBytes-c.logBytes > usualLogBytes)
 }
 
 // expire forgets what it can, and returns the revision of the oldest key that is left, or zero.

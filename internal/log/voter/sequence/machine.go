@@ -63,6 +63,8 @@ type Machine struct {
 	State
 	window window
 	keys   keys
+	// fewerSpans is for the resolver of a sequencer that continues from the machine.
+	fewerSpans int
 }
 
 // NewMachine returns a machine that continues from a state.
@@ -104,4 +106,10 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 		m.keys.logBytes += len(m.SchemaText) + len(m.Placement) // The state is then stored.
 	}
 	return turned, nil
+}
+
+// Fit bounds the memory for finding conflicts, and for idempotency keys past their least age. With less of the
+// first, a slow conditional write is tried again sooner. With less of the second, keys are kept for less than their day.
+func (m *Machine) Fit(conflictBytes, keysBytes int) {
+	m.fewerSpans, m.keys.fewerKeys = min(max(conflictBytes/spanBytes, 2), maxSpans), min(keysBytes/keyBytes, usualKeys)
 }

@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -9,9 +10,10 @@ import (
 )
 
 const (
-	// A resolver keeps at most maxSpans of spanSize touches, which is about 150 MB, or 20 s at 100,000 a second.
-	spanSize = 1 << 15
-	maxSpans = 64
+	// A resolver keeps at most maxSpans of spanSize touches, which is 20 s at 100,000 a second. Each takes spanBytes.
+	spanSize  = 1 << 15
+	spanBytes = 80 * spanSize
+	maxSpans  = 64
 	// fingerprintsPerTouch is how many imported fingerprints take the memory of one touch.
 	fingerprintsPerTouch = 8
 	// maxComparisons bounds the work on one proposal. One that needs more counts as a conflict.
@@ -29,7 +31,9 @@ const (
 // conflict for every such claim in a busy cluster.
 type resolver struct {
 	floor tuple.Revision
-	spans []*span
+	// fewerSpans, if set, replaces maxSpans.
+	fewerSpans int
+	spans      []*span
 	// spare is a forgotten span, kept for its memory.
 	spare *span
 }
@@ -74,7 +78,7 @@ func (r *resolver) room() *span {
 	}
 	size := 0
 	for _, s := range slices.Backward(r.spans) {
-		if size += s.size; size >= maxSpans*spanSize {
+		if size += s.size; size >= cmp.Or(r.fewerSpans, maxSpans)*spanSize {
 			r.forget(s.last)
 			break
 		}

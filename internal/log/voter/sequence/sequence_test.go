@@ -237,3 +237,15 @@ func BenchmarkResolve(b *testing.B) {
 		})
 	}
 }
+
+func TestASmallVoterRemembersFewerTouches(t *testing.T) {
+	m := NewMachine(State{})
+	m.Fit(4*spanBytes, 1<<20)
+	r, filler := &NewSequencer(m).resolver, make([]uint64, spanSize*fingerprintsPerTouch)
+	for revision := range tuple.Revision(20) {
+		r.add(revision+1, Prepare(&change.Proposal{Creates: filler, Body: change.Body{Kind: change.Import}}))
+	}
+	if len(r.spans) > 4 || r.floor < 16 {
+		t.Errorf("%d spans are kept, above revision %d", len(r.spans), r.floor)
+	}
+}

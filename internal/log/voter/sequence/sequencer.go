@@ -31,7 +31,7 @@ type Sequencer struct {
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
 func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
-		machine: m, state: m.State, resolver: resolver{floor: m.Revision},
+		machine: m, state: m.State, resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
 		unapplied: map[change.RequestID]tuple.Revision{}, unappliedKeys: map[change.IdempotencyKey]Keyed{},
 	}
 }
