@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -28,9 +27,6 @@ const (
 func paceCollector(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
-	}
-	if os.Getenv("GOMEMLIMIT") == "" && config.MachineMemory() > 0 {
-		go limitHeap(ctx, int64(config.MachineMemory())/10*9)
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)
@@ -71,8 +67,11 @@ func afterEachCollection(ctx context.Context, collected chan<- struct{}) {
 
 // limitHeap has the collector keep the whole process under a size, until ctx ends. Merges and imports leave garbage
 // in bursts, which a ratio alone would let pass a container's limit. The collector does not see all that the
-// process holds: in a build with cgo, Pebble's buffers take up to a gigabyte beside the heap.
+// process holds: the program's own pages and, in a build with cgo, Pebble's buffers.
 func limitHeap(ctx context.Context, maxBytes int64) {
+	if os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
 	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
 	for limit, ok := int64(0), true; ok; ok = pause.For(ctx, paceInterval) {
 		metrics.Read(samples)

@@ -31,7 +31,7 @@ func newLocalCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			runtime.GOMAXPROCS(min(proxyThreads, runtime.GOMAXPROCS(0)))
-			options.Logger = newLogger(cmd)
+			options.Logger = new(logFlags).logger(cmd)
 			options.Key = strings.TrimSpace(cmp.Or(options.Key, os.Getenv(keyVariable)))
 			options.Pins = map[string]string{}
 			for _, pin := range pins {

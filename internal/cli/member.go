@@ -30,6 +30,7 @@ type memberFlags struct {
 	bind        string
 	voters      map[string]string
 	threads     int
+	log         logFlags
 }
 
 // registerCluster adds the flags that find a cluster, which are all that an operator's command needs.
@@ -42,6 +43,7 @@ func (f *memberFlags) registerCluster(cmd *cobra.Command) {
 
 func (f *memberFlags) register(cmd *cobra.Command) {
 	f.registerCluster(cmd)
+	f.log.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "this process's name")
 	flags.StringVar(&f.region, "region", "", "this process's region")
@@ -92,7 +94,7 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 	host := node.Host{
 		FS: vfs.Default, Dir: cmp.Or(f.data, filepath.Join(cmp.Or(file.Data, "pemba-data"), name)),
 		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address),
-		Logger: newLogger(cmd).With("name", name),
+		Logger: f.log.logger(cmd, "name", name),
 	}
 	if file.Proxy != "" {
 		host.Network = mesh.Proxied{Proxy: file.Proxy, Caller: name}

@@ -94,6 +94,7 @@ func (f *nodeFlags) overrideServing(file config.Cluster) config.Cluster {
 	flags, clients := f.serving.Clients, &file.Clients
 	file.Memory = cmp.Or(f.serving.Memory, file.Memory)
 	clients.Key, clients.Keys = cmp.Or(flags.Key, clients.Key), cmp.Or(flags.Keys, clients.Keys)
+	clients.StopNotice, clients.SlowCheck = cmp.Or(flags.StopNotice, clients.StopNotice), cmp.Or(flags.SlowCheck, clients.SlowCheck)
 	if flags.Plaintext || flags.TLSCert != "" || flags.TLSKey != "" {
 		clients.TLSCert, clients.TLSKey, clients.Plaintext = flags.TLSCert, flags.TLSKey, flags.Plaintext
 	}

@@ -29,19 +29,38 @@ func init() {
 	}
 }
 
+// errTerminated tells an orchestrator's SIGTERM from a person's Ctrl-C, who should not be kept waiting.
+var errTerminated = fmt.Errorf("%w by SIGTERM", context.Canceled)
+
 // Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
 // cancels the command's context, so that it can stop cleanly; a second one ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		defer signal.Stop(signals)
+		select {
+		case received := <-signals:
+			if received == syscall.SIGTERM {
+				cancel(errTerminated)
+			}
+			cancel(nil)
+		case <-ctx.Done():
+		}
+	}()
 
 	root := newRoot()
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(stderr, "pemba:", err)
+		if _, json := slog.Default().Handler().(*slog.JSONHandler); json {
+			slog.Error("exiting", "error", err)
+		} else {
+			fmt.Fprintln(stderr, "pemba:", err)
+		}
 		return 1
 	}
 	return 0
@@ -74,9 +93,4 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newBenchCommand(), newChaosCommand())
 
 	return root
-}
-
-// newLogger returns the structured logger of a command, which writes to its standard error.
-func newLogger(cmd *cobra.Command) *slog.Logger {
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 }

@@ -18,13 +18,18 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
-// drainTimeout is how long a stopping node lets its calls finish.
-const drainTimeout = 5 * time.Second
+const (
+	// defaultNotice is how long a node that was sent SIGTERM goes on answering, so that balancers see its health fail.
+	defaultNotice = 2 * time.Second
+	// drainTimeout is how long it then lets its calls finish.
+	drainTimeout = 5 * time.Second
+)
 
 func newServeCommand() *cobra.Command {
 	var (
 		file         config.Cluster
 		data, listen string
+		log          logFlags
 	)
 	cmd := &cobra.Command{
 		Use:     "serve",
@@ -32,13 +37,14 @@ func newServeCommand() *cobra.Command {
 		Example: "  pemba serve --data pemba-data --key secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			host := node.Host{FS: vfs.Default, Dir: data, Logger: newLogger(cmd)}
+			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "pemba-data", "`DIR` that holds the data")
 	cmd.Flags().StringVar(&listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
 	registerServingFlags(cmd, &file)
+	log.register(cmd)
 	return cmd
 }
 
@@ -50,7 +56,9 @@ func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 	flags.StringVar(&file.Clients.TLSCert, "tls-cert", "", "PEM `FILE` of the certificate for clients, which may change too")
 	flags.StringVar(&file.Clients.TLSKey, "tls-key", "", "PEM `FILE` of its private key")
 	flags.BoolVar(&file.Clients.Plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
-	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's)")
+	flags.DurationVar((*time.Duration)(&file.Clients.StopNotice), "stop-notice", 0, "how long to fail health checks after SIGTERM, before stopping (default 2s)")
+	flags.DurationVar((*time.Duration)(&file.Clients.SlowCheck), "slow-check", 0, "log the checks that take this long (default 100ms)")
+	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's or the container's)")
 }
 
 // runNode completes a node's config from the serving flags, and runs it until ctx ends or it fails.
@@ -67,18 +75,30 @@ func runNode(
 	if c.Keys, err = auth.NewKeyring(key, file.Clients.Keys); err != nil {
 		return err
 	}
+	caches, voterBytes, err := fitNode(ctx, file.Memory, len(c.Voters) == 0, c.Logger)
+	if err != nil {
+		return err
+	}
+	c.Version, c.MemoryBytes, c.VoterBytes = version, int64(caches), int(voterBytes)
+	var stopTracing func()
+	if c.Tracer, stopTracing, err = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger); err != nil {
+		return err
+	}
+	defer stopTracing()
+	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
 		return err
 	}
-	c.Version, c.MemoryBytes = version, int64(cmp.Or(file.Memory, config.DefaultMemory(1)))
 	c.History, c.LogTail, c.DeadAfter = time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)
-	go paceCollector(ctx, c.MemoryBytes)
 	n, err := start(c)
 	if err != nil {
 		return err
 	}
 	c.Logger.Info("listening for clients", "address", c.Listener.Addr().String(), "tls", file.Clients.TLSCert != "")
-	return runUntilStopped(ctx, n, c.Logger)
+	return runUntilStopped(ctx, n, c.Logger, func() {
+		n.API.Drain()
+		time.Sleep(cmp.Or(time.Duration(file.Clients.StopNotice), defaultNotice))
+	})
 }
 
 // service is a running node or voter.
@@ -89,12 +109,14 @@ type service interface {
 	Close() error
 }
 
-// runUntilStopped waits for a failure, or for ctx to end and then for the service to drain.
-func runUntilStopped(ctx context.Context, s service, log *slog.Logger) error {
+// runUntilStopped waits for a failure, or for ctx to end and then for the service to drain. If SIGTERM ended it, notice is given first.
+func runUntilStopped(ctx context.Context, s service, log *slog.Logger, giveNotice func()) error {
 	select {
 	case <-s.Done():
 	case <-ctx.Done():
-		log.Info("stopping")
+		if log.Info("stopping"); errors.Is(context.Cause(ctx), errTerminated) {
+			giveNotice()
+		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 		defer cancel()
 		s.Drain(ctx)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 
 func newVoterCommand() *cobra.Command {
 	var (
-		member   memberFlags
-		skewFile string
+		member           memberFlags
+		skewFile, probes string
 	)
 	cmd := &cobra.Command{
 		Use:   "voter",
@@ -40,6 +41,7 @@ func newVoterCommand() *cobra.Command {
 				return err
 			}
 			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: time.Duration(file.History), Version: version}
+			settings.VoterBytes = int(fitVoter(cmd.Context(), host.Logger))
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
 			}
@@ -47,10 +49,18 @@ func newVoterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return runUntilStopped(cmd.Context(), v, host.Logger)
+			if probes != "" {
+				listener, err := net.Listen("tcp", probes)
+				if err != nil {
+					return errors.Join(err, v.Close())
+				}
+				v.ServeProbes(listener)
+			}
+			return runUntilStopped(cmd.Context(), v, host.Logger, func() {})
 		},
 	}
 	member.register(cmd)
+	cmd.Flags().StringVar(&probes, "probes", "", "`HOST:PORT` at which to serve /healthz and /livez, without TLS or a key")
 	cmd.Flags().StringVar(&skewFile, local.SkewFlag, "", "for fault tests: `FILE` that says how wrong the wall clock is")
 	cmd.Flag(local.SkewFlag).Hidden = true
 	cmd.AddCommand(newVoterAddCommand(), newVoterRemoveCommand(), newVoterOverrideCommand())

@@ -15,7 +15,7 @@ WORK=$(realpath "$WORK")
 # BENCH is the generator, and PEMBA the server, which may be built from another commit.
 if [[ -z ${BENCH:-} ]]; then
 	BENCH=$scratch/pemba
-	go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$BENCH" ./cmd/pemba
+	CGO_ENABLED=0 go build -C "$(dirname "${BASH_SOURCE[0]}")/../.." -o "$BENCH" ./cmd/pemba
 fi
 : "${PEMBA:=$BENCH}"
 

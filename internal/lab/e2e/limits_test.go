@@ -8,12 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 func TestIdleClientsLeaveTheStoreItsDescriptors(t *testing.T) {
@@ -51,5 +53,21 @@ func TestIdleClientsLeaveTheStoreItsDescriptors(t *testing.T) {
 	}
 	if !c.MustAllow(wire.Latest(), viewer(7, 7)) {
 		t.Error("the import is not there")
+	}
+}
+
+func TestMemoryThatDoesNotFitIsLowered(t *testing.T) {
+	t.Parallel()
+	address := loopback(freePorts(t))
+	node := start(t, "serve", "--data", t.TempDir(), "--listen", address, "--key", testcluster.Key, "--memory", "1000TiB")
+	node.awaitServing(testcluster.Connect(t, address, testcluster.Key))
+	_, metrics := fetch(t, address, "GET /metrics", testcluster.Key)
+	_, rest, _ := strings.Cut(metrics, "\npemba_request_budget_bytes ")
+	var budgetBytes float64
+	_, err := fmt.Sscan(rest, &budgetBytes)
+	must(t, err)
+	limit, _ := config.ReadMemoryLimit() // After an error it is still the machine's.
+	if output, _ := node.signal(syscall.SIGINT); budgetBytes > float64(limit)/4 || !strings.Contains(output, "--memory") {
+		t.Errorf("requests may take %g bytes of %d, and the node said:\n%s", budgetBytes, limit, output)
 	}
 }

@@ -65,7 +65,7 @@ func startCommand(t *testing.T, argv []string) *program {
 		_ = p.cmd.Wait() // ProcessState says how it ended.
 	}()
 	t.Cleanup(func() {
-		if output, _ := p.signal(syscall.SIGTERM); t.Failed() {
+		if output, _ := p.signal(syscall.SIGINT); t.Failed() {
 			t.Logf("%v said:\n%s", argv[1:], output)
 		}
 	})

@@ -46,7 +46,8 @@ func startChild(p Process, log *slog.Logger, failed func(error)) (*child, error)
 	return c, nil
 }
 
-func (c *child) stop() { c.end(syscall.SIGTERM) }
+// stop is for the whole cluster, so no balancer needs the notice that SIGTERM gives.
+func (c *child) stop() { c.end(syscall.SIGINT) }
 
 // end ends the process, even a paused one. A signal fails only if the process has already ended.
 func (c *child) end(signal syscall.Signal) {

@@ -66,10 +66,17 @@ func (o Options) describe() (config.Cluster, error) {
 		return config.Cluster{}, fmt.Errorf("--base-port must be from 1 to %d", 65535-proxyPort)
 	}
 
+	if o.Memory == 0 {
+		limit, err := config.ReadMemoryLimit()
+		if err != nil {
+			return config.Cluster{}, fmt.Errorf("%w; give each node's --memory", err)
+		}
+		o.Memory = max(2*config.LeastMemory, limit.Half()/config.Bytes(regions*nodes)>>20<<20)
+	}
 	port := func(offset int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(o.BasePort+offset)) }
 	c := config.Cluster{
 		Data: ".", Credentials: credentialsName, Proxy: port(proxyPort), Cells: cells,
-		Memory:  cmp.Or(o.Memory, config.DefaultMemory(regions*nodes)),
+		Memory:  o.Memory,
 		Clients: config.Clients{Key: cmp.Or(o.Key, old.Clients.Key, rand.Text()), Keys: o.Keys},
 		History: config.Duration(o.History), LogTail: config.Duration(o.LogTail), DeadAfter: config.Duration(o.DeadAfter),
 	}

@@ -48,6 +48,9 @@ type Clients struct {
 	TLSKey  string `yaml:"tls_key,omitempty"`
 	// Plaintext allows serving without TLS beyond loopback.
 	Plaintext bool `yaml:"plaintext,omitempty"`
+	// StopNotice is how long a node fails health checks before it stops, and SlowCheck how long a check takes before it is logged.
+	StopNotice Duration `yaml:"stop_notice,omitempty"`
+	SlowCheck  Duration `yaml:"slow_check,omitempty"`
 }
 
 // Voter is one member of the log.

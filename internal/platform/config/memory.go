@@ -1,19 +1,56 @@
 package config
 
-import "github.com/KimMachineGun/automemlimit/memlimit"
+import (
+	"errors"
+	"fmt"
 
-// DefaultMemory returns the budget for the caches of one of the nodes that share this machine. Together they
-// take half of its memory, which leaves room for requests, for Go's collector and for the page cache.
-func DefaultMemory(nodes int) Bytes {
-	const least = 64 << 20
-	return max(least, MachineMemory()/2/Bytes(nodes)>>20<<20)
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+)
+
+const (
+	// LeastMemory is the least that is given to a node's caches, or to a voter.
+	LeastMemory Bytes = 32 << 20
+	// fixedMemory is the program, its stacks and the window on the log.
+	fixedMemory = 80 << 20
+)
+
+// MemoryLimit is all that a process may hold.
+type MemoryLimit Bytes
+
+// ReadMemoryLimit returns the memory of the machine, or the lowest limit of this process's cgroup and its
+// ancestors. With an error it returns the machine's, which may be too much.
+func ReadMemoryLimit() (MemoryLimit, error) { return lowerOf(memlimit.FromSystem, memlimit.FromCgroup) }
+
+func lowerOf(machine, cgroup memlimit.Provider) (MemoryLimit, error) {
+	total, err := machine()
+	if err != nil {
+		return 0, fmt.Errorf("read the size of the machine's memory: %w", err)
+	}
+	switch limit, err := cgroup(); {
+	case err == nil:
+		return MemoryLimit(min(total, limit)), nil
+	case errors.Is(err, memlimit.ErrNoLimit), errors.Is(err, memlimit.ErrNoCgroup), errors.Is(err, memlimit.ErrCgroupsNotSupported):
+		return MemoryLimit(total), nil
+	default:
+		return MemoryLimit(total), fmt.Errorf("read the memory limit of this process's cgroup: %w", err)
+	}
 }
 
-// MachineMemory returns the memory of the machine, or the lowest limit of this process's cgroup and its ancestors.
-func MachineMemory() Bytes {
-	total, _ := memlimit.FromSystem()                    // Zero, on failure, gives the least budget.
-	if limit, err := memlimit.FromCgroup(); err == nil { // Having no limit is an error.
-		total = min(total, limit)
+// Resident is what the collector keeps the process under. The rest is for the kernel and the page cache.
+func (l MemoryLimit) Resident() Bytes { return Bytes(l) / 10 * 9 }
+
+// Half is the share of a voter that is a process of its own, and of a node's caches unless they are given a size.
+func (l MemoryLimit) Half() Bytes { return max(LeastMemory, Bytes(l)/2>>20<<20) }
+
+// MostCaches returns the largest caches that fit beside the rest of a node, and a voter of the given size.
+// Edits may take twice their share of an eighth, and one key half of the memory for requests.
+func (l MemoryLimit) MostCaches(voter Bytes) Bytes {
+	room := l.Resident() - fixedMemory - voter
+	caches := room >> 20 << 20
+	for caches > LeastMemory && caches+caches/8+Bytes(budget.LimitFor(int64(caches)))/2 > room {
+		caches = (caches - caches/100) >> 20 << 20
 	}
-	return Bytes(total)
+	return max(caches, LeastMemory)
 }

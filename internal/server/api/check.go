@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -73,16 +74,21 @@ type checkCall interface {
 	MarshalVT() ([]byte, error)
 }
 
-func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.Request) (*replica.Snapshot, []check.Outcome, error) {
-	snap, err := s.snapshot(ctx, call.GetConsistency())
-	if err != nil {
+func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.Request) (snap *replica.Snapshot, outcomes []check.Outcome, err error) {
+	client, began := s.clientOf(ctx), time.Now()
+	defer func() {
+		if len(requests) > 0 {
+			r := &requests[0]
+			s.report(ctx, checked{client, headersOf(ctx), time.Since(began), keyOf(r.Resource, r.Permission, r.Subject), len(requests), outcomes})
+		}
+	}()
+	if snap, err = s.snapshot(ctx, call.GetConsistency()); err != nil {
 		return nil, nil, err
 	}
-	client := s.clientOf(ctx)
 	for i := range requests {
 		requests[i].Client, requests[i].Trace = client, call.GetWithTracing()
 	}
-	outcomes, err := s.Checker.CheckAll(ctx, snap, requests)
+	outcomes, err = s.Checker.CheckAll(ctx, snap, requests)
 	for i := range outcomes {
 		if outcomes[i].Err == nil && requests[i].Subject.ID == tuple.Wildcard {
 			outcomes[i] = check.Outcome{Err: fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED",

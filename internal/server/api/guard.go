@@ -50,7 +50,8 @@ func (g *guard) RegisterService(service *grpc.ServiceDesc, impl any) {
 func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 	calls := s.Meter.Method(method)
 	return func(impl any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (resp any, err error) {
-		defer count(calls, time.Now(), &err)
+		ctx, end := s.observe(ctx, method, calls)
+		defer end(&err)
 		defer s.finish(method, &err)
 		key, err := s.admit(ctx, method)
 		if err != nil {
@@ -73,13 +74,14 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler {
 	calls := s.Meter.Method(method)
 	return func(impl any, stream grpc.ServerStream) (err error) {
-		defer count(calls, time.Now(), &err)
+		ctx, end := s.observe(stream.Context(), method, calls)
+		defer end(&err)
 		defer s.finish(method, &err)
-		key, err := s.admit(stream.Context(), method)
+		key, err := s.admit(ctx, method)
 		if err != nil {
 			return err
 		}
-		err = desc.Handler(impl, s.keyed(authored(stream.Context(), key), stream, method, desc))
+		err = desc.Handler(impl, s.keyed(authored(ctx, key), stream, method, desc))
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
@@ -92,8 +94,14 @@ func authored(ctx context.Context, key *auth.Key) context.Context {
 	return change.WithAuthor(ctx, key.Name)
 }
 
-func count(calls *meter.Method, start time.Time, err *error) {
-	calls.Observe(status.Code(*err), time.Since(start))
+// observe begins to time and trace a call.
+func (s *Server) observe(ctx context.Context, method string, calls *meter.Method) (_ context.Context, end func(*error)) {
+	began := time.Now()
+	ctx, span := s.startSpan(ctx, headersOf(ctx), method, began)
+	return ctx, func(err *error) {
+		calls.Observe(status.Code(*err), time.Since(began))
+		endSpan(span, status.Code(*err))
+	}
 }
 
 // admit decides whether a call may begin, and sets the version header if the caller asked for it.
@@ -118,12 +126,7 @@ func (s *Server) authorize(ctx context.Context, method string) (*auth.Key, error
 	return s.Keys.Authorize(authorizationOf(ctx), method)
 }
 
-func authorizationOf(ctx context.Context) string {
-	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
-		return values[0]
-	}
-	return ""
-}
+func authorizationOf(ctx context.Context) string { return headersOf(ctx)("authorization") }
 
 // finish gives a handler's error its code. It turns a panic into an error, because a client would
 // otherwise retry the request on each node until it had stopped them all.

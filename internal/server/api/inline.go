@@ -10,6 +10,7 @@ import (
 	"github.com/authzed/authzed-go/pkg/requestmeta"
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -46,7 +47,7 @@ func (s *Server) RegisterInline(server *front.Server) {
 		v1.PermissionsService_CheckPermission_FullMethodName:      false,
 		v1.PermissionsService_CheckBulkPermissions_FullMethodName: true,
 	} {
-		m := &inlineMethod{server: s, bulk: bulk, meter: s.Meter.Method(method)}
+		m := &inlineMethod{server: s, name: method, bulk: bulk, meter: s.Meter.Method(method)}
 		m.calls.New = func() any { return &inlineCall{inlineMethod: m} }
 		server.RegisterInline(method, m.start)
 	}
@@ -54,6 +55,7 @@ func (s *Server) RegisterInline(server *front.Server) {
 
 type inlineMethod struct {
 	server *Server
+	name   string
 	bulk   bool
 	meter  *meter.Method
 	calls  sync.Pool
@@ -159,16 +161,28 @@ func (c *inlineCall) countDown() {
 	if c.awaited.Add(-1) != 0 {
 		return
 	}
-	code := codes.OK
+	var failure *status.Status // Nil is OK.
 	if err := c.encode(); err != nil {
-		failure := statusOf(err)
-		code = failure.Code()
+		failure = statusOf(err)
+	}
+	took := time.Since(c.started)
+	if c.meter.Observe(failure.Code(), took); c.server.Tracer != nil || c.server.isSlow(took) {
+		c.report(failure.Code(), took)
+	}
+	if failure != nil {
 		c.call.Fail(failure)
 	} else {
 		c.call.Reply(c.reply)
 	}
-	c.meter.Observe(code, time.Since(c.started))
 	c.calls.Put(c)
+}
+
+func (c *inlineCall) report(code codes.Code, took time.Duration) {
+	ctx, span := c.server.startSpan(context.Background(), c.call.Header, c.name, c.started)
+	if items := c.message.Items; len(items) > 0 && (span != nil || c.server.isSlow(took)) {
+		c.server.report(ctx, checked{c.call.Client(), c.call.Header, took, keyOf(items[0].Resource, items[0].Permission, items[0].Subject), len(items), c.outcomes})
+	}
+	endSpan(span, code)
 }
 
 // Field numbers of the responses.

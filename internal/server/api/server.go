@@ -6,11 +6,15 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"go.opentelemetry.io/otel/trace"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
@@ -34,6 +38,9 @@ type Log interface {
 	audit.Log
 }
 
+// DefaultSlowCheck is ten times what a check should take.
+const DefaultSlowCheck = 100 * time.Millisecond
+
 // Config names the parts of a node that the API serves from.
 type Config struct {
 	Replica  *replica.Replica
@@ -48,7 +55,11 @@ type Config struct {
 	Meter *meter.Meter
 	// Version is reported to clients that ask.
 	Version string
-	Logger  *slog.Logger
+	// SlowCheck is how long a check takes before it is logged. Zero means DefaultSlowCheck.
+	SlowCheck time.Duration
+	// Tracer, if set, gets a span for each call that its caller traces.
+	Tracer trace.Tracer
+	Logger *slog.Logger
 }
 
 // Server implements the services. Calls that it lacks answer UNIMPLEMENTED.
@@ -63,6 +74,7 @@ type Server struct {
 	pace    pace
 	lookups *lookup.Engine
 	helpers helpers
+	slow    slowLog
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -76,9 +88,11 @@ func New(cfg Config) *Server {
 	if cfg.Meter == nil {
 		cfg.Meter = new(meter.Meter)
 	}
+	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
+	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
 	return s

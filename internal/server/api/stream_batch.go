@@ -33,6 +33,8 @@ type asked struct {
 	id      uint64
 	slot    ident.Slot
 	hasSlot bool
+	// check is for the log.
+	check tuple.Key
 }
 
 // startBatch starts the valid checks that need not wait at the node's head, without a goroutine.
@@ -58,18 +60,18 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 	defer batch.Flush()
 	for i := range c.queries {
 		q := &c.queries[i]
-		if b.asked[i] = (asked{id: q.ID, hasSlot: q.WantsSlot}); q.WantsSlot {
+		if b.asked[i] = (asked{id: q.ID, hasSlot: q.WantsSlot, check: q.Key}); q.WantsSlot {
 			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
 		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
 		_, ready := c.readyFor(q.Token, head)
 		if err := key.RequireType(q.Resource.Type); err != nil {
-			b.answer(b.asked[i], 0, nil, "", err)
+			b.answer(&b.asked[i], 0, nil, "", err)
 		} else if fresh && !q.FullyConsistent && ready && prepare(&item) {
 			request := requestOf(&item, c.client)
 			batch.Start(head, &request, b, i)
 		} else if err := c.grant.Take(slowBytes(q)); err != nil {
-			b.answer(b.asked[i], 0, nil, "", err)
+			b.answer(&b.asked[i], 0, nil, "", err)
 		} else {
 			go b.checkSlowly(i, *q)
 		}
@@ -83,7 +85,9 @@ func (b *streamBatch) Context() context.Context { return b.ctx }
 // Checked takes the outcome of a query.
 func (b *streamBatch) Checked(i int, o check.Outcome) {
 	b.count(&o)
-	b.answer(b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err)
+	if took := b.answer(&b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err); b.isSlow(took) {
+		b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.asked[i].check, 1, []check.Outcome{o}})
+	}
 }
 
 func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
@@ -94,7 +98,7 @@ func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
 	var err error
 	defer func() {
 		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
-		b.answer(b.asked[i], response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
+		b.answer(&b.asked[i], response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()
 	defer b.finish(checkstream.Method, &err)
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
@@ -109,7 +113,8 @@ func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
 	}
 }
 
-func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) {
+// answer returns how long the query took.
+func (b *streamBatch) answer(to *asked, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) time.Duration {
 	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
 	switch {
 	case err != nil:
@@ -120,6 +125,8 @@ func (b *streamBatch) answer(to asked, answer v1.CheckPermissionResponse_Permiss
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
 		r.Outcome, r.Missing = checkstream.Conditional, missing
 	}
-	b.checks.Observe(r.Code, time.Since(b.arrived))
+	took := time.Since(b.arrived)
+	b.checks.Observe(r.Code, took)
 	b.reply(&r)
+	return took
 }

@@ -1,12 +1,13 @@
 // Package console serves what operators use over HTTP: the status page, metrics and profiles.
 //
-// Everything needs a client key, as a bearer token or, for browsers, as the password of HTTP's basic
+// Everything but liveness needs a client key, as a bearer token or, for browsers, as the password of HTTP's basic
 // authentication. Nothing here can change data.
 package console
 
 import (
 	"embed"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/pprof"
 
@@ -20,6 +21,12 @@ import (
 
 // StatusPath serves a status.Report.
 const StatusPath = "/status.json"
+
+// LivePattern is where Live is served.
+const LivePattern = "GET /livez"
+
+// Live says only that the process answers, and needs no key. A process that finds itself broken exits.
+func Live(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "alive\n") }
 
 //go:embed page
 var page embed.FS
@@ -44,6 +51,7 @@ type Config struct {
 func New(c Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", c.API)
+	mux.HandleFunc(LivePattern, Live)
 	for pattern, handler := range map[string]http.HandlerFunc{
 		"GET /{$}":          func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") },
 		"GET /page/{file}":  http.FileServerFS(page).ServeHTTP,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 )
 
@@ -72,20 +73,19 @@ func (call *Call) Client() string { return call.client }
 // Batch returns the connection's batch, for use until the inline handler returns.
 func (call *Call) Batch() Batch { return call.conn.batch }
 
-// Header returns the first value of a header of the application's own.
-func (call *Call) Header(name string) (value string, found bool) {
+// Header returns the first value of a header of the application's own, or nothing.
+func (call *Call) Header(name string) string {
 	for _, f := range call.extra {
 		if f.Name == name {
-			return f.Value, true
+			return f.Value
 		}
 	}
-	return "", false
+	return ""
 }
 
-// HasHeader reports whether the request has a header of the application's own with this name.
+// HasHeader reports whether the request has such a header, even an empty one.
 func (call *Call) HasHeader(name string) bool {
-	_, found := call.Header(name)
-	return found
+	return slices.ContainsFunc(call.extra, func(f hpack.HeaderField) bool { return f.Name == name })
 }
 
 func appendPrefix(b []byte, length int) []byte {

@@ -19,13 +19,14 @@ const (
 	maxRequestIDBytes = 256
 )
 
-func isRequestID(id string) bool {
+// IsRequestID reports whether a value of that header is fit to repeat.
+func IsRequestID(id string) bool {
 	return id != "" && len(id) <= maxRequestIDBytes && httpguts.ValidHeaderFieldValue(id)
 }
 
 // echo completes the first header block of a response.
 func (r *request) echo(block []byte) []byte {
-	if !isRequestID(r.requestID) {
+	if !IsRequestID(r.requestID) {
 		return block
 	}
 	return appendField(block, RequestID, r.requestID)

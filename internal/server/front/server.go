@@ -123,7 +123,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if time.Now().After(socket.retireAt) {
 		w.Header().Set("Connection", "close")
 	}
-	if id := r.Header.Get(RequestID); isRequestID(id) {
+	if id := r.Header.Get(RequestID); IsRequestID(id) {
 		w.Header().Set(RequestID, id)
 	}
 	_, identified := s.config.Identify(bearer(r.Header.Get("Authorization")))

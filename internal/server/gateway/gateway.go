@@ -46,7 +46,7 @@ func New(cfg Config) http.Handler {
 	mux := runtime.NewServeMux(
 		runtime.WithHealthzEndpoint(healthpb.NewHealthClient(conn)),
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec),
-		runtime.WithMetadata(idempotencyKey),
+		runtime.WithMetadata(passedHeaders),
 		runtime.WithMetadata(routed),
 		runtime.WithErrorHandler(reportRefusal),
 		runtime.WithForwardResponseOption(trailersAsHeaders),
@@ -95,13 +95,14 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
 }
 
-// idempotencyKey hands that header to the handler as it came. A header matcher would drop a value
-// that is not ASCII, and the write would then go unprotected.
-func idempotencyKey(_ context.Context, r *http.Request) metadata.MD {
-	if values := r.Header.Values("Idempotency-Key"); len(values) > 0 {
-		return metadata.MD{"idempotency-key": values}
+// passedHeaders hands these to the handler as they came. A header matcher would drop a value
+// that is not ASCII, and a write would then go unprotected.
+func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
+	md := metadata.MD{}
+	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate"} {
+		md.Set(name, r.Header.Values(name)...)
 	}
-	return nil
+	return md
 }
 
 // trailersAsHeaders shows a call's trailers, such as an import's token, to clients that do not read HTTP's.

@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/log/feed"
@@ -49,7 +51,10 @@ type Config struct {
 	ColumnBlocks bool
 	MergeRows    int
 	Thresholds   check.Thresholds
-	Version      string
+	// SlowCheck and Tracer are as in api.
+	SlowCheck time.Duration
+	Tracer    trace.Tracer
+	Version   string
 	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
 }
@@ -122,7 +127,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
-		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, Logger: c.Logger,
+		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
 	})
 	n.Steward = steward.New(steward.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,

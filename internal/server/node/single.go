@@ -18,7 +18,7 @@ func StartSingle(c Config) (*Node, error) {
 	const region = "local"
 	network, dir := mesh.NewMemory(), c.Dir
 	host := func(name string) Host {
-		return Host{FS: c.FS, Dir: c.FS.PathJoin(dir, name), Network: network.Host(name), Bind: name, Logger: c.Logger, Format: c.Format}
+		return Host{FS: c.FS, Dir: c.FS.PathJoin(dir, name), Network: network.Host(name), Bind: name, Logger: c.Logger, Format: c.Format, VoterBytes: c.VoterBytes}
 	}
 	c.Voters = []voter.Member{{Name: "log", Region: region, Addr: "log"}}
 	v, err := StartVoter(VoterConfig{Host: host("log"), Name: "log", Voters: c.Voters, History: c.History, Version: c.Version})

@@ -28,6 +28,8 @@ type Host struct {
 	Bind        string
 	Logger      *slog.Logger
 	Format      format.Limit
+	// VoterBytes is voter.Config.MemoryBytes, for a process that has a voter.
+	VoterBytes int
 }
 
 // listen joins the mesh for as long as the process lives.
@@ -81,7 +83,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 	v.Log, err = voter.Open(voter.Config{
 		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
 		History: cmp.Or(c.History, replica.DefaultHistory),
-		Format:  c.Format, Version: c.Version,
+		Format:  c.Format, MemoryBytes: c.VoterBytes, Version: c.Version,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,38 @@
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"quillhouse.example/pemba/internal/platform/config"
+)
+
+// TestManifestsFitTheProgram leaves their schemas to deploy/kubernetes/check.
+func TestManifestsFitTheProgram(t *testing.T) {
+	t.Parallel()
+	const dir = "../../../deploy/kubernetes/"
+	cluster, err := config.Load(dir + "cluster.yaml")
+	must(t, err)
+	must(t, cluster.Validate())
+	for file, first := range map[string]string{"zone/voter.yaml": cluster.Voters[0].Name, "zone/nodes.yaml": cluster.Nodes[0].Name} {
+		var set struct {
+			Metadata struct{ Name string }
+			Spec     struct {
+				Template struct {
+					Spec struct{ Containers []struct{ Args []string } }
+				}
+			}
+		}
+		text, err := os.ReadFile(dir + file)
+		must(t, err)
+		must(t, yaml.Unmarshal(text, &set))
+		// With all its flags accepted, the process gets as far as the secret.
+		args := strings.NewReplacer("$(NAME)", set.Metadata.Name+"-a-0", "/etc/pemba/config/", dir).Replace(strings.Join(set.Spec.Template.Spec.Containers[0].Args, " "))
+		if output, _ := start(t, strings.Fields(args)...).wait(); !strings.Contains(args, first) || !strings.Contains(output, "read the credentials") {
+			t.Errorf("pemba %s said: %s", args, output)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+func TestALimitThatCannotBeReadIsAnError(t *testing.T) {
+	for _, c := range []struct {
+		cgroup uint64
+		err    error
+		want   MemoryLimit
+		fails  bool
+	}{
+		{cgroup: 1 << 20, want: 1 << 20},
+		{cgroup: 1 << 40, want: 1 << 30},
+		{err: memlimit.ErrNoLimit, want: 1 << 30},
+		{err: memlimit.ErrCgroupsNotSupported, want: 1 << 30},
+		{err: fs.ErrPermission, want: 1 << 30, fails: true},
+	} {
+		got, err := lowerOf(memlimit.Limit(1<<30), func() (uint64, error) { return c.cgroup, c.err })
+		if got != c.want || (err != nil) != c.fails {
+			t.Errorf("%+v: got %d, %v", c, got, err)
+		}
+	}
+}
+
+func TestCachesLeaveRoomForTheRest(t *testing.T) {
+	for _, c := range []struct{ limitMiB, voterMiB, leastMiB, mostMiB Bytes }{
+		{100, 32, 32, 32}, {512, 64, 215, 230}, {512, 0, 270, 285}, {65536, 0, 46000, 48000},
+	} {
+		if got := MemoryLimit(c.limitMiB<<20).MostCaches(c.voterMiB<<20) >> 20; got < c.leastMiB || got > c.mostMiB {
+			t.Errorf("%+v: got %d MiB", c, got)
+		}
+	}
+}

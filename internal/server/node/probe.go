@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"quillhouse.example/pemba/internal/server/console"
+)
+
+// Probes need no key, so they get few connections, for little time.
+const (
+	maxProbes    = 32
+	probeTimeout = 2 * time.Second
+)
+
+// ServeProbes answers an orchestrator, since a voter has no port for clients. It is ready once it counts towards a majority.
+func (v *Voter) ServeProbes(listener net.Listener) {
+	mux := http.NewServeMux()
+	mux.HandleFunc(console.LivePattern, console.Live)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if s := v.Log.Status(); s.Serving && !s.Recovering {
+			_, _ = io.WriteString(w, "voting\n")
+		} else {
+			http.Error(w, "not voting", http.StatusServiceUnavailable)
+		}
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}
+	server.SetKeepAlivesEnabled(false)
+	v.closeAtEnd(func() { _ = server.Close() })
+	v.run(func(context.Context) error {
+		if err := server.Serve(netutil.LimitListener(listener, maxProbes)); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+}
