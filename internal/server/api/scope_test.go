@@ -3,7 +3,6 @@ package api_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -53,7 +52,7 @@ var tenantRows = []string{
 	"docs/doc:fails#team@people/team:qa", `people/team:qa#member@user:ana[graded:{"grades":{},"of":"classified"}]`,
 }
 
-const tenantKeys = "docs read-write:docs/* docs\nfront check front\nreader read-only reader\n"
+const tenantKeys = "docs read-write:docs/* docs\nfront check front\nreader read-only reader\nwriter write writer\n"
 
 // withTenants runs a test with a function that replaces the key file. Each key's secret is its name.
 func withTenants(t *testing.T, test func(t *testing.T, p *testcluster.Process, save func(string))) {
@@ -75,6 +74,12 @@ func withTenants(t *testing.T, test func(t *testing.T, p *testcluster.Process, s
 
 func connectAs(t *testing.T, p *testcluster.Process, key string) *testcluster.Client {
 	return testcluster.Connect(t, p.API, key, grpc.WithContextDialer(p.Dial))
+}
+
+func goClientOf(t *testing.T, p *testcluster.Process, key string) *client.Client {
+	c := must(client.New(client.Config{Endpoints: []string{"node:1"}, Key: key, Plaintext: true, DialOptions: []grpc.DialOption{grpc.WithContextDialer(p.Dial)}}))
+	t.Cleanup(c.Close)
+	return c
 }
 
 // callJSON makes any call of authzed.api.v1, and returns all that comes back within a second.
@@ -215,11 +220,7 @@ func TestNoAnswerShowsALimitedKeyTheRowsOfOtherTypes(t *testing.T) {
 		_, err := connectAs(t, p, "front").CheckPermission(t.Context(), traced)
 		wantError(t, err, codes.PermissionDenied, "", "explain")
 
-		streaming := must(client.New(client.Config{
-			Endpoints: []string{"node:1"}, Key: "docs", Plaintext: true,
-			DialOptions: []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return p.Dial(ctx, address) })},
-		}))
-		defer streaming.Close()
+		streaming := goClientOf(t, p, "docs")
 		for resource, want := range map[client.Object]codes.Code{
 			{Type: "docs/doc", ID: "plan"}: codes.OK, {Type: "docs/doc", ID: "loop"}: codes.FailedPrecondition, {Type: "people/team", ID: "eng"}: codes.PermissionDenied,
 		} {
@@ -244,5 +245,16 @@ func TestNarrowingAKeyEndsAStreamThatItNoLongerPermits(t *testing.T) {
 		if event := must(some.Recv()); len(event.Updates) != 1 || !reader.MustAllow(wire.Latest(), "docs/doc:plan#view@user:bo") {
 			t.Errorf("the watch that is still permitted got %v", event)
 		}
+	})
+}
+
+func TestAKeyThatOnlyWritesCanUseTheGoClient(t *testing.T) {
+	withTenants(t, func(t *testing.T, p *testcluster.Process, _ func(string)) {
+		c := goClientOf(t, p, "writer")
+		_, err := c.Check(t.Context(), client.Check{Resource: client.Object{Type: "docs/doc", ID: "plan"}, Permission: "view", Subject: client.Object{Type: "user", ID: "ana"}})
+		wantError(t, err, codes.PermissionDenied, "", "check")
+		_, err = connectAs(t, p, "writer").CheckPermission(t.Context(), checkRequest(nil, "docs/doc:plan#view@user:ana"))
+		wantError(t, err, codes.PermissionDenied, "", "check")
+		must(c.Write(t.Context(), &v1.WriteRelationshipsRequest{Updates: must(wire.Updates(testcluster.Touch("docs/doc:plan#viewer@user:bo")))}))
 	})
 }

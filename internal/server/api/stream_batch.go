@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -65,7 +66,7 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
 		_, ready := c.readyFor(q.Token, head)
-		if err := key.RequireType(q.Resource.Type); err != nil {
+		if err := cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)); err != nil {
 			b.answer(&b.asked[i], 0, nil, "", err)
 		} else if fresh && !q.FullyConsistent && ready && prepare(&item) {
 			request := requestOf(&item, c.client)
@@ -118,7 +119,7 @@ func (b *streamBatch) answer(to *asked, answer v1.CheckPermissionResponse_Permis
 	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
 	switch {
 	case err != nil:
-		status := statusOf(conceal(b.key, checkstream.Method, err))
+		status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
 		r = checkstream.Reply{ID: to.id, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
 		r.Outcome = checkstream.Allowed

@@ -61,8 +61,10 @@ func Needs(method string) Calls {
 	switch method {
 	case "", reflection.ServerReflection_ServerReflectionInfo_FullMethodName, oldreflection.ServerReflection_ServerReflectionInfo_FullMethodName:
 		return 0
+	case checkstream.Method:
+		return 0 // The Go client finds its nodes through it, whatever else it calls. Each check on it needs Check.
 	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
-		v1.ExperimentalService_BulkCheckPermission_FullMethodName, checkstream.Method:
+		v1.ExperimentalService_BulkCheckPermission_FullMethodName:
 		return Check
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName:
 		return Lookup
