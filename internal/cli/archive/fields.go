@@ -33,8 +33,9 @@ const (
 	caveat
 	caveatContext
 	expiry
-	// ignored is for every column that is not read.
+	// These are for the columns that are not read.
 	ignored
+	unnamed
 )
 
 var fieldNames = [ignored]string{"resource_type", "resource_id", "relation", "subject_type", "subject_id", "subject_relation", "caveat", "context", "expiry"}
@@ -66,7 +67,9 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		folded := fold(name)
 		f, known := fieldsByName[folded]
 		switch {
-		case folded == "" || slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
+		case folded == "":
+			f = unnamed
+		case slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
 			f = ignored
 		case !known:
 			f, unknown = ignored, append(unknown, name)
@@ -89,7 +92,7 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 var columnsRule = "the columns are " + strings.Join(fieldNames[:subjectRelation], ", ") + ", and optionally " + strings.Join(fieldNames[subjectRelation:], ", ")
 
 // record holds the value of each field, or nothing.
-type record [ignored + 1]string
+type record [unnamed + 1]string
 
 // text returns the relationship in its text form. Each part is checked first, so that none can pass for another.
 func (c Columns) text(r *record) (_ string, err error) {

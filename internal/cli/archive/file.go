@@ -94,9 +94,10 @@ func (c Columns) read(l *lines, visit visitor) {
 		}
 		visit(r, nil)
 	}
+	objects := jsonLines{Columns: c}
 	for more := true; found && more; found = more && l.nextRow() {
 		if isJSON {
-			more = c.readJSON(l.trimmed(), visit)
+			more = objects.read(l.trimmed(), visit)
 		} else {
 			more = visit(l.trimmed(), nil)
 		}

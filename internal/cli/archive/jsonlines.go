@@ -15,8 +15,16 @@ import (
 	"quillhouse.example/pemba/internal/model/wire"
 )
 
-// readJSON visits the rows of a line: an object of named columns, or a line of the HTTP API's export or read.
-func (c Columns) readJSON(r row, visit visitor) (more bool) {
+// jsonLines reads JSON Lines.
+type jsonLines struct {
+	Columns
+	// names and fields are those of the last object, which the next is likely to share.
+	names  []string
+	fields []field
+}
+
+// read visits the rows of a line: an object of named columns, or a line of the HTTP API's export or read.
+func (j *jsonLines) read(r row, visit visitor) (more bool) {
 	var object map[string]json.RawMessage
 	if !utf8.ValidString(r.text) {
 		return visit(r, errors.New("the line is not UTF-8"))
@@ -31,28 +39,30 @@ func (c Columns) readJSON(r row, visit visitor) (more bool) {
 		return visit(r, fmt.Errorf("the export failed here, so it lacks relationships: %.300s", object["error"]))
 	}
 	var err error
-	r.text, err = c.relationshipIn(object)
+	r.text, err = j.relationshipIn(object)
 	return visit(r, err)
 }
 
-func (c Columns) relationshipIn(object map[string]json.RawMessage) (string, error) {
-	names := slices.Sorted(maps.Keys(object))
-	fields, err := c.fieldsOf(names)
-	if err != nil {
-		return "", err
+func (j *jsonLines) relationshipIn(object map[string]json.RawMessage) (string, error) {
+	if j.fields == nil || len(object) != len(j.names) || slices.ContainsFunc(j.names, func(name string) bool { return object[name] == nil }) {
+		var err error
+		j.names = slices.Sorted(maps.Keys(object))
+		if j.fields, err = j.fieldsOf(j.names); err != nil {
+			return "", err
+		}
 	}
 	var r record
-	for i, f := range fields {
-		value := object[names[i]]
-		if json.Unmarshal(value, &r[f]) == nil { // a string or null
+	for i, f := range j.fields {
+		value := object[j.names[i]]
+		if f >= ignored || string(value) == "null" || value[0] == '"' && json.Unmarshal(value, &r[f]) == nil {
 			continue
 		}
 		isID := (f == resourceID || f == subjectID) && strings.Trim(string(value), "-0123456789") == ""
-		if r[f] = string(value); !isID && f != caveatContext && f != ignored {
+		if r[f] = string(value); !isID && f != caveatContext {
 			return "", fmt.Errorf("the %s must be a string, and is %.60s", fieldNames[f], value)
 		}
 	}
-	return c.text(&r)
+	return j.text(&r)
 }
 
 func readPage(r row, result json.RawMessage, visit visitor) (more bool) {

@@ -122,7 +122,7 @@ func (t *table) relationship(fields []field, cells []string) (string, error) {
 		if i < len(cells) {
 			cell = strings.TrimSpace(cells[i])
 		}
-		switch named := i < len(fields) && fold(t.header[i]) != ""; {
+		switch named := i < len(fields) && fields[i] != unnamed; {
 		case named && i >= len(cells), !named && i > 0 && cell != "": // A first column with no name numbers the rows.
 			return "", fmt.Errorf("the row's %d cells do not fit the header's columns; quote any cell that holds %q", len(cells), t.delimiter)
 		case !named:
