@@ -29,7 +29,9 @@ func (im *Importer) Restore(ctx context.Context, dir string, m Manifest) (Totals
 		return Totals{}, err
 	}
 	defer file.Close()
-	r := &run{Importer: im, files: []File{{Name: file.Name(), Reader: file}}, backup: backup}
+	overwriting := *im
+	overwriting.Overwrite = true // As the cluster will, having nothing else.
+	r := &run{Importer: &overwriting, files: []File{{Name: file.Name(), Reader: file}}, backup: backup}
 	if r.schema, err = schema.Compile(string(text)); err != nil {
 		return Totals{}, fmt.Errorf("the backup's schema: %w", err)
 	}

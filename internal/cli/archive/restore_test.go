@@ -12,6 +12,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -198,6 +199,29 @@ func TestARestoreUndoesNoAcknowledgedWrite(t *testing.T) {
 			f.Fatal(err)
 		}
 		f.want(kept)
+	})
+}
+
+func TestNodesThatMissedARestoreGetItsRowsAndTokens(t *testing.T) {
+	simulate(t, "", func(f fixture, cluster *testcluster.Cluster) {
+		old, rows := start(f.T, banSchema), viewers(200)
+		old.mustLoad(rows)
+		token, dir, absent := old.client.MustWrite(nil), old.backup(), cluster.Nodes[4:]
+		for _, p := range absent {
+			p.Crash()
+		}
+		f.mustRestore(dir)
+		absent[0].Disk = vfs.NewCrashableMem()
+		for _, p := range absent {
+			p.Start()
+		}
+		cluster.AwaitSettled()
+		for _, p := range absent {
+			late := through(f.T, p, "")
+			if late.want(rows); !late.client.MustAllow(wire.AtLeast(token), rows[7]) {
+				f.Errorf("%s denies", p.Name)
+			}
+		}
 	})
 }
 

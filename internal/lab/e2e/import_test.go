@@ -1,13 +1,18 @@
 package e2e
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/cli"
+	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -43,5 +48,42 @@ func TestAnImportThatCouldNotReportIsNotMadeAgain(t *testing.T) {
 		if client.MustAllow(wire.AtLeast(client.MustWrite(testcluster.Delete(rows[1]))), rows[0]) {
 			t.Errorf("resuming an import of %d rows undid a revocation", size)
 		}
+	}
+}
+
+func TestATableIsImportedAndThenRecoveredAsOfATime(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	old, restored := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0], testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
+	run := func(node *testcluster.Process, wantCode int, want string, args ...string) {
+		t.Helper()
+		if output, code := start(t, append(args, "--endpoint", node.API, "--key", testcluster.Key)...).wait(); code != wantCode || !strings.Contains(output, want) {
+			t.Fatalf("%s gave %d: %s", args, code, output)
+		}
+	}
+	old.Client().MustWriteSchema("use expiration\ndefinition user {}\ndefinition doc { relation viewer: user | user with expiration }")
+	file, dir := filepath.Join(t.TempDir(), "grants.csv"), filepath.Join(t.TempDir(), "backup")
+	must(t, os.WriteFile(file, []byte("id,resource_type,resource_id,relation,subject_type,subject_id,expiry\n"+
+		"1,doc,d1,viewer,user,u1,2999-01-01 00:00:00\n2,doc,d2,viewer,user,u2,\n3,doc,d3,viewer,user,u3,2999-01-01"), 0o600))
+	run(old, 1, "2 problems, and 1 sound", "import", file, "--dry-run", "--ignore-columns", "id")
+	run(old, 0, "Imported 3 ", "import", file, "--ignore-columns", "id", "--time-zone", "UTC")
+
+	// The log's time is not this clock's to the microsecond, so the moment is taken from the log.
+	saved := filepath.Join(t.TempDir(), "now")
+	run(old, 0, "3 relationships", "backup", saved)
+	manifest, err := archive.VerifyBackup(saved)
+	must(t, err)
+	for old.Node.Replica.Head().Time.UTC().Equal(manifest.Time) {
+		old.Client().MustWrite(testcluster.Touch(viewer(2, 2)))
+	}
+	lost := old.Client().MustWrite(testcluster.Delete(viewer(1, 1), viewer(2, 2)))
+	run(old, 1, "before the start", "backup", dir, "--as-of", "1d")
+	run(old, 0, "3 relationships", "backup", dir, "--as-of", manifest.Time.Format(time.RFC3339Nano))
+	run(restored, 0, "Imported 3 ", "restore", dir)
+	run(restored, 0, "nothing was changed", "restore", dir, "--resume")
+	if !restored.Client().MustAllow(wire.AtLeast(&v1.ZedToken{Token: manifest.Snapshot}), viewer(1, 1)) {
+		t.Error("the deleted row was not recovered")
+	}
+	if _, err := restored.Client().ReflectSchema(t.Context(), &v1.ReflectSchemaRequest{Consistency: wire.AtLeast(lost)}); !strings.Contains(fmt.Sprint(err), "lost") {
+		t.Errorf("the deletion's token gave %v", err)
 	}
 }
