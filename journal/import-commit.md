@@ -48,7 +48,7 @@ the lowest tag would have given different answers in different regions. The reco
 
 I assumed that a schema with no rows allows nothing. `self - banned` allows everyone. Rows before any schema would let another schema be
 written over rows that it does not admit, and one record for both would reach into every reader of the log. So a restore begins with the
-same relations and `nil` permissions.
+same relations and `nil` permissions. That was not enough, and restore.md has what replaced it.
 
 ## Results
 

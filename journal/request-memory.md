@@ -37,6 +37,32 @@ is far larger than any difference, so this shows only that the cost is not large
 
 Still outside the budget: a pass's own working memory and its trace, and the buffers of idle connections that have shown a key.
 
+## Imports that wait
+
+Four streams of 20,000 rows at the least budget were reported to abort with "no more room". We could not make four do so, but 8 streams
+of 100,000 rows lost 15 to 23 of 48. The guess was a deadlock among holders. But those runs took 7 to 10 s in all, and a
+deadlock takes the whole 20 s. There were two faults:
+
+- The rows of a waiting stream go on arriving, up to its window, and are charged at once. The waiters had filled the account to the
+  byte, so that charge failed. Only streams with messages over 64 KiB had reserved a window. Reserving one for all would only move the
+  refusal to the start of the next stream, so an import that can wait now leaves a margin for what cannot.
+- The deadlock is real too, in a unit test: a call too small to overdraw, first in line, kept those behind it from overdrawing and
+  finishing. All waiting imports are now tried. Other kinds keep strict order, since thousands of writes may wait.
+
+The 7 MiB for staging was charged from the first row, and is now charged when the stream ends. Streams that failed, in six rounds on one
+node with `--memory 512MiB`, on a shared machine:
+
+| Streams, rows, rows a message | Before | After |
+|---|---|---|
+| 4, 20,000, 1,000 | 0 of 24 | 0 |
+| 16, 20,000, 100 | 35 of 96 | 0 |
+| 16, 20,000, 10,000 | 14 of 96 | 0 |
+| 8, 100,000, 1,000 | 15 of 48 | 0 |
+| 8, 100,000, 10,000 | 22 of 48 | 0 |
+| 32, 20,000, 1,000 | 120 of 192 | 2 |
+
+Two rounds of 8 streams of 500,000 lost none. The margin holds 16 windows at the least budget, so more streams than that can still be refused.
+
 ## Callers without a key
 
 A cap on connections that refuses new ones would let strangers shut out callers with keys, since every connection starts as a stranger's. So a new one displaces
