@@ -144,7 +144,7 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	p.usable, p.sought = q.SubjectRelation == nil && !q.Trace, false
+	p.usable, p.sought, p.undecidedSteps = q.SubjectRelation == nil && !q.Trace, false, 0
 	p.reset()
 	p.memo.reset()
 

@@ -9,6 +9,10 @@ import (
 // linksPerStep is how many links a search follows in the time of one step of the walk.
 const linksPerStep = 4
 
+// maxUndecidedSteps is what a pass spends on searches that leave conditional ways, before it walks instead. Such a
+// search is forgotten, so each of its ways may cost as much again, whereas a walk visits a set once.
+const maxUndecidedSteps = 1 << 12
+
 // searching is how a pass hands the skeleton the sets that are only unions, such as groups and most folders. They
 // are most of what a check visits, and need no gate and no memory of the path.
 type searching struct {
@@ -17,6 +21,8 @@ type searching struct {
 	usable, sought bool
 	// ways is a stack of the conditional ways that searches have left.
 	ways []skeleton.Conditional
+	// undecidedSteps counts the steps of the searches that left any.
+	undecidedSteps int
 }
 
 // Allows implements skeleton.Budget.
@@ -26,7 +32,7 @@ func (s *spending) Allows(links int) bool {
 }
 
 func (p *Pass) searches(r *plan.Relation) bool {
-	if !p.usable || !p.reader.Searches(r) {
+	if !p.usable || p.undecidedSteps > maxUndecidedSteps || !p.reader.Searches(r) {
 		return false
 	}
 	if !p.sought {
@@ -76,7 +82,11 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 }
 
 func (p *Pass) search() value {
+	before := p.steps
 	found, ways := p.reader.Search()
+	if !found && len(ways) > 0 {
+		p.undecidedSteps += p.steps - before + len(ways)
+	}
 	switch {
 	case found:
 		return yes

@@ -108,7 +108,6 @@ func (f *filler) finish(pacer func() func()) {
 	r.compute()
 	r.install()
 	f.flood(1, true)
-	f.filling = false
 }
 
 func (f *filler) writePage(block int, d direction) (grownBytes int) {

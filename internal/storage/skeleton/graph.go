@@ -72,7 +72,8 @@ type graph struct {
 	scratch scratch
 }
 
-// Usage is what a skeleton holds, and how often its labels have been recomputed.
+// Usage is what a skeleton holds, and how often its labels have been recomputed. Until an edit has been folded,
+// it counts as a relationship.
 type Usage struct{ Bytes, Objects, Relationships, Relabellings int }
 
 type chain struct {
@@ -152,9 +153,9 @@ func (g *graph) apply(c *list.Change, l lanes, revision tuple.Revision) error {
 	if err != nil {
 		return err
 	}
-	g.edit(from, down, edit{Link{g.edge(l.down, to), c.Payload}, c.Delete}, revision)
+	g.edit(from, down, edit{Link: Link{g.edge(l.down, to), c.Payload}, remove: c.Delete}, revision)
 	if l.nests {
-		g.edit(to, up, edit{Link{g.edge(l.up, from), c.Payload}, c.Delete}, revision)
+		g.edit(to, up, edit{Link: Link{g.edge(l.up, from), c.Payload}, remove: c.Delete}, revision)
 		if !c.Delete {
 			g.noteNesting(from, to)
 		}

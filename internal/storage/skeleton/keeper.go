@@ -74,8 +74,9 @@ type published struct {
 type follower struct {
 	published
 	// behind is set while Run has the graph to itself, and the log adds to the backlog.
-	behind  bool
-	backlog []batch
+	behind       bool
+	backlog      []batch
+	backlogBytes int
 	// end gives the graph up.
 	end context.CancelCauseFunc
 }
@@ -87,6 +88,11 @@ type batch struct {
 	// imports is set if the last record is an import that may have relationships of the skeleton.
 	imports bool
 }
+
+// changeBytes is about what a change in the backlog keeps alive of its record.
+const changeBytes = 256
+
+func (b *batch) sizeBytes() int { return (1 + len(b.changes)) * changeBytes }
 
 type stamped struct {
 	list.Change
@@ -172,11 +178,13 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 		if head.Format != before.Format {
 			pause.Wake(k.wake)
 		}
+	case f.backlogBytes > k.config.MaxBytes:
+		k.drop(errBehind)
 	case f.behind || b.imports || len(b.changes) > sliceLinks:
-		f.behind, f.backlog = true, append(f.backlog, b)
+		f.behind, f.backlog, f.backlogBytes = true, append(f.backlog, b), f.backlogBytes+b.sizeBytes()
 		pause.Wake(k.wake)
 	default:
-		if err := f.apply(b.changes); err != nil {
+		if err := k.apply(f, b.changes); err != nil {
 			k.drop(err)
 		} else if err := f.replan(head.Plan, k.config.Source.Cluster()); err != nil {
 			k.drop(err)
@@ -203,8 +211,8 @@ func importsInner(record *change.Record, p *plan.Plan) bool {
 	return false
 }
 
-// apply makes changes whose kinds are of the layout's plan.
-func (f *follower) apply(changes []stamped) error {
+// apply makes changes whose kinds are of the layout's plan. The caller holds k.mu.
+func (k *Keeper) apply(f *follower, changes []stamped) error {
 	for i := range changes {
 		if c := &changes[i]; f.layout.kinds[c.Kind.Index].held {
 			if err := f.graph.apply(&c.Change, f.layout.kinds[c.Kind.Index], c.revision); err != nil {
@@ -212,7 +220,7 @@ func (f *follower) apply(changes []stamped) error {
 			}
 		}
 	}
-	return nil
+	return k.checkSize(f.graph)
 }
 
 func (f *follower) replan(p *plan.Plan, cluster *ident.Cluster) error {

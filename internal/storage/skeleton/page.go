@@ -31,7 +31,9 @@ func (g *graph) edit(v Vertex, d direction, e edit, revision tuple.Revision) {
 		g.chains = append(g.chains, chain{v, d, revision})
 	}
 	words, at := appendEdit(p.words[:p.used], at, &e, revision)
-	p.set(v, words, at)
+	if p.set(v, words, at); d == down {
+		g.Relationships++
+	}
 }
 
 func (p *page) set(v Vertex, words []uint32, at entry) {
@@ -47,8 +49,8 @@ func (g *graph) rewrite(v Vertex, d direction, revision tuple.Revision) tuple.Re
 	links := g.scratch.read(old, at, revision)
 	_, later := splitChain(old, at, revision)
 	p := g.reserve(v, d, sizeOf(old, links, later))
-	if record, _ := splitChain(p.words, entry(p.entries[v%blockSize].Load()), ever); d == down {
-		g.Relationships += links.Len() - record.weight(p.words)
+	if d == down {
+		g.Relationships += links.Len() + len(later) - entry(p.entries[v%blockSize].Load()).weight(p.words)
 	}
 	words, at := appendVertex(p.words[:p.used], old, at, links, later)
 	if p.set(v, words, at); len(later) == 0 {
@@ -132,8 +134,8 @@ func (g *graph) compact(first Vertex, d direction, more int) {
 	each(func(_ Vertex, _ entry, l Links, later []entry) { size += sizeOf(old.words, l, later) })
 	p := &page{words: wordsFor(size)}
 	each(func(v Vertex, at entry, l Links, later []entry) {
-		if record, _ := splitChain(old.words, at, ever); d == down {
-			g.Relationships += l.Len() - record.weight(old.words)
+		if d == down {
+			g.Relationships += l.Len() + len(later) - at.weight(old.words)
 		}
 		words, at := appendVertex(p.words[:p.used], old.words, at, l, later)
 		p.set(v, words, at)

@@ -39,6 +39,8 @@ func (l Links) Len() int { return len(l.Plain) + len(l.Guarded) }
 type edit struct {
 	Link
 	remove bool
+	// age counts the later edits of its chain.
+	age int32
 }
 
 // entry says where in its page's words a vertex's links are:
@@ -203,6 +205,7 @@ func (s *scratch) read(words []uint32, at entry, revision tuple.Revision) Links 
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
 		if e := readLink(link); made <= revision && (revision != ever || !e.remove) {
+			e.age = int32(len(edits))
 			edits = append(edits, e)
 		}
 		at = before
@@ -212,12 +215,14 @@ func (s *scratch) read(words []uint32, at entry, revision tuple.Revision) Links 
 	return s.merge(s.read(words, at, revision), edits)
 }
 
-// merge returns the links as edits, newest first, leave them. It rearranges the edits.
+// merge returns the links as edits leave them. It rearranges the edits.
 func (s *scratch) merge(l Links, edits []edit) Links {
 	if len(edits) == 0 {
 		return l
 	}
-	slices.SortStableFunc(edits, func(a, b edit) int { return cmp.Compare(a.Edge, b.Edge) })
+	slices.SortFunc(edits, func(a, b edit) int {
+		return cmp.Compare(uint64(a.Edge)<<32|uint64(a.age), uint64(b.Edge)<<32|uint64(b.age))
+	})
 	plain, guarded := len(s.plain), len(s.guarded)
 	for i := range edits {
 		e := &edits[i]

@@ -22,10 +22,12 @@ const (
 	keptTicks = 4
 	// Labels are recomputed for at most this share of the time.
 	relabelShare = 20
+	// Objects that have no relationships may take about a fiftieth of the budget, and as much as those that have.
+	bytesPerDeadObject = 2048
 )
 
 var (
-	errBehind  = errors.New("it has fallen behind the imports")
+	errBehind  = errors.New("it has fallen too far behind the log")
 	errGarbage = errors.New("most of its objects have no relationships left")
 )
 
@@ -92,12 +94,19 @@ func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool)
 	f.layout = newLayout(at.Plan, k.config.Source.Cluster(), maps.Clone(omitted))
 	f.graph = newGraph(at.Revision, f.layout.laneBits)
 	filler := &filler{graph: f.graph, layout: f.layout, maxBytes: k.config.MaxBytes}
-	for _, kinds := range f.layout.tables() {
+	tables := f.layout.tables()
+	for i, kinds := range tables {
 		err := k.config.Source.EachEdge(ctx, at.Revision, kinds, func(edges []list.Edge) error {
 			sizeBytes, err := filler.add(edges)
 			k.config.Reserve(sizeBytes)
 			return err
 		})
+		if err == nil && i == len(tables)-1 {
+			// Pages are rounded up, so they may take more than was foreseen.
+			if filler.finish(k.config.Pacer); f.graph.Bytes > k.config.MaxBytes {
+				err = errFull
+			}
+		}
 		if name := kinds[0].Relation.Type.Name; errors.Is(err, errFull) {
 			k.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory", "type", name)
 			omitted[name] = true
@@ -106,7 +115,7 @@ func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool)
 			return err
 		}
 	}
-	filler.finish(k.config.Pacer)
+	f.graph.filling = false
 	k.config.Reserve(f.graph.Bytes)
 	return k.locked(f, func() error { k.publish(f, at); return nil })
 }
@@ -171,7 +180,8 @@ func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
 		var b batch
 		if err := k.locked(f, func() error {
 			if f.behind = len(f.backlog) > 0; f.behind {
-				b, f.backlog = f.backlog[0], f.backlog[1:]
+				b, f.backlog[0], f.backlog = f.backlog[0], batch{}, f.backlog[1:]
+				f.backlogBytes -= b.sizeBytes()
 			} else {
 				f.backlog = nil
 			}
@@ -198,7 +208,7 @@ func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
 func (k *Keeper) applyAll(f *follower, changes []stamped) error {
 	for some := range slices.Chunk(changes, sliceLinks/8) {
 		if err := k.locked(f, func() error {
-			err := f.apply(some)
+			err := k.apply(f, some)
 			f.graph.flood(sliceLinks, false)
 			return err
 		}); err != nil {
@@ -225,10 +235,7 @@ func (k *Keeper) applyImport(ctx context.Context, f *follower, revision tuple.Re
 				changes = append(changes, stamped{c, revision})
 			}
 		}
-		if err := k.applyAll(f, changes); err != nil {
-			return err
-		}
-		return k.locked(f, func() error { return k.checkSize(f.graph) })
+		return k.applyAll(f, changes)
 	})
 }
 
@@ -237,7 +244,7 @@ func (k *Keeper) checkSize(g *graph) error {
 	switch k.config.Reserve(g.Bytes); {
 	case g.Bytes > k.config.MaxBytes+k.config.MaxBytes/8:
 		return errFull
-	case len(g.chains) == 0 && g.Objects > 2*g.Relationships+shelfSize*blockSize:
+	case g.Objects > 2*g.Relationships+k.config.MaxBytes/bytesPerDeadObject:
 		return errGarbage
 	}
 	return nil
@@ -253,10 +260,7 @@ func (k *Keeper) fold(f *follower, oldest *replica.Snapshot) error {
 		for links := 0; links < sliceLinks && len(chains) > 0; chains = chains[1:] {
 			links += 8 + f.graph.fold(chains[0])
 		}
-		if len(chains) > 0 {
-			return false, nil
-		}
-		return true, k.checkSize(f.graph)
+		return len(chains) == 0, k.checkSize(f.graph)
 	})
 }
 

@@ -1,0 +1,75 @@
+package skeleton_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// Each conditional way that a search leaves is searched in its turn, and most of those lead to the same groups.
+func TestConditionsInAMeshCostAboutOneWalk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(1, 1)), count: 1, levels: 30, width: 300, oddity: 0.2}
+		m.build()
+		m.write(touch("group:h0l29g0#direct@user:ana[senior]"))
+		q := query("group:h0l0g0#member@user:ana")
+		if got, want := m.evaluate(&m.pass, source{m.head, &m.gets}, q, false, 10*len(m.edges)), m.truth(m.head, q); got != want {
+			t.Errorf("within ten steps for each edge the answer is %s, want %s", got, want)
+		}
+	})
+}
+
+func folders(prefix string, count int) (texts []string) {
+	for i := range count {
+		texts = append(texts, fmt.Sprintf("folder:%s%d#parent@folder:%[1]sabove%[2]d", prefix, i))
+	}
+	return texts
+}
+
+func TestObjectsThatAreGoneAreDroppedWhileWritesGoOn(t *testing.T) {
+	inOffice(t, 16<<20, func(w *world) {
+		gone := folders("gone", 10_000)
+		w.write(touch(gone...))
+		w.write(remove(gone...))
+		for range 20 {
+			w.write(touch("folder:low#parent@folder:top"))
+			time.Sleep(500 * time.Millisecond)
+		}
+		if w.expect(w.head, anaViews, "yes", true); w.State().Objects > 4 {
+			t.Errorf("the skeleton is %+v", w.State())
+		}
+	})
+}
+
+func TestWritesCannotTakeTheSkeletonPastItsBudget(t *testing.T) {
+	const maxBytes = 256 << 10
+	inOffice(t, maxBytes, func(w *world) {
+		for i := range 10 {
+			w.write(touch(folders(fmt.Sprint(i, "x"), 1000)...))
+			if synctest.Wait(); w.State().Bytes > maxBytes*9/8 {
+				t.Fatalf("the skeleton is %+v", w.State())
+			}
+		}
+		w.expect(w.head, anaViews, "yes", false)
+	})
+}
+
+func TestATransferIsGivenUpBeforeItsBacklogOutgrowsTheBudget(t *testing.T) {
+	inOffice(t, 256<<10, func(w *world) {
+		w.stalled.Store(true)
+		w.Reset(w.head.Snapshot)
+		synctest.Wait()
+		fills, same := w.fills.Load(), touch(folders("same", 100)...)
+		for range 100 {
+			w.write(same)
+		}
+		if settle(); w.fills.Load() == fills {
+			t.Error("the backlog is still growing")
+		}
+		w.stalled.Store(false)
+		time.Sleep(10 * time.Second)
+		w.expect(w.head, anaViews, "yes", true)
+	})
+}
