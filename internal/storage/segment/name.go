@@ -31,8 +31,16 @@ const (
 
 var base64Encodings = [2]*base64.Encoding{base64.StdEncoding.Strict(), base64.RawURLEncoding.Strict()}
 
-// uuidGroups holds the bounds of a UUID's groups of digits.
-var uuidGroups = [...][2]int{{0, 8}, {9, 13}, {14, 18}, {19, 23}, {24, 36}}
+// uuidPairs holds the place of each pair of digits in a UUID.
+var uuidPairs = [16]uint8{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34}
+
+// pairs maps a byte to its two digits. With it a scan is a tenth faster than with package hex.
+var pairs = func() (table [256][2]byte) {
+	for b := range table {
+		hex.Encode(table[b][:], []byte{byte(b)})
+	}
+	return table
+}()
 
 // digits maps a character to its value, or to notDigit.
 var digits = func() (table [256]byte) {
@@ -71,12 +79,14 @@ func (f form) packedBytes() int {
 func pack(dst, id []byte) ([]byte, form) {
 	length := form(len(id)) << alphabetBits
 	if len(id) == uuidLength && id[8] == '-' && id[13] == '-' && id[18] == '-' && id[23] == '-' {
-		packed, ok := dst, true
-		for i := 0; i < len(uuidGroups) && ok; i++ {
-			packed, ok = packDigits(packed, id[uuidGroups[i][0]:uuidGroups[i][1]])
+		var packed [len(uuidPairs)]byte
+		var seen byte
+		for i, at := range &uuidPairs {
+			high, low := digits[id[at]], digits[id[at+1]]
+			packed[i], seen = high<<4|low, seen|high|low
 		}
-		if ok {
-			return packed, length | uuidText
+		if seen < notDigit {
+			return append(dst, packed[:]...), length | uuidText
 		}
 	} else if packed, ok := packDigits(dst, id); ok {
 		return packed, length | hexDigits
@@ -123,15 +133,15 @@ func unpack(dst, packed []byte, f form) []byte {
 		}
 		return base64Encodings[f.length()%len(base64Encodings)].AppendEncode(dst, packed)
 	case hexDigits:
-		return hex.AppendEncode(dst, packed)[:start+f.length()]
+		dst = slices.Grow(dst, 2*len(packed))[:start+2*len(packed)]
+		for i, b := range packed {
+			*(*[2]byte)(dst[start+2*i:]) = pairs[b]
+		}
+		return dst[:start+f.length()]
 	case uuidText:
-		dst = slices.Grow(dst, uuidLength)[:start+uuidLength]
-		for _, group := range uuidGroups {
-			n := (group[1] - group[0]) / 2
-			hex.Encode(dst[start+group[0]:], packed[:n])
-			if packed = packed[n:]; len(packed) > 0 {
-				dst[start+group[1]] = '-'
-			}
+		dst = append(dst, "00000000-0000-0000-0000-000000000000"...)
+		for i, at := range &uuidPairs {
+			*(*[2]byte)(dst[start+int(at):]) = pairs[packed[i]]
 		}
 		return dst
 	default:
