@@ -163,7 +163,7 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			continue
 		}
 		paid := c.work.of(size)
-		if size += sizeOf(value); !spend(budget, c.work.of(size)-paid) {
+		if size += SizeOf(value, itemSize); !spend(budget, c.work.of(size)-paid) {
 			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
 			return Outcome{}, ErrCostly
 		}

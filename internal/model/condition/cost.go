@@ -49,18 +49,18 @@ func (t *workTable) of(size int) Work {
 	return max(t[len(t)-1], unbounded)
 }
 
-// sizeOf measures a decoded JSON value.
-func sizeOf(value any) (size int) {
+// SizeOf measures a decoded JSON value: the bytes of its text, and itemBytes for each element of its lists and maps.
+func SizeOf(value any, itemBytes int) (size int) {
 	switch value := value.(type) {
 	case string:
 		size = len(value)
 	case []any:
 		for _, item := range value {
-			size += itemSize + sizeOf(item)
+			size += itemBytes + SizeOf(item, itemBytes)
 		}
 	case map[string]any:
 		for key, item := range value {
-			size += itemSize + len(key) + sizeOf(item)
+			size += itemBytes + len(key) + SizeOf(item, itemBytes)
 		}
 	}
 	return size

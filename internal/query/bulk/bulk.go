@@ -188,7 +188,7 @@ func (im *Importer) withSpool(
 			if err := tx.spool.Add(&batch[i]); err != nil {
 				return 0, err
 			}
-			if fingerprinted {
+			if tx.touched != nil {
 				tx.fingerprints = append(tx.fingerprints, change.Fingerprint(batch[i].Key))
 				tx.touched.Add(batch[i].Key)
 			}

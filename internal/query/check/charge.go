@@ -1,6 +1,9 @@
 package check
 
-import "quillhouse.example/pemba/internal/platform/budget"
+import (
+	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/platform/budget"
+)
 
 const (
 	// waitingBytes is a task that waits, with its places in queues or its goroutine, and a few short lists.
@@ -19,7 +22,7 @@ type charge struct {
 }
 
 func (c *charge) begin(l *lane, r *Request) error {
-	sizeBytes := waitingBytes + len(r.Resource.ID) + len(r.Subject.ID) + valueBytes(r.Context)
+	sizeBytes := waitingBytes + len(r.Resource.ID) + len(r.Subject.ID) + condition.SizeOf(r.Context, entryBytes)
 	err := l.held.Take(sizeBytes)
 	if err == nil {
 		c.talliedBytes, c.spareBytes = sizeBytes, waitingBytes/2
@@ -50,21 +53,4 @@ func (c *charge) add(l *lane, listBytes int) (err error) {
 func (c *charge) end(l *lane) {
 	l.held.Return(c.talliedBytes)
 	c.own.Close()
-}
-
-// valueBytes estimates the memory of a decoded context, or a part of one.
-func valueBytes(value any) (sizeBytes int) {
-	switch v := value.(type) {
-	case string:
-		return len(v)
-	case []any:
-		for _, item := range v {
-			sizeBytes += entryBytes + valueBytes(item)
-		}
-	case map[string]any:
-		for name, item := range v {
-			sizeBytes += entryBytes + len(name) + valueBytes(item)
-		}
-	}
-	return sizeBytes
 }

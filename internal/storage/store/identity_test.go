@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 func hasOldSegments(s *Store) bool {
@@ -35,6 +37,26 @@ func TestAStoreOfFormat2OpensWholeAndIsWrittenAgain(t *testing.T) {
 	}
 	w.compareAll()
 	noStrayFiles(t, w.store)
+}
+
+func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
+	r := loadReleased("format2")
+	s := r.open(t, r.disk).store
+	for _, share := range s.shares.byID {
+		var file bytes.Buffer
+		check(s.encodeSegment(&file, func(w *segment.Writer) error {
+			var c segment.Cursor
+			c.Reset(share.Layer.segment)
+			w.KeepTo(1)
+			for valid := c.Seek(nil); valid; valid = c.Next() {
+				w.Add(c.Position(), c.Value(), c.Revision())
+			}
+			return c.Err()
+		}))
+		if !bytes.Equal(file.Bytes(), must(disk.ReadFile(r.disk, s.segmentPath(share.Layer.File)))) {
+			t.Errorf("file %d differs", share.Layer.File)
+		}
+	}
 }
 
 // noticedSwaps copies each segment over each other in turn, and counts how often the store is then found corrupt.
