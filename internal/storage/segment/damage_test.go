@@ -11,6 +11,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -26,7 +27,7 @@ type part struct {
 }
 
 func partsOf(data []byte) (parts []part) {
-	s := must(open(data))
+	s := must.Get(open(data))
 	add := func(name string, e extent) { parts = append(parts, part{name, e, e.Page ^ s.salt}) }
 	for _, t := range s.Tables {
 		for i := range t.rows.len() {
@@ -113,8 +114,8 @@ func TestNoBlockOfAnotherSoundFileIsBelieved(t *testing.T) {
 			}
 		}
 		data, otherData := m.encodeFor(level, testLayout), other.encodeFor(level, testLayout)
-		s := must(open(data))
-		if s.IsOld() != (level == format.Level1) || s.ID == must(open(otherData)).ID || s.ID != must(open(data)).ID || m.compareRows(s) != nil {
+		s := must.Get(open(data))
+		if s.IsOld() != (level == format.Level1) || s.ID == must.Get(open(otherData)).ID || s.ID != must.Get(open(data)).ID || m.compareRows(s) != nil {
 			t.Errorf("level %d: the file has the wrong format, ID or rows", level)
 		}
 		copy(data, otherData)
@@ -129,7 +130,7 @@ func TestNoBlockOfAnotherSoundFileIsBelieved(t *testing.T) {
 
 func TestAFileThatShrinksWhileOpenGivesAnError(t *testing.T) {
 	m := randomModel(rand.New(rand.NewPCG(1, 0)), 250)
-	s := must(open(m.encode(testLayout)))
+	s := must.Get(open(m.encode(testLayout)))
 	s.file.(*memFile).Reset(nil)
 	for _, err := range []error{m.compareRows(s), compareLists(s, m.lists(testLayout)), s.Tables[0].Load(t.Context(), func() {})} {
 		if !errors.Is(err, disk.ErrCorrupt) {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -19,17 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 )
-
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
 
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
@@ -41,7 +31,7 @@ func layoutWith(extra string) Layout {
 	for i := range relations {
 		text += fmt.Sprintf("relation rel%d: user | user:* | team#member\n", i)
 	}
-	return Layout{Cluster: &ident.Cluster{HashKey: [16]byte{1}}, Plan: plan.Compile(must(schema.Compile(text + "}"))), Limits: list.Limits{Resource: 400, Subject: 8}}
+	return Layout{Cluster: &ident.Cluster{HashKey: [16]byte{1}}, Plan: plan.Compile(must.Get(schema.Compile(text + "}"))), Limits: list.Limits{Resource: 400, Subject: 8}}
 }
 
 var testLayout = layoutWith("")
@@ -123,7 +113,7 @@ func (m model) encodeFor(level format.Level, layout Layout) []byte {
 	for _, r := range m {
 		w.Add(r.position, r.value, r.revision)
 	}
-	check(w.Finish())
+	must.Do(w.Finish())
 	return file.Bytes()
 }
 
@@ -232,7 +222,7 @@ func eachModel(t *testing.T, test func(*testing.T, *rand.Rand, model, *Segment))
 			t.Parallel()
 			r := rand.New(rand.NewPCG(uint64(seed), 0))
 			m := randomModel(r, count)
-			s := must(open(m.encode(testLayout)))
+			s := must.Get(open(m.encode(testLayout)))
 			if count > 1000 {
 				docs := s.Tables[0]
 				if last := docs.Runs; len(last) <= runFollows || !slices.ContainsFunc(last, func(r run) bool { return r.Overflows }) ||
@@ -282,7 +272,7 @@ func TestListsAreTheSameInTheFileAndInMemory(t *testing.T) {
 			t.Fatal("in the file:", err)
 		}
 		for _, table := range s.Tables {
-			check(table.Load(t.Context(), func() {}))
+			must.Do(table.Load(t.Context(), func() {}))
 			count, entries := 0, 0
 			for _, l := range table.Resident().All() {
 				count, entries = count+1, entries+l.Count()
@@ -293,7 +283,7 @@ func TestListsAreTheSameInTheFileAndInMemory(t *testing.T) {
 		}
 		for _, r := range m {
 			table := s.Table(r.position[:row.TableLen(r.position)])
-			if !must(table.Filter()).MayHold(row.AnchorOf(r.position)) || r.Expires != 0 && (table.EarliestExpiry == 0 || table.EarliestExpiry > r.Expires) {
+			if !must.Get(table.Filter()).MayHold(row.AnchorOf(r.position)) || r.Expires != 0 && (table.EarliestExpiry == 0 || table.EarliestExpiry > r.Expires) {
 				t.Fatalf("the filter or the earliest expiry leaves out %v", r.Tuple)
 			}
 		}
@@ -314,7 +304,7 @@ func TestCopiedAnchorsEqualAddedOnes(t *testing.T) {
 				layout = layoutWith("relation shared: doc#rel0 | doc#rel1")
 			}
 			if r.IntN(2) == 0 && len(m) > 0 {
-				check(s.Tables[0].Load(t.Context(), func() {}))
+				must.Do(s.Tables[0].Load(t.Context(), func() {}))
 			}
 			var file bytes.Buffer
 			var c Cursor
@@ -339,10 +329,10 @@ func TestCopiedAnchorsEqualAddedOnes(t *testing.T) {
 					}
 				}
 				rest = rest[n:]
-				check(rest.at(&c, 0))
+				must.Do(rest.at(&c, 0))
 			}
-			check(w.Finish())
-			merged := must(open(file.Bytes()))
+			must.Do(w.Finish())
+			merged := must.Get(open(file.Bytes()))
 			if err := errors.Join(kept.compareRows(merged), compareLists(merged, kept.lists(layout))); err != nil || merged.Rows() != len(kept) {
 				t.Fatalf("with kinds moved %v, %d rows of %d: %v", moved, merged.Rows(), len(kept), err)
 			}
@@ -355,11 +345,11 @@ func TestCopiedAnchorsEqualAddedOnes(t *testing.T) {
 
 func TestAColdListCostsOneRead(t *testing.T) {
 	m := randomModel(rand.New(rand.NewPCG(1, 0)), 3000)
-	s := must(open(m.encode(testLayout)))
+	s := must.Get(open(m.encode(testLayout)))
 	file := s.file.(*memFile)
 	for _, l := range m.lists(testLayout) {
 		before := file.reads
-		if must(new(ListReader).Get(s.Table(l.prefix), l.anchor)); file.reads > before+1 {
+		if must.Get(new(ListReader).Get(s.Table(l.prefix), l.anchor)); file.reads > before+1 {
 			t.Fatalf("a list of %d bytes took %d reads", len(l.list), file.reads-before)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -33,11 +34,11 @@ func (m model) sorted() model {
 }
 
 func modelOfWorkload(name string, tuples int64) (m model, _ Layout) {
-	world := must(workload.New(workload.Spec{Workload: name, Seed: 1, Tuples: tuples}))
+	world := must.Get(workload.New(workload.Spec{Workload: name, Seed: 1, Tuples: tuples}))
 	for t := range world.Part("", 0, 1) {
 		m = m.with(world.Spell(t), row.Sides[:]...)
 	}
-	return m.sorted(), Layout{Cluster: testLayout.Cluster, Plan: plan.Compile(must(schema.Compile(world.Schema()))), Limits: list.DefaultLimits}
+	return m.sorted(), Layout{Cluster: testLayout.Cluster, Plan: plan.Compile(must.Get(schema.Compile(world.Schema()))), Limits: list.DefaultLimits}
 }
 
 func TestWhatATupleTakes(t *testing.T) {
@@ -45,7 +46,7 @@ func TestWhatATupleTakes(t *testing.T) {
 	for name, mostBytes := range map[string]int{"quillhouse": 54, "long-names": 78} {
 		m, layout := modelOfWorkload(name, 50_000)
 		data := m.encode(layout)
-		if err := m.compareRows(must(open(data))); err != nil || len(data) > mostBytes*len(m)/2 {
+		if err := m.compareRows(must.Get(open(data))); err != nil || len(data) > mostBytes*len(m)/2 {
 			t.Errorf("%s takes %d bytes a tuple, want at most %d (%v)", name, 2*len(data)/len(m), mostBytes, err)
 		}
 	}
@@ -61,7 +62,7 @@ func oneGroup(members int) (m model) {
 
 func TestASeekInALongAnchorThatHasBeenSearchedReadsOneBlock(t *testing.T) {
 	m := oneGroup(20_000)
-	s := must(open(m.encode(testLayout)))
+	s := must.Get(open(m.encode(testLayout)))
 	file := s.file.(*memFile)
 	for _, searched := range []bool{false, true} {
 		for i := 0; i < len(m); i += 97 {
@@ -83,7 +84,7 @@ func BenchmarkFormats(b *testing.B) {
 			m, layout = modelOfWorkload(name, 400_000)
 		}
 		for _, level := range []format.Level{format.Level1, format.Newest} {
-			s := must(open(m.encodeFor(level, layout)))
+			s := must.Get(open(m.encodeFor(level, layout)))
 			var c Cursor
 			run := func(work string, count int, do func()) {
 				b.Run(fmt.Sprintf("%s/format=%d/%s", name, level, work), func(b *testing.B) {
@@ -104,7 +105,7 @@ func BenchmarkFormats(b *testing.B) {
 						c.Next()
 					}
 				}
-				check(w.Finish())
+				must.Do(w.Finish())
 			}
 			run("rewrite", len(m)/2, func() { merge(nil) })
 			run("copy", len(m)/2, func() { merge(s) })
@@ -131,7 +132,7 @@ func (h *heapWatcher) Write(p []byte) (int, error) {
 func TestWritingALongListTakesLittleMoreHeapThanItsSize(t *testing.T) {
 	const subgroups = 400_000
 	var before, during heapWatcher
-	must(before.Write(nil))
+	must.Get(before.Write(nil))
 	w := NewWriter(&during, testLayout)
 	for i := range subgroups {
 		r := model(nil).with(tuple.Tuple{Key: tuple.Key{
@@ -140,7 +141,7 @@ func TestWritingALongListTakesLittleMoreHeapThanItsSize(t *testing.T) {
 		}}, row.ByResource)[0]
 		w.Add(r.position, r.value, 1)
 	}
-	check(w.Finish())
+	must.Do(w.Finish())
 	if grown := int(during.most - before.most); grown > 2*subgroups*row.IDBytes {
 		t.Errorf("a list of %d bytes took %d", subgroups*row.IDBytes, grown)
 	}

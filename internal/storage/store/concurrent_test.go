@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -42,11 +43,11 @@ func (n *node) follow(w *world, queue chan<- tuple.Revision) {
 	defer close(queue)
 	for at := n.store.Advanced() + 1; at <= n.head(); at++ {
 		if record := &n.log[at-1]; record.Kind == change.Import {
-			w.stageParts(n.source, must(LoadOf(record)), n.parts[at])
-			w.stageParts(n.store, must(LoadOf(record)), n.parts[at])
+			w.stageParts(n.source, must.Get(LoadOf(record)), n.parts[at])
+			w.stageParts(n.store, must.Get(LoadOf(record)), n.parts[at])
 		}
-		check(n.source.Apply(n.log[:at]))
-		check(n.store.Advance(n.log[:at]))
+		must.Do(n.source.Apply(n.log[:at]))
+		must.Do(n.store.Advance(n.log[:at]))
 		queue <- at
 	}
 }
@@ -61,15 +62,15 @@ func (n *node) inTurn(do func()) {
 func (n *node) refill(w *world, slots ident.SlotSet) {
 	others := ident.AllSlots().Minus(slots)
 	n.inTurn(func() { n.store.Hold(others, ident.SlotSet{}) })
-	check(n.store.Drop(slots))
+	must.Do(n.store.Drop(slots))
 	n.inTurn(func() { n.store.Hold(others, slots) })
 	var transfers sync.WaitGroup
 	half := w.slots()
 	for _, some := range []ident.SlotSet{slots.Intersect(half), slots.Minus(half)} {
 		transfers.Go(func() {
 			var frames pipe
-			must(n.source.Export(w.Context(), some, frames.send))
-			must(n.store.Ingest(w.Context(), some, frames.recv))
+			must.Get(n.source.Export(w.Context(), some, frames.send))
+			must.Get(n.store.Ingest(w.Context(), some, frames.recv))
 		})
 	}
 	transfers.Wait()
@@ -87,7 +88,7 @@ func (n *node) read(w *world) {
 	if w.paths.note("a list is read in memory", ok); !ok {
 		var err error
 		l, _, ok, err = s.Read(v, name.Ref(), head, new(segment.ListReader))
-		check(err)
+		must.Do(err)
 	}
 	if ok && head >= v.SchemaRevision() && settled(name.ID.Slot()) {
 		w.sameList("Get or Read", v.plan, head, &name, l)
@@ -98,7 +99,7 @@ func (n *node) read(w *world) {
 	if errors.Is(err, ErrCompacted) {
 		return
 	}
-	check(err)
+	must.Do(err)
 	slots := ident.AllSlots()
 	if moves%2 != 0 || n.moves.Load() != moves {
 		slots = slots.Minus(n.moving)
@@ -115,7 +116,7 @@ func TestEveryReadEqualsTheModelWhileAllElseGoesOn(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			w := newWorld(t, seed, nil)
 			n := &node{world: w, source: openStore(t, vfs.NewMem()), parts: map[tuple.Revision][][]tuple.Tuple{}, moving: w.slots()}
-			check(n.source.Apply(w.log))
+			must.Do(n.source.Apply(w.log))
 			for range 200 {
 				switch kind := w.random.IntN(20); {
 				case kind == 0:
@@ -174,16 +175,16 @@ func (n *node) run() {
 	})
 	every("keep house", func(w *world) {
 		s.GiveWay(w.random.IntN(2) == 0)
-		must(s.Usage())
-		if durable := must(s.Sync()); durable > 30 && w.random.IntN(10) == 0 {
-			check(s.CollectGarbage(w.Context(), durable-25))
+		must.Get(s.Usage())
+		if durable := must.Get(s.Sync()); durable > 30 && w.random.IntN(10) == 0 {
+			must.Do(s.CollectGarbage(w.Context(), durable-25))
 		}
 		w.paths.note("a base is merged", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.isBase() && !l.Slots.Minus(n.moving).Empty() }))
 	})
 	queue := make(chan tuple.Revision, 8)
 	start("follow", func(w *world) { n.follow(w, queue) })
 	for at := range queue {
-		n.inTurn(func() { check(s.Apply(n.log[:at])) })
+		n.inTurn(func() { must.Do(s.Apply(n.log[:at])) })
 		for _, tick := range ticks {
 			tick <- struct{}{}
 		}
@@ -196,13 +197,13 @@ func (n *node) run() {
 	n.compareAll()
 
 	// Merges may still be running.
-	check(s.Reset(s.Checkpoint()))
-	if left := must(scanAll(t, s, ident.AllSlots(), s.Applied())); len(left) > 0 {
+	must.Do(s.Reset(s.Checkpoint()))
+	if left := must.Get(scanAll(t, s, ident.AllSlots(), s.Applied())); len(left) > 0 {
 		t.Fatalf("Reset left %v", left)
 	}
 	var timeline pipe
-	must(n.source.ExportTimeline(t.Context(), timeline.send))
-	must(s.IngestTimeline(t.Context(), timeline.recv))
+	must.Get(n.source.ExportTimeline(t.Context(), timeline.send))
+	must.Get(s.IngestTimeline(t.Context(), timeline.recv))
 	n.refill(n.world, ident.AllSlots())
 	n.compareAll()
 	stop()

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -23,7 +24,7 @@ const groupsSchema = "definition user {}\ndefinition group { relation member: us
 func groupsStore(t testing.TB) *Store {
 	s := openStore(t, vfs.NewMem())
 	s.limits = list.DefaultLimits
-	check(s.Reset(change.Checkpoint{Revision: 2, Time: 1, Cluster: *testCluster, SchemaRevision: 2, SchemaText: groupsSchema}))
+	must.Do(s.Reset(change.Checkpoint{Revision: 2, Time: 1, Cluster: *testCluster, SchemaRevision: 2, SchemaText: groupsSchema}))
 	s.Hold(ident.AllSlots(), ident.SlotSet{})
 	return s
 }
@@ -45,7 +46,7 @@ const subgroup, viewer = "group:top#member@group:0#member", "doc:plan#viewer@use
 func withSubgroups(t testing.TB, count int) *Store {
 	s := groupsStore(t)
 	writeRange(s, subgroup, 0, count, false)
-	check(s.mergeBase(t.Context(), ident.AllSlots(), func() {}))
+	must.Do(s.mergeBase(t.Context(), ident.AllSlots(), func() {}))
 	return s
 }
 
@@ -72,7 +73,7 @@ func TestTheCostOfAWriteDoesNotGrowWithItsList(t *testing.T) {
 		}
 		v := s.Layers()
 		name := list.Name{Type: v.plan.Type("group"), ID: testCluster.Of(tuple.MustParse(subgroup).Resource)}
-		if got := must(s.BuildList(v.plan, &name, s.Applied())).Count(); got != subgroups+1 {
+		if got := must.Get(s.BuildList(v.plan, &name, s.Applied())).Count(); got != subgroups+1 {
 			t.Fatalf("the list has %d subgroups, want %d", got, subgroups+1)
 		}
 		return least
@@ -93,7 +94,7 @@ func withPastViewers(t testing.TB, past int) *Store {
 }
 
 func listViewers(t testing.TB, s *Store, at tuple.Revision) (count int) {
-	check(s.Scan(t.Context(), tuple.Filter{ResourceType: "doc", ResourceID: "plan"}, allSlots, at, nil, func(row.Position, tuple.Tuple) bool {
+	must.Do(s.Scan(t.Context(), tuple.Filter{ResourceType: "doc", ResourceID: "plan"}, allSlots, at, nil, func(row.Position, tuple.Tuple) bool {
 		count++
 		return true
 	}))
@@ -102,7 +103,7 @@ func listViewers(t testing.TB, s *Store, at tuple.Revision) (count int) {
 
 // settle does all the merges that the schedule asks for.
 func settle(t testing.TB, s *Store) {
-	for must(s.mergeOnce(t.Context(), true)) != unneeded {
+	for must.Get(s.mergeOnce(t.Context(), true)) != unneeded {
 	}
 }
 
@@ -110,7 +111,7 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 	type cost struct{ segmentBytes, steps int }
 	measure := func(s *Store) (spent cost) {
 		before, count := s.fs.(*countingFS).readBytes.Load(), 0
-		c := must(s.openAt(s.Applied(), scanStart(testCluster, tuple.Filter{ResourceType: "doc", ResourceID: "plan"})))
+		c := must.Get(s.openAt(s.Applied(), scanStart(testCluster, tuple.Filter{ResourceType: "doc", ResourceID: "plan"})))
 		for ; c.next(); count++ {
 		}
 		for _, source := range c.all {
@@ -120,7 +121,7 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 				spent.steps += source.written.Len()
 			}
 		}
-		if check(c.close()); count != liveViewers {
+		if must.Do(c.close()); count != liveViewers {
 			t.Fatalf("%d viewers were listed", count)
 		}
 		spent.segmentBytes = int(s.fs.(*countingFS).readBytes.Load() - before)
@@ -134,7 +135,7 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 	settle(t, worn)
 	first := measure(worn)
 	settle(t, worn)
-	check(worn.db.Flush())
+	must.Do(worn.db.Flush())
 	if want, got := measure(fresh), measure(worn); first.steps < past || got.segmentBytes > want.segmentBytes || got.steps > want.steps+10 {
 		t.Errorf("with no past viewers a read costs %+v; with many, %+v at first and then %+v", want, first, got)
 	}

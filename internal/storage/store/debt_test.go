@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -36,7 +37,7 @@ func TestTheLimitOnWritesFallsWithTheDebtAndMergesLiftIt(t *testing.T) {
 		t.Error("rows that cannot be merged count as debt")
 	}
 	s.Hold(allSlots, ident.SlotSet{})
-	for must(s.mergeOnce(t.Context(), false)) != unneeded {
+	for must.Get(s.mergeOnce(t.Context(), false)) != unneeded {
 	}
 	if s.WriteLimit() != 0 || s.debt(s.Layers()) > neededDebt {
 		t.Errorf("merges left a debt of %v", s.debt(s.Layers()))
@@ -59,17 +60,17 @@ func TestImportsWaitForMergesOnlyWhileTheNodeIsBusy(t *testing.T) {
 		return err
 	}
 	for range importDepth + 1 {
-		check(admit())
+		must.Do(admit())
 		w.load([][]tuple.Tuple{filler(3)}, s)
 		w.applyAll()
 	}
-	check(admit())
+	must.Do(admit())
 	if s.GiveWay(true); !errors.Is(admit(), context.DeadlineExceeded) {
 		t.Fatal("an import was admitted above all those layers")
 	}
-	for must(s.mergeOnce(t.Context(), false)) != unneeded {
+	for must.Get(s.mergeOnce(t.Context(), false)) != unneeded {
 	}
 	for range 2 * importsAtOnce {
-		must(s.AdmitImport(t.Context()))()
+		must.Get(s.AdmitImport(t.Context()))()
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -15,7 +16,7 @@ import (
 func TestAFaultAtAnyWriteOfTheDeltaLosesNothingDurable(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, nil)
-	check(w.store.Close())
+	must.Do(w.store.Close())
 	for n := range 24 {
 		if w.write(); n == 9 {
 			w.setSchema("own + owner", w.homes)
@@ -46,7 +47,7 @@ func TestAFaultAtAnyWriteOfTheDeltaLosesNothingDurable(t *testing.T) {
 		after.fs = fs
 		after.restart()
 		after.compareAll()
-		check(after.store.Close())
+		must.Do(after.store.Close())
 	})
 }
 
@@ -62,11 +63,11 @@ func TestAFaultAtAnyWriteOfMovingTheDeltaFromPebbleLosesNothing(t *testing.T) {
 		return err
 	}, func(t *testing.T, mem *vfs.MemFS) {
 		w := r.open(t, mem)
-		if s := w.store; s.Applied() != r.Applied || s.Layers().rows.Size(allSlots).Rows == 0 || len(must(s.rangesOf(allSlots, deltaStart, deltaEnd))) > 0 {
+		if s := w.store; s.Applied() != r.Applied || s.Layers().rows.Size(allSlots).Rows == 0 || len(must.Get(s.rangesOf(allSlots, deltaStart, deltaEnd))) > 0 {
 			t.Errorf("it opened at %d, and its delta has not moved", s.Applied())
 		}
 		w.compareAll()
-		check(w.store.Close())
+		must.Do(w.store.Close())
 	})
 }
 
@@ -76,10 +77,10 @@ func TestRecordsThatACrashUndidLeaveNothingBehind(t *testing.T) {
 	saved := w.head()
 	w.write()
 	w.update(tuple.Update{Tuple: relationship("doc:a#own@doc:lost", 0)})
-	check(w.store.Advance(w.log))
-	must(w.store.Sync())
+	must.Do(w.store.Advance(w.log))
+	must.Get(w.store.Sync())
 	w.applyAll()
-	check(w.store.writeRows(w.head()))
+	must.Do(w.store.writeRows(w.head()))
 	w.fs = afterCrash(w.fs, 100)
 	w.log, w.snapshots = w.log[:saved], w.snapshots[:saved+1]
 	w.restart()
@@ -90,7 +91,7 @@ func TestRecordsThatACrashUndidLeaveNothingBehind(t *testing.T) {
 	w.record(change.Body{Kind: change.Tick}, nil)
 	w.applyAll()
 	w.restart()
-	if w.compareAll(); must(w.store.TimeAt(saved+1)) != w.log[saved].Time {
+	if w.compareAll(); must.Get(w.store.TimeAt(saved+1)) != w.log[saved].Time {
 		t.Error("a revision has the time of the record that was lost")
 	}
 }
@@ -107,7 +108,7 @@ func TestOneRowThatIsNeverWorthAMergeDoesNotKeepEveryLaterFile(t *testing.T) {
 		}
 		settle(t, s)
 	}
-	must(s.Sync())
+	must.Get(s.Sync())
 	if start, _, end := s.files.Span(); end < 3*int64(s.deltaFileBytes()) || end-start > 3*int64(s.deltaFileBytes()) {
 		t.Errorf("of %d bytes that were written, %d are kept", end, end-start)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -51,7 +52,7 @@ func count(t *testing.T, s *Store) (n int, err error) {
 func newStore(t *testing.T, fs vfs.FS) *Store {
 	s := openStore(t, fs)
 	applyOne(s, change.Body{Kind: change.Genesis, Cluster: testCluster})
-	must(s.Sync())
+	must.Get(s.Sync())
 	return s
 }
 
@@ -83,10 +84,10 @@ func TestAFullDiskStopsTheStoreAndLosesNothingDurable(t *testing.T) {
 			t.Fatal("Close hid the failure")
 		}
 		s = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(fullAfter%2) * 100, RNG: rand.New(rand.NewPCG(1, 1))}))
-		if n := must(count(t, s)); s.Applied() < durable || n != 50*int(s.Applied()-1) {
+		if n := must.Get(count(t, s)); s.Applied() < durable || n != 50*int(s.Applied()-1) {
 			t.Fatalf("full after %d: %d was durable; came back at %d with %d relationships", fullAfter, durable, s.Applied(), n)
 		}
-		check(s.Close())
+		must.Do(s.Close())
 	}
 }
 
@@ -95,18 +96,18 @@ func grownDisk(t *testing.T) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
 	s := newStore(t, fs)
 	for i := range 13 {
-		if check(grow(t, s)); i < 10 {
-			check(s.db.Flush())
+		if must.Do(grow(t, s)); i < 10 {
+			must.Do(s.db.Flush())
 		}
 	}
-	check(s.Close())
+	must.Do(s.Close())
 	return fs
 }
 
 // pathsOn returns those of Pebble's files, the segments and the delta's files.
 func pathsOn(fs vfs.FS) (paths []string) {
 	for _, dir := range []string{"data/tuples/", "data/segments/", "data/delta/"} {
-		for _, name := range slices.Sorted(slices.Values(must(fs.List(dir)))) {
+		for _, name := range slices.Sorted(slices.Values(must.Get(fs.List(dir)))) {
 			paths = append(paths, dir+name)
 		}
 	}
@@ -129,9 +130,9 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 				at = random.IntN(len(data))
 			}
 			data[at] ^= 0x10
-			file := must(fs.Create(name, vfs.WriteCategoryUnspecified))
-			must(file.Write(data))
-			check(file.Close())
+			file := must.Get(fs.Create(name, vfs.WriteCategoryUnspecified))
+			must.Get(file.Write(data))
+			must.Do(file.Close())
 			s, err := Open(Config{FS: fs, Dir: "data"})
 			if err == nil {
 				var n int
@@ -157,22 +158,22 @@ func TestDamageGivesAnErrorOrTheRightAnswer(t *testing.T) {
 func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 	sound := grownDisk(t)
 	find := func(part string) string {
-		names := slices.Sorted(slices.Values(must(sound.List("data/tuples"))))
+		names := slices.Sorted(slices.Values(must.Get(sound.List("data/tuples"))))
 		return "data/tuples/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, part) })]
 	}
 	edit := func(fs vfs.FS, path string, change func([]byte) []byte) {
-		data := change(must(disk.ReadFile(fs, path)))
-		file := must(fs.Create(path, vfs.WriteCategoryUnspecified))
-		must(file.Write(data))
-		check(file.Close())
+		data := change(must.Get(disk.ReadFile(fs, path)))
+		file := must.Get(fs.Create(path, vfs.WriteCategoryUnspecified))
+		must.Get(file.Write(data))
+		must.Do(file.Close())
 	}
 	damages := map[string]func(vfs.FS){
-		"a lost table":   func(fs vfs.FS) { check(fs.Remove(find(".sst"))) },
-		"a lost segment": func(fs vfs.FS) { check(fs.Remove("data/segments/1.segment")) },
+		"a lost table":   func(fs vfs.FS) { must.Do(fs.Remove(find(".sst"))) },
+		"a lost segment": func(fs vfs.FS) { must.Do(fs.Remove("data/segments/1.segment")) },
 		"a short segment": func(fs vfs.FS) {
 			edit(fs, "data/segments/1.segment", func(data []byte) []byte { return data[:len(data)/2] })
 		},
-		"lost rows":     func(fs vfs.FS) { check(fs.Remove("data/delta/0.rows")) },
+		"lost rows":     func(fs vfs.FS) { must.Do(fs.Remove("data/delta/0.rows")) },
 		"short rows":    func(fs vfs.FS) { edit(fs, "data/delta/0.rows", func(data []byte) []byte { return data[:len(data)-1] }) },
 		"a short table": func(fs vfs.FS) { edit(fs, find(".sst"), func(data []byte) []byte { return data[:len(data)/2] }) },
 	}
@@ -187,8 +188,8 @@ func TestDamageToTheSealOrToWholeTablesIsReported(t *testing.T) {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
 		damage(fs)
 		if s, err := Open(Config{FS: fs, Dir: "data"}); err == nil {
-			t.Errorf("%s: opened at revision %d with %d relationships", name, s.Applied(), must(count(t, s)))
-			check(s.Close())
+			t.Errorf("%s: opened at revision %d with %d relationships", name, s.Applied(), must.Get(count(t, s)))
+			must.Do(s.Close())
 		} else if !IsCorrupt(err) {
 			t.Errorf("%s: not reported as damage: %v", name, err)
 		}
@@ -199,7 +200,7 @@ func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
 	sound := grownDisk(t)
 	for _, name := range pathsOn(sound) {
 		fs := sound.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 2))})
-		check(fs.Remove(name))
+		must.Do(fs.Remove(name))
 		s, err := Open(Config{FS: fs, Dir: "data"})
 		if err != nil {
 			if !IsCorrupt(err) {
@@ -207,18 +208,18 @@ func TestALostFileGivesAnErrorOrTheRightAnswer(t *testing.T) {
 			}
 			continue
 		}
-		if n := must(count(t, s)); n != 50*int(max(s.Applied(), 1)-1) {
+		if n := must.Get(count(t, s)); n != 50*int(max(s.Applied(), 1)-1) {
 			t.Errorf("without %s: %d relationships at revision %d", name, n, s.Applied())
 		}
-		check(s.Close())
+		must.Do(s.Close())
 	}
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	s := newStore(t, fs)
-	check(s.db.Set(formatKey, uvarint(format+1), pebble.Sync))
-	check(s.Close())
+	must.Do(s.db.Set(formatKey, uvarint(format+1), pebble.Sync))
+	must.Do(s.Close())
 	if _, err := Open(Config{FS: fs, Dir: "data"}); !errors.Is(err, ErrFormat) || IsCorrupt(err) {
 		t.Fatal(err)
 	}

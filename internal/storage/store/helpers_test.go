@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 // home is where a schema puts the relationships of an optional relation.
@@ -46,7 +48,7 @@ func schemaWith(permission string, optionals homes) string {
 
 func TestTheOptionalRelationsClash(t *testing.T) {
 	tag := func(optionals homes, i int) any {
-		return must(Compile(1, schemaWith("own", optionals))).Type("doc").Relation(optional[i]).Direct[0].Tag
+		return must.Get(Compile(1, schemaWith("own", optionals))).Type("doc").Relation(optional[i]).Direct[0].Tag
 	}
 	if first, second := tag(homes{listed, absent}, 0), tag(homes{absent, listed}, 1); first != second {
 		t.Fatalf("their tags are %v and %v", first, second)
@@ -131,7 +133,7 @@ func noStrayFiles(t testing.TB, s *Store) {
 	for _, l := range s.openLayers() {
 		want = append(want, s.fs.PathBase(s.segmentPath(l.File)))
 	}
-	got, open := append(must(s.fs.List(s.segmentsDir())), must(s.fs.List(s.scratchDir()))...), s.fs.(*countingFS).open.Load()
+	got, open := append(must.Get(s.fs.List(s.segmentsDir())), must.Get(s.fs.List(s.scratchDir()))...), s.fs.(*countingFS).open.Load()
 	if slices.Sort(want); !slices.Equal(slices.Sorted(slices.Values(got)), want) || int(open) != len(want) {
 		t.Fatalf("the store needs the files %v, and has %v, with %d open", want, got, open)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -30,7 +31,7 @@ func TestAStoreOfFormat2OpensWholeAndIsWrittenAgain(t *testing.T) {
 	w.applyAll()
 	w.compareAll()
 	w.store.mergeRowsAtLeast = 1 << 30
-	for must(w.store.mergeOnce(t.Context(), true)) != unneeded {
+	for must.Get(w.store.mergeOnce(t.Context(), true)) != unneeded {
 	}
 	if w.restart(); hasOldSegments(w.store) {
 		t.Error("a segment of the old format is left")
@@ -44,7 +45,7 @@ func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
 	s := r.open(t, r.disk).store
 	for _, share := range s.shares.byID {
 		var file bytes.Buffer
-		check(s.encodeSegment(&file, func(w *segment.Writer) error {
+		must.Do(s.encodeSegment(&file, func(w *segment.Writer) error {
 			var c segment.Cursor
 			c.Reset(share.Layer.segment)
 			w.KeepTo(1)
@@ -53,7 +54,7 @@ func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
 			}
 			return c.Err()
 		}))
-		if !bytes.Equal(file.Bytes(), must(disk.ReadFile(r.disk, s.segmentPath(share.Layer.File)))) {
+		if !bytes.Equal(file.Bytes(), must.Get(disk.ReadFile(r.disk, s.segmentPath(share.Layer.File)))) {
 			t.Errorf("file %d differs", share.Layer.File)
 		}
 	}
@@ -61,17 +62,17 @@ func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
 
 // noticedSwaps copies each segment over each other in turn, and counts how often the store is then found corrupt.
 func noticedSwaps(sound *vfs.MemFS) (noticed, swaps int) {
-	names := must(sound.List("data/segments"))
+	names := must.Get(sound.List("data/segments"))
 	for _, from := range names {
 		for _, to := range slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == from }) {
 			fs := afterCrash(sound, 100)
-			file := must(fs.Create("data/segments/"+to, vfs.WriteCategoryUnspecified))
-			must(file.Write(must(disk.ReadFile(fs, "data/segments/"+from))))
-			check(file.Close())
+			file := must.Get(fs.Create("data/segments/"+to, vfs.WriteCategoryUnspecified))
+			must.Get(file.Write(must.Get(disk.ReadFile(fs, "data/segments/"+from))))
+			must.Do(file.Close())
 			if s, err := tryOpen(fs); IsCorrupt(err) {
 				noticed++
 			} else {
-				check(must(s, err).Close())
+				must.Do(must.Get(s, err).Close())
 			}
 			swaps++
 		}
@@ -88,7 +89,7 @@ func TestASoundSegmentInTheWrongPlaceIsNotBelieved(t *testing.T) {
 				w.applyAll() // The last stays a share.
 			}
 		}
-		check(w.store.Close())
+		must.Do(w.store.Close())
 		if noticed, swaps := noticedSwaps(w.fs); noticed != 6 {
 			t.Errorf("%d of %d swaps were noticed", noticed, swaps)
 		}
@@ -98,7 +99,7 @@ func TestASoundSegmentInTheWrongPlaceIsNotBelieved(t *testing.T) {
 		if noticed, _ := noticedSwaps(r.disk); noticed == 0 {
 			t.Error("not even a base was told from an import, before the store was first opened")
 		}
-		check(openStore(t, r.disk).Close())
+		must.Do(openStore(t, r.disk).Close())
 		if noticed, swaps := noticedSwaps(r.disk); noticed != swaps {
 			t.Errorf("%d of %d swaps were noticed", noticed, swaps)
 		}
@@ -111,14 +112,14 @@ func TestACopyIsSentInTheFormatInForceAndTakenOnlyWhereItBelongs(t *testing.T) {
 		applyOne(source, change.Body{Kind: change.Placement, Data: []byte{level}})
 		importTuples(t, source, viewers(200))
 		var frames pipe
-		must(source.Export(t.Context(), slotsBelow(2000), frames.send))
+		must.Get(source.Export(t.Context(), slotsBelow(2000), frames.send))
 		ingest := func(cluster ident.Cluster, slots ident.SlotSet) (*Store, error) {
 			s := openStore(t, vfs.NewMem())
-			check(s.Reset(change.Checkpoint{Revision: source.Applied(), Cluster: cluster}))
+			must.Do(s.Reset(change.Checkpoint{Revision: source.Applied(), Cluster: cluster}))
 			_, err := s.Ingest(t.Context(), slots, new(frames).recv)
 			return s, err
 		}
-		if s := must(ingest(*testCluster, slotsBelow(2000))); hasOldSegments(s) != old {
+		if s := must.Get(ingest(*testCluster, slotsBelow(2000))); hasOldSegments(s) != old {
 			t.Errorf("at level %d, the copy has the wrong format", level)
 		}
 		if s, err := ingest(*testCluster, allSlots.Minus(slotsBelow(2000))); err == nil || s.Err() != nil {

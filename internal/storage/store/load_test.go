@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -24,7 +25,7 @@ func stageViewers(t *testing.T, s *Store, n int, parts ...byte) (ids []ImportID)
 			tuples[i].Caveat = fmt.Sprint("part", part)
 		}
 		ids = append(ids, ImportID{part})
-		check(stage(t, s, Share{ID: ImportID{part}, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
+		must.Do(stage(t, s, Share{ID: ImportID{part}, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
 	}
 	return ids
 }
@@ -37,29 +38,29 @@ func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
 		applyOne(s, change.Body{Kind: change.Import, Data: load.RecordData()})
 		verify := func(s *Store, when string) {
 			last := 0
-			check(s.Scan(t.Context(), tuple.Filter{}, all, 2, nil, func(_ row.Position, found tuple.Tuple) bool {
+			must.Do(s.Scan(t.Context(), tuple.Filter{}, all, 2, nil, func(_ row.Position, found tuple.Tuple) bool {
 				last++
 				return found.Caveat == "part3"
 			}))
-			if at := must(s.CommittedAt(load.ID)); last != 50 || at != 2 || must(s.CommittedAt(ImportID{1})) != 0 {
+			if at := must.Get(s.CommittedAt(load.ID)); last != 50 || at != 2 || must.Get(s.CommittedAt(ImportID{1})) != 0 {
 				t.Errorf("staged as %v, %s: row %d is the last of part 3, committed at %d", arrival, when, last, at)
 			}
 		}
 		verify(s, "at first")
-		check(s.Close())
+		must.Do(s.Close())
 		s = openStore(t, disk)
 		verify(s, "after a restart")
 
 		var rows, timeline pipe
-		must(s.Export(t.Context(), all, rows.send))
-		must(s.ExportTimeline(t.Context(), timeline.send))
+		must.Get(s.Export(t.Context(), all, rows.send))
+		must.Get(s.ExportTimeline(t.Context(), timeline.send))
 		copied := openStore(t, vfs.NewMem())
-		check(copied.Reset(s.Checkpoint()))
-		must(copied.Ingest(t.Context(), all, rows.recv))
-		must(copied.IngestTimeline(t.Context(), timeline.recv))
+		must.Do(copied.Reset(s.Checkpoint()))
+		must.Get(copied.Ingest(t.Context(), all, rows.recv))
+		must.Get(copied.IngestTimeline(t.Context(), timeline.recv))
 		verify(copied, "in a copy")
 
-		check(s.CollectGarbage(t.Context(), 2))
+		must.Do(s.CollectGarbage(t.Context(), 2))
 		verify(s, "after a sweep")
 	}
 }
@@ -68,8 +69,8 @@ func TestASmallLoadIsKnownByItsMetadata(t *testing.T) {
 	s, load := newStore(t, vfs.NewMem()), ImportID{0xab}
 	applyOne(s, change.Body{Kind: change.Write, Metadata: load.Metadata()})
 	var seen structpb.Struct
-	check(proto.Unmarshal(load.Metadata(), &seen))
-	if at := must(s.CommittedAt(load)); at != 2 || seen.AsMap()["pemba_import"] != fmt.Sprintf("%x", load) {
+	must.Do(proto.Unmarshal(load.Metadata(), &seen))
+	if at := must.Get(s.CommittedAt(load)); at != 2 || seen.AsMap()["pemba_import"] != fmt.Sprintf("%x", load) {
 		t.Fatalf("committed at %d; a watcher sees %v", at, &seen)
 	}
 }
@@ -79,7 +80,7 @@ func TestALoadNeedsEveryPart(t *testing.T) {
 	load := Load{ID: ImportID{9}, Parts: append(stageViewers(t, s, 50, 1), ImportID{2})}
 	s.Hold(slotsBelow(7), ident.SlotSet{})
 	err := s.Apply([]change.Record{{Revision: 2, Body: change.Body{Kind: change.Import, Data: load.RecordData()}}})
-	if missing, ok := errors.AsType[*MissingShareError](err); !ok || missing.Slots != slotsBelow(7) || must(count(t, s)) != 0 {
+	if missing, ok := errors.AsType[*MissingShareError](err); !ok || missing.Slots != slotsBelow(7) || must.Get(count(t, s)) != 0 {
 		t.Fatal(err)
 	}
 }
@@ -94,7 +95,7 @@ func TestStagedRowsAreReadInOrder(t *testing.T) {
 		}
 	}
 	var previous row.Position
-	check(s.EachStaged(t.Context(), stageViewers(t, s, rows, 1, 2), slots, func(position row.Position, found *tuple.Tuple) error {
+	must.Do(s.EachStaged(t.Context(), stageViewers(t, s, rows, 1, 2), slots, func(position row.Position, found *tuple.Tuple) error {
 		if bytes.Compare(previous, position) != got%2-1 || !bytes.Equal(position, ScanPosition(testCluster, tuple.Filter{}, found.Key)) {
 			t.Fatalf("row %d, %v, is out of place", got, found)
 		}
@@ -109,14 +110,14 @@ func TestStagedRowsAreReadInOrder(t *testing.T) {
 func TestAKeptShareOutlastsItsFirstExpiryAndACrash(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s, id := newStore(t, disk), ImportID{1}
-	must(s.Sync())
-	check(stage(t, s, Share{ID: id, Slots: slotsBelow(7), Expires: 9}, viewers(200)))
-	must(s.Keep(id, func(tuple.Time) tuple.Time { return 20 }))
+	must.Get(s.Sync())
+	must.Do(stage(t, s, Share{ID: id, Slots: slotsBelow(7), Expires: 9}, viewers(200)))
+	must.Get(s.Keep(id, func(tuple.Time) tuple.Time { return 20 }))
 	s = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	for now, want := range []ident.SlotSet{slotsBelow(7), {}} {
-		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: tuple.Time(20 + now), Body: change.Body{Kind: change.Tick}}}))
-		must(s.Sync())
-		if got := must(s.Keep(id, func(same tuple.Time) tuple.Time { return same })); got != want {
+		must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: tuple.Time(20 + now), Body: change.Body{Kind: change.Tick}}}))
+		must.Get(s.Sync())
+		if got := must.Get(s.Keep(id, func(same tuple.Time) tuple.Time { return same })); got != want {
 			t.Errorf("at time %d the share has %d slots", 20+now, got.Len())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -29,10 +30,10 @@ func filler(n int) (tuples []tuple.Tuple) {
 	return tuples
 }
 
-func (w *world) mergeAll() { check(w.store.mergeBase(w.Context(), mergeable(w.store), func() {})) }
+func (w *world) mergeAll() { must.Do(w.store.mergeBase(w.Context(), mergeable(w.store), func() {})) }
 
 func (w *world) restart() {
-	check(w.store.Close())
+	must.Do(w.store.Close())
 	w.store = openStore(w, w.fs)
 }
 
@@ -88,9 +89,9 @@ func TestAFaultAtAnyWriteOfAMergeLosesNothing(t *testing.T) {
 				w.write()
 			}
 			w.applyAll()
-			check(w.store.CollectGarbage(t.Context(), w.head()-3))
-			durable := must(w.store.Sync())
-			check(w.store.Close())
+			must.Do(w.store.CollectGarbage(t.Context(), w.head()-3))
+			durable := must.Get(w.store.Sync())
+			must.Do(w.store.Close())
 			w.write()
 			eachFault(t, w.fs, func(d *faultyDisk, writes int) error {
 				s := openStore(t, d)
@@ -107,7 +108,7 @@ func TestAFaultAtAnyWriteOfAMergeLosesNothing(t *testing.T) {
 				after.applyAll()
 				after.mergeAll()
 				after.compareAll()
-				check(after.store.Close())
+				must.Do(after.store.Close())
 			})
 		})
 	}
@@ -139,7 +140,7 @@ func TestARemovalHoldsWhenItsKindReturnsToAnotherList(t *testing.T) {
 	}
 	t.Run("with a merge behind the head", func(t *testing.T) {
 		w := begin(t)
-		check(w.store.Advance(w.log))
+		must.Do(w.store.Advance(w.log))
 		w.mergeAll()
 		w.applyAll()
 		w.compareAll()
@@ -164,7 +165,7 @@ func TestGetLeavesAListOfManyEditsToOthersHoweverManyItsImports(t *testing.T) {
 		}
 		w.load([][]tuple.Tuple{{relationship(fmt.Sprint("doc:a#aux@docs:", imports), 0)}}, w.store)
 		w.applyAll()
-		check(w.store.balance(t.Context(), overdue))
+		must.Do(w.store.balance(t.Context(), overdue))
 		v := w.store.Layers()
 		ref := list.RefOf(list.Resource, v.plan.Type("doc"), testCluster.Of(tuple.Object{Type: "doc", ID: "a"}))
 		if _, _, ok := v.Get(ref, w.head(), new(Scratch)); ok {
@@ -179,9 +180,9 @@ func TestAChangeOfLayersThatCloseCutsShortRemovesNoFile(t *testing.T) {
 	w.load([][]tuple.Tuple{filler(5)}, w.store)
 	w.applyAll()
 	s := w.store
-	check(s.enter())
+	must.Do(s.enter())
 	var closing sync.WaitGroup
-	closing.Go(func() { check(s.Close()) })
+	closing.Go(func() { must.Do(s.Close()) })
 	for s.enter() == nil {
 		s.gate.leave()
 	}
@@ -204,11 +205,11 @@ func TestStagingsOfOneShareLeaveOneDurableFile(t *testing.T) {
 		s.applyMu.Lock() // So that both get as far as they can.
 		for range 2 {
 			stagings.Go(func() {
-				check(stage(t, s, Share{ID: ImportID{byte(n)}, Slots: ident.AllSlots(), Expires: 9}, viewers(3)))
+				must.Do(stage(t, s, Share{ID: ImportID{byte(n)}, Slots: ident.AllSlots(), Expires: 9}, viewers(3)))
 				first.CompareAndSwap(nil, afterCrash(fs, 0))
 			})
 		}
-		for len(must(fs.List(s.segmentsDir()))) < n+2 {
+		for len(must.Get(fs.List(s.segmentsDir()))) < n+2 {
 		}
 		s.applyMu.Unlock()
 		stagings.Wait()
@@ -237,7 +238,7 @@ func TestACursorThatAMergeOvertakesWhileItOpensSeesEveryRow(t *testing.T) {
 	w.update(tuple.Update{Tuple: relationship("doc:a#own@doc:b", 0)})
 	w.applyAll()
 	overtake := sync.OnceFunc(w.mergeAll)
-	c := must(w.store.open(selection{at: w.head(), slots: &allSlots, delta: true, layers: func(v *Layers) []*layer {
+	c := must.Get(w.store.open(selection{at: w.head(), slots: &allSlots, delta: true, layers: func(v *Layers) []*layer {
 		overtake()
 		return v.all
 	}}))

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -29,19 +30,19 @@ type released struct {
 }
 
 func loadReleased(folder string) *released {
-	archive, mem := must(zip.OpenReader(path.Join("testdata", folder, "store.zip"))), vfs.NewCrashableMem()
+	archive, mem := must.Get(zip.OpenReader(path.Join("testdata", folder, "store.zip"))), vfs.NewCrashableMem()
 	defer archive.Close()
-	check(fs.WalkDir(archive, "data", func(name string, entry fs.DirEntry, err error) error {
+	must.Do(fs.WalkDir(archive, "data", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		check(mem.MkdirAll(path.Dir(name), 0o700))
-		file := must(mem.Create(name, vfs.WriteCategoryUnspecified))
-		must(file.Write(must(fs.ReadFile(archive, name))))
+		must.Do(mem.MkdirAll(path.Dir(name), 0o700))
+		file := must.Get(mem.Create(name, vfs.WriteCategoryUnspecified))
+		must.Get(file.Write(must.Get(fs.ReadFile(archive, name))))
 		return file.Close()
 	}))
 	r := &released{disk: afterCrash(mem, 100)}
-	check(json.Unmarshal(must(fs.ReadFile(archive, "expected.json")), r))
+	must.Do(json.Unmarshal(must.Get(fs.ReadFile(archive, "expected.json")), r))
 	return r
 }
 
@@ -62,11 +63,11 @@ func (r *released) open(t *testing.T, mem *vfs.MemFS) *world {
 func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
 	w := r.open(t, mem)
 	s := w.store
-	if s.Applied() != r.Applied || s.Oldest() != 4 || s.Staged() != 2 || string(must(s.State())) != "the caller's state" ||
-		string(s.Checkpoint().Placement) != "a placement" || must(s.TimeAt(5)) != w.time(5) {
+	if s.Applied() != r.Applied || s.Oldest() != 4 || s.Staged() != 2 || string(must.Get(s.State())) != "the caller's state" ||
+		string(s.Checkpoint().Placement) != "a placement" || must.Get(s.TimeAt(5)) != w.time(5) {
 		t.Fatalf("it opened at %+v, from revision %d, with %d shares", s.Checkpoint(), s.Oldest(), s.Staged())
 	}
-	if _, err := mem.Stat("data/shares"); err == nil || len(must(s.rangesOf(allSlots, deltaStart, deltaEnd))) > 0 {
+	if _, err := mem.Stat("data/shares"); err == nil || len(must.Get(s.rangesOf(allSlots, deltaStart, deltaEnd))) > 0 {
 		t.Error("shares or rows of format 1 are left")
 	}
 	if depth := s.Layers().Memory().Depth; depth != 1 {
@@ -80,23 +81,23 @@ func (r *released) verify(t *testing.T, mem *vfs.MemFS) {
 	w.restart()
 	w.compareAll()
 	noStrayFiles(t, w.store)
-	check(w.store.Close())
+	must.Do(w.store.Close())
 }
 
 // isFormat1 reports whether the release would open the store. It refuses any other number under formatKey.
 func isFormat1(mem *vfs.MemFS) (is bool, keys []string) {
 	options := pebbleOptions(Config{FS: afterCrash(mem, 100)}, disk.NewGuard(), new(compactions))
 	options.ReadOnly, options.Logger, options.Experimental.CompactionScheduler = true, quiet{}, nil
-	db := must(pebble.Open("data/tuples", options))
+	db := must.Get(pebble.Open("data/tuples", options))
 	defer db.Close()
-	it := must(db.NewIter(nil))
+	it := must.Get(db.NewIter(nil))
 	for valid := it.First(); valid; valid = it.Next() {
 		if keys = append(keys, string(it.Key())+string(it.Value())); string(it.Key()) == string(formatKey) {
 			found, _ := binary.Uvarint(it.Value())
 			is = found == 1
 		}
 	}
-	check(it.Close())
+	must.Do(it.Close())
 	return is, keys
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -21,16 +22,16 @@ func TestMendedSlotsStayUnreadIfTheHeadHasMetAnotherMissedImport(t *testing.T) {
 	missing, _ := errors.AsType[*MissingShareError](s.Apply(records[:1]))
 	s.Hold(ident.SlotSet{}, allSlots)
 	s.Postpone(missing)
-	check(s.Apply(records[:1]))
-	check(s.Advance(records[1:]))
+	must.Do(s.Apply(records[:1]))
+	must.Do(s.Advance(records[1:]))
 
 	var frames pipe
 	gap := s.Lacking(allSlots, []tuple.Revision{first})
-	check(source.ExportGap(t.Context(), gap, frames.send))
-	check(s.IngestGap(t.Context(), gap, frames.recv))
+	must.Do(source.ExportGap(t.Context(), gap, frames.send))
+	must.Do(s.IngestGap(t.Context(), gap, frames.recv))
 	s.Mended(allSlots)
 	s.Hold(allSlots, ident.SlotSet{})
-	if n := must(count(t, s)); n != 40 || s.Layers().stacks[0].readable {
+	if n := must.Get(count(t, s)); n != 40 || s.Layers().stacks[0].readable {
 		t.Errorf("the store has %d of 40 rows, or gives lists without the second import", n)
 	}
 	if again := s.Lacking(allSlots, []tuple.Revision{first}); !again.Slots.Empty() {
@@ -42,23 +43,23 @@ func TestAMissedPartReplacesAHeldOnesRowThoughItCameExpiredAndThePeerHasMerged(t
 	w, s := newWorld(t, 1, nil), openStore(t, vfs.NewMem())
 	w.write()
 	w.applyAll()
-	check(s.Apply(w.log))
-	check(w.store.CollectGarbage(t.Context(), w.head()))
+	must.Do(s.Apply(w.log))
+	must.Do(w.store.CollectGarbage(t.Context(), w.head()))
 	parts := [][]tuple.Tuple{{relationship("doc:a#own@doc:granted", 0)}, {relationship("doc:a#own@doc:granted", 1)}}
 	w.load(parts, w.store)
 	w.applyAll()
 	w.mergeAll()
 
-	w.stageParts(s, must(LoadOf(&w.log[w.head()-1])), parts[:1])
+	w.stageParts(s, must.Get(LoadOf(&w.log[w.head()-1])), parts[:1])
 	missing, _ := errors.AsType[*MissingShareError](s.Apply(w.log))
 	s.Hold(ident.SlotSet{}, allSlots)
 	s.Postpone(missing)
-	check(s.Apply(w.log))
+	must.Do(s.Apply(w.log))
 	var frames pipe
 	gap := s.Lacking(allSlots, []tuple.Revision{w.head()})
-	check(w.store.ExportGap(t.Context(), gap, frames.send))
-	check(s.IngestGap(t.Context(), gap, frames.recv))
+	must.Do(w.store.ExportGap(t.Context(), gap, frames.send))
+	must.Do(s.IngestGap(t.Context(), gap, frames.recv))
 	s.Mended(allSlots)
 	s.Hold(allSlots, ident.SlotSet{})
-	w.same("Scan", w.head(), must(scanAll(t, s, allSlots, w.head())), func(tuple.Key) bool { return true })
+	w.same("Scan", w.head(), must.Get(scanAll(t, s, allSlots, w.head())), func(tuple.Key) bool { return true })
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -27,17 +28,6 @@ import (
 
 var testCluster = &ident.Cluster{Name: [8]byte{1}, HashKey: [16]byte{2}, TokenKey: [16]byte{3}}
 
-func must[T any](value T, err error) T {
-	check(err)
-	return value
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func tryOpen(fs vfs.FS) (*Store, error) {
 	return Open(Config{FS: fs, Dir: "data", CacheBytes: 1 << 20, Limits: testLimits, MergeRows: 1})
 }
@@ -45,7 +35,7 @@ func tryOpen(fs vfs.FS) (*Store, error) {
 // openStore opens a store that holds every slot. The test fails if the store leaves a file open.
 func openStore(t testing.TB, fs vfs.FS) *Store {
 	counted := &countingFS{FS: fs}
-	s := must(tryOpen(counted))
+	s := must.Get(tryOpen(counted))
 	t.Cleanup(func() {
 		if _ = s.Close(); counted.open.Load() != 0 {
 			t.Errorf("%d segments were left open", counted.open.Load())
@@ -58,7 +48,7 @@ func openStore(t testing.TB, fs vfs.FS) *Store {
 var testLimits = list.Limits{Resource: 12, Subject: 6}
 
 func applyOne(s *Store, body change.Body) {
-	check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
+	must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
 }
 
 // pipe keeps frames between a sender and a receiver.
@@ -87,7 +77,7 @@ func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
 		}
 	}
 	var frames pipe
-	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must(IndexFrame(frame)).Select(nil, &share.Slots)) })
+	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must.Get(IndexFrame(frame)).Select(nil, &share.Slots)) })
 	if err != nil {
 		return err
 	}
@@ -114,7 +104,7 @@ func newWorld(t *testing.T, seed uint64, paths *tally) *world {
 	w.record(change.Body{Kind: change.Genesis, Cluster: testCluster}, nil)
 	w.setSchema("own", homes{listed})
 	w.applyAll()
-	must(w.store.Sync())
+	must.Get(w.store.Sync())
 	return w
 }
 
@@ -251,11 +241,11 @@ func (w *world) load(parts [][]tuple.Tuple, stores ...*Store) {
 
 func (w *world) stageParts(s *Store, load Load, parts [][]tuple.Tuple) {
 	for _, i := range w.random.Perm(len(parts)) {
-		check(stage(w, s, Share{ID: load.Parts[i], Slots: ident.AllSlots(), Expires: 1 << 40}, parts[i]))
+		must.Do(stage(w, s, Share{ID: load.Parts[i], Slots: ident.AllSlots(), Expires: 1 << 40}, parts[i]))
 	}
 }
 
-func (w *world) applyAll() { check(w.store.Apply(w.log)) }
+func (w *world) applyAll() { must.Do(w.store.Apply(w.log)) }
 
 func (w *world) bulkImport() {
 	w.applyAll()
@@ -271,8 +261,8 @@ func (w *world) bulkImport() {
 			clashes[t.Key], tuples, updates = clash, append(tuples, t), append(updates, tuple.Update{Tuple: t})
 		}
 	}
-	check(stage(w, w.store, Share{ID: id, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
-	existing := must(w.store.FindExisting(w.Context(), []ImportID{id}, ident.AllSlots(), w.head(), now))
+	must.Do(stage(w, w.store, Share{ID: id, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
+	existing := must.Get(w.store.FindExisting(w.Context(), []ImportID{id}, ident.AllSlots(), w.head(), now))
 	switch {
 	case existing == nil && slices.Contains(slices.Collect(maps.Values(clashes)), true):
 		w.Fatal("an existing relationship was not found")
@@ -281,14 +271,14 @@ func (w *world) bulkImport() {
 	case !clashes[*existing]:
 		w.Fatalf("%v does not exist", existing)
 	case w.random.IntN(2) == 0:
-		check(w.store.Unstage(id))
+		must.Do(w.store.Unstage(id))
 	}
 }
 
 func (w *world) crash() {
 	durable := w.store.Durable()
 	w.fs = w.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: pick(w.random, 0, 50), RNG: rand.New(rand.NewPCG(w.random.Uint64(), 0))})
-	check(w.store.Close())
+	must.Do(w.store.Close())
 	if w.store = openStore(w, w.fs); w.store.Applied() < durable {
 		w.Fatalf("revision %d was durable, but the store came back at %d", durable, w.store.Applied())
 	}
@@ -300,42 +290,42 @@ func (w *world) crash() {
 func (w *world) move() {
 	w.applyAll()
 	slots, other := w.slots(), openStore(w, vfs.NewMem())
-	check(other.Reset(w.store.Checkpoint()))
+	must.Do(other.Reset(w.store.Checkpoint()))
 	var frames pipe
 	transfer := func(from, to *Store) {
 		w.write()
-		check(from.Apply(w.log))
-		check(to.Apply(w.log))
+		must.Do(from.Apply(w.log))
+		must.Do(to.Apply(w.log))
 		to.Hold(ident.AllSlots().Minus(slots), slots)
 		for range w.random.IntN(4) {
 			pick(w.random, w.write, w.reshape, func() { w.load(w.randomParts(), from, to) })()
 		}
-		check(from.Apply(w.log[:to.Advanced()+w.upTo(w.head()-to.Advanced())]))
-		span := must(from.Export(w.Context(), slots, frames.send))
+		must.Do(from.Apply(w.log[:to.Advanced()+w.upTo(w.head()-to.Advanced())]))
+		span := must.Get(from.Export(w.Context(), slots, frames.send))
 		w.write()
 		w.catchUp(to)
 		w.paths.note("a copy is ahead of the disk", span.Applied > to.Applied())
 		w.paths.note("a copy is behind the disk", span.Applied < to.Applied())
-		must(to.Ingest(w.Context(), slots, frames.recv))
+		must.Get(to.Ingest(w.Context(), slots, frames.recv))
 		to.Hold(ident.AllSlots(), ident.SlotSet{})
-		must(from.ExportTimeline(w.Context(), frames.send))
-		must(to.IngestTimeline(w.Context(), frames.recv))
+		must.Get(from.ExportTimeline(w.Context(), frames.send))
+		must.Get(to.IngestTimeline(w.Context(), frames.recv))
 	}
 	transfer(w.store, other)
-	check(other.Apply(w.log))
+	must.Do(other.Apply(w.log))
 	w.applyAll()
-	if at := w.anyRevision(); must(other.TimeAt(at)) != w.time(at) {
+	if at := w.anyRevision(); must.Get(other.TimeAt(at)) != w.time(at) {
 		w.Fatalf("the time of revision %d did not move", at)
 	}
 	w.store.Hold(ident.AllSlots().Minus(slots), ident.SlotSet{})
-	check(w.store.Drop(slots))
-	check(w.store.Scan(w.Context(), tuple.Filter{}, slots, w.store.Applied(), nil, func(_ row.Position, t tuple.Tuple) bool {
+	must.Do(w.store.Drop(slots))
+	must.Do(w.store.Scan(w.Context(), tuple.Filter{}, slots, w.store.Applied(), nil, func(_ row.Position, t tuple.Tuple) bool {
 		w.Fatalf("%v was not dropped", t)
 		return false
 	}))
 	transfer(other, w.store)
-	must(w.store.Sync())
-	check(other.Close())
+	must.Get(w.store.Sync())
+	must.Do(other.Close())
 }
 
 func (w *world) upTo(n tuple.Revision) tuple.Revision {
@@ -344,8 +334,8 @@ func (w *world) upTo(n tuple.Revision) tuple.Revision {
 
 // catchUp gives a store's head some of the records that it lacks, and its disk no more than those.
 func (w *world) catchUp(s *Store) {
-	check(s.Advance(w.log[:s.Advanced()+w.upTo(w.head()-s.Advanced())]))
-	check(s.Apply(w.log[:s.Applied()+w.upTo(s.Advanced()-s.Applied())]))
+	must.Do(s.Advance(w.log[:s.Advanced()+w.upTo(w.head()-s.Advanced())]))
+	must.Do(s.Apply(w.log[:s.Applied()+w.upTo(s.Advanced()-s.Applied())]))
 }
 
 func (w *world) anyRevision() tuple.Revision {
@@ -384,7 +374,7 @@ func (w *world) compare() {
 		w.compareList(at, pick(w.random, list.Resource, list.Subject), pick(w.random, key.Resource, w.object()))
 		var got []tuple.Tuple
 		payload, found, err := w.store.Lookup(key.Resource.Type, testCluster.Of(key.Resource), key.Relation, key.Subject, at)
-		if check(err); found {
+		if must.Do(err); found {
 			got = append(got, tuple.Tuple{Key: key, Payload: payload})
 		}
 		w.same("Lookup", at, got, func(k tuple.Key) bool { return k == key })
@@ -398,8 +388,8 @@ func (w *world) compare() {
 	if revision, text, err := w.store.SchemaAt(at); revision != want.Revision || text != want.Text || err != nil {
 		w.Fatalf("schema at %d: got %d %q %v, want %v", at, revision, text, err, want)
 	}
-	if got := must(w.store.TimeAt(at)); got != w.time(at) || must(w.store.RevisionAt(got+1)) != at {
-		w.Fatalf("time at %d: got %d, which leads back to %d", at, got, must(w.store.RevisionAt(got+1)))
+	if got := must.Get(w.store.TimeAt(at)); got != w.time(at) || must.Get(w.store.RevisionAt(got+1)) != at {
+		w.Fatalf("time at %d: got %d, which leads back to %d", at, got, must.Get(w.store.RevisionAt(got+1)))
 	}
 }
 
@@ -408,7 +398,7 @@ func (w *world) compareScan(at tuple.Revision, f tuple.Filter, slots ident.SlotS
 	var after row.Position
 	for more := true; more; {
 		more = false
-		check(w.store.Scan(w.Context(), f, slots, at, after, func(p row.Position, t tuple.Tuple) bool {
+		must.Do(w.store.Scan(w.Context(), f, slots, at, after, func(p row.Position, t tuple.Tuple) bool {
 			if bytes.Compare(p, after) <= 0 || !bytes.Equal(p, ScanPosition(testCluster, f, t.Key)) {
 				w.Fatalf("%v is out of place", t)
 			}
@@ -437,7 +427,7 @@ func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Obje
 	at = max(at, v.SchemaRevision())
 	name := list.Name{Side: side, Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
 	if at <= w.store.Applied() {
-		w.sameList("BuildList", v.plan, at, &name, must(w.store.BuildList(v.plan, &name, at)))
+		w.sameList("BuildList", v.plan, at, &name, must.Get(w.store.BuildList(v.plan, &name, at)))
 	}
 	l, from, inMemory := v.Get(name.Ref(), at, new(Scratch))
 	if inMemory {
@@ -445,7 +435,7 @@ func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Obje
 		w.sameList("Get, at the start of its range", v.plan, max(from, w.store.Oldest()), &name, l)
 	}
 	l, _, ok, err := w.store.Read(v, name.Ref(), at, new(segment.ListReader))
-	if check(err); ok {
+	if must.Do(err); ok {
 		w.sameList("Read", v.plan, at, &name, l)
 	}
 	w.paths.note("a list is read in memory", inMemory && len(l) > 0)
@@ -497,7 +487,7 @@ func (w *world) sameList(what string, p *plan.Plan, at tuple.Revision, name *lis
 
 // optionalTags holds the tags of the optional relations, which have different ones only when both are present.
 var optionalTags = sync.OnceValue(func() map[plan.Tag]bool {
-	tags, doc := map[plan.Tag]bool{}, must(Compile(1, schemaWith("own", homes{listed, listed}))).Type("doc")
+	tags, doc := map[plan.Tag]bool{}, must.Get(Compile(1, schemaWith("own", homes{listed, listed}))).Type("doc")
 	for _, name := range optional {
 		tags[doc.Relation(name).Direct[0].Tag] = true
 	}
@@ -516,17 +506,17 @@ func mergeable(s *Store) (slots ident.SlotSet) {
 func (w *world) merge() {
 	s := w.store
 	s.listBytes = pick(w.random, 1, 2000, 1<<20)
-	check(s.balance(w.Context(), overdue))
+	must.Do(s.balance(w.Context(), overdue))
 	if s.GiveWay(true); w.random.IntN(2) == 0 {
 		defer s.GiveWay(false)
-		must(s.mergeOnce(w.Context(), true))
+		must.Get(s.mergeOnce(w.Context(), true))
 		return
 	}
 	s.GiveWay(false)
 	w.paths.note("a merge has a later plan than the disk", s.Layers().SchemaRevision() > s.Applied())
-	oldestTime := must(s.oldestTime())
+	oldestTime := must.Get(s.oldestTime())
 	w.paths.note("a merge removes expired rows", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.hasExpired(oldestTime) }))
-	check(s.mergeBase(w.Context(), mergeable(s).Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
+	must.Do(s.mergeBase(w.Context(), mergeable(s).Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
 		pick(w.random, w.write, w.write, func() { w.load(w.randomParts(), s) })()
 		w.catchUp(s)
 	})))
@@ -536,7 +526,7 @@ func (w *world) mergeImports() {
 	layers := w.store.Layers().importsToMerge(w.store.Applied(), true)
 	if layers != nil {
 		w.paths.note("the layers of several imports are merged", layers[0].First != layers[len(layers)-1].Last)
-		check(w.store.mergeImports(w.Context(), layers, func() {}))
+		must.Do(w.store.mergeImports(w.Context(), layers, func() {}))
 	}
 }
 
@@ -548,7 +538,7 @@ func (w *world) step() {
 		w.catchUp(w.store)
 		w.compareLists(w.store.Advanced())
 	case n < 40:
-		check(w.store.Advance(w.log))
+		must.Do(w.store.Advance(w.log))
 		w.compareLists(w.head())
 	case n < 49:
 		w.merge()
@@ -564,20 +554,20 @@ func (w *world) step() {
 	case n < 84:
 		w.reshape()
 	case n < 87:
-		must(w.store.Sync())
+		must.Get(w.store.Sync())
 	case n < 91:
 		w.crash()
 	case n < 93:
 		w.move()
 	case n < 96:
-		check(w.store.CollectGarbage(w.Context(), w.anyRevision()))
+		must.Do(w.store.CollectGarbage(w.Context(), w.anyRevision()))
 		if _, err := w.store.TimeAt(w.store.Oldest() - 1); !errors.Is(err, ErrCompacted) {
 			w.Fatalf("a read below the oldest revision gave %v", err)
 		}
 	case n < 98:
-		check(w.store.db.Flush())
+		must.Do(w.store.db.Flush())
 	default:
-		check(w.store.db.Compact(w.Context(), []byte{0}, historyEnd, false))
+		must.Do(w.store.db.Compact(w.Context(), []byte{0}, historyEnd, false))
 	}
 	noStrayFiles(w, w.store)
 }
@@ -586,7 +576,7 @@ func (w *world) step() {
 func (w *world) compareAll() {
 	w.Helper()
 	for at := max(w.store.Oldest(), 1); at <= w.store.Applied(); at++ {
-		w.same("Scan", at, must(scanAll(w, w.store, ident.AllSlots(), at)), func(tuple.Key) bool { return true })
+		w.same("Scan", at, must.Get(scanAll(w, w.store, ident.AllSlots(), at)), func(tuple.Key) bool { return true })
 	}
 	w.compareLists(w.store.Applied())
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 )
 
@@ -12,7 +13,7 @@ func recordWith(data []byte) *change.Record { return &change.Record{Body: change
 
 func TestTheFirstReleasesImportRecordIsRead(t *testing.T) {
 	part := ImportID{1}
-	if got := must(LoadOf(recordWith(slices.Concat([]byte{1}, part[:])))); !reflect.DeepEqual(got, Load{Parts: []ImportID{part}}) {
+	if got := must.Get(LoadOf(recordWith(slices.Concat([]byte{1}, part[:])))); !reflect.DeepEqual(got, Load{Parts: []ImportID{part}}) {
 		t.Errorf("it gave %v", got)
 	}
 }
@@ -20,7 +21,7 @@ func TestTheFirstReleasesImportRecordIsRead(t *testing.T) {
 func FuzzLoadOf(f *testing.F) {
 	f.Add(Load{ID: ImportID{9}, Parts: []ImportID{{1}, {2}}, Touched: []byte("lists")}.RecordData())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if load, err := LoadOf(recordWith(data)); err == nil && !slices.Equal(must(LoadOf(recordWith(load.RecordData()))).RecordData(), load.RecordData()) {
+		if load, err := LoadOf(recordWith(data)); err == nil && !slices.Equal(must.Get(LoadOf(recordWith(load.RecordData()))).RecordData(), load.RecordData()) {
 			t.Fatal("the record changes when it is written again")
 		}
 	})

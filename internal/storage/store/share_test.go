@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -43,7 +44,7 @@ func TestARepeatIsFoundNearOrFar(t *testing.T) {
 func TestAnImportIsAppliedOnlyToSlotsThatWereStaged(t *testing.T) {
 	s, tuples := newStore(t, vfs.NewMem()), viewers(200)
 	share := Share{ID: ImportID{1}, Slots: slotsBelow(2000), Expires: 9}
-	check(stage(t, s, share, tuples))
+	must.Do(stage(t, s, share, tuples))
 	records := []change.Record{
 		{Revision: 2, Time: 1, Body: change.Body{Kind: change.Tick}},
 		{Revision: 3, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}},
@@ -54,16 +55,16 @@ func TestAnImportIsAppliedOnlyToSlotsThatWereStaged(t *testing.T) {
 		t.Fatalf("got %v at revision %d", missing, s.Applied())
 	}
 	s.Hold(slotsBelow(2000), ident.SlotSet{})
-	check(s.Apply(records))
+	must.Do(s.Apply(records))
 	wantBelow(t, s, tuples, 2000)
 }
 
 func TestAnImportIsAppliedOnlyToSlotsThatAreHeld(t *testing.T) {
 	s, tuples := newStore(t, vfs.NewMem()), viewers(200)
 	share := Share{ID: ImportID{1}, Slots: slotsBelow(2000), Expires: 9}
-	check(stage(t, s, share, tuples))
+	must.Do(stage(t, s, share, tuples))
 	s.Hold(slotsBelow(1000), ident.SlotSet{})
-	check(s.Apply([]change.Record{{Revision: 2, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}}}))
+	must.Do(s.Apply([]change.Record{{Revision: 2, Time: 1, Body: change.Body{Kind: change.Import, Data: share.ID.RecordData()}}}))
 	wantBelow(t, s, tuples, 1000)
 }
 
@@ -76,7 +77,7 @@ func wantBelow(t *testing.T, s *Store, tuples []tuple.Tuple, end ident.Slot) {
 			want++
 		}
 	}
-	if got := must(count(t, s)); got != want {
+	if got := must.Get(count(t, s)); got != want {
 		t.Fatalf("got %d relationships, want %d", got, want)
 	}
 }
@@ -84,15 +85,15 @@ func wantBelow(t *testing.T, s *Store, tuples []tuple.Tuple, end ident.Slot) {
 func TestAnAbandonedShareIsUnseenAndExpires(t *testing.T) {
 	disk := vfs.NewMem()
 	s := newStore(t, disk)
-	check(stage(t, s, Share{ID: ImportID{1}, Slots: ident.AllSlots(), Expires: 9}, viewers(200)))
+	must.Do(stage(t, s, Share{ID: ImportID{1}, Slots: ident.AllSlots(), Expires: 9}, viewers(200)))
 	for _, step := range []struct {
 		time   tuple.Time
 		shares int
 	}{{9, 1}, {10, 0}} {
-		check(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: step.time, Body: change.Body{Kind: change.Tick}}}))
-		check(s.Close())
+		must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: step.time, Body: change.Body{Kind: change.Tick}}}))
+		must.Do(s.Close())
 		s = openStore(t, disk)
-		if shares, n := must(disk.List("data/segments")), must(count(t, s)); len(shares) != step.shares || n != 0 {
+		if shares, n := must.Get(disk.List("data/segments")), must.Get(count(t, s)); len(shares) != step.shares || n != 0 {
 			t.Fatalf("at time %d: shares %v, %d relationships", step.time, shares, n)
 		}
 	}
@@ -104,8 +105,8 @@ func FuzzIngest(f *testing.F) {
 	applyOne(source, change.Body{Kind: change.Genesis, Cluster: testCluster})
 	applyOne(source, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: viewers(1)[0]}}})
 	var rows, timeline pipe
-	must(source.Export(f.Context(), ident.AllSlots(), rows.send))
-	must(source.ExportTimeline(f.Context(), timeline.send))
+	must.Get(source.Export(f.Context(), ident.AllSlots(), rows.send))
+	must.Get(source.ExportTimeline(f.Context(), timeline.send))
 	f.Add(rows[0])
 	f.Add(timeline[0])
 	f.Add([]byte{frameFormat, frameRows, 1, 'r', 0})

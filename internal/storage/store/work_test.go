@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -29,15 +30,15 @@ func TestTheSearchForExistingMembersReadsTheGroupOnce(t *testing.T) {
 	for _, members := range []int{2000, 20_000} {
 		s := groupsStore(t)
 		importTuples(t, s, numbered("group:all#member@user:u%d_old", 0, members))
-		check(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 		id := ImportID{0xff}
-		check(stage(t, s, Share{ID: id, Slots: allSlots, Expires: 1 << 40}, numbered("group:all#member@user:u%d_new", 0, members)))
+		must.Do(stage(t, s, Share{ID: id, Slots: allSlots, Expires: 1 << 40}, numbered("group:all#member@user:u%d_new", 0, members)))
 		fs, sizeBytes := s.fs.(*countingFS), int64(0)
 		for _, l := range s.openLayers() {
 			sizeBytes += l.segment.SizeBytes
 		}
 		before := fs.readBytes.Load()
-		existing := must(s.FindExisting(t.Context(), []ImportID{id}, allSlots, s.Applied(), 1))
+		existing := must.Get(s.FindExisting(t.Context(), []ImportID{id}, allSlots, s.Applied(), 1))
 		if read := fs.readBytes.Load() - before; existing != nil || read > sizeBytes {
 			t.Errorf("with %d members it found %v, and read %d bytes of files that have %d", members, existing, read, sizeBytes)
 		}
@@ -52,14 +53,14 @@ func TestMovingAKindThatHasNoRowsAsksForNoMerge(t *testing.T) {
 		writeRange(s, "doc:other#viewer@user:0", 0, 10, false)
 		for _, remove := range map[string][]bool{"emptied": {false, true}}[history] {
 			writeRange(s, "doc:plan#parent@folder:0", 0, 10, remove)
-			check(s.mergeBase(t.Context(), allSlots, func() {}))
+			must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 		}
-		check(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 		if writeRange(s, viewer, 0, 10, false); history == "in use" {
 			writeRange(s, "doc:plan#parent@folder:0", 0, 1, false)
 		}
 		applyOne(s, change.Body{Kind: change.Schema, Text: fmt.Sprintf(text, "permission view = parent->viewer")})
-		check(s.balance(t.Context(), overdue))
+		must.Do(s.balance(t.Context(), overdue))
 		l, _, ok := s.Layers().Get(refOf(s, "doc", "plan"), s.Applied(), new(Scratch))
 		merging := 0
 		for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
@@ -77,11 +78,11 @@ func TestMovingAKindThatHasNoRowsAsksForNoMerge(t *testing.T) {
 func TestListsStayInPlaceUnderAnyNumberOfLayers(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, viewer, 0, 10, false)
-	check(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 	for i := range 100 {
 		importTuples(t, s, numbered("doc:%d#viewer@user:ana", i, i+1))
 	}
-	check(s.balance(t.Context(), overdue))
+	must.Do(s.balance(t.Context(), overdue))
 	if l, ok := s.Layers().InPlace(refOf(s, "doc", "plan"), s.Applied()); !ok || l.Count() != 10 {
 		t.Errorf("the base's list is in place: %v, with %d entries", ok, l.Count())
 	}
@@ -99,11 +100,11 @@ func TestManyPartsShareOneReadAhead(t *testing.T) {
 	ids := make([]ImportID, 256)
 	for i := range ids {
 		ids[i] = ImportID{1, byte(i)}
-		check(stage(t, s, Share{ID: ids[i], Slots: allSlots, Expires: 1 << 40}, part))
+		must.Do(stage(t, s, Share{ID: ids[i], Slots: allSlots, Expires: 1 << 40}, part))
 	}
 	fs := s.fs.(*countingFS)
 	fs.longestRead.Store(0)
-	check(s.EachStaged(t.Context(), ids, allSlots, func(row.Position, *tuple.Tuple) error { return nil }))
+	must.Do(s.EachStaged(t.Context(), ids, allSlots, func(row.Position, *tuple.Tuple) error { return nil }))
 	if longest := int(fs.longestRead.Load()); longest*len(ids) > readAheadBytes {
 		t.Errorf("each of %d parts may hold %d bytes", len(ids), longest)
 	}
@@ -116,7 +117,7 @@ func TestAListPastTheLimitIsAnErrorUntilItShrinksAndStopsNothingElse(t *testing.
 	writeRange(s, "group:small#member@group:0#member", 0, 5, false)
 	writeRange(s, viewer, 0, 100, false)
 	read := func(objectType, id string) (list.List, error) {
-		check(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 		v, ref := s.Layers(), refOf(s, objectType, id)
 		l, _, _, err := s.Read(v, ref, s.Applied(), new(segment.ListReader))
 		_, buildErr := s.BuildList(v.plan, &list.Name{Type: v.plan.Type(objectType), ID: ref.ID}, s.Applied())
@@ -130,10 +131,10 @@ func TestAListPastTheLimitIsAnErrorUntilItShrinksAndStopsNothingElse(t *testing.
 			t.Fatal(err)
 		}
 	}
-	if run, _ := must(read("doc", "plan")).Next(); !run.Overflowed() || must(read("group", "small")).Count() != 5 {
+	if run, _ := must.Get(read("doc", "plan")).Next(); !run.Overflowed() || must.Get(read("group", "small")).Count() != 5 {
 		t.Error("a run that can be probed has not overflowed, or a short list is wrong")
 	}
-	if writeRange(s, subgroup, 0, 50, true); must(read("group", "top")).Count() != 50 {
+	if writeRange(s, subgroup, 0, 50, true); must.Get(read("group", "top")).Count() != 50 {
 		t.Error("the list that has shrunk is wrong")
 	}
 }
