@@ -3,13 +3,11 @@ package list
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
 	"unsafe"
 
-	"google.golang.org/grpc/codes"
-
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -29,8 +27,7 @@ type Entry struct {
 const MaxBytes = 256 << 20
 
 // ErrTooLong is what a read of a longer one gives.
-var ErrTooLong = fault.New(codes.FailedPrecondition, "",
-	"the answer depends on an object whose subgroups, parents and groups take over %d MiB; delete some, or divide them among several objects", MaxBytes>>20)
+var ErrTooLong = fmt.Errorf("its subgroups, parents and groups take over %d MiB; delete some, or divide them among several objects", MaxBytes>>20)
 
 // Builder makes lists from entries that come run by run. It sorts IDs where they lie, so a long list takes little more
 // memory than its size. The zero value is ready for use.
