@@ -24,7 +24,7 @@ definition role {
 	relation read: user:* | user:* with ratio
 }
 definition grant {
-	relation role: role
+	relation role: role | role with ratio
 	relation holder: user | user:* | user with ratio | group#member
 	relation only: user | group#member
 	permission read = holder & role->read
@@ -58,7 +58,7 @@ func bindings(t *testing.T, steps ...randomcase.Step) *randomcase.Case {
 // randomBindings draws relationships from a few objects of each type, so that they meet, and make cycles.
 func randomBindings(random *rand.Rand, n int, deletes float64) (step randomcase.Step) {
 	patterns := strings.Fields(`group:g?#member@user:u? group:g?#member@user:u?! group:g?#member@group:g?#member role:r?#read@user:* role:r?#read@user:*
-		role:r?#read@user:*! grant:b?#role@role:r? grant:b?#role@role:r? grant:b?#holder@user:u? grant:b?#holder@user:u? grant:b?#holder@user:u?!
+		role:r?#read@user:*! grant:b?#role@role:r? grant:b?#role@role:r? grant:b?#role@role:r?! grant:b?#holder@user:u? grant:b?#holder@user:u? grant:b?#holder@user:u?!
 		grant:b?#holder@group:g?#member grant:b?#only@user:u? grant:b0#holder@user:* space:s?#parent@space:s? space:s?#parent@space:s?!
 		space:s?#grant@grant:b? space:s?#grant@grant:b? space:s?#banned@user:u? space:s?#banned@group:g?#member space:s0#banned@user:*
 		resource:d?#space@space:s? resource:d?#space@space:s? resource:d?#space@space:s?! resource:d?#banned@user:u?`)

@@ -172,7 +172,7 @@ func TestPagesFollowChangingData(t *testing.T) {
 	for seed := range uint64(100) {
 		c := randomcase.Generate(seed, randomcase.Options{Now: now, Steps: 5})
 		var worlds timeline
-		for steps := 2; steps <= len(c.Steps) && c.Steps[steps-1].Schema == nil; steps++ {
+		for steps := 2; steps <= len(c.Steps); steps++ {
 			worlds = append(worlds, worldOf(c, steps))
 		}
 		for _, q := range c.Queries[:20] {

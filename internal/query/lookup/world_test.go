@@ -42,6 +42,11 @@ func worldOf(c *randomcase.Case, steps int) *world {
 	h, revision := c.History(), tuple.Revision(steps)
 	w := &world{Evaluator: h.At(revision, now), byAnchor: map[tuple.Filter][]placed{}}
 	w.snapshot = &replica.Snapshot{Revision: revision, Time: now, Schema: w.Schema, Format: format.Newest}
+	for i, step := range c.Steps[:steps] {
+		if step.Schema != nil {
+			w.snapshot.SchemaRevision = tuple.Revision(i + 1)
+		}
+	}
 	seen := map[tuple.Object]bool{}
 	for _, t := range h.Tuples(revision, now) {
 		for _, anchor := range []tuple.Filter{
