@@ -47,3 +47,10 @@ no work gave 77,000, 108,000 and 153,000 a second in three such searches. Use th
 processes outside the measured region had 8 cores, and use about 11 for the first half minute after a restart (then 6).
 With 12 cores for them and 4 for the generator, the cluster held 200,000. The engine's garbage collection also
 changed between the two measurements, so the cores may not be the whole cause.
+
+**Verifying a mesh.** The reference evaluator grounds every group under a grant by name: about 5,000 for a check on `mesh`, and 500,000 under
+`wide-group`. The verifier therefore climbs from the user through arrays of numbers, with no labels and no early end, and shows the evaluator
+each group as holding the user or not. A test compares the two on small data with cycles and writes of unknown outcome. 150,000 answers at 20 million
+tuples took 15.6 s on 8 cores, nearly all cache misses, and 7.4 s once the checks were sorted by user.
+
+**SpiceDB on a mesh** had grown to 83 GB after four lookups that timed out, with `GOGC=1600`, when the kernel ended it. `spicedb.sh` now bounds it.

@@ -70,3 +70,40 @@ Resources come in the order of a walk, which any write shifts. Three ways were w
 | Walk the first snapshot, and check each candidate at the new one | Chosen. It costs a check for each result, and leaves out what was granted after the first page |
 
 The cursor's format did not change, so nodes of the last release go on from it.
+
+A check for each result was too dear on `bindings`, where one check passed 4,000 grants in about 500 µs. So a resource that was found
+in a folder takes two cheap ones instead: is it still in that folder, and, once for each folder in a batch, does the subject still have
+the folder? Anything else falls back to the whole check.
+
+## Grants of roles
+
+With `grant.read = holder & role->read` above 20,000 resources, both lookups were right and took the product of two sizes. Each
+candidate under an intersection got a check, and each check visited every grant. One cell of four nodes, through HTTP, on a heavily shared machine:
+
+| Grants | Subjects, before | After | Resources of a user whose role lacks the permission, before | After |
+|---|---|---|---|---|
+| 2,000 | 0.4 to 0.9 s | 0.07 to 0.09 s | 9 s | 2 to 5 ms |
+| 8,000 | 4 to 16 s | 0.24 to 0.27 s | over 40 s | 2 ms |
+| 32,000 | not run | 1.0 to 1.3 s | not run | 2 to 5 ms |
+
+**Resources** now checks where the doubt arises: at the grant. A "no" ends the walk, and a "yes" makes all below it certain. That changes
+the order, which cursors count in, so the old walk remains for snapshots that a node of the last release may be asked to walk. The
+walk also no longer starts from `role->read`, which leads to every role there is, when a schema names that operand first.
+
+**Subjects** gave each one-user grant a class of its own. Three ways were weighed, and only the last was built.
+
+| Way | Why not |
+|---|---|
+| Check each subject at its grant, not at the resource | An exclusion above the grants brings the square back |
+| Evaluate the descent's graph for each class | It is a second evaluator, and costs thousands of steps a user in nested groups, where the engine takes 7 µs |
+| Find what cannot matter | Chosen. Three least fixed points say which parts may hold for someone, may hold for a stranger, and hold for everyone |
+
+An intersection whose other operands hold for everyone is then a union, as is an exclusion of nothing. Lists that feed one gate through
+unions alone are one class, so 8,000 grants under a ban take two checks. A grant with a condition is still a class for each distinct condition.
+
+Fourteen bugs were planted in these paths. The property tests caught thirteen; the last, a conditional arrow taken to hold for everyone, needed
+a condition on `grant#role` in the generator.
+
+**A wrong guess:** that probing a long list is cheap. On `records`, skipping through a company's employees for 130 candidates was 42% of a
+lookup, since each probe reads a block and 128 rows. When the candidates are few, each now gets a check instead. With that, and with
+held lists read without copies, the lookup's CPU went from 4.4 to 2.4 ms.
