@@ -88,7 +88,7 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		return false
 	}
 	items := c.message.Items
-	c.call, c.started = call, time.Now()
+	c.call, c.started = call, call.ReadAt()
 	c.outcomes = append(c.outcomes[:0], make([]check.Outcome, len(items))...)
 	c.awaited.Store(int32(len(items)) + 1)
 	batch := call.Batch().(*check.Batch)

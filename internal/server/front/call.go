@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 )
 
@@ -70,14 +69,17 @@ type Call struct {
 // Client returns the name that Identify gave the caller.
 func (call *Call) Client() string { return call.client }
 
+// ReadAt returns when the call was read from its socket.
+func (call *Call) ReadAt() time.Time { return call.readAt }
+
 // Batch returns the connection's batch, for use until the inline handler returns.
 func (call *Call) Batch() Batch { return call.conn.batch }
 
 // Header returns the first value of a header of the application's own, or nothing.
 func (call *Call) Header(name string) string {
 	for _, f := range call.extra {
-		if f.Name == name {
-			return f.Value
+		if f.name == name {
+			return f.value
 		}
 	}
 	return ""
@@ -85,7 +87,7 @@ func (call *Call) Header(name string) string {
 
 // HasHeader reports whether the request has such a header, even an empty one.
 func (call *Call) HasHeader(name string) bool {
-	return slices.ContainsFunc(call.extra, func(f hpack.HeaderField) bool { return f.Name == name })
+	return slices.ContainsFunc(call.extra, func(f field) bool { return f.name == name })
 }
 
 func appendPrefix(b []byte, length int) []byte {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 
 	"quillhouse.example/pemba/internal/platform/budget"
 )
@@ -50,7 +49,7 @@ type conn struct {
 	// The reader's own.
 	in                *bufio.Reader
 	framer            *http2.Framer
-	decoder           *hpack.Decoder
+	decoder           decoder
 	opening           opening
 	batch             Batch
 	unacked           int // Bytes received since the connection's window was last topped up.
@@ -91,7 +90,7 @@ func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 	c.framer = http2.NewFramer(&c.output, c.in)
 	c.framer.SetReuseFrames()
 	c.framer.SetMaxReadFrameSize(maxFrameBytes)
-	c.decoder = hpack.NewDecoder(headerTableSize, c.opening.add)
+	c.decoder.maxBytes = headerTableSize
 	// The framer writes to memory, which cannot fail, here or elsewhere.
 	_ = c.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreams},
@@ -187,15 +186,20 @@ func (c *conn) readFrame() error {
 	if err != nil {
 		return err
 	}
-	// The framer would allocate for the plain HEADERS frame that begins every call.
-	if header.Type == http2.FrameHeaders && header.Flags == http2.FlagHeadersEndHeaders {
-		block, err := c.in.Peek(int(header.Length))
+	// The framer would allocate for, or copy, the two plain frames that make up nearly every call.
+	opens := header.Type == http2.FrameHeaders && header.Flags == http2.FlagHeadersEndHeaders
+	if opens || header.Type == http2.FrameData && header.Flags == http2.FlagDataEndStream && header.StreamID == c.lastStream && c.lastStream > 0 {
+		payload, err := c.in.Peek(int(header.Length))
 		if err != nil {
 			return err
 		}
-		_, _ = c.in.Discard(len(block)) // It is buffered, and stays in place until the next read.
+		_, _ = c.in.Discard(len(payload)) // It is buffered, and stays in place until the next read.
+		if !opens {
+			c.receive(header.StreamID, payload, len(payload), true)
+			return nil
+		}
 		c.opening.begin(header.StreamID, false)
-		return c.readHeaders(block, true)
+		return c.readHeaders(payload, true)
 	}
 	frame, err := c.framer.ReadFrameForHeader(header)
 	if err == nil {

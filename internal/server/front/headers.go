@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/metadata"
 )
 
@@ -36,8 +35,11 @@ func (r *request) echo(block []byte) []byte {
 type opening struct {
 	stream uint32
 	ended  bool
-	// encodedBytes and bytes measure the headers before and after decoding.
-	encodedBytes, bytes int
+	// parts gathers a block that comes in several frames. Each frame counts a byte more, so that empty ones end too.
+	parts  []byte
+	frames int
+	// bytes measures the decoded headers.
+	bytes int
 
 	method, authority, path, contentType string
 	request
@@ -53,7 +55,7 @@ func (o *opening) isGRPC() bool {
 type request struct {
 	authorization, timeout, encoding, requestID string
 	// extra holds the application's own headers.
-	extra []hpack.HeaderField
+	extra []field
 	// keptBytes is the size of all these.
 	keptBytes int
 }
@@ -62,37 +64,61 @@ func (o *opening) begin(stream uint32, ended bool) {
 	*o = opening{stream: stream, ended: ended, request: request{extra: o.extra[:0]}}
 }
 
-func (o *opening) add(f hpack.HeaderField) {
-	if o.bytes += int(f.Size()); o.bytes > maxHeaderBytes {
+// role is what a header means to the port.
+type role uint8
+
+const (
+	ownHeader role = iota
+	ignoredHeader
+	methodHeader
+	authorityHeader
+	pathHeader
+	contentTypeHeader
+	authorizationHeader
+	timeoutHeader
+	encodingHeader
+	requestIDHeader
+)
+
+var roles = map[string]role{
+	":scheme": ignoredHeader, "te": ignoredHeader, "user-agent": ignoredHeader, "grpc-accept-encoding": ignoredHeader,
+	":method": methodHeader, ":authority": authorityHeader, ":path": pathHeader, "content-type": contentTypeHeader,
+	"authorization": authorizationHeader, "grpc-timeout": timeoutHeader, "grpc-encoding": encodingHeader, RequestID: requestIDHeader,
+}
+
+func roleOf(name string) role { return roles[name] }
+
+func (o *opening) add(f *field) {
+	if o.bytes += f.size(); o.bytes > maxHeaderBytes {
 		return
 	}
-	switch f.Name {
-	case ":scheme", "te", "user-agent", "grpc-accept-encoding":
+	switch f.role {
+	case ignoredHeader:
 		return
-	case ":method":
-		o.method = f.Value
+	case methodHeader:
+		o.method = f.value
 		return
-	case ":authority":
-		o.authority = f.Value
+	case authorityHeader:
+		o.authority = f.value
 		return
-	case ":path":
-		o.path = f.Value
+	case pathHeader:
+		o.path = f.value
 		return
-	case "content-type":
-		o.contentType = f.Value
+	case contentTypeHeader:
+		o.contentType = f.value
 		return
-	case RequestID:
-		o.requestID, o.extra = f.Value, append(o.extra, f)
-	case "authorization":
-		o.authorization = f.Value
-	case "grpc-timeout":
-		o.timeout = f.Value
-	case "grpc-encoding":
-		o.encoding = f.Value
-	default:
-		o.extra = append(o.extra, f)
+	case authorizationHeader:
+		o.authorization = f.value
+	case timeoutHeader:
+		o.timeout = f.value
+	case encodingHeader:
+		o.encoding = f.value
+	case requestIDHeader:
+		o.requestID, o.extra = f.value, append(o.extra, *f)
+	case ownHeader:
+		o.extra = append(o.extra, *f)
 	}
-	o.keptBytes += int(f.Size())
+	o.keptBytes += f.size()
 }
 
 func (r *request) metadata() metadata.MD {
@@ -101,14 +127,14 @@ func (r *request) metadata() metadata.MD {
 		md.Set("authorization", r.authorization)
 	}
 	for _, f := range r.extra {
-		if strings.HasSuffix(f.Name, "-bin") {
-			decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(f.Value, "="))
+		if strings.HasSuffix(f.name, "-bin") {
+			decoded, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(f.value, "="))
 			if err != nil {
 				continue
 			}
-			f.Value = string(decoded)
+			f.value = string(decoded)
 		}
-		md.Append(f.Name, f.Value)
+		md.Append(f.name, f.value)
 	}
 	return md
 }

@@ -17,17 +17,21 @@ const maxDecodedHeaderBytes = 16 * maxHeaderBytes
 var unknownMethod = new(method)
 
 // readHeaders takes a part of a header block, and opens a call with the last.
-func (c *conn) readHeaders(fragment []byte, last bool) error {
+func (c *conn) readHeaders(block []byte, last bool) error {
 	o := &c.opening
-	if o.encodedBytes += len(fragment) + 1; o.encodedBytes > maxDecodedHeaderBytes {
+	if o.frames++; len(o.parts)+len(block)+o.frames > maxDecodedHeaderBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	if _, err := c.decoder.Write(fragment); err != nil || last && c.decoder.Close() != nil {
+	if !last || o.parts != nil {
+		if o.parts = append(o.parts, block...); !last {
+			return nil
+		}
+		block, o.parts = o.parts, nil
+	}
+	if c.decoder.decode(block, o) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	switch old := o.stream <= c.lastStream; {
-	case !last:
-		return nil
 	case o.stream%2 == 0 || old && (!o.ended || o.path != ""):
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case old: // Trailers say only that the request has ended.

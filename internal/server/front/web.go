@@ -20,7 +20,7 @@ func (o *opening) webRequest() *http.Request {
 		}
 	}
 	for _, f := range o.extra {
-		r.Header.Add(f.Name, f.Value)
+		r.Header.Add(f.name, f.value)
 	}
 	var err error
 	if r.ContentLength, err = strconv.ParseInt(r.Header.Get("Content-Length"), 10, 64); err != nil {

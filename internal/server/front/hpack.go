@@ -1,0 +1,148 @@
+package front
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"golang.org/x/net/http2/hpack"
+)
+
+// entryBytes is what HPACK charges for a field beyond its text.
+const entryBytes = 32
+
+var errCompression = errors.New("a malformed block of headers")
+
+// field is a header, with what its name means to the port.
+type field struct {
+	name, value string
+	role        role
+}
+
+func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
+
+// staticTable is indexed as on the wire, from 1.
+var staticTable = func() (table [62]field) {
+	for i := 1; i < len(table); i++ {
+		f, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{0x80 | byte(i)}) // These indexes always exist.
+		table[i] = field{f[0].Name, f[0].Value, roleOf(f[0].Name)}
+	}
+	return table
+}()
+
+// decoder reads the header blocks of one connection, as RFC 7541 defines them.
+//
+// Each call brings a new timeout, which enters the table and pushes the oldest out. hpack.Decoder then moves its whole
+// table and edits two maps that only an encoder needs, and the name of every field must be recognised again.
+type decoder struct {
+	// ring holds count fields, the newest at index newest.
+	ring                [headerTableSize / entryBytes]field
+	newest, count       uint
+	usedBytes, maxBytes int
+}
+
+func (d *decoder) at(index uint64) *field {
+	switch age := index - uint64(len(staticTable)); {
+	case index == 0:
+		return nil
+	case index < uint64(len(staticTable)):
+		return &staticTable[index]
+	case age < uint64(d.count):
+		return &d.ring[(d.newest-uint(age))%uint(len(d.ring))]
+	default:
+		return nil
+	}
+}
+
+// evict makes room for so many more bytes, and reports false if even an empty table has none.
+func (d *decoder) evict(moreBytes int) bool {
+	for ; d.count > 0 && d.usedBytes+moreBytes > d.maxBytes; d.count-- {
+		oldest := &d.ring[(d.newest-d.count+1)%uint(len(d.ring))]
+		d.usedBytes -= oldest.size()
+		*oldest = field{}
+	}
+	return moreBytes <= d.maxBytes
+}
+
+// decode gives an opening the fields of a whole block.
+func (d *decoder) decode(block []byte, o *opening) error {
+	const indexed, added, resized = 0x80, 0x40, 0x20
+	for r := (blockReader{rest: block}); len(r.rest) > 0; {
+		switch first := r.rest[0]; {
+		case first&indexed != 0:
+			f := d.at(r.integer(7))
+			if f == nil {
+				return errCompression
+			}
+			o.add(f)
+		case first&added == 0 && first&resized != 0:
+			size := r.integer(5)
+			if r.failed || size > headerTableSize || o.bytes > 0 {
+				return errCompression
+			}
+			d.maxBytes = int(size)
+			d.evict(0)
+		default:
+			f, ok := d.literal(&r, 4+2*int(first&added/added))
+			if !ok {
+				return errCompression
+			}
+			if o.add(&f); first&added != 0 && d.evict(f.size()) {
+				d.newest, d.count, d.usedBytes = d.newest+1, d.count+1, d.usedBytes+f.size()
+				d.ring[d.newest%uint(len(d.ring))] = f
+			}
+		}
+	}
+	return nil
+}
+
+func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
+	if index := r.integer(indexBits); index == 0 {
+		f.name = r.text()
+		f.role = roleOf(f.name)
+	} else if named := d.at(index); named != nil {
+		f = *named
+	} else {
+		return f, false
+	}
+	f.value = r.text()
+	return f, !r.failed
+}
+
+// blockReader returns zeros once it has failed.
+type blockReader struct {
+	rest   []byte
+	failed bool
+}
+
+// integer reads one that begins in the low bits of the next byte.
+func (r *blockReader) integer(bits int) uint64 {
+	if len(r.rest) > 0 {
+		full := uint64(1)<<bits - 1
+		if n := uint64(r.rest[0]) & full; n < full {
+			r.rest = r.rest[1:]
+			return n
+		}
+		if more, size := binary.Uvarint(r.rest[1:]); size > 0 && more < 1<<32 {
+			r.rest = r.rest[1+size:]
+			return full + more
+		}
+	}
+	*r = blockReader{failed: true}
+	return 0
+}
+
+func (r *blockReader) text() string {
+	huffman := len(r.rest) > 0 && r.rest[0]&0x80 != 0
+	length := r.integer(7)
+	if length > uint64(len(r.rest)) {
+		*r = blockReader{failed: true}
+		return ""
+	}
+	encoded := r.rest[:length]
+	if r.rest = r.rest[length:]; !huffman {
+		return string(encoded)
+	}
+	text, err := hpack.HuffmanDecodeToString(encoded)
+	r.failed = r.failed || err != nil
+	return text
+}
