@@ -23,7 +23,7 @@ unusual, so each refusal is written once.
 
 - About 1,100 lines of protocol that are ours to keep right. It is fuzzed, and tested with grpc-go, zed and the Node client. It has already had one bug
   that grpc-go would not: a status sent after half a message showed as INTERNAL.
-- HTTP/2 carries only gRPC, so under TLS the server prefers HTTP/1.1 when a client offers both.
+- At first HTTP/2 carried only gRPC, so under TLS the server preferred HTTP/1.1. That broke every proxy that offers both: see below.
 - Requests are decoded with the standard library, not vtprotobuf. That is slower for imports, but vtprotobuf has no limit on nesting,
   and a deeply nested context would overflow the stack.
 
@@ -64,3 +64,40 @@ The row above that held every reply lost because it delayed the late ones, which
 
 Packets fall by a third, the median rises by up to 1 ms, and **the change in p99 is within the noise**. We had expected a shorter gap to cut the
 tail, since a check can wait for it twice. It did not. We took 1 ms, and 1.5 ms until 4 ms old, for the packets.
+
+## How much a library could do
+
+An outside test listed six departures from RFC 9113 and gRPC, and a proxy that offered both protocols got no gRPC at all. Preferring `h2` means
+that browsers, curl and Prometheus arrive over HTTP/2 too, so the port needed a bridge to `http.Handler` in any case. With that, `grpc.Server.ServeHTTP` could
+take every call that is not inline, and our decoding, metadata and statuses could go: about 350 lines.
+
+| Ordinary calls served by | CPU for an echo, with a grpc-go client in the same process, three runs |
+|---|---|
+| **Our `stream`** | 52, 57, 55 µs |
+| `grpc.Server.ServeHTTP`, over the bridge | 104, 100, 101 µs |
+
+Every write is an ordinary call, so 47 µs more is a core at 20,000 writes a second. The library also decodes a message before anything can charge the budget
+for it. We had expected it to read a request without bound as well, and that was wrong: both stopped at 2 MiB. The trial was four lines, and was not committed.
+Handing a whole connection to `net/http` by its first request is no use, since a proxy mixes health checks and calls on one.
+
+So `net/http`'s handlers run over our streams, and gRPC stays ours. **The port grew, from 2,340 lines to 3,000**, with the bridge, the limit on descriptors and the
+decoder below. What went was the guard's second goroutine for each stream, and the periodic sweep of each connection.
+
+## What is left of a check's cost
+
+One node on two cores near saturation, 2 million tuples, 6.1 µs a check: system calls 15%, HPACK 8%, copying the message 3%, reading the clock 3%, the map of calls 2%.
+On four cores at 150,000 checks/s a read brings only a few calls, and system calls and waking up are a third. The machine was shared, at a load of 30 to 45.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Our own HPACK decoder, and the plain DATA frame read in place | `BenchmarkInlineCall`, median of six: 0.87 µs at 4706286, 0.89 with the protocol's fixes, **0.61** | Yes |
+| A call's time starts when it is read, which saves a look at the clock and counts its wait in the batch | Not measured alone | Yes |
+| Raw `read` and `write`, which skip the scheduler | 13.3 against 13.9 µs a check at 60,000/s, within the noise. At 150,000/s it took 13 to 15 against 11 to 12, and p99 was 18 to 28 ms against 6 to 12 | No |
+| Not making the `read` that finds nothing | Not built. Go forgets an edge at the start of each `Read`, so the whole loop would have to run inside one `RawConn.Read`, which TLS does not allow | No |
+
+Each call's `grpc-timeout` differs, and clients add it to HPACK's table. The library then moves its whole table to evict one entry, and edits two maps that only an encoder
+uses. Ours is a ring, whose entries remember what their names mean. It is compared with the library's on random and fuzzed blocks.
+
+**The gain is 0.26 µs, about 4% of a saturated check, and whole runs could not resolve it**: the same binary took 6.0 to 8.2 µs from run to run. What those runs
+did show is that CPU follows the size of a batch. A check costs 14 µs at 60,000 a second as they come, and 7 µs at 120,000 gathered for 1 ms. The server could wait
+before it reads, and so look twice as efficient at middling load. We did not: near its top rate it batches by itself, so that rate would not move, and every check would be later.

@@ -59,3 +59,11 @@ func TestImportsRunOneWay(t *testing.T) {
 		}
 	}
 }
+
+// Conditions name time zones, and the container holds nothing but the program.
+func TestTheProgramCarriesTimeZones(t *testing.T) {
+	listing, err := exec.Command("go", "list", "-deps", ".").Output()
+	if err != nil || !slices.Contains(strings.Fields(string(listing)), "time/tzdata") {
+		t.Errorf("time/tzdata is not linked: %v", err)
+	}
+}

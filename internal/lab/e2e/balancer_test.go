@@ -117,12 +117,20 @@ func TestRollingRestartBehindHAProxy(t *testing.T) {
 		t.Skip("haproxy is not on the PATH")
 	}
 	t.Parallel()
+	t.Run("as shipped", func(t *testing.T) { restartBehind(t, haproxy, "retries 3") })
+	// Then only a node's notice keeps new connections away from it.
+	t.Run("if it never tries another node", func(t *testing.T) { restartBehind(t, haproxy, "retries 0") })
+}
+
+func restartBehind(t *testing.T, haproxy, retries string) {
+	t.Parallel()
 	r := startSecuredRegion(t)
 	shipped, err := os.ReadFile("../../../deploy/haproxy.cfg")
 	must(t, err)
 	path := filepath.Join(r.dir, "haproxy.cfg")
 	local := strings.NewReplacer(
-		"bind :50051", "bind "+r.spare, "10.1.0.11:50051", r.apis[0], "10.1.0.12:50051", r.apis[1], "/etc/pemba", r.dir, "maxconn 20000", "maxconn 200")
+		"bind :50051", "bind "+r.spare, "10.1.0.11:50051", r.apis[0], "10.1.0.12:50051", r.apis[1], "/etc/pemba", r.dir,
+		"maxconn 20000", "maxconn 200", "retries 3", retries)
 	must(t, os.WriteFile(path, []byte(local.Replace(string(shipped))), 0o600))
 	proxy := startCommand(t, []string{haproxy, "-db", "-f", path})
 	token := r.connect(t, r.apis[0]).MustWrite(testcluster.Touch(viewer(1, 1)))
