@@ -35,13 +35,12 @@ func (ps *peers) edge(i int) skeleton.Edge {
 }
 
 // subject returns the object that relationship i leads to.
-func (p *Pass) subject(ps *peers, i int) (o object) {
+func (p *Pass) subject(ps *peers, i int) object {
 	if ps.run.Len() > 0 {
 		return object{id: ps.run.ID(i)}
 	}
-	o.vertex, o.id = p.reader.Target(ps.edge(i))
-	o.numbered = true
-	return o
+	vertex := p.reader.Target(ps.edge(i))
+	return object{id: p.reader.ID(vertex), vertex: vertex, numbered: true}
 }
 
 // terms tells whether relationship i has expired, and whether it has a condition.

@@ -32,10 +32,12 @@ func (s *spending) Allows(links int) bool {
 }
 
 func (p *Pass) searches(r *plan.Relation) bool {
-	if !p.usable || p.undecidedSteps > maxUndecidedSteps || !p.reader.Searches(r) {
-		return false
-	}
-	if !p.sought {
+	return p.undecidedSteps <= maxUndecidedSteps && p.reader.Searches(r) && p.seeks()
+}
+
+// seeks gives the reader the subject's list, if that is at hand, and reports whether the reader may be used.
+func (p *Pass) seeks() bool {
+	if p.usable && !p.sought {
 		held, found := list.List(nil), true
 		if p.query.SubjectType.Holds {
 			held, found = p.subjectList()
@@ -50,8 +52,11 @@ func (p *Pass) searchObject(o *object, r *plan.Relation) value {
 	if !p.sought {
 		return wanted
 	}
-	p.reader.Begin()
-	p.reader.From(o.id, r)
+	if p.reader.Begin(); o.vertex != 0 {
+		p.reader.FromVertex(o.vertex, r)
+	} else {
+		p.reader.From(o.id, r)
+	}
 	return p.search()
 }
 
@@ -69,7 +74,7 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 		case ps.run.Len() > 0:
 			p.reader.From(ps.run.ID(i), target)
 		default:
-			p.reader.FromEdge(ps.edge(i), target)
+			p.reader.FromVertex(p.reader.Target(ps.edge(i)), target)
 		}
 	}
 	v := p.search()

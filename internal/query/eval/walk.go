@@ -172,6 +172,9 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 	ps, ok := p.peersOf(o, kind)
+	if ps.links.Len() > 1 && p.seeks() && p.sought {
+		ps.links = p.reader.Narrow(ps.links, target)
+	}
 	switch {
 	case !ok:
 		return wanted

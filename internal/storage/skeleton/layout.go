@@ -54,6 +54,8 @@ type set struct {
 	// searched is set if nothing but unions lies below it, so that its members are the subjects that are directly in
 	// some set that it leads to. If it is nested too, all the ways there can be followed up as well.
 	searched, nested bool
+	// bounded is set if whoever is in it is in a nested set of the same object, as in `holder & role->read`.
+	bounded bool
 	// direct holds the kinds of the subject's list that count.
 	direct []*plan.Kind
 	// moves holds, for each direction and lane, the sets of the far end that a link leads to.
@@ -89,8 +91,7 @@ func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 	for _, t := range p.Types {
 		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), searched: true})
 	}
-	l.reach()
-	l.nest()
+	l.nest(l.reach())
 	existed := map[string]bool{}
 	for _, k := range old.plan.Kinds {
 		existed[k.String()] = true
@@ -121,7 +122,9 @@ func (l *layout) take(into *lane, t *plan.Type, d direction) bool {
 }
 
 // reach holds the kinds that a check walks from an object that it has come to, and finds the sets that can be searched.
-func (l *layout) reach() {
+// It returns the bounds of the relations that are reached.
+func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
+	bounds = map[*plan.Relation][]*plan.Relation{}
 	reached := map[*plan.Relation]bool{}
 	users := map[setIndex][]setIndex{}
 	var spoiled []setIndex
@@ -134,6 +137,16 @@ func (l *layout) reach() {
 				reached[s.Target] = true
 			}
 		})
+	}
+	for _, r := range l.plan.Relations {
+		if reached[r] {
+			bounds[r] = boundsOf(&plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
+		}
+	}
+	for _, some := range bounds {
+		for _, bound := range some {
+			reached[bound] = true
+		}
 	}
 	for i, r := range l.plan.Relations {
 		if !reached[r] || l.omitted[r.Type.Name] {
@@ -154,6 +167,33 @@ func (l *layout) reach() {
 			}
 		}
 	}
+	return bounds
+}
+
+// boundsOf returns relations of the same object that between them hold everyone whom an expression does, or nil.
+// One with a wildcard would bound nothing.
+func boundsOf(e *plan.Expr, within map[*plan.Relation]bool) (bounds []*plan.Relation) {
+	switch r := e.Ref; {
+	case r != nil && r.Expr == nil && !slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Wildcard }):
+		return []*plan.Relation{r}
+	case r != nil && r.Expr != nil && !within[r]:
+		within[r] = true // Any second way to it goes without, which keeps this linear.
+		return boundsOf(r.Expr, within)
+	case e.Op == schema.OpExclude:
+		return boundsOf(e.Args[0], within)
+	case e.Op == schema.OpIntersect:
+		for i := 0; i < len(e.Args) && bounds == nil; i++ {
+			bounds = boundsOf(e.Args[i], within)
+		}
+	case e.Op == schema.OpUnion:
+		for _, arg := range e.Args {
+			more := boundsOf(arg, within)
+			if bounds = append(bounds, more...); more == nil {
+				return nil
+			}
+		}
+	}
+	return bounds
 }
 
 // flatten gathers the parts of a relation on its own object, and reports whether it is their union.
@@ -190,9 +230,17 @@ func (l *layout) flatten(s *set) (union bool) {
 	return union
 }
 
-// nest marks the searched sets that a userset names, which is what groups are, and all below them.
-func (l *layout) nest() {
+// nest marks the searched sets that a userset names, which is what groups are, those that bound others, and all below them.
+func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 	var pending []setIndex
+	for r, some := range bounds {
+		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].searched }) {
+			l.sets[r.Index].bounded = true
+			for _, bound := range some {
+				pending = append(pending, setIndex(bound.Index))
+			}
+		}
+	}
 	for _, k := range l.plan.Kinds {
 		if k.Userset != nil {
 			pending = append(pending, setIndex(k.Userset.Index))
@@ -200,7 +248,7 @@ func (l *layout) nest() {
 	}
 	for i := 0; i < len(pending); i++ {
 		if s := &l.sets[pending[i]]; s.searched && !s.nested {
-			s.nested = true
+			s.nested, s.bounded = true, true
 			for _, way := range s.steps {
 				l.kinds[way.kind.Index].nests, pending = true, append(pending, way.to)
 			}

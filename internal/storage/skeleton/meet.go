@@ -152,15 +152,7 @@ func (r *Reader) climb(next, effort int) int {
 			if effort -= at.weight(words); effort < 0 || !r.spend(at.weight(words)) {
 				break
 			}
-			moves, links := r.layout.sets[s.set].moves[up], r.searched.read(words, at, r.revision)
-			for _, e := range links.Plain {
-				r.noteParent(moves, e, false)
-			}
-			for _, link := range links.Guarded {
-				if !link.ExpiredAt(r.time) {
-					r.noteParent(moves, link.Edge, link.Caveat != "")
-				}
-			}
+			r.parents = r.appendParents(r.parents, s.set, r.searched.read(words, at, r.revision))
 			r.searched.reset()
 			next++
 		}
@@ -169,12 +161,25 @@ func (r *Reader) climb(next, effort int) int {
 	return next
 }
 
-func (r *Reader) noteParent(moves [][]setIndex, e Edge, conditional bool) {
-	if l := r.graph.lane(e); int(l) < len(moves) {
-		for _, to := range moves[l] {
-			r.parents = append(r.parents, membership{state{r.graph.target(e), to}, conditional})
+// appendParents appends the groups directly above one, given its upward links.
+func (r *Reader) appendParents(parents []membership, of setIndex, links Links) []membership {
+	moves := r.layout.sets[of].moves[up]
+	add := func(e Edge, conditional bool) {
+		if l := r.graph.lane(e); int(l) < len(moves) {
+			for _, to := range moves[l] {
+				parents = append(parents, membership{state{r.graph.target(e), to}, conditional})
+			}
 		}
 	}
+	for _, e := range links.Plain {
+		add(e, false)
+	}
+	for _, link := range links.Guarded {
+		if !link.ExpiredAt(r.time) {
+			add(link.Edge, link.Caveat != "")
+		}
+	}
+	return parents
 }
 
 // plunge goes down from the deferred groups in depth, for about so many links, but through none that is past the ceiling.
@@ -191,5 +196,6 @@ func (r *Reader) plunge(ceiling label, effort int) {
 			return
 		}
 		r.deferred = r.expand(r.deferred[:last], &r.layout.sets[s.set], r.searched.read(words, at, r.revision))
+		r.searched.reset()
 	}
 }

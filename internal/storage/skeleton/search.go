@@ -18,6 +18,8 @@ const (
 	firstEffort, effortGrowth = 32, 4
 	// The budget hears of work in pieces of about workPiece links.
 	workPiece = 256
+	// copiedPerLink is how many links can be copied, to apply their edits, in the time that one is followed.
+	copiedPerLink = 64
 )
 
 // Budget limits searches.
@@ -51,8 +53,9 @@ type Reader struct {
 	queue, deferred []state
 	marks           marks
 	meeting
-	work   int
-	loaded [overlap]struct {
+	reachable reachable
+	work      int
+	loaded    [overlap]struct {
 		words []uint32
 		at    entry
 	}
@@ -86,14 +89,15 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.held, r.work, r.refused = v, budget, nil, nil, 0, false
 	r.walked.reset()
 	r.marks.reset()
-	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed)) > keptScratch {
-		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.meeting = nil, nil, nil, nil, nil, meeting{}
+	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.memberships)) > keptScratch {
+		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.meeting, r.reachable = nil, nil, nil, nil, nil, meeting{}, reachable{}
 	}
 }
 
 // Seek names the subject by its type and list. It reports false if a part of the list is too long to have been kept.
 func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 	r.subjectType, r.held, r.heldCount, r.filter, r.seeded = subjectType, held, 0, [filterWords]uint64{}, false
+	r.reachable.complete, r.reachable.triedLinks = false, 0
 	for len(held) > 0 {
 		var run list.Run
 		if run, held = held.Next(); run.Overflowed() {
@@ -113,7 +117,7 @@ func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 	return true
 }
 
-// Begin starts a search, to which From and FromEdge add sets.
+// Begin starts a search, to which From and FromVertex add sets.
 func (r *Reader) Begin() {
 	clear(r.conditional)
 	r.found, r.conditional, r.roots, r.namedIDs, r.named = false, r.conditional[:0], r.roots[:0], r.namedIDs[:0], r.named[:0]
@@ -130,9 +134,9 @@ func (r *Reader) From(id ident.ID, relation *plan.Relation) {
 	}
 }
 
-// FromEdge is From for the far end of an edge.
-func (r *Reader) FromEdge(e Edge, relation *plan.Relation) {
-	r.roots = append(r.roots, state{r.graph.target(e), setIndex(relation.Index)})
+// FromVertex is From for an object whose number is known.
+func (r *Reader) FromVertex(v Vertex, relation *plan.Relation) {
+	r.roots = append(r.roots, state{v, setIndex(relation.Index)})
 }
 
 func (r *Reader) mayHold(hash uint16) bool { return r.filter[hash/64%filterWords]&(1<<(hash%64)) != 0 }
@@ -173,7 +177,7 @@ func (r *Reader) Search() (bool, []Conditional) {
 		for _, root := range r.roots {
 			r.queue = r.reach(r.queue, root)
 		}
-		if r.descend(firstEffort + effortGrowth*r.heldCount); len(r.deferred) == 0 || !r.goesOn() {
+		if r.descend(r.firstEffort()); len(r.deferred) == 0 || !r.goesOn() {
 			break
 		}
 		epoch := r.graph.labelEpoch.Load()
@@ -189,6 +193,8 @@ func (r *Reader) Search() (bool, []Conditional) {
 	}
 	return r.found, r.conditional
 }
+
+func (r *Reader) firstEffort() int { return firstEffort + effortGrowth*r.heldCount }
 
 func (r *Reader) goesOn() bool { return !r.found && !r.refused }
 
@@ -251,11 +257,19 @@ func (r *Reader) descend(effort int) {
 			if set.nested {
 				effort -= weight
 			}
-			if !r.spend(weight) {
-				return
+			if set.nested || weight <= firstEffort {
+				r.follow(set, r.searched.read(words, at, r.revision))
+			} else if r.spend(weight / copiedPerLink) {
+				r.narrowRuns(set, r.searched.read(words, at, r.revision), func(run Links) { r.follow(set, run) })
 			}
-			r.queue = r.expand(r.queue, set, r.searched.read(words, at, r.revision))
+			r.searched.reset()
 		}
+	}
+}
+
+func (r *Reader) follow(from *set, links Links) {
+	if r.spend(links.Len()) {
+		r.queue = r.expand(r.queue, from, links)
 	}
 }
 
@@ -282,6 +296,5 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 			}
 		}
 	}
-	r.searched.reset()
 	return states
 }

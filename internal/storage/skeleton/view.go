@@ -1,6 +1,8 @@
 package skeleton
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -37,10 +39,10 @@ func (v *View) Warm(ids []ident.ID) (sink uint64) {
 func (v *View) Find(id ident.ID) Vertex { return v.graph.find(id) }
 
 // Target returns the object that an edge leads to.
-func (v *View) Target(e Edge) (Vertex, ident.ID) {
-	vertex := v.graph.target(e)
-	return vertex, v.graph.id(vertex)
-}
+func (v *View) Target(e Edge) Vertex { return v.graph.target(e) }
+
+// ID returns the identity of an object that has a number.
+func (v *View) ID(vertex Vertex) ident.ID { return v.graph.id(vertex) }
 
 // Links returns an object's relationships of a kind that the skeleton Holds. They last until the reader is reset.
 func (r *Reader) Links(v Vertex, kind *plan.Kind) Links {
@@ -51,19 +53,23 @@ func (r *Reader) Links(v Vertex, kind *plan.Kind) Links {
 	if at.isEmpty() {
 		return Links{}
 	}
-	all, first := r.walked.read(words, at, r.revision), r.graph.edge(r.layout.kinds[kind.Index].down, 0)
-	last := first | Edge(r.graph.target(^Edge(0)))
-	return Links{between(all.Plain, first, last), between(all.Guarded, first, last)}
+	return r.graph.run(r.walked.read(words, at, r.revision), r.layout.kinds[kind.Index].down)
 }
 
-func between[T hasEdge](sorted []T, first, last Edge) []T {
-	if len(sorted) == 0 {
-		return nil
-	}
-	start, _ := position(sorted, first)
-	end, found := position(sorted, last)
+// run returns the links of one lane.
+func (g *graph) run(all Links, l lane) (run Links) {
+	first, last := g.edge(l, 0), g.edge(l, g.target(^Edge(0)))
+	start, _ := slices.BinarySearch(all.Plain, first)
+	end, found := slices.BinarySearch(all.Plain, last)
 	if found {
 		end++
 	}
-	return sorted[start:end]
+	if run.Plain = all.Plain[start:end]; len(all.Guarded) > 0 {
+		start, _ = position(all.Guarded, first)
+		if end, found = position(all.Guarded, last); found {
+			end++
+		}
+		run.Guarded = all.Guarded[start:end]
+	}
+	return run
 }

@@ -1,0 +1,73 @@
+package skeleton_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const grants = `use expiration
+caveat senior(level int) { level > 3 }
+definition user {}
+definition group { relation member: user | user with senior | user with expiration | group#member | group#member with senior | group#member with expiration }
+definition role { relation read: user:* }
+definition grant {
+	relation role: role
+	relation holder: user | user with senior | user with expiration | group#member | group#member with senior | group#member with expiration
+	relation deputy: user
+	relation barred: user
+	permission read = (role->read & (holder + deputy)) - barred
+}
+definition space {
+	relation grant: grant | grant with senior | grant with expiration
+	relation guest: group#member | group#member with senior | group#member with expiration
+	relation parent: space
+	permission read = grant->read + parent->read
+	permission enter = guest + parent->enter
+}
+definition doc {
+	relation space: space
+	permission read = space->read
+	permission enter = space->enter
+}`
+
+// A walk of every grant, or a search of every guest, would take many times the steps.
+func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count, steps = 1500, 200
+		m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(3, 3)), oddity: 0.2}
+		m.setSchema(grants)
+		rows := touch("doc:plan#space@space:low", "space:low#parent@space:top", "role:0#read@user:*", "role:1#read@user:*")
+		some := func() int { return m.random.IntN(3 * count) }
+		for i := 1; i < count; i++ {
+			rows = append(rows, touch(fmt.Sprintf("grant:%d#role@role:%d", i, i%3), fmt.Sprintf("grant:%d#deputy@user:%d", i, some()),
+				fmt.Sprintf("grant:%d#barred@user:%d", i, i+i%2))...)
+			for _, text := range []string{
+				fmt.Sprintf("space:top#grant@grant:%d", i), fmt.Sprintf("space:top#guest@group:%d#member", some()),
+				fmt.Sprintf("grant:%d#holder@user:%d", i, i), fmt.Sprintf("grant:%d#holder@group:%d#member", i, some()),
+				fmt.Sprintf("group:%d#member@group:%d#member", some(), some()), fmt.Sprintf("group:%d#member@user:%d", some(), some()),
+			} {
+				rows = append(rows, m.odd(text))
+			}
+		}
+		m.importRows(distinct(rows))
+		answers := map[string]int{}
+		for i := range 40 {
+			time.Sleep(300 * time.Millisecond)
+			m.write(remove(fmt.Sprintf("space:top#grant@grant:%d", i)))
+			for _, permission := range []string{"read", "enter"} {
+				q := query(fmt.Sprintf("doc:plan#%s@user:%d", permission, m.random.IntN(count)))
+				want := m.compare(m.head, q)
+				answers[permission+" "+want[:2]]++
+				if got := m.evaluate(&m.pass, source{m.head, &m.gets}, q, false, steps); got != want {
+					t.Errorf("within %d steps %v is %s, want %s", steps, q, got, want)
+				}
+			}
+		}
+		if len(answers) != 6 {
+			t.Errorf("the answers were only %v", answers)
+		}
+	})
+}
