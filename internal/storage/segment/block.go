@@ -204,7 +204,7 @@ func (b *blockWriter) flush(w *Writer) {
 	b.buffer, b.ended, b.open.start = b.buffer[:0], b.ended[:0], 0
 }
 
-// writeLong writes a record that has begun a block, in parts, without copying them.
+// writeLong writes a record that has begun a block, in parts, without holding a copy of them.
 func (b *blockWriter) writeLong(w *Writer, parts ...[]byte) {
 	b.flush(w)
 	b.entries = appendEntry(b.entries, b.open.first, w.writeBlock(parts...), b.open.continued)

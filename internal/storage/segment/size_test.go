@@ -118,7 +118,7 @@ func BenchmarkFormats(b *testing.B) {
 	}
 }
 
-// heapWatcher notes the most live heap at any write.
+// heapWatcher notes the most live heap at any write. It spoils what it is given, as a vfs.File may.
 type heapWatcher struct{ most uint64 }
 
 func (h *heapWatcher) Write(p []byte) (int, error) {
@@ -126,6 +126,7 @@ func (h *heapWatcher) Write(p []byte) (int, error) {
 	runtime.GC()
 	runtime.ReadMemStats(&m)
 	h.most = max(h.most, m.HeapAlloc)
+	clear(p)
 	return len(p), nil
 }
 
@@ -142,6 +143,9 @@ func TestWritingALongListTakesLittleMoreHeapThanItsSize(t *testing.T) {
 		w.Add(r.position, r.value, 1)
 	}
 	must.Do(w.Finish())
+	if entries := w.footer.Tables[0].Entries; entries != subgroups {
+		t.Errorf("after it was written, the list had %d entries", entries)
+	}
 	if grown := int(during.most - before.most); grown > 2*subgroups*row.IDBytes {
 		t.Errorf("a list of %d bytes took %d", subgroups*row.IDBytes, grown)
 	}

@@ -86,7 +86,7 @@ type Writer struct {
 	state     rowState
 	builder   list.Builder
 
-	last, packed, head []byte
+	last, packed, head, copied []byte
 }
 
 // record is one of rows, without its sizes.
@@ -137,6 +137,7 @@ func (w *Writer) fail(err error) { w.err = cmp.Or(w.err, err) }
 // page returns the next page to be written, which follows a whole one.
 func (w *Writer) page() uint32 { return uint32(w.written / pageBytes) }
 
+// write may change the bytes, as the Write of a vfs.File may.
 func (w *Writer) write(b []byte) {
 	if w.written += int64(len(b)); w.err == nil && len(b) > 0 {
 		_, w.err = w.out.Write(b)
@@ -149,7 +150,10 @@ func (w *Writer) writeBlock(parts ...[]byte) extent {
 	sum := w.checksum(nil, page)
 	for _, part := range parts {
 		sum, size = checksum(part, sum), size+len(part)
-		w.write(part)
+		for some := range slices.Chunk(part, extentBytes) {
+			w.copied = append(w.copied[:0], some...)
+			w.write(w.copied)
+		}
 	}
 	if size > maxBlockBytes {
 		w.fail(fmt.Errorf("one object's list takes %d bytes, which no block holds", size))
