@@ -63,8 +63,19 @@ async function explain(subject, expected) {
 await explain("<img src=x>", ["<img src=x>"]);
 assert.equal(await page.locator("#explanation img").count(), 0);
 await explain("robot:r2", ["robot"]);
-await explain("user:bob", ["Denied", "doc:plan#banned"]);
+await explain("user:bob", ["Denied", "excluded by banned", "doc:plan#banned@user:bob"]);
 await explain("user:ana", ["Allowed", "folder:team#view", "group:eng#member"]);
+
+// On a phone, a long chain is cut in the middle, keeps its end, and needs no scrolling sideways.
+await call(nodes[0], "relationships/write", { updates: [
+  ...Array.from({ length: 60 }, (_, i) => `group:${i ? `nested_in_a_long_line_${i}` : "staff"}#member@group:nested_in_a_long_line_${i + 1}#member`),
+  "group:nested_in_a_long_line_60#member@user:cy",
+].map((text) => ({ operation: "OPERATION_TOUCH", relationship: relationship(text) })) });
+await page.setViewportSize({ width: 360, height: 740 });
+await explain("user:cy", ["Allowed", "steps between these are not shown", "nested_in_a_long_line_60#member@user:cy"]);
+assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+await page.setViewportSize({ width: 1280, height: 900 });
+await explain("user:ana", ["Allowed"]);
 
 if (screenshot) await page.waitForTimeout(30_000); // For the charts to have something to show.
 const victim = nodes.at(-1);

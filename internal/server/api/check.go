@@ -32,9 +32,13 @@ func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionReq
 	if outcomes[0].Err != nil {
 		return nil, outcomes[0].Err
 	}
-	item := itemOf(snap, &request, outcomes[0].Result)
+	traces, err := s.explain(ctx, req, snap, requests, outcomes)
+	if err != nil {
+		return nil, err
+	}
+	item := itemOf(outcomes[0].Result)
 	return &v1.CheckPermissionResponse{
-		CheckedAt: s.token(snap.Revision), Permissionship: item.Permissionship, PartialCaveatInfo: item.PartialCaveatInfo, DebugTrace: item.DebugTrace,
+		CheckedAt: s.token(snap.Revision), Permissionship: item.Permissionship, PartialCaveatInfo: item.PartialCaveatInfo, DebugTrace: traces[0],
 	}, nil
 }
 
@@ -59,9 +63,13 @@ func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPerm
 	if err != nil {
 		return nil, err
 	}
+	traces, err := s.explain(ctx, req, snap, requests, outcomes)
+	if err != nil {
+		return nil, err
+	}
 	pairs := make([]*v1.CheckBulkPermissionsPair, len(items))
 	for i, o := range outcomes {
-		pairs[i] = pairOf(snap, &requests[i], o)
+		pairs[i] = pairOf(o, traces[i])
 		pairs[i].Request = items[i]
 	}
 	return &v1.CheckBulkPermissionsResponse{CheckedAt: s.token(snap.Revision), Pairs: pairs}, nil
@@ -86,7 +94,7 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 		return nil, nil, err
 	}
 	for i := range requests {
-		requests[i].Client, requests[i].Trace = client, call.GetWithTracing()
+		requests[i].Client = client
 	}
 	outcomes, err = s.Checker.CheckAll(ctx, snap, requests)
 	for i := range outcomes {
@@ -144,45 +152,20 @@ func permissionshipOf(a check.Answer) v1.CheckPermissionResponse_Permissionship 
 	}[a]
 }
 
-func itemOf(snap *replica.Snapshot, r *check.Request, result check.Result) *v1.CheckBulkPermissionsResponseItem {
+func itemOf(result check.Result) *v1.CheckBulkPermissionsResponseItem {
 	item := &v1.CheckBulkPermissionsResponseItem{Permissionship: permissionshipOf(result.Answer)}
 	if result.Answer == check.Conditional {
 		item.PartialCaveatInfo = &v1.PartialCaveatInfo{MissingRequiredContext: result.Missing}
-	}
-	if result.Trace != nil {
-		item.DebugTrace = &v1.DebugInformation{Check: traceOf(result.Trace, wire.Subject(r.Subject), item.PartialCaveatInfo), SchemaUsed: snap.Schema.Text}
 	}
 	return item
 }
 
 // pairOf returns an item's part of a bulk response, without the item's request.
-func pairOf(snap *replica.Snapshot, r *check.Request, o check.Outcome) *v1.CheckBulkPermissionsPair {
+func pairOf(o check.Outcome, trace *v1.DebugInformation) *v1.CheckBulkPermissionsPair {
 	if o.Err != nil {
 		return &v1.CheckBulkPermissionsPair{Response: &v1.CheckBulkPermissionsPair_Error{Error: statusOf(o.Err).Proto()}}
 	}
-	return &v1.CheckBulkPermissionsPair{Response: &v1.CheckBulkPermissionsPair_Item{Item: itemOf(snap, r, o.Result)}}
-}
-
-func traceOf(step *check.Step, subject *v1.SubjectReference, missing *v1.PartialCaveatInfo) *v1.CheckDebugTrace {
-	trace := &v1.CheckDebugTrace{
-		Resource: wire.Object(step.Resource), Permission: step.Relation, Subject: subject,
-		PermissionType: v1.CheckDebugTrace_PERMISSION_TYPE_RELATION,
-		Result:         v1.CheckDebugTrace_Permissionship(permissionshipOf(step.Answer)), // The two enums agree.
-	}
-	if step.IsPermission {
-		trace.PermissionType = v1.CheckDebugTrace_PERMISSION_TYPE_PERMISSION
-	}
-	if step.Answer == check.Conditional {
-		trace.CaveatEvaluationInfo = &v1.CaveatEvalInfo{Result: v1.CaveatEvalInfo_RESULT_MISSING_SOME_CONTEXT, PartialCaveatInfo: missing}
-	}
-	if step.Repeat {
-		trace.Resolution = &v1.CheckDebugTrace_WasCachedResult{WasCachedResult: true}
-	} else if len(step.Parts) > 0 {
-		parts := &v1.CheckDebugTrace_SubProblems{}
-		for _, part := range step.Parts {
-			parts.Traces = append(parts.Traces, traceOf(part, subject, missing))
-		}
-		trace.Resolution = &v1.CheckDebugTrace_SubProblems_{SubProblems: parts}
-	}
-	return trace
+	item := itemOf(o.Result)
+	item.DebugTrace = trace
+	return &v1.CheckBulkPermissionsPair{Response: &v1.CheckBulkPermissionsPair_Item{Item: item}}
 }

@@ -224,7 +224,7 @@ func (c *inlineCall) appendOutcome(item *wire.Check, o *check.Outcome) (err erro
 	if !c.bulk {
 		c.reply = append(protowire.AppendTag(c.reply, answerField, protowire.VarintType), answer)
 		if o.Answer == check.Conditional {
-			partial, err := itemOf(c.snapshot, nil, o.Result).PartialCaveatInfo.MarshalVT()
+			partial, err := itemOf(o.Result).PartialCaveatInfo.MarshalVT()
 			c.reply = appendField(c.reply, partialField, partial)
 			return err
 		}
@@ -232,7 +232,7 @@ func (c *inlineCall) appendOutcome(item *wire.Check, o *check.Outcome) (err erro
 	}
 	response := []byte{itemField<<3 | byte(protowire.BytesType), 2, 1<<3 | byte(protowire.VarintType), answer}
 	if o.Err != nil || o.Answer == check.Conditional {
-		response, err = pairOf(c.snapshot, nil, *o).MarshalVT()
+		response, err = pairOf(*o, nil).MarshalVT()
 	}
 	size := protowire.SizeTag(requestField) + protowire.SizeBytes(len(item.Encoded)) + len(response)
 	c.reply = protowire.AppendVarint(protowire.AppendTag(c.reply, pairField, protowire.BytesType), uint64(size))

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"slices"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -96,25 +95,6 @@ func confine(key *auth.Key, response any) {
 		}
 	case *v1.ExpandPermissionTreeResponse:
 		confineTree(key, r.GetTreeRoot())
-	}
-}
-
-func confineDebug(key *auth.Key, debug *v1.DebugInformation) {
-	if debug == nil {
-		return
-	}
-	if !key.May(auth.ReadSchema) {
-		debug.SchemaUsed = ""
-	}
-	confineTrace(key, debug.GetCheck())
-}
-
-func confineTrace(key *auth.Key, trace *v1.CheckDebugTrace) {
-	if parts := trace.GetSubProblems(); parts != nil {
-		parts.Traces = slices.DeleteFunc(parts.Traces, func(part *v1.CheckDebugTrace) bool { return !key.Covers(resourceType(part)) })
-		for _, part := range parts.Traces {
-			confineTrace(key, part)
-		}
 	}
 }
 

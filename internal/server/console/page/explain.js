@@ -1,4 +1,4 @@
-// Asks for a traced check, and shows the trace as a tree with the granting path open.
+// Asks for a traced check, and shows the trace as a tree with the steps that decided open.
 
 import { element, fill, request } from "./dom.js";
 
@@ -26,20 +26,45 @@ function parseCheck(form) {
   };
 }
 
-// A step is open if it leads to the answer: the root, and whatever is not a plain no.
+const outcomes = {
+  RESULT_TRUE: ["holds", "good"], RESULT_FALSE: ["does not hold", "bad"],
+  RESULT_MISSING_SOME_CONTEXT: ["lacks context", "unsure"], RESULT_UNEVALUATED: ["fails", "bad"],
+};
+
+function condition({ caveatName, expression, result, context, partialCaveatInfo }) {
+  const [outcome, style] = outcomes[result], missing = partialCaveatInfo?.missingRequiredContext;
+  return element("div", "remark", "Condition ", element("code", "", caveatName), " ",
+    element("strong", style, missing ? `lacks ${missing.join(", ")}` : outcome), expression ? ": " : "", element("code", "", expression ?? ""),
+    Object.keys(context ?? {}).length ? ` with ${JSON.stringify(context)}` : "");
+}
+
+const partsOf = (trace) => trace.subProblems?.traces ?? [];
+const isNote = (trace) => ["pemba:rule", "pemba:note", "pemba:cut"].includes(trace.source);
+
+// A grant, a ban or a relationship with a condition decides, and so does a step that leads to one.
+function decides(trace) {
+  return !isNote(trace) && trace.result !== "PERMISSIONSHIP_NO_PERMISSION" || trace.source === "pemba:relationship" || partsOf(trace).some(decides);
+}
+
+// step returns the elements of a step, or of a note and the steps that follow it.
 function step(trace, depth) {
-  const verdict = verdicts[trace.result] ?? { word: "skipped", style: "" };
+  const below = () => partsOf(trace).flatMap((part) => step(part, isNote(trace) ? depth : depth + 1));
+  if (isNote(trace)) return [element("div", trace.source === "pemba:cut" ? "remark unsure" : "remark", trace.permission), ...below()];
+  const verdict = verdicts[trace.result] ?? { word: "error", style: "unsure" };
   const { objectType, objectId } = trace.resource;
   const label = [
-    element("span", "depth", depth), element("span", `verdict ${verdict.style}`, verdict.word),
+    element("span", "depth", depth), element("span", `verdict ${verdict.style}`, verdict.word), " ",
     element("code", "", `${objectType}:${objectId}#${trace.permission}`),
+    ...[
+      trace.subject.object.objectId === "*" && "a wildcard", trace.optionalExpiresAt && `until ${trace.optionalExpiresAt}`,
+      trace.wasCachedResult && "explained elsewhere",
+    ].filter(Boolean).flatMap((text) => [" ", element("span", "note", text)]),
   ];
-  if (trace.caveatEvaluationInfo) label.push(element("span", "note", `if ${trace.caveatEvaluationInfo.expression}`));
-  const below = trace.subProblems?.traces ?? [];
-  if (below.length === 0) return element("div", "leaf", ...label);
-  const details = element("details", "", element("summary", "", ...label), ...below.map((t) => step(t, depth + 1)));
-  details.open = depth === 1 || verdict.word !== "no";
-  return details;
+  const parts = [...(trace.caveatEvaluationInfo?.caveatName ? [condition(trace.caveatEvaluationInfo)] : []), ...below()];
+  if (parts.length === 0) return [element("div", "leaf", ...label)];
+  const details = element("details", "", element("summary", "", ...label), ...parts);
+  details.open = depth === 1 || decides(trace);
+  return [details];
 }
 
 // The form may have been edited since, so an answer says what it answers.
@@ -59,7 +84,7 @@ async function explain(form) {
     element("p", "", element("strong", style, sentence), ": ", element("code", "", question(check)),
       missing ? `. The context lacks ${missing.join(", ")}.` : "",
       element("span", "note", `Snapshot ${reply.checkedAt.token}`)),
-    ...(reply.debugTrace?.check ? [step(reply.debugTrace.check, 1)] : []),
+    ...(reply.debugTrace?.check ? step(reply.debugTrace.check, 1) : []),
   ];
 }
 
