@@ -66,7 +66,10 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 }
 
 // ProposeTo has proposals go straight to the log's only voter, which is in this process. A call would cost a third of the write.
-func (c *Client) ProposeTo(only *voter.Voter) { c.beside.Store(only) }
+func (c *Client) ProposeTo(only *voter.Voter) {
+	c.beside.Store(only)
+	c.window.near.Store(true)
+}
 
 func (c *Client) send(ctx context.Context, p *change.Proposal, busy bool) (_ change.Receipt, resent bool, _ error) {
 	if only := c.beside.Load(); only != nil {

@@ -109,6 +109,7 @@ func (s *Server) pump() {
 		case err != nil:
 			pause.For(s.ctx, retryPause)
 		default:
+			s.window.near.Store(s.alone())
 			applied = appliedBy(applied, len(records))
 			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
 			s.gap.follow(s.log.Checkpoint())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -12,6 +13,8 @@ import (
 const (
 	// windowBytes holds a few seconds of the log at its peak rate, beside the largest write.
 	windowBytes = 32 << 20
+	// nearWindowBytes is enough where the voter's own memory is as near, and no relay depends on the window.
+	nearWindowBytes = 2 << 20
 	// windowBatches bounds a window of small batches.
 	windowBatches = 8192
 )
@@ -32,7 +35,9 @@ type batch struct {
 // Batches come from several upstreams, which cut them differently, so neighbours may overlap.
 // They never leave a gap: batches[i+1].after <= batches[i].last < batches[i+1].last.
 type window struct {
-	mu      sync.Mutex // guards all fields
+	near atomic.Bool
+
+	mu      sync.Mutex // guards the fields below
 	batches []batch
 	bytes   int
 	grown   chan struct{} // if not nil, closed by the next add
@@ -53,7 +58,11 @@ func (w *window) add(b batch) {
 	}
 	w.batches = append(w.batches, b)
 	w.bytes += len(b.records)
-	for len(w.batches) > windowBatches || w.bytes > windowBytes && len(w.batches) > 1 {
+	most := windowBytes
+	if w.near.Load() {
+		most = nearWindowBytes
+	}
+	for len(w.batches) > windowBatches || w.bytes > most && len(w.batches) > 1 {
 		w.bytes -= len(w.batches[0].records)
 		w.batches[0], w.batches = batch{}, w.batches[1:]
 	}

@@ -51,16 +51,50 @@ const minimizeLatency = "\x08\x01"
 // scanItem reads the four fields of a check, which have consecutive numbers.
 func (c *Checks) scanItem(encoded string, first byte) bool {
 	m := fields{rest: encoded}
-	resource, permission, subject := fields{rest: m.take(first)}, m.take(first+1), fields{rest: m.take(first + 2)}
+	key, ok := m.takeKey(first)
+	c.Items = append(c.Items, Check{Resource: key.Resource, Permission: key.Relation, Subject: key.Subject, Context: m.take(first + 3), Encoded: encoded})
+	return ok && m.rest == ""
+}
+
+// ScanWrite reads a WriteRelationshipsRequest as Scan reads a check, and returns its updates and those that are creations.
+// It also reports false for one that has no update, or a precondition, metadata, a caveat or an expiry.
+func ScanWrite(message string) (updates []tuple.Update, creates []tuple.Key, ok bool) {
+	const operationTag, create, remove = 1 << 3, 1, 3 // A touch is 2.
+	count := 0
+	for m := (fields{rest: message}); m.rest != ""; count++ {
+		if m.take(1) == "" {
+			return nil, nil, false
+		}
+	}
+	updates = make([]tuple.Update, count)
+	for i, m := 0, (fields{rest: message}); i < count; i++ {
+		encoded := m.take(1)
+		if len(encoded) < 2 || encoded[0] != operationTag || encoded[1] < create || encoded[1] > remove {
+			return nil, nil, false
+		}
+		update := fields{rest: encoded[2:]}
+		relationship := fields{rest: update.take(2)}
+		u := &updates[i]
+		if u.Key, ok = relationship.takeKey(1); !ok || relationship.rest != "" || update.rest != "" {
+			return nil, nil, false
+		}
+		if u.Delete = encoded[1] == remove; encoded[1] == create {
+			creates = append(creates, u.Key)
+		}
+	}
+	return updates, creates, ok
+}
+
+// takeKey reads a resource, a relation and a subject, which have consecutive numbers. It reports whether those hold nothing else.
+func (f *fields) takeKey(first byte) (tuple.Key, bool) {
+	resource, relation, subject := fields{rest: f.take(first)}, f.take(first+1), fields{rest: f.take(first + 2)}
 	object := fields{rest: subject.take(1)}
-	c.Items = append(c.Items, Check{
-		Resource:   tuple.Object{Type: resource.take(1), ID: resource.take(2)},
-		Permission: permission,
-		Subject:    tuple.Subject{Object: tuple.Object{Type: object.take(1), ID: object.take(2)}, Relation: subject.take(2)},
-		Context:    m.take(first + 3),
-		Encoded:    encoded,
-	})
-	return m.rest == "" && resource.rest == "" && subject.rest == "" && object.rest == ""
+	key := tuple.Key{
+		Resource: tuple.Object{Type: resource.take(1), ID: resource.take(2)},
+		Relation: relation,
+		Subject:  tuple.Subject{Object: tuple.Object{Type: object.take(1), ID: object.take(2)}, Relation: subject.take(2)},
+	}
+	return key, resource.rest == "" && subject.rest == "" && object.rest == ""
 }
 
 // fields is what is left of a message.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,6 +70,53 @@ func FuzzScan(f *testing.F) {
 				proto.Unmarshal([]byte(got.Context), &arguments) != nil || len(arguments.Fields) != len(item.Context.GetFields()) {
 				t.Fatalf("read %+v from %v", got, item)
 			}
+		}
+	})
+}
+
+// Whatever ScanWrite takes, a full decoder reads alike.
+func FuzzScanWrite(f *testing.F) {
+	var request v1.WriteRelationshipsRequest
+	key := tuple.MustParse("doc:" + strings.Repeat("a", 300) + "#viewer@group:eng#member").Key
+	add := func(taken bool) {
+		message, err := proto.Marshal(&request)
+		if _, _, ok := ScanWrite(string(message)); err != nil || ok != taken {
+			f.Fatalf("it was taken (%v): %v, %v", ok, &request, err)
+		}
+		f.Add(message)
+	}
+	add(false)
+	for operation := range v1.RelationshipUpdate_OPERATION_DELETE {
+		request.Updates = append(request.Updates, &v1.RelationshipUpdate{
+			Operation: operation + 1, Relationship: &v1.Relationship{Resource: Object(key.Resource), Relation: key.Relation, Subject: Subject(key.Subject)},
+		})
+		add(true)
+	}
+	request.OptionalPreconditions = []*v1.Precondition{{}}
+	add(false)
+	request.OptionalPreconditions, request.Updates[1].Relationship.OptionalCaveat = nil, &v1.ContextualizedCaveat{}
+	add(false)
+	f.Fuzz(func(t *testing.T, message []byte) {
+		updates, creates, ok := ScanWrite(string(message))
+		var want v1.WriteRelationshipsRequest
+		if !ok || slices.ContainsFunc(updates, func(u tuple.Update) bool { return u.Validate() != nil }) {
+			return // The caller looks for bad text.
+		}
+		if err := proto.Unmarshal(message, &want); err != nil || len(want.Updates) != len(updates) || want.OptionalPreconditions != nil || want.OptionalTransactionMetadata != nil {
+			t.Fatalf("read %v from %v: %v", updates, &want, err)
+		}
+		var wantCreates []tuple.Key
+		for i, u := range want.Updates {
+			decoded, err := TupleOf(u.Relationship)
+			if u.Operation == v1.RelationshipUpdate_OPERATION_CREATE {
+				wantCreates = append(wantCreates, decoded.Key)
+			}
+			if err != nil || updates[i] != (tuple.Update{Tuple: decoded, Delete: u.Operation == v1.RelationshipUpdate_OPERATION_DELETE}) {
+				t.Fatalf("read %v from %v: %v", updates[i], u, err)
+			}
+		}
+		if !slices.Equal(creates, wantCreates) {
+			t.Fatalf("read the creations %v from %v", creates, &want)
 		}
 	})
 }

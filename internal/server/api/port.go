@@ -25,6 +25,7 @@ func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	})
 	s.Register(port)
 	s.RegisterInline(port)
+	port.RegisterInline(writeMethod, inlineWrites{s, s.Meter.Method(writeMethod)}.start)
 	port.RegisterInline(healthpb.Health_Check_FullMethodName, health{server: s}.checkInline)
 	return port
 }

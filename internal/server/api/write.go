@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 // WriteRelationships applies a set of updates atomically.
@@ -113,7 +114,18 @@ func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, er
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	key := write.IdempotencyKey{Key: values[0]}
+	client, err := s.authorize(ctx, "")
+	if err != nil {
+		return write.IdempotencyKey{}, err
+	}
+	return idempotencyKey(values, client)
+}
+
+func idempotencyKey(values []string, client *auth.Key) (write.IdempotencyKey, error) {
+	if len(values) == 0 {
+		return write.IdempotencyKey{}, nil
+	}
+	key := write.IdempotencyKey{Key: values[0], Client: client.Name}
 	if strings.HasPrefix(key.Key, `"`) {
 		item, err := httpsfv.UnmarshalItem(values[:1])
 		if err != nil {
@@ -125,11 +137,6 @@ func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, er
 	if len(values) > 1 || key.Key == "" || len(key.Key) > maxIdempotencyKeyBytes {
 		return key, invalidf("the header Idempotency-Key must have one value, of 1 to %d bytes", maxIdempotencyKeyBytes)
 	}
-	client, err := s.authorize(ctx, "")
-	if err != nil {
-		return key, err
-	}
-	key.Client = client.Name
 	return key, nil
 }
 

@@ -64,6 +64,47 @@ func (call *Call) startHandler(handle func(*stream) error) {
 	})
 }
 
+// Go has a goroutine end an inline call, with a message or else a status. If there is no memory for that, it ends the
+// call with the refusal that it returns. Only the inline handler may call it, before it returns.
+func (call *Call) Go(handle func(context.Context) ([]byte, *status.Status)) (refusal *status.Status) {
+	c := call.conn
+	grant := c.server.config.Budget.Open(call.client, call.method.kind)
+	if refusal = status.Convert(grant.Take(budget.CallBytes)); refusal != nil {
+		grant.Close()
+		call.Fail(refusal)
+		return refusal
+	}
+	ctx := call.Context()
+	call.countInline(-1) // No reply should linger for this one.
+	c.handlers.Go(func() {
+		growStack()
+		defer grant.Close()
+		reply, failure := handle(ctx)
+		if call.countInline(1); failure != nil {
+			call.Fail(failure)
+		} else {
+			call.Reply(reply)
+		}
+	})
+	return nil
+}
+
+func (call *Call) countInline(change int) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	call.conn.inlined += change
+}
+
+// Values returns all those of a header of the application's own.
+func (call *Call) Values(name string) (values []string) {
+	for _, f := range call.extra {
+		if f.Name == name {
+			values = append(values, f.Value)
+		}
+	}
+	return values
+}
+
 // growStack gives a new goroutine the stack that a call needs, while there is nothing on it to move. Growing it
 // deep in a handler took a tenth of a write.
 //
