@@ -39,7 +39,7 @@ type generation struct {
 }
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
-	return &generation{since: since, copies: arena.New(maxBytes), applied: since, recent: newRecent(since)}
+	return &generation{since: since, copies: arena.New(maxBytes), applied: since, recent: newRecent(since, maxBytes)}
 }
 
 func (g *generation) limit(maxBytes int) {

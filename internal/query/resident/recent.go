@@ -9,10 +9,11 @@ import (
 )
 
 // A span closes at either bound. Two are kept, so edits are remembered for at least spanTime
-// at up to spanEdits in that time.
+// at up to spanEdits in that time. A cache with little memory has fewer, so that they take a sixteenth of it.
 const (
-	spanTime  = 2 * time.Second
-	spanEdits = 1 << 19
+	spanTime          = 2 * time.Second
+	spanEdits         = 1 << 19
+	cacheBytesPerEdit = 4 << 10
 	// spanHashes is small enough to stay in the processor's cache. Few searches go far back.
 	spanHashes = 1 << 14
 )
@@ -22,6 +23,7 @@ const (
 type recent struct {
 	older, newer span
 	opened       time.Time
+	mostEdits    int
 }
 
 // span holds the edits after one revision.
@@ -47,11 +49,12 @@ type pastEdit struct {
 	previous int32
 }
 
-func newRecent(after tuple.Revision) recent {
+func newRecent(after tuple.Revision, cacheBytes int) recent {
 	return recent{
-		older:  span{after: after, last: new([spanHashes]int32)},
-		newer:  span{after: after, last: new([spanHashes]int32)},
-		opened: time.Now(),
+		older:     span{after: after, last: new([spanHashes]int32)},
+		newer:     span{after: after, last: new([spanHashes]int32)},
+		opened:    time.Now(),
+		mostEdits: min(max(cacheBytes/cacheBytesPerEdit, spanEdits/8), spanEdits),
 	}
 }
 
@@ -72,7 +75,7 @@ func (r *recent) addImport(revision tuple.Revision, touched *list.Touched) {
 
 // age forgets the older span if the newer one is due to close. No edit is past applied.
 func (r *recent) age(applied tuple.Revision) {
-	if len(r.newer.edits) < spanEdits && time.Since(r.opened) < spanTime {
+	if len(r.newer.edits) < r.mostEdits && time.Since(r.opened) < spanTime {
 		return
 	}
 	clear(r.older.last[:])

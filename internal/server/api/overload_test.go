@@ -213,7 +213,7 @@ func TestUnfinishedRequestsHoldLittle(t *testing.T) {
 func TestARefusalForMemorySaysSo(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, client *testcluster.Client) {
 		c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)
-		_ = c.call(v1.PermissionsService_WriteRelationships_FullMethodName, testcluster.Key, []byte{0, 0, 0xff, 0, 0}, false)
+		_ = c.call(v1.PermissionsService_DeleteRelationships_FullMethodName, testcluster.Key, []byte{0, 0, 0xff, 0, 0}, false)
 		synctest.Wait()
 		schema := documents + strings.Repeat(" ", 12<<20)
 		_, err := client.WriteSchema(t.Context(), &v1.WriteSchemaRequest{Schema: schema})

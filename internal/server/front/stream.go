@@ -98,8 +98,8 @@ func (call *Call) countInline(change int) {
 // Values returns all those of a header of the application's own.
 func (call *Call) Values(name string) (values []string) {
 	for _, f := range call.extra {
-		if f.Name == name {
-			values = append(values, f.Value)
+		if f.name == name {
+			values = append(values, f.value)
 		}
 	}
 	return values

@@ -10,12 +10,12 @@ import (
 
 // Debt is what merges have yet to do. It slows writers, and never readers. As the delta outgrows its budget:
 //
-//	at 1     shards are merged, with the cores that checks leave
-//	from 1.5 the node asks the log for fewer writes: half as many for each further sixteenth
-//	at 2     merges no longer give way. It comes to that only on a node that is much slower than the others
-//	at 4     the node stops following the log, until it has merged some
+//	at 1      shards are merged, with the cores that checks leave
+//	from 1.25 the node asks the log for fewer writes: half as many for each further sixteenth
+//	at 1.75   merges no longer give way. It comes to that only on a node that is much slower than the others
+//	at 3      the node stops following the log, until it has merged some
 const (
-	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.5, 2, 4
+	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.25, 1.75, 3
 	halvingDebt                                        = 1.0 / 16
 	// leastBytesPerMergeRow makes the least budget 8 MiB, below which shards would be merged for a few rows each.
 	leastBytesPerMergeRow = 8 << 20 / DefaultMergeRows
