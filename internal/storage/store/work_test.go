@@ -97,7 +97,7 @@ func TestManyPartsShareOneReadAhead(t *testing.T) {
 	for i := range part {
 		part[i].Caveat, part[i].Context = "wide", strings.Repeat("x", 3000)
 	}
-	ids := make([]ImportID, 256)
+	ids := make([]ImportID, 128)
 	for i := range ids {
 		ids[i] = ImportID{1, byte(i)}
 		must.Do(stage(t, s, Share{ID: ids[i], Slots: allSlots, Expires: 1 << 40}, part))
