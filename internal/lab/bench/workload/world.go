@@ -116,6 +116,7 @@ func designs() map[string]func(Spec) design {
 		"long-names": longNames, "broadcast": broadcast, "bindings": bindings,
 		"mesh": mesh{}.design, "mesh-cycles": mesh{cycles: true}.design, "mesh-linked": mesh{linked: true}.design,
 		"mesh-tangled": mesh{cycles: true, linked: true}.design,
+		"wiki":         wiki, "shifts": shifts, "portal": portal,
 	}
 }
 
