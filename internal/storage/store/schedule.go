@@ -148,11 +148,12 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
 		b := &backlogs[shard]
-		var stale, deep, hindering, expired, wasteful bool
+		var behind, stale, deep, hindering, expired, wasteful bool
 		for slot := range mergeable.Intersect(slotsOfShard(shard)).All() {
 			// A base that was copied from another node may be ahead of this disk.
 			if st := v.stacks[slot]; st.base <= applied && v.deltas[shard].since <= applied {
 				b.slots.Add(slot)
+				behind = behind || st.base < applied
 				stale, deep = stale || !st.readable, deep || len(st.layers) > maxDepth && st.layers[maxDepth].Last <= applied
 				hindering = hindering || busy && len(st.layers) > importDepth && st.layers[importDepth].Last <= applied
 			}
@@ -169,8 +170,10 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
 			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || l.segment.IsOld()
 		}
-		b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling
-		b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
+		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
+			b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling
+			b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
+		}
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
 		case stale || deep || b.crowded && debt > overdueDebt:
