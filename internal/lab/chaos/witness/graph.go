@@ -19,6 +19,9 @@ import (
 
 const (
 	pages, teams, people = 16, 16, 8
+	// Binders form a chain. Crews are teams in levels, enough that a check must search them from both ends.
+	binders, crewLevels, crewWidth = 8, 12, 4
+	crews                          = crewLevels * crewWidth
 	// maxTokenAge keeps exact snapshots well within the cluster's history.
 	maxTokenAge = 40 * time.Second
 	// History is the history that the cluster must run with. It is short, so that old versions are swept during a run.
@@ -36,6 +39,14 @@ func firstGraph() (updates []tuple.Update) {
 	for person := 1; person < people; person++ {
 		updates = append(updates, touch("page:p0#reader@user:w%d", person))
 	}
+	for binder := 1; binder < binders; binder++ {
+		updates = append(updates, touch("binder:b%d#parent@binder:b%d", binder, binder-1))
+	}
+	for crew := range crews - crewWidth {
+		for _, column := range []int{crew, crew + 1} {
+			updates = append(updates, touch("team:c%d#member@team:c%d#member", crew, (crew/crewWidth+1)*crewWidth+column%crewWidth))
+		}
+	}
 	return updates
 }
 
@@ -48,6 +59,11 @@ func (w *Witness) editGraph(ctx context.Context, random *rand.Rand, node *target
 		touch("page:p%d#banned@team:t%d#member%s", page, (3*page+random.IntN(2))%teams, caveat),
 		touch("team:t%d#member@user:w%d%s", team, person, caveat),
 		touch("team:t%d#member@team:t%d#member", team, (team+teams-1+2*random.IntN(2))%teams),
+		touch("page:p%d#binder@binder:b%d", page, page%binders),
+		touch("binder:b%d#reader@team:c%d#member", team%binders, team%binders),
+		// The lowest crews hold teams, and one team holds crews, which closes cycles through all the levels.
+		touch("team:c%d#member@team:t%d#member", crews-1-team%crewWidth, 4*(team%crewWidth)),
+		touch("team:t1#member@team:c%d#member", crews/2+person%2),
 	}
 	for i := range updates {
 		if random.IntN(5) > 1 {

@@ -1,8 +1,8 @@
 // Package witness makes the calls that the benchmark's traffic lacks, and judges them and the log as a whole.
 //
 // It adds a few types to the benchmark's schema. Registers take writes with preconditions and fully consistent
-// reads, and must be linearizable. Pages and teams form a small graph with cycles, bans and caveats that
-// changes all the time, and are checked, looked up and read in every consistency mode. Leases expire.
+// reads, and must be linearizable. Pages, binders and teams form a small, deep graph with cycles, bans and caveats
+// that changes all the time, and are checked, looked up and read in every consistency mode. Leases expire.
 // Parcels are bulk imports, and crates the largest writes.
 //
 // Two watchers follow the log throughout, and must agree. What they saw must be exactly the writes that were
