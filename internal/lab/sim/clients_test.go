@@ -116,6 +116,9 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 		running.Go(func() { w.loadInBursts(ctx) })
 		running.Go(func() { w.reshape(ctx) })
 	}
+	if w.mesh != nil {
+		w.startMeshClients(ctx, running)
+	}
 	if w.alwaysAsks || w.storage != nil {
 		random := rand.New(rand.NewPCG(w.seed, writers+readers+1))
 		running.Go(func() {
@@ -155,6 +158,9 @@ func (w *world) writeSchema(client *testcluster.Client, n int) error {
 	if w.storage != nil {
 		text = withGuests(w.storage.laidOut(text))
 	}
+	if w.mesh != nil {
+		text += withAides(w.mesh.schema())
+	}
 	return w.sendSchema(client, &write{schema: text})
 }
 
@@ -168,7 +174,7 @@ func (w *world) sendSchema(client *testcluster.Client, op *write) error {
 
 func (w *world) writeSomething(random *rand.Rand, client *testcluster.Client, n int) {
 	switch kind := random.IntN(100); {
-	case kind < 2:
+	case kind < 2 && (w.mesh == nil || !w.mesh.keepsSchema.Load()):
 		_ = w.writeSchema(client, n) // The record has the outcome.
 	case kind < 6:
 		t := randomTuple(random)

@@ -46,6 +46,13 @@ func TestStorageSeeds(t *testing.T) {
 	}
 }
 
+// TestSkeletonSeeds runs every other seed with a mesh of groups besides, and with faults that are aimed at the skeleton.
+func TestSkeletonSeeds(t *testing.T) {
+	for seed := *firstSeed + *firstSeed%2; seed < *firstSeed+*seedCount; seed += 2 {
+		run(t, fmt.Sprint(seed), &world{seed: seed, mesh: new(meshRun)})
+	}
+}
+
 func run(t *testing.T, name string, w *world) {
 	passed := t.Run(name, func(t *testing.T) {
 		cryptotest.SetGlobalRandom(t, w.seed) // This rules out t.Parallel.
@@ -67,6 +74,8 @@ type world struct {
 	alwaysAsks bool
 	// storage is nil unless the run is aimed at the stores.
 	storage *storage
+	// mesh is nil unless the run is aimed at the skeleton.
+	mesh *meshRun
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
@@ -86,9 +95,12 @@ func (w *world) simulate(t *testing.T) {
 	defer clients.Wait()
 	defer stopClients()
 	w.startClients(ctx, &clients)
-	if w.storage == nil {
+	switch {
+	case w.mesh != nil:
+		w.runSkeletonFaults()
+	case w.storage == nil:
 		w.runFaults(faults, 4)
-	} else {
+	default:
 		time.Sleep(5 * time.Second) // So that the first fault finds layers and history.
 		w.runFaults(w.storage.faults, 2)
 		w.awaitStorageEvents()
@@ -102,6 +114,9 @@ func (w *world) simulate(t *testing.T) {
 func (w *world) startCluster() {
 	// Cells of two nodes make subproblems cross the network, and a second cell gives them somewhere to turn.
 	shape := pick(w.random, testcluster.Options{Nodes: 2, Cells: 1}, testcluster.Options{Nodes: 2, Cells: 2}, testcluster.Options{Nodes: 3, Cells: 1}, testcluster.Options{Nodes: 4, Cells: 2})
+	if w.mesh != nil {
+		shape.Nodes, shape.Cells = 2, 1
+	}
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
 		c.LogTail = 2 * time.Second
@@ -109,6 +124,9 @@ func (w *world) startCluster() {
 		c.FS = w.fillable(c.FS, c.Self.Name)
 		if w.storage != nil {
 			w.storage.configure(c)
+		}
+		if w.mesh != nil {
+			w.mesh.configure(c)
 		}
 	}
 	w.Cluster = testcluster.Start(w.T, shape)

@@ -73,6 +73,7 @@ type Engine struct {
 	seed                       maphash.Seed
 	lanes                      [lanes]lane
 	tasks, passes, prefetchers sync.Pool
+	meetings                   atomic.Uint64
 }
 
 // New starts an engine, and has it observe the replica.
@@ -179,6 +180,8 @@ type Stats struct {
 	Own      store.Memory
 	Copies   arena.Usage
 	Skeleton skeleton.State
+	// Meetings counts the searches that went from both ends.
+	Meetings uint64
 	fetch.Counts
 	// Warming is set while the node is reading its lists or its skeleton into memory.
 	Warming bool
@@ -209,6 +212,7 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	return Stats{
-		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Counts: e.fetcher.Counts(), Warming: e.warming(),
+		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Meetings: e.meetings.Load(),
+		Counts: e.fetcher.Counts(), Warming: e.warming(),
 	}
 }

@@ -141,7 +141,12 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	v := &t.view
 	p.lists.Reset(v)
 	defer p.Release()
-	return p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}, &t.fetched, effort)
+	before := p.Searches().Meetings
+	out = p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}, &t.fetched, effort)
+	if meetings := p.Searches().Meetings - before; meetings > 0 {
+		t.engine.meetings.Add(uint64(meetings))
+	}
+	return out
 }
 
 func answerOf(v eval.Verdict) Answer {

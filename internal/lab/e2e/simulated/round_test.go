@@ -171,7 +171,10 @@ func TestExpiryIsJudgedAtTheAskersTime(t *testing.T) {
 			updates[i].Expires = tuple.TimeOf(time.Now().Add(life))
 		}
 		live := f.write(updates)
-		time.Sleep(3 * life)
+		time.Sleep(life + life/6)
+		f.expectOneRound(f.settled())
+		f.expectOneRound(live)
+		time.Sleep(2 * life)
 		f.expectOneRound(f.settled())
 		if rounds := f.compare(live); rounds < 2 {
 			f.Errorf("a snapshot that the skeleton has left behind took %d rounds", rounds)

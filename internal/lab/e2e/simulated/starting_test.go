@@ -88,13 +88,27 @@ func TestANodeThatJoinsServesOnceItHasTheSkeleton(t *testing.T) {
 			t.Errorf("it serves without having read the skeleton: %+v", stats)
 		}
 		cluster.AwaitSettled()
+		cluster.Await("its own lists to be in memory", func() bool { return joiner.Node.Engine.Stats().Own.ResidentEntries > 0 })
+	})
+}
+
+func TestANodeStopsHoldingBackWhenTheOthersAreGone(t *testing.T) {
+	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		joiner, _ := joinStuck(cluster)
+		if time.Sleep(2 * time.Second); joiner.Node.API.Serving() {
+			t.Error("the node serves without the skeleton")
+		}
+		cluster.Nodes[0].Crash()
+		if time.Sleep(15 * time.Second); !joiner.Node.API.Serving() {
+			t.Error("the node still holds back")
+		}
 	})
 }
 
 func TestANodeThatCannotGetTheSkeletonServesWithoutIt(t *testing.T) {
 	inTwoRegions(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		joiner, heal := joinStuck(cluster)
-		if time.Sleep(25 * time.Second); !joiner.Node.API.Serving() {
+		if time.Sleep(6 * time.Second); !joiner.Node.API.Serving() {
 			t.Error("the node still holds back")
 		}
 		heal()

@@ -1,0 +1,385 @@
+package simulated
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+const meshSchema = "use expiration\ndefinition user {}" + randomcase.MeshSchema
+
+// meshed is a cluster that holds a random mesh. Its first node is asked, and its second is written to. No lists
+// are copied, so a check takes more than one round only if it does without the skeleton.
+type meshed struct {
+	*testing.T
+	*testcluster.Cluster
+	randomcase.Mesh
+	asker   *testcluster.Process
+	writer  *testcluster.Client
+	history *reference.History
+}
+
+func inMesh(t *testing.T, o testcluster.Options, test func(*meshed)) {
+	configure := o.Configure
+	o.Nodes, o.Configure = max(o.Nodes, 3), func(c *node.Config) {
+		if c.Thresholds.AlwaysAsk = true; configure != nil {
+			configure(c)
+		}
+	}
+	testcluster.Simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
+		m := &meshed{t, cluster, randomcase.Mesh{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, cluster.Nodes[0], cluster.Nodes[1].Client(), reference.New()}
+		m.setSchema(meshSchema)
+		m.redraw()
+		time.Sleep(time.Second)
+		awaitWarm(cluster)
+		test(m)
+	})
+}
+
+// record returns the asker's snapshot at a token.
+func (m *meshed) record(token *v1.ZedToken, updates []tuple.Update) *replica.Snapshot {
+	m.history.Apply(testcluster.Revision(token), updates)
+	return must(m.asker.Node.Replica.At(m.Context(), testcluster.Revision(token)))
+}
+
+func (m *meshed) setSchema(text string) *replica.Snapshot {
+	token := m.writer.MustWriteSchema(text)
+	m.history.SetSchema(testcluster.Revision(token), must(schema.Compile(text)))
+	return m.record(token, nil)
+}
+
+func (m *meshed) write(updates []tuple.Update) *replica.Snapshot {
+	return m.record(m.writer.MustWrite(updates), updates)
+}
+
+func (m *meshed) edit() *replica.Snapshot { return m.write(m.Edits(8, time.Now())) }
+
+func (m *meshed) redraw() *replica.Snapshot { return m.write(m.Graph(time.Now())) }
+
+// stageRows prepares an import that overwrites some relationships.
+func (m *meshed) stageRows() (commit func() (*v1.ZedToken, *replica.Snapshot)) {
+	var updates []tuple.Update
+	var relationships []*v1.Relationship
+	for _, t := range m.Rows(time.Now()) {
+		updates, relationships = append(updates, tuple.Update{Tuple: t}), append(relationships, must(wire.Relationship(t)))
+	}
+	part := must(loading.Client{Conn: m.writer.Conn}.Stage(m.Context(), func(send func([]*v1.Relationship) error) error {
+		return send(relationships)
+	}))
+	return func() (*v1.ZedToken, *replica.Snapshot) {
+		token := overwriteWith(m.T, m.writer, part)
+		return token, m.record(token, updates)
+	}
+}
+
+func (m *meshed) importRows() *replica.Snapshot {
+	_, at := m.stageRows()()
+	return at
+}
+
+func (m *meshed) state() skeleton.State { return m.asker.Node.Engine.Stats().Skeleton }
+
+// slowPeers delays all that the asker hears from other nodes, but not the log.
+func (m *meshed) slowPeers(delay time.Duration) {
+	for _, p := range m.Nodes[1:] {
+		m.Network.Delay(p.Name, m.asker.Name, delay)
+	}
+}
+
+func (m *meshed) judge(at *replica.Snapshot, q reference.Query, got reference.Answer, err error) {
+	if want := must(m.history.At(at.Revision, at.Time).Check(q)); err != nil || got != want.Answer {
+		m.Errorf("%v at %d is %v, %v; the reference says %v", q, at.Revision, got, err, want.Answer)
+	}
+}
+
+// compare makes many checks at once, and returns the most rounds that one took.
+func (m *meshed) compare(at *replica.Snapshot) (rounds int) {
+	answers := map[check.Answer]reference.Answer{check.No: reference.No, check.Yes: reference.Yes, check.Conditional: reference.Conditional}
+	queries, requests := make([]reference.Query, 32), make([]check.Request, 32)
+	for i := range queries {
+		q := m.Query()
+		queries[i], requests[i] = q, check.Request{Resource: q.Resource, Permission: q.Permission, Subject: q.Subject, Context: q.Context}
+	}
+	for i, got := range must(m.asker.Node.Engine.CheckAll(m.Context(), at, requests)) {
+		m.judge(at, queries[i], answers[got.Answer], got.Err)
+		rounds = max(rounds, got.Rounds)
+	}
+	return rounds
+}
+
+const withSkeleton, withoutSkeleton = true, false
+
+func (m *meshed) expect(at *replica.Snapshot, used bool) {
+	m.Helper()
+	if rounds := m.compare(at); rounds <= 1 != used {
+		m.Errorf("at %d a check took %d rounds beside a skeleton of %+v; want it used: %v", at.Revision, rounds, m.state(), used)
+	}
+}
+
+func TestSearchesFromBothEndsAreRightAsLabelsAreFloodedAndRecomputed(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		// Most edits change nothing, so now and then all the bridges are drawn afresh.
+		before, relabellings := m.edit(), m.state().Relabellings
+		for i := range 30 {
+			after := m.edit()
+			if i%4 == 0 {
+				after = m.redraw()
+			}
+			m.expect(after, withSkeleton)
+			time.Sleep(400 * time.Millisecond)
+			m.expect(before, withSkeleton)
+			before = after
+		}
+		if stats := m.asker.Node.Engine.Stats(); stats.Meetings < 100 || stats.Skeleton.Relabellings < relabellings+2 {
+			m.Errorf("there were %d meetings, in a skeleton of %+v", stats.Meetings, stats.Skeleton)
+		}
+	})
+}
+
+func TestChecksAreRightWhileTheSkeletonIsInTransit(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		m.asker.Crash()
+		m.slowPeers(200 * time.Millisecond)
+		m.asker.Start()
+		m.Await("the transfer", func() bool { return m.asker.Node.Replica.Ready() })
+		written := []*replica.Snapshot{m.redraw(), m.redraw()}
+		if !m.state().Filling {
+			m.Fatal("the writes came after the transfer")
+		}
+		m.slowPeers(0)
+		m.expect(written[1], withoutSkeleton)
+		awaitWarm(m.Cluster)
+		time.Sleep(time.Second)
+		for _, at := range append(written, m.edit()) {
+			m.expect(at, withSkeleton)
+		}
+	})
+}
+
+func TestTheSkeletonFollowsImports(t *testing.T) {
+	for name, mergeRows := range map[string]int{"in layers": 1 << 20, "merged before they are read": 1} {
+		t.Run(name, func(t *testing.T) {
+			inMesh(t, testcluster.Options{Configure: func(c *node.Config) { c.MergeRows = mergeRows }}, func(m *meshed) {
+				for range 5 {
+					m.redraw()
+					m.slowPeers(300 * time.Millisecond)
+					imported := m.importRows()
+					before, after := must(m.asker.Node.Replica.At(m.Context(), imported.Revision-1)), m.edit()
+					if !m.state().Behind {
+						m.Fatal("the skeleton did not wait for the import")
+					}
+					m.slowPeers(0)
+					m.expect(imported, withoutSkeleton)
+					m.Await("the import", func() bool { return !m.state().Behind })
+					// A skeleton that had been filled afresh would lack the first of these.
+					for _, at := range []*replica.Snapshot{before, imported, after} {
+						m.expect(at, withSkeleton)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestABusyNodeHoldsChecksBeforeAnImportOnlyAsThePromisesAllow(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		// A skeleton that took long to get waits long for an import: here, for longer than a check may be stale.
+		m.asker.Crash()
+		heal := cutOff(m.Cluster, m.asker)
+		m.asker.Start()
+		time.Sleep(2500 * time.Millisecond)
+		heal()
+		m.AwaitServing()
+		client, q := m.asker.Client(), m.localQuery()
+		ask := func(at *v1.Consistency) tuple.Revision {
+			got, token, err := client.Check(m.Context(), at, q)
+			if err != nil {
+				m.Fatal(err)
+			}
+			m.judge(must(m.asker.Node.Replica.At(m.Context(), testcluster.Revision(token))), q, got.Answer, nil)
+			return testcluster.Revision(token)
+		}
+		const pause = 15 * time.Millisecond
+		for range 2 * time.Second / pause {
+			ask(nil)
+			time.Sleep(pause)
+		}
+		old := m.writer.MustWrite(testcluster.Touch("book:other#place@shelf:0"))
+		commit := m.stageRows()
+		m.slowPeers(1900 * time.Millisecond)
+		token, imported := commit()
+		held, released := 0, 0
+		for acknowledged := time.Now(); m.state().Behind; time.Sleep(4 * pause) {
+			late := time.Since(acknowledged) > 5*time.Second
+			switch at := min(ask(nil), ask(wire.AtLeast(old))); {
+			case at < testcluster.Revision(old), at < imported.Revision && late:
+				m.Fatalf("P2, P4: %v after the import at %d, a check was answered at %d", time.Since(acknowledged), imported.Revision, at)
+			case at < imported.Revision:
+				held++
+			case late:
+				released++
+			}
+			if at := min(ask(wire.AtLeast(token)), ask(wire.Latest())); at < imported.Revision {
+				m.Fatalf("P2: a check that needs the import at %d was answered at %d", imported.Revision, at)
+			}
+		}
+		if held == 0 || released == 0 {
+			m.Errorf("while the skeleton waited, %d checks were held back, and %d came too late for that", held, released)
+		}
+	})
+}
+
+// cutOff leaves a node with the log, and no peers.
+func cutOff(cluster *testcluster.Cluster, p *testcluster.Process) (heal func()) {
+	each := func(change func(from, to string)) {
+		for _, peer := range cluster.Nodes {
+			if peer != p {
+				change(p.Name, peer.Name)
+			}
+		}
+	}
+	each(cluster.Network.Cut)
+	return func() { each(cluster.Network.Heal) }
+}
+
+// localQuery returns a check that the asker can answer from its own lists, with or without the skeleton.
+func (m *meshed) localQuery() (q reference.Query) {
+	r := m.asker.Node.Replica
+	own := func(typeName string) tuple.Object {
+		for i := 0; ; i++ {
+			if o := (tuple.Object{Type: typeName, ID: fmt.Sprint("own", i)}); r.Routes().Serves(r.Cluster().Of(o).Slot()) {
+				return o
+			}
+		}
+	}
+	q = reference.Query{Resource: own("team"), Permission: "member", Subject: tuple.Subject{Object: own("user")}}
+	m.write(testcluster.Touch(fmt.Sprintf("%v#member@%v", q.Resource, q.Subject)))
+	return q
+}
+
+func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		// Aides renumber the types and the kinds. Each time they take a new lane, until there is none.
+		aides := strings.NewReplacer("definition user {}", "definition agent {}\ndefinition user {}",
+			"relation parent: shelf", "relation aide: team#within\nrelation parent: shelf", "read = reader +", "read = aide + reader +").Replace(meshSchema)
+		kept, refilled := 0, 0
+		change := func(text string) {
+			m.slowPeers(100 * time.Millisecond)
+			at := m.setSchema(text)
+			synctest.Wait()
+			filling := m.state().Filling
+			m.slowPeers(0)
+			if m.expect(at, !filling); filling {
+				refilled++
+			} else {
+				kept++
+			}
+			awaitWarm(m.Cluster)
+			m.expect(m.edit(), withSkeleton)
+		}
+		for i := range 8 {
+			grants := numbered(fmt.Sprintf("shelf:%%d#aide@team:%d#within", 7*i), 8)
+			change(aides)
+			m.expect(m.write(testcluster.Touch(grants...)), withSkeleton)
+			before := m.write(testcluster.Delete(grants...))
+			change(meshSchema)
+			m.expect(before, withoutSkeleton)
+		}
+		if kept != 15 || refilled != 1 {
+			m.Errorf("the skeleton outlasted %d changes, and was filled afresh for %d", kept, refilled)
+		}
+		// Bars start and stop being held, and are edited meanwhile.
+		for range 2 {
+			change(strings.Replace(meshSchema, "reader + parent->read", "(reader + parent->read) - barred", 1))
+			change(meshSchema)
+			m.redraw()
+		}
+		if refilled != 3 {
+			m.Errorf("bars that came to matter twice cost %d skeletons", refilled-1)
+		}
+	})
+}
+
+func TestChecksAreRightWhenTheSkeletonDoesNotFit(t *testing.T) {
+	for omitted, maxBytes := range map[int]int{1: 100 << 10, 2: 1} {
+		t.Run(fmt.Sprint(omitted, " omitted"), func(t *testing.T) {
+			inMesh(t, testcluster.Options{Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = maxBytes }}, func(m *meshed) {
+				for range 5 {
+					m.importRows()
+					time.Sleep(time.Second)
+					m.expect(m.edit(), withoutSkeleton)
+				}
+				stats := m.asker.Node.Engine.Stats()
+				if s := stats.Skeleton; s.Omitted != omitted || s.Bytes > maxBytes*9/8 || stats.Meetings > 0 != (omitted == 1) {
+					m.Errorf("there were %d meetings, in a skeleton of %+v", stats.Meetings, s)
+				}
+			})
+		})
+	}
+}
+
+func TestSnapshotsStayRightAsTheSkeletonLeavesThemBehind(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		var written []*replica.Snapshot
+		for range 10 {
+			written = append(written, m.redraw())
+			time.Sleep(time.Second)
+		}
+		for i, at := range written {
+			if i < 4 || i > 6 {
+				m.expect(at, i > 6)
+			} else {
+				m.compare(at)
+			}
+		}
+	})
+}
+
+func TestACheckOutlastsItsViewOfTheSkeleton(t *testing.T) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		at := m.edit()
+		m.redraw()
+		time.Sleep(3500 * time.Millisecond)
+		m.expect(at, withSkeleton)
+		// The checks start with the skeleton, and it has moved on when their first round ends.
+		m.slowPeers(2 * time.Second)
+		time.AfterFunc(time.Second, func() { m.slowPeers(0) })
+		m.expect(at, withoutSkeleton)
+	})
+}
+
+func TestTheSkeletonIsReadOnlyOnceEveryNodeCanSendIt(t *testing.T) {
+	inMesh(t, testcluster.Options{OldFormat: true}, func(m *meshed) {
+		if m.expect(m.edit(), withoutSkeleton); m.state().Objects > 0 {
+			m.Errorf("under the old format the skeleton is %+v", m.state())
+		}
+		m.RaiseFormat()
+		m.Await("the skeleton", func() bool { return m.state().Objects > 0 })
+		for range 3 {
+			m.compare(m.edit())
+		}
+		if m.asker.Node.Engine.Stats().Meetings == 0 {
+			m.Error("no check searched the skeleton")
+		}
+		m.setSchema(meshSchema + "\n")
+		awaitWarm(m.Cluster)
+		m.expect(m.edit(), withSkeleton)
+	})
+}

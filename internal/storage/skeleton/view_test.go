@@ -1,0 +1,39 @@
+package skeleton_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// dawdling is a source whose first list takes ten seconds.
+type dawdling struct {
+	source
+	slept bool
+}
+
+func (d *dawdling) Get(ref list.Ref) (list.List, bool) {
+	if !d.slept {
+		d.slept = true
+		time.Sleep(10 * time.Second)
+	}
+	return d.source.Get(ref)
+}
+
+func TestAPassStartsAgainIfItsViewIsFoldedAwayMeanwhile(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		revoked := w.write(remove("group:staff#member@group:team#member"))
+		w.write(touch("group:staff#member@group:team#member"))
+		q, view := query(anaViews), w.View(revoked.Snapshot)
+		out := w.pass.Run(&eval.Query{
+			Resource: w.cluster.Of(q.Resource), Permission: revoked.Plan.Type("doc").Relation("view"),
+			Subject: w.cluster.Of(q.Subject.Object), SubjectType: revoked.Plan.Type("user"),
+		}, eval.Graph{Lists: &dawdling{source: source{revoked, &w.gets}}, Skeleton: view, Schema: revoked.Schema}, new(eval.Fetched), eval.Effort{Steps: math.MaxInt32})
+		if out.Verdict != eval.No || w.pass.Searches().Searches == 0 || w.gets == 0 {
+			t.Errorf("the verdict is %v after %+v and %d inner lists; want no, from both", out.Verdict, w.pass.Searches(), w.gets)
+		}
+	})
+}
