@@ -14,6 +14,7 @@ We had expected the first row to fail without the notice. It does not, because H
 balancers do not, so the test runs both rows.
 
 Connections end after 2.5 to 5 minutes. SpiceDB uses 30 s, but then a quiet application pays for a handshake on most calls. Open streams are never cut.
+In 310 s at 3,000 checks/s, so that every connection aged, grpc-go, the Go client and the lean client on one connection each failed no call.
 
 ## Traces
 

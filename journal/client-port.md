@@ -93,6 +93,7 @@ On four cores at 150,000 checks/s a read brings only a few calls, and system cal
 | Our own HPACK decoder, and the plain DATA frame read in place | `BenchmarkInlineCall`, median of six: 0.87 µs at 4706286, 0.89 with the protocol's fixes, **0.61** | Yes |
 | A call's time starts when it is read, which saves a look at the clock and counts its wait in the batch | Not measured alone | Yes |
 | Raw `read` and `write`, which skip the scheduler | 13.3 against 13.9 µs a check at 60,000/s, within the noise. At 150,000/s it took 13 to 15 against 11 to 12, and p99 was 18 to 28 ms against 6 to 12 | No |
+| Not holding early replies, in a cell three wide on loopback | Nothing could be seen: the load passed 100, and both took 12 to 19 µs, with medians of 8 to 16 ms. They are held for the packets between machines, so that needs machines | Still held |
 | Not making the `read` that finds nothing | Not built. Go forgets an edge at the start of each `Read`, so the whole loop would have to run inside one `RawConn.Read`, which TLS does not allow | No |
 
 Each call's `grpc-timeout` differs, and clients add it to HPACK's table. The library then moves its whole table to evict one entry, and edits two maps that only an encoder
