@@ -18,7 +18,7 @@ const (
 	// leastShare and mostShare bound the part of the cores that background work gets on a busy node.
 	leastShare, mostShare = 1.0 / 8, 1.0 / 2
 	// fullShare is the part of the cores that can be used before checks queue.
-	fullShare = 0.75
+	fullShare = 2.0 / 3
 
 	slice = 250 * time.Microsecond
 	// A step that took longer than mostCharged has mostly waited, for a disk or a peer.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
@@ -13,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/delta"
 )
 
@@ -75,7 +75,7 @@ func (s *Store) writeRows(through tuple.Revision) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, runtime.Gosched))
+	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, s.governor.Pacer(pace.Upkeep)))
 }
 
 // spill bounds the rows that wait in memory for a Sync.
