@@ -21,14 +21,15 @@ On `mesh` that was up to 2,008 steps for an answer that rests on 30. Each step i
 | `mesh`, the walk (a4619e3) | 6.6 ms, 39 ms | 18 ms, 29 ms | 2,008 |
 | `mesh`, now | 1.3 ms, 6.8 ms | 2.3 ms, 6.3 ms | 106 |
 | `mesh-tangled`, now | 1.6 ms, 994 ms | 2.2 ms, 6.0 ms | 106 |
+| `mesh`, now, 1 million tuples in a cell of four on loopback | 6.6 ms, 33 ms | 17 ms, 28 ms | 106 |
 
 We had expected the old way to take seconds there. It did not on one node, because it stopped naming at 2,000 steps; its fault was what it showed.
 
 ## Cycles
 
 Every group on a cycle has the subject if one does, so following "yes" can go round for ever. The search for a way bars the sets that it is inside, and keeps
-barred those that failed, until some set above them is proved. It goes in depth, which costs 30 scans where breadth would cost thousands. The price is the last row
-above: one edge back up can lead it through most of a hierarchy.
+barred those that failed, until some set above them is proved. It goes in depth, which costs 30 scans where breadth would cost thousands. The price is the worst case of
+`mesh-tangled`: one edge back up can lead it through most of a hierarchy.
 
 A denial has no one way. It is searched in breadth for bans and conditions that fail, and the schema says which sets can hold neither.
 

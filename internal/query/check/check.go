@@ -28,8 +28,6 @@ type Request struct {
 	Context map[string]any
 	// Client names who asks, so that one client's flood or costly checks leave room for others.
 	Client string
-	// Trace asks for Result.Trace.
-	Trace bool
 }
 
 // Answer is the outcome of a check.
@@ -50,18 +48,6 @@ type Result struct {
 	Missing []string
 	// Rounds counts the network round trips that the check made one after another.
 	Rounds int
-	Trace  *Step
-}
-
-// Step says whether the subject has one relation or permission on one object, and why.
-type Step struct {
-	Resource     tuple.Object
-	Relation     string
-	IsPermission bool
-	Answer       Answer
-	// Repeat marks a step whose parts are shown where it first occurs.
-	Repeat bool
-	Parts  []*Step
 }
 
 // Outcome is a result, or why there is none.

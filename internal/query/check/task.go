@@ -74,7 +74,7 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
-		Context:         r.Context, Trace: r.Trace,
+		Context:         r.Context,
 	}}
 	return t, nil
 }
@@ -91,7 +91,7 @@ func (t *task) run(spare *condition.Work) {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if !t.query.Trace && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
+	if t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
@@ -121,7 +121,7 @@ func (t *task) pass(effort eval.Effort) bool {
 	}
 	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err}
 	if out.Visits != nil {
-		outcome.Trace, outcome.Err = t.explain(&out)
+		outcome.Err = t.cycleError(&out)
 	}
 	t.engine.passes.Put(p)
 	t.finish(outcome)

@@ -151,10 +151,8 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 				}
 			}
 			for _, g.atHand = range []func(list.Key) bool{func(list.Key) bool { return false }, func(k list.Key) bool { return k.Hi>>63 == 0 }, nil} {
-				for _, q.Trace = range []bool{true, false} {
-					out, _ := g.decide(t, q, paths)
-					expect(fmt.Sprint("with trace ", q.Trace), out)
-				}
+				out, _ := g.decide(t, q, paths)
+				expect("in rounds", out)
 			}
 			// A pass that is held back may leave the answer open, but never gives another.
 			if out := g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)}); out.Verdict != eval.Open {

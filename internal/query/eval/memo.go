@@ -45,9 +45,7 @@ func (m *memo) enter(id ident.ID, r *plan.Relation, parent int32) (int32, bool) 
 		size := 4 * len(m.cells)
 		m.cells = append(m.cells[:0], make([]memoCell, size)...)
 		for i, v := range m.visits {
-			if !v.Repeat {
-				*m.cell(v.ID, v.Relation) = memoCell{pass: m.pass, visit: int32(i)}
-			}
+			*m.cell(v.ID, v.Relation) = memoCell{pass: m.pass, visit: int32(i)}
 		}
 	}
 	c := m.cell(id, r)

@@ -60,8 +60,6 @@ type Query struct {
 	SubjectName     string
 
 	Context map[string]any
-	// Trace asks for every step to be kept in Outcome.Visits.
-	Trace bool
 }
 
 // Verdict is what is known of whether the subject is in a set.
@@ -85,7 +83,7 @@ type Outcome struct {
 	// Cycle indexes the Visits that depend on their own negation.
 	Cycle []int32
 
-	// Visits is set if the query asked for a trace, or there is a Cycle. The first is the query's own.
+	// Visits is set if there is a Cycle. The first is the query's own.
 	Visits []Visit
 }
 
@@ -95,9 +93,6 @@ type Visit struct {
 	Relation *plan.Relation
 	// Parent indexes the visit that led here, which comes earlier.
 	Parent int32
-	// Verdict is set in a trace. Repeat marks a visit whose parts are shown under an earlier one.
-	Verdict Verdict
-	Repeat  bool
 
 	value value
 	busy  bool
@@ -144,12 +139,12 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	p.usable, p.sought, p.undecidedSteps = q.SubjectRelation == nil && !q.Trace, false, 0
+	p.usable, p.sought, p.undecidedSteps = q.SubjectRelation == nil, false, 0
 	p.reset()
 	p.memo.reset()
 
 	root := p.relation(&object{id: q.Resource}, q.Permission)
-	for i := 0; i < len(p.postponed) && (root > yes || q.Trace) && !p.exhausted(); i++ {
+	for i := 0; i < len(p.postponed) && root > yes && !p.exhausted(); i++ {
 		next := p.postponed[i]
 		p.depth = next.depth
 		p.visit(&object{id: p.memo.visits[next.visit].ID}, next.visit)
@@ -157,11 +152,11 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 	switch {
 	case p.exhausted():
 		return Outcome{Verdict: Open, Err: p.ended}
-	case root <= yes && !q.Trace:
+	case root <= yes:
 		return Outcome{Verdict: Verdict(root)}
 	case p.putOff:
 		return Outcome{Verdict: Open, Err: ErrTooLong}
-	case len(p.wants) > 0 && (root > yes || q.Trace):
+	case len(p.wants) > 0:
 		return p.wanting()
 	}
 	return p.settle(root)
@@ -181,12 +176,6 @@ func (p *Pass) settle(root value) Outcome {
 		return Outcome{Verdict: Open, Err: p.ended}
 	}
 	out := Outcome{Verdict: verdicts[root]}
-	if p.query.Trace {
-		out.Visits = p.memo.visits
-		for i := range out.Visits {
-			out.Visits[i].Verdict = verdicts[out.Visits[i].value]
-		}
-	}
 	if out.Verdict != Open {
 		return out
 	}
@@ -204,7 +193,7 @@ func (p *Pass) settle(root value) Outcome {
 		out.Visits = p.memo.visits
 		onCycle := p.negativeCycle(root, verdicts)
 		for i, v := range out.Visits {
-			if onCycle[v.value] && !v.Repeat {
+			if onCycle[v.value] {
 				out.Cycle = append(out.Cycle, int32(i))
 			}
 		}

@@ -66,7 +66,7 @@ func (p *Pass) relation(o *object, r *plan.Relation) value {
 		return no // The object has no such relationships.
 	}
 	// Neither of these can lead back here, so they need not be remembered.
-	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) && !p.query.Trace {
+	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) {
 		return p.direct(o, r)
 	}
 	if p.steps++; p.exhausted() {
@@ -125,11 +125,7 @@ func (p *Pass) revisit(index int32) value {
 	if visit.busy && visit.value == no {
 		visit.value = p.openLoop()
 	}
-	v := visit.value
-	if p.query.Trace {
-		p.memo.visits = append(p.memo.visits, Visit{ID: visit.ID, Relation: visit.Relation, Parent: p.current, Repeat: true, value: v})
-	}
-	return v
+	return visit.value
 }
 
 func (p *Pass) expression(o *object, e *plan.Expr) value {

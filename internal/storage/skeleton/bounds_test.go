@@ -15,7 +15,7 @@ func TestConditionsInAMeshCostAboutOneWalk(t *testing.T) {
 		m.build()
 		m.write(touch("group:h0l29g0#direct@user:ana[senior]"))
 		q := query("group:h0l0g0#member@user:ana")
-		if got, want := m.evaluate(&m.pass, source{m.head, &m.gets}, q, false, 10*len(m.edges)), m.truth(m.head, q); got != want {
+		if got, want := m.evaluate(&m.pass, source{m.head, &m.gets}, q, 10*len(m.edges)), m.truth(m.head, q); got != want {
 			t.Errorf("within ten steps for each edge the answer is %s, want %s", got, want)
 		}
 	})

@@ -2,7 +2,6 @@ package skeleton_test
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -48,9 +47,6 @@ func TestRandomCasesMatchTheReference(t *testing.T) {
 						answer := w.compare(at, q)
 						if w.pass.Searches().Searches > searches {
 							paths[fmt.Sprint("searched ", answer[:2], " at the head ", at == w.head)]++
-						}
-						if traced := w.evaluate(&w.pass, source{at, new(int)}, q, true, math.MaxInt32); traced != answer {
-							t.Fatalf("seed %d: %v is %s with a trace, and %s without", seed, q, traced, answer)
 						}
 					}
 				}

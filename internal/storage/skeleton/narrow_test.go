@@ -61,7 +61,7 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 				q := query(fmt.Sprintf("doc:plan#%s@user:%d", permission, m.random.IntN(count)))
 				want := m.compare(m.head, q)
 				answers[permission+" "+want[:2]]++
-				if got := m.evaluate(&m.pass, source{m.head, &m.gets}, q, false, steps); got != want {
+				if got := m.evaluate(&m.pass, source{m.head, &m.gets}, q, steps); got != want {
 					t.Errorf("within %d steps %v is %s, want %s", steps, q, got, want)
 				}
 			}

@@ -140,7 +140,7 @@ func TestASearchOfADeepAndWideMeshIsShort(t *testing.T) {
 		const checks, steps = 1000, 256
 		answers := map[string]int{}
 		for range checks {
-			answers[m.evaluate(&m.pass, source{m.head, &m.gets}, query(m.check()), false, steps)]++
+			answers[m.evaluate(&m.pass, source{m.head, &m.gets}, query(m.check()), steps)]++
 		}
 		if answers["error"] > checks/100 || answers["yes"] < checks/10 || answers["no"] < checks/10 {
 			t.Errorf("within %d steps, the answers were %v", steps, answers)
@@ -165,7 +165,7 @@ func TestAGroupOfManySubgroupsIsNeverReadThrough(t *testing.T) {
 		w.write(remove(all[8]))
 		for range 2 {
 			for user, want := range map[string]string{"ana": "yes", "bob": "no"} {
-				if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query("group:all#member@user:"+user), false, 16); got != want {
+				if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query("group:all#member@user:"+user), 16); got != want {
 					t.Errorf("in a few steps, %s got %s", user, got)
 				}
 			}
@@ -216,7 +216,7 @@ func TestReadersAreRightWhileTheLogEdits(t *testing.T) {
 					var p eval.Pass
 					for range 30 {
 						for text, answer := range want {
-							if got := m.evaluate(&p, source{at, new(int)}, query(text), false, math.MaxInt32); got != answer {
+							if got := m.evaluate(&p, source{at, new(int)}, query(text), math.MaxInt32); got != answer {
 								t.Errorf("%s at revision %d is %s, want %s", text, at.Revision, got, answer)
 							}
 						}

@@ -189,11 +189,11 @@ func (s source) Get(ref list.Ref) (list.List, bool) {
 	return s.lists[ref.Key()], true
 }
 
-func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, trace bool, steps int) string {
+func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, steps int) string {
 	subject := lists.Plan.Type(q.Subject.Type)
 	out := p.Run(&eval.Query{
 		Resource: w.cluster.Of(q.Resource), Permission: lists.Plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
-		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation), Trace: trace,
+		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation),
 	}, eval.Graph{Lists: lists, Skeleton: w.View(lists.Snapshot), Schema: lists.Schema, Time: lists.Time}, new(eval.Fetched), eval.Effort{Steps: steps})
 	switch {
 	case out.Verdict != eval.Open:
@@ -218,7 +218,7 @@ func (w *world) truth(at *snapshot, q reference.Query) string {
 // compare holds a check to the reference, and returns the answer.
 func (w *world) compare(at *snapshot, q reference.Query) string {
 	w.Helper()
-	got, want := w.evaluate(&w.pass, source{at, &w.gets}, q, false, math.MaxInt32), w.truth(at, q)
+	got, want := w.evaluate(&w.pass, source{at, &w.gets}, q, math.MaxInt32), w.truth(at, q)
 	if got != want {
 		w.Fatalf("%v at revision %d is %s, and the reference says %s", q, at.Revision, got, want)
 	}

@@ -14,36 +14,10 @@ import (
 )
 
 const (
-	// A trace shows its first traceSteps steps, and after them only those that grant, up to twice as many.
-	traceSteps = 2000
 	// An error names the first cycleSteps steps of a cycle.
 	cycleSteps = 12
 	namingPage = 1000
 )
-
-// explain turns a pass's visits into a trace, or into the error that names a cycle.
-func (t *task) explain(out *eval.Outcome) (*Step, error) {
-	n := namer{task: t, visits: out.Visits, names: map[ident.ID]tuple.Object{t.query.Resource: t.request.Resource}}
-	if out.Verdict == eval.Open && len(out.Missing) == 0 {
-		return nil, n.cycleError(out.Cycle)
-	}
-	steps := map[int32]*Step{}
-	for i, v := range out.Visits {
-		parent := steps[v.Parent]
-		if i > 0 && parent == nil || len(steps) >= traceSteps && v.Verdict != eval.Yes || len(steps) >= 2*traceSteps {
-			continue
-		}
-		resource, err := n.name(int32(i))
-		if err != nil {
-			return nil, err
-		}
-		step := &Step{Resource: resource, Relation: v.Relation.Name, IsPermission: v.Relation.Expr != nil, Answer: answerOf(v.Verdict), Repeat: v.Repeat}
-		if steps[int32(i)] = step; parent != nil {
-			parent.Parts = append(parent.Parts, step)
-		}
-	}
-	return steps[0], nil
-}
 
 // namer recovers the names of visited objects, which lists do not hold, from the stored
 // relationships that led to them.
@@ -53,7 +27,9 @@ type namer struct {
 	names  map[ident.ID]tuple.Object
 }
 
-func (n *namer) cycleError(cycle []int32) error {
+// cycleError names the sets that depend on their own negation.
+func (t *task) cycleError(out *eval.Outcome) error {
+	n, cycle := namer{task: t, visits: out.Visits, names: map[ident.ID]tuple.Object{t.query.Resource: t.request.Resource}}, out.Cycle
 	var sets []string
 	for _, i := range cycle[:min(len(cycle), cycleSteps)] {
 		object, err := n.name(i)
