@@ -142,6 +142,10 @@ func TestSearchesFromBothEndsAreRightAsLabelsAreFloodedAndRecomputed(t *testing.
 			if i%4 == 0 {
 				after = m.redraw()
 			}
+			if i%10 == 0 { // A new part above a hierarchy wears all its labels.
+				m.write(testcluster.Touch(fmt.Sprintf("team:top%d#member@team:new%[1]d#within", i)))
+				after = m.write(testcluster.Touch(fmt.Sprintf("team:new%d#member@team:0#within", i), fmt.Sprintf("team:new%d#member@team:1#within", i)))
+			}
 			m.expect(after, withSkeleton)
 			time.Sleep(400 * time.Millisecond)
 			m.expect(before, withSkeleton)
@@ -160,7 +164,7 @@ func TestChecksAreRightWhileTheSkeletonIsInTransit(t *testing.T) {
 		m.asker.Start()
 		m.Await("the transfer", func() bool { return m.asker.Node.Replica.Ready() })
 		written := []*replica.Snapshot{m.redraw(), m.redraw()}
-		if !m.state().Filling {
+		if synctest.Wait(); !m.state().Filling {
 			m.Fatal("the writes came after the transfer")
 		}
 		m.slowPeers(0)
@@ -182,7 +186,7 @@ func TestTheSkeletonFollowsImports(t *testing.T) {
 					m.slowPeers(300 * time.Millisecond)
 					imported := m.importRows()
 					before, after := must(m.asker.Node.Replica.At(m.Context(), imported.Revision-1)), m.edit()
-					if !m.state().Behind {
+					if synctest.Wait(); !m.state().Behind {
 						m.Fatal("the skeleton did not wait for the import")
 					}
 					m.slowPeers(0)
@@ -321,6 +325,7 @@ func TestChecksAreRightWhenTheSkeletonDoesNotFit(t *testing.T) {
 	for omitted, maxBytes := range map[int]int{1: 100 << 10, 2: 1} {
 		t.Run(fmt.Sprint(omitted, " omitted"), func(t *testing.T) {
 			inMesh(t, testcluster.Options{Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = maxBytes }}, func(m *meshed) {
+				m.write(testcluster.Touch("team:open#member@user:*")) // Users then take a block, whatever the seed.
 				for range 5 {
 					m.importRows()
 					time.Sleep(time.Second)
