@@ -1,10 +1,10 @@
 #!/bin/bash
 # The same lookups, one at a time, on one node and on spicedb.sh's SpiceDB, which take turns on the same cores.
-# Arguments are more flags for tools/lookuptime.
+# Each argument is the flags of one run of tools/lookuptime.
 #
-#   WORKLOAD=bindings scripts/measure/lookups.sh -samples 50
+#   WORKLOAD=bindings scripts/measure/lookups.sh "-samples 50" "-samples 50 -fresh"
 : "${TUPLES:=1000000}"
-timing=("$@")
+runs=("$@")
 set --
 source "$(dirname "$0")/spicedb.sh"
 node=127.0.0.1:$((PORT + 2))
@@ -12,5 +12,7 @@ launch node.log taskset -c "$SERVER_CORES" "$PEMBA" serve --data "$scratch/node"
 await curl -sf "http://$node/healthz"
 WORK=$scratch/pemba-state bench load --endpoint "$node"
 sleep "${SETTLE:-15}"
-taskset -c "$GENERATOR_CORES" go run -C "$(dirname "$0")/../.." ./tools/lookuptime -endpoint "$node,127.0.0.1:$PORT" \
-	-workload "$WORKLOAD" -tuples "$TUPLES" -seed "$SEED" "${timing[@]}"
+for flags in "${runs[@]:-}"; do
+	taskset -c "$GENERATOR_CORES" go run -C "$(dirname "$0")/../.." ./tools/lookuptime -endpoint "$node,127.0.0.1:$PORT" \
+		-workload "$WORKLOAD" -tuples "$TUPLES" -seed "$SEED" $flags
+done
