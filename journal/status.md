@@ -25,3 +25,24 @@ Three sentences were fixed text that was true only of the usual cluster. Each is
 - **Safe to stop** was first a count of working voters. That calls the leader safe to stop when it is the only link between two others, so it
   now asks whether some other voter is in touch with a majority that keeps up. The test restarts a voter in seven shapes and
   compares what happens with what was foretold.
+
+## When the asker is the one at fault
+
+A node whose links lagged 1.6 s called every voter down, since it gives each 1.5 s.
+
+| Option | Trouble |
+|---|---|
+| Wait longer | Every status and scrape is then slow while a voter is silent, and a longer lag misleads as before |
+| Trust the node's freshness | That outlasts a real loss of the majority by 4.7 s |
+| See whether records arrived during the wait | Chosen. Only a working log sends them, however late |
+
+## When to name the override
+
+Each voter's own verdict is "wait" from its start until it has heard the others, so status advised a command that can lose writes a second before
+an ordinary recovery. A delay alone does not cure that: three voters may have waited for minutes when the fourth returns. So status applies the recovery rule
+itself, to what all the voters that answer it say, and holds back while any has just started.
+
+## The p99
+
+Interpolating in the bucket from 100 to 300 ms gave 298 when no check took over 142. Clamping to the slowest call would still be wrong beside one outlier.
+Each bucket is now counted in 16 parts, still with one atomic addition, and the figure is the start of a part.

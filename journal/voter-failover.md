@@ -27,6 +27,31 @@ Five regions of two nodes on a busy machine, one run each.
 | 20,000 writes/s, all voters up: nodes found behind a write just acknowledged | 0 of 5,000 | 0 of 5,000 |
 | The same in the 10 s after asia-east's voter is killed | 712 of 5,000 | 1 of 5,000 |
 
+## A leader that goes silent
+
+The aim was that writes resume within 2 s. On the simulated clock, with no load, the slowest write already took 1.8 s: 1 s of silence, 0.3 s for the
+election, and the new leader's two trips to a majority. The burst of all the writes that have waited comes on top, and grows with the pause.
+
+| Cause | Remedy | Gain, simulated |
+|---|---|---|
+| Followers waited 1 s | 0.6 s. Silence counts half while the leader says that a large record is travelling | 0.4 s |
+| In two of the first four real runs, the first in line asked and was not elected. We take it that its log was shorter: it is not the voter nearest to the old leader | Voters ping as soon as the leader is late. One that cannot win reports a high cost, and the next goes first | 0.3 s, when it happens |
+| A node began to connect to another voter only once it had given up its own | It begins at half that time | 0.2 to 0.3 s, for that region |
+
+The runs are of `pemba local --nodes 1 --cells 1 --threads 3` at 20,000 writes/s and 5,000 checks/s, with SIGSTOP, on 24 cores of a machine with a load of 30 to 50.
+The figure is the p99.9 of the writes sent in the worst second.
+
+| Stopped | Before | After |
+|---|---|---|
+| The leader | 2.0, 3.0, 3.5 s | 1.6 to 2.1 s in 16 runs, one of them over 2 s |
+| The leader's region | 2.0, 2.2, 2.7 s | 1.7, 1.7, 1.8 s |
+| The farthest voter | 1.8 s | 1.6 s |
+| The leader, with the whole cluster on four of those cores | 3.5, 5.3, 6.6 s | 1.8, 1.9, 3.4 s |
+
+Writes failed in one more run after the change, whose logs were not kept. The machine's disk was full at that time.
+The risk of a shorter wait is a needless election. There was none in those runs, starved ones included, nor with eight writes of 15.7 MiB at once on six cores.
+None of this has been run on separate machines, where the burst also has to fit the links.
+
 ## Not built
 
 - **One node of the region pulls the log and relays it.** At 1.7 MB/s a node the copies cost little, and a relay adds a hop and a

@@ -38,3 +38,22 @@ already leaves every pair at half the rate that stalls.
 ## The price
 
 The median write takes about 15 ms longer: 275 ms against 260 from asia-east. The node's and the voter's waits apply only to a busy log.
+
+## A p99 of 2 s as checks rose
+
+On real machines, with the leader in another region, the p99 of 20,000 writes/s rose from 0.4 s to over 2 s as checks rose. We guessed that checks starved the
+write's goroutines, or the voter beside them. On one machine they do not. With eu-north's voter and node on four cores, and a fifth of the writes:
+
+| Checks/s offered there | Its writes' p50 | p99 |
+|---|---|---|
+| 1,000 | 255 ms | 290 ms |
+| 100,000 | 245 ms | 255 ms |
+| 200,000, some refused | 260 ms | 290 ms |
+| 300,000, over half refused | 275 ms | 360 ms |
+
+Sending all the writes to that node did give a median of 2.2 to 3.8 s, at any rate of checks, while the node's own mean stayed under 275 ms. The queue was in the
+client: a connection has 4,096 calls open at most, which at that latency is about 15,000 writes/s. With five nodes that binds only once writes take a second,
+so it would lengthen a delay and not begin one. That leaves the machines' tunnels, which checks and the log share, as the suspect. It is still not shown.
+
+The same profiles give the feed's cost on a node: 0.3 to 0.4 µs a record to receive and decode, against 5.5 to 6.7 µs to apply it to a node that holds
+every slot, and about 20 µs to propose each write that the node itself took. The feed was left alone.

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,9 +21,11 @@ import (
 	"quillhouse.example/pemba/internal/lab/chaos"
 	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
 	"quillhouse.example/pemba/internal/lab/local"
+	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
 )
 
@@ -68,6 +71,8 @@ func TestRollingUpgrade(t *testing.T) {
 type loadedUpgrade struct {
 	*upgrade
 	trial *chaos.Trial
+	// rows are those that it began with.
+	rows []string
 	// steady is odd while every process is up. A call that begins and ends in one such time may not be refused.
 	steady atomic.Int64
 }
@@ -84,6 +89,7 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 	backup, backedUp := filepath.Join(t.TempDir(), "backup"), u.takeSnapshot()
 	u.run(*lastRelease, "backup", backup, "--endpoint", u.nodes()[0].API)
 	snapshots := []snapshot{backedUp}
+	u.rows = backedUp.rows
 	report, err := u.trial.Drive(t.Context(), func(ctx context.Context, origin time.Time) ([]nemesis.Episode, error) {
 		// The load waits for this goroutine, which a failed step would end.
 		t.Run("steps", func(t *testing.T) {
@@ -96,7 +102,7 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 			// Nothing is refused even as the format rises, and lists are laid out again.
 			u.steadily(func() {
 				u.awaitFormat(format.Newest)
-				u.importAndPage()
+				u.useEveryNode()
 			})
 			u.refill(self(t), u.nodes()[1])
 			t.Logf("the upgrade ended %v into the load", time.Since(origin).Round(time.Second))
@@ -168,18 +174,20 @@ func (u *loadedUpgrade) steadily(do func()) {
 
 // exercise shows that a mixed cluster does all its work, and keeps the old format.
 func (u *loadedUpgrade) exercise() {
-	u.steadily(u.importAndPage)
+	u.steadily(u.useEveryNode)
 	if r := u.status(); r.Format != format.Level1 || !strings.Contains(r.Upgrade, "keeps format 1") {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)
 	}
 }
 
-// importAndPage imports through the node that is upgraded first and one that is upgraded last, and pages through all.
-func (u *loadedUpgrade) importAndPage() {
+// useEveryNode imports and changes the schema through the node that is upgraded first and one that is upgraded last,
+// and pages and checks through all.
+func (u *loadedUpgrade) useEveryNode() {
 	cells := u.cells()
 	for _, p := range []local.Process{cells[0][0], cells[len(cells)-1][1]} {
 		i := slices.IndexFunc(u.nodes(), func(n local.Process) bool { return n.Name == p.Name })
 		u.trial.Witness.Import(u.Context(), u.trial.Target.Nodes[i])
+		u.trial.Witness.Reshape(u.Context(), u.trial.Target.Nodes[i])
 	}
 	head, err := u.trial.Target.Head(u.Context(), u.trial.Target.Nodes...)
 	must(u.T, err)
@@ -187,7 +195,31 @@ func (u *loadedUpgrade) importAndPage() {
 	for _, at := range []*v1.Consistency{nil, wire.Latest(), wire.AtLeast(token), wire.Exactly(token)} {
 		u.pageThroughAll(at)
 	}
+	u.checkThroughAll(wire.Exactly(token))
 	u.awaitCleanStatus("imports and paging")
+}
+
+// checkThroughAll asks every node about documents in folders, which none has been asked about lately. All must agree.
+func (u *loadedUpgrade) checkThroughAll(at *v1.Consistency) {
+	rowOf := func(part string) tuple.Key {
+		for {
+			if row := u.rows[mathrand.N(len(u.rows))]; strings.HasPrefix(row, "doc:") && strings.Contains(row, part) && !strings.Contains(row, ":*") {
+				return tuple.MustParse(row).Key
+			}
+		}
+	}
+	for range 50 {
+		question := reference.Query{Resource: rowOf("@folder:").Resource, Permission: "view", Subject: rowOf("@user:").Subject}
+		answers := map[reference.Answer]bool{}
+		for _, client := range u.clients {
+			result, _, err := client.Check(u.Context(), at, question)
+			must(u.T, err)
+			answers[result.Answer] = true
+		}
+		if len(answers) > 1 {
+			u.Errorf("the nodes disagree on %+v", question)
+		}
+	}
 }
 
 // pageThroughAll lists the pages that the witness always lets one user read. Each comes from the next node.

@@ -1,0 +1,39 @@
+# Gating formats
+
+## The problem
+
+The second version had a voter write a new kind of entry at the first keyed write. With one node and the leader upgraded, the other voters stopped at
+that entry, and again at each start, and every region refused checks. Its nodes also handed out cursors that old ones refused: 63 pages failed in 30 s of
+an upgrade that followed the docs. Each format had its own arrangement, or none.
+
+## Where the level lives
+
+| Option | Outcome |
+|---|---|
+| Each connection agrees on a level | Enough for peers' messages, but not for the log, tokens or cursors, which reach processes that are down now |
+| A new kind of record | Not built. It needs a field in checkpoints, snapshots and each node's timeline. An old node retries a record that it cannot decode for ever, in silence |
+| **The first byte of the placement** | It is already replicated, checkpointed and kept for each revision. A join conflicts with the raise, as with any placement. Both releases stop at an unknown first byte, and say "upgrade it" |
+
+The last also cost no change to the store. Old voters do not read placements, so entries and snapshots take a new version from the raise on, and they stop there.
+An old leader would commit a placement blindly, so its proposal has a version that an old voter cannot decode.
+
+## Who says what they read
+
+The design has each member tell the log. For nodes that would be a placement record for each restart, and each such record restarts imports and copies of slots.
+So a steward asks all nodes, as it does before trimming, and proposes the raise against the placement that it asked about. Voters say it in their pings.
+The price is that a node which is down holds the gate shut even if it was upgraded first. Status names it, and it can be removed.
+
+## Two releases that say nothing
+
+Silence gives level 1, but the first release's voters stop at a key and the second's do not. Refusing keys at level 1 would fail every write of the Go client
+during an upgrade. We first told the two apart by the TLS handshake, on the word of a comment. The test with the real binary failed: both offer the same protocol.
+A field that only the second's pings have does tell. A voter now refuses a log's first key while it knows of such a voter. Importers keep their own mark, for the same reason.
+
+## The layout of lists
+
+A schema's revision names a plan everywhere, so the layout must follow from the Schema record alone. Having nodes mark the schemas that they write, and a steward write
+the old one again, leaves a time in which the level and the layout disagree, and two more writers to get right. The leader marks them instead, and repeats the schema
+in the entry that raises the level.
+
+Every node then reads its skeleton and rewrites its segments at the same moment. CHANGELOG.md has the cost. Spreading that over the cells would
+need two layouts at one revision, and was not built.
