@@ -30,9 +30,12 @@ as_postgres "$pg_bin/initdb" -D "$dir/pg/data" -U postgres --auth trust >/dev/nu
 as_postgres "$pg_bin/pg_ctl" -s -w -D "$dir/pg/data" -l "$dir/pg/log" start -o \
 	"-h 127.0.0.1 -p $((port + 3)) -k $dir/pg -c track_commit_timestamp=on -c shared_buffers=2GB -c random_page_cost=1.1 -c autovacuum_naptime=1s"
 
-datastore=(--datastore-engine postgres --datastore-conn-uri "postgres://postgres@127.0.0.1:$((port + 3))/postgres?sslmode=disable")
-spicedb datastore migrate head "${datastore[@]}" --skip-release-check >"$dir/migrate.log" 2>&1
-spicedb serve "${datastore[@]}" --grpc-preshared-key $key --grpc-addr "127.0.0.1:$((port + 1))" \
+uri="postgres://postgres@127.0.0.1:$((port + 3))/postgres?sslmode=disable"
+spicedb datastore migrate head --datastore-engine postgres --datastore-conn-uri "$uri" --skip-release-check >"$dir/migrate.log" 2>&1
+# SpiceDB gets prepared statements and a rare collector, as in scripts/measure/spicedb.sh.
+GOGC=1600 GOMEMLIMIT=6GiB spicedb serve --datastore-engine postgres \
+	--datastore-conn-uri "$uri&default_query_exec_mode=cache_statement&plan_cache_mode=force_generic_plan" \
+	--grpc-preshared-key $key --grpc-addr "127.0.0.1:$((port + 1))" \
 	--http-enabled --http-addr "127.0.0.1:$((port + 2))" --metrics-enabled=false \
 	--telemetry-endpoint "" --skip-release-check --log-level error >"$dir/spicedb.log" 2>&1 &
 pids+=($!)
