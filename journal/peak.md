@@ -1,6 +1,6 @@
 # Reaching 2 million checks/s on 200 cores
 
-The figures that stand are in docs/scale.md.
+The final runs are in [runs-200-million.md](runs-200-million.md).
 
 ## First, the network was measured again
 

@@ -1,6 +1,6 @@
 # What 200 million relationships on real machines taught us
 
-The figures that stand are in docs/scale.md. This file is the first attempt, which reached 800,000 checks/s on 296 cores and cost about 250 core-hours.
+The final runs are in [runs-200-million.md](runs-200-million.md). This file is the first attempt, which reached 800,000 checks/s on 296 cores and cost about 250 core-hours.
 [peak.md](peak.md) is the second, and corrects the claim below that two rounds cannot fit.
 
 ## The network sets the floor

@@ -6,7 +6,7 @@ In 96acf78 a relationship was two rows in Pebble, and again a list in an arena t
 at 20 million, an emptied cache after each import, and 3,000 checks a second from disk. [storage-layout.md](storage-layout.md) had already named the remedy: files of finished lists.
 
 Unless they say otherwise, figures here are single runs of `quillhouse` on a 32-core virtual machine that other work kept two thirds busy. The same binary differed by a tenth between runs.
-docs/benchmarks.md has those from an idle machine.
+[runs-one-machine.md](runs-one-machine.md) has those from an idle machine.
 
 ## Choices
 

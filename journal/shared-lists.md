@@ -18,7 +18,7 @@ checks/s, about 1,070 a CPU-second. Two things cause that, and neither is tuning
 | Subproblems cached per snapshot | Built: the baseline. |
 | Derived results per object ("which sets grant this?"), with ranges of validity | Worked out, not built. See below. |
 | Send the question to the folder's owner, with the user's sets | Not built. The owner must then be at the asker's revision, or say what it read so that the asker can validate it. It is a second path through the evaluator. |
-| **Raw lists, edited by the log, evaluated where the check arrives** | Built (`2209f8a`). Figures are in docs/benchmarks.md. |
+| **Raw lists, edited by the log, evaluated where the check arrives** | Built (`2209f8a`). Figures are in [runs-one-machine.md](runs-one-machine.md). |
 
 The design document expected derived results. We dropped them on arithmetic. A folder's result has about
 50 inputs. At the peak, folders and groups take about 3,400 edits a second, skewed to the hot ones. A cheap

@@ -1,6 +1,6 @@
 # 1,000 nodes: hedging kept the cluster down
 
-The set-up and the final figures are in [docs/thousand-nodes.md](../docs/thousand-nodes.md).
+The set-up and the final figures are in [runs-1000-nodes.md](runs-1000-nodes.md).
 
 ## What we expected to break
 
@@ -81,10 +81,10 @@ p99 in ms on the same 1,000 nodes, one run of 12 s each:
   We did not separate the generators' five connections from the hedges. Applying the log was 14% of a node's processor time at 3,100 writes/s. Sending each node only the writes that it holds or copies would remove that, but copies are exact only because every node sees every change.
 
 Two mistakes of method. Runs 22 s apart once overlapped by a write, so `merge` refused one, and the later ones then showed wrong answers. With the missing writes read through Watch, all of those verified.
-And the log's delay "under load" was timed just before the load began, so docs/thousand-nodes.md has only the idle figure; no machines were to be had for a repeat. At 50ff643 and 50,000 checks/s, the first node and the last were 31 to 64 ms apart, against 11 to 17 when idle.
+And the log's delay "under load" was timed just before the load began, so that page has only the idle figure; no machines were to be had for a repeat. At 50ff643 and 50,000 checks/s, the first node and the last were 31 to 64 ms apart, against 11 to 17 when idle.
 
 ## Power cuts
 
-These passed at the first attempt, at 734fdc8 ([docs/testing.md](../docs/testing.md#power-cuts-on-real-machines)). The benchmark undoes most of
+These passed at the first attempt, at 734fdc8 ([runs-power-cuts.md](runs-power-cuts.md)). The benchmark undoes most of
 its writes, so a read-back alone could miss the loss of a write together with its undoing. `tools/logcheck` therefore looks for each one in the log.
 The generators had no delay to any region, so an acknowledgement arrived as early as it could.

@@ -1,6 +1,6 @@
 # Letting a cold node take load
 
-The figures that stand are in docs/scale.md.
+The final runs are in [runs-200-million.md](runs-200-million.md).
 
 ## The problem
 

@@ -31,7 +31,7 @@ A write is 153 bytes in the feed and 170 in a Raft entry, much of it UUIDs and r
 | Zstandard's fastest level, on each link | 0.68 | 7.9 | 1.1 | 4,300 |
 | **S2, on each link** | 0.53, 0.49 | 10.9 | 1.7 | 4,600, 4,800 |
 
-The command is in docs/log.md. The machine was busy with other work. Zstandard took a quarter of the leader's time. Packing each entry once
+The command is in [runs-one-machine.md](runs-one-machine.md#the-log). The machine was busy with other work. Zstandard took a quarter of the leader's time. Packing each entry once
 for all followers was built to cure that, and dropped: it was a second way to compress and to agree on it, beside the mesh's own, and S2
 already leaves every pair at half the rate that stalls.
 

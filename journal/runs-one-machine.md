@@ -1,14 +1,16 @@
-# Benchmarks
+# Runs on one machine
 
-Figures from one otherwise idle virtual machine with 32 AMD EPYC cores. [Scale](scale.md) has those from
-many machines, and [benchmarking](benchmarking.md) describes the tool, the workloads and the scripts.
+These runs are of the first two versions, before the skeleton. The comparison with SpiceDB here is unfair to it: it had no prepared statements, and ran at a rate where it is inefficient. [Performance](../docs/performance.md) has the current figures.
+
+Figures from one otherwise idle virtual machine with 32 AMD EPYC cores. [Scale](runs-200-million.md) has those from
+many machines, and [benchmarking](../docs/benchmarking.md) describes the tool, the workloads and the scripts.
 
 Unless a row says otherwise, the data is 20 million tuples of `quillhouse`, checks are single
 `CheckPermission` calls over loopback, and there is one write for every 100 checks. A rate *holds* if p99 is at
 most 10 ms in every region and token class. Each row gives the p99 of every repeat, in order. Runs are short,
 3 to 12 s after a warm-up, and at fixed rates: a rate that holds is a lower bound on the top rate. Each run
 compared about 20,000 to 150,000 answers with the reference evaluator, or all if fewer (a flood's are not compared), and **none was wrong**.
-Rows marked ¶ are from commit 62434fa, in longer runs. **All others predate [segments](storage.md)**, which cost a check 5 to 17% more processor.
+Rows marked ¶ are from commit 62434fa, in longer runs. **All others predate [segments](../docs/storage.md)**, which cost a check 5 to 17% more processor.
 Rows marked § are from commit e540a1a. The rest also predate questions, lingering replies and the profile-guided build:
 they are from 4a6d0a9, from the earlier c333eee if marked †, or from the later 7675be0 if marked ‡.
 The host withheld some CPU in all three ‡ repeats, most in the second.
@@ -57,7 +59,7 @@ Bytes for each relationship, on one node whose merges have ended. `quillhouse` t
 | `records` | 22.2 | 52.5 |
 | `library` | 19.8 | 48.6 |
 
-The [journal](../journal/segments.md) has runs that were shorter or on a busy machine. In them, imports went at 95,000 to 144,000 relationships a second
+The [journal](segments.md) has runs that were shorter or on a busy machine. In them, imports went at 95,000 to 144,000 relationships a second
 for each core, and an empty node refilled from an idle peer at 4.3 million a second.
 
 ## Five regions of eight nodes
@@ -102,17 +104,78 @@ baseline's top rate on this cluster, with 10 million tuples, is about 1,000 a se
 
 | Case | Measured |
 |---|---|
-| Data that does not fit in memory (`CAP=disk TUPLES=500000000`, capped at 2.8 GB) | One node held 20,000 checks/s and not 30,000, in [single runs](../journal/segments.md#reads-from-disk) on a merged store. With a large backlog of merges it answered 4,000. |
+| Data that does not fit in memory (`CAP=disk TUPLES=500000000`, capped at 2.8 GB) | One node held 20,000 checks/s and not 30,000, in [single runs](segments.md#reads-from-disk) on a merged store. With a large backlog of merges it answered 4,000. |
 | Bulk and streamed checks | They cost little less than single ones: one node holds 200,000 a second and not 260,000, and the cluster does not quite hold 400,000 §. |
 | `onboarding` ¶: imports beside 126,000 checks/s on one node | p99 was 24, 8.6 and 69 ms, and in the last run 18,000 checks failed. |
-| Recovery from a flood of three times the top rate, from grpc-go (commit d24921a, one core) | With `library`, p99 is back under 10 ms within 1 s on 1, 4 and 64 connections. With `quillhouse` that holds only on 64. On 1 and 4 [the client cannot send its own flood](../journal/grpc-go-floods.md), and had not recovered after 8 s. |
+| Recovery from a flood of three times the top rate, from grpc-go (commit d24921a, one core) | With `library`, p99 is back under 10 ms within 1 s on 1, 4 and 64 connections. With `quillhouse` that holds only on 64. On 1 and 4 [the client cannot send its own flood](grpc-go-floods.md), and had not recovered after 8 s. |
 | Writes § | p99 is 255 to 275 ms at up to 4,000 a second, and was 340 ms in one run just after the cluster started. Under `new-enemy`, where some go through a lagging node, it is 570 ms. |
 | Batched writes ‡: 1,000 calls/s of 100 TOUCHes, to all regions of an empty cluster, one unverified run of 20 s | 100,000 tuples/s with none failed, at a p99 of 309 ms. |
-| Many parents, and users in thousands of groups | `library` reaches under half the rate of `quillhouse`: 48% above, and 78,000 against 210,000 in one later pair of runs ‡. It needs more copies than the limit allows: with 16% of all relationships copied instead of 9%, 37% of its checks take no round instead of 15%. Older commits [overshot that limit](../journal/one-machine.md#why-library-lost), so the ‡ figure may be too good. |
+| Many parents, and users in thousands of groups | `library` reaches under half the rate of `quillhouse`: 48% above, and 78,000 against 210,000 in one later pair of runs ‡. It needs more copies than the limit allows: with 16% of all relationships copied instead of 9%, 37% of its checks take no round instead of 15%. Older commits [overshot that limit](one-machine.md#why-library-lost), so the ‡ figure may be too good. |
 | Checks spread over all five regions ‡ (`SPREAD=1 TUPLES=10000000`, all servers on 26 cores) | 100,000 a second were answered with none failed, but did not hold: p99 was 46, 153 and 49 ms. The generator itself ran 21, 133 and 25 ms late, so this is not a clean measurement. |
 | A flood of 600,000 checks/s on one node ‡ | It answered 395,000, 328,000 and 392,000 a second, and the rest failed. The flood's median latency was 26, 1,320 and 21 ms, and peak memory 3.6 to 3.9 GB. Another key's 5,000 a second held, with p99 of 4.8, 6.4 and 4.5 ms and none failed. |
 
-[Log](log.md#cost) gives the cost and latency of 20,000 writes a second.
-
 Not measured on this machine: 64 connections a node in a cluster, other kinds of lookup
 beside checks, and latency while a region grows.
+
+## The log
+
+These figures are for 20,000 `quillhouse` writes/s, on a shared AMD EPYC virtual machine with two threads a process:
+
+```sh
+pemba local --dir c --key k --nodes 2 --cells 1 --threads 2 --memory 2GiB
+pemba bench --key k --cluster c --tuples 500000 --rate 2000 --write-rate 20000
+```
+
+| Process | Cores | Sends | Receives | Packets/s, both ways |
+|---|---|---|---|---|
+| The leader | 0.5 | 10.9 MB/s: about 1.9 to each voter and 1.7 to each node | 2.6 MB/s | 4,800 |
+| Another voter | 0.35 | 3.6 MB/s | 2.7 MB/s | 2,100 |
+| A node with half the data, checks included | 0.55 | 0.5 MB/s | 1.7 MB/s | 1,100, without its clients' |
+
+The median write takes 195 ms in the leader's region and 275 ms in the farthest. A connection has [4,096 calls](../docs/limits.md) open at most, so it carries
+about 15,000 writes/s.
+
+## Large writes
+
+These figures are for all 15 processes of `pemba local --key k --memory 2GiB` and the client on six cores of a shared AMD EPYC virtual machine, with
+`go run ./tools/largewrites -endpoint $ALL_NODES -key k -through 10`. No call failed.
+
+| Load | All are saved in | A small write's p99 | A check's p99 |
+|---|---|---|---|
+| 16 writes of 15.7 MiB at once | 23 s | 1.7 s | 16 ms |
+| 2,000 writes of 1,000 updates, 200 at once (`-writers 200 -rounds 10 -note 1`) | 31 s | 0.5 s | 83 ms |
+
+## Growing and shrinking
+
+At 20,000 checks/s, a region gained a cell, widened one and shrank
+again with no failed check, and no second of that had a p99 above 7.4 ms. All 18 processes shared 7 cores:
+
+```sh
+TUPLES=10000000 STEP=30 scripts/measure/elastic.sh "--rate 20000 --write-rate 200"
+```
+
+## An idle cluster
+
+In two regions of 100 nodes, in cells 20 wide, after a run of checks (`REGIONS=2 NODES=100 CELLS=5 scripts/measure/wide.sh`):
+
+| Process | Packets sent a second | Of a core |
+|---|---|---|
+| A node, on average | 37 | 0.5% |
+| The node that surveys its region every 2 s | 255 | 1.7% |
+| A voter | 1,050 | 8% |
+
+The last two grow in step with the region.
+
+## An import in a large cluster
+
+A relay sends at most three copies of an import, however many cells its region has. This is a load of 2 million
+relationships into one region of cells 20 wide, with every process on the same 8 cores
+(`IDLE=0 NODES=200 CELLS=10 scripts/measure/wide.sh`). Bytes are those written to sockets and files.
+
+| Nodes | A node's mean CPU | The busiest's | Mean bytes | The busiest's |
+|---|---|---|---|---|
+| 20 | 0.57 s | 1.2 s | 34 MB | 72 MB |
+| 200 | 0.29 s | 1.3 s | 25 MB | 168 MB |
+| 400 | 0.33 s | 1.4 s | 24 MB | 142 MB |
+
+With `pemba serve` and `pemba import` together on four shared cores, 10 million rows took 20 to 27 s, of which the commit took 4. Two million that all existed took 4.3 s with `--overwrite`.

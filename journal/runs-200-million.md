@@ -1,12 +1,14 @@
 # 200 million relationships on real machines
 
+These runs are of earlier commits, before the skeleton. [Performance](../docs/performance.md) has the current figures.
+
 **On 200 cores in five regions, Pemba held 2 million single checks/s and 20,000 writes/s for five minutes, with every scenario
 running, at a p99 of 7.5 to 9.4 ms by region.** No check failed, and no verified answer was wrong. The margin is thin, and it needs
-clients whose calls share packets: see [other clients](#other-clients-and-the-limit). [Benchmarks](benchmarks.md) has the figures for one machine.
+clients whose calls share packets: see [other clients](#other-clients-and-the-limit). [Benchmarks](runs-one-machine.md) has the figures for one machine.
 
 ## Machines
 
-Virtual machines on shared AMD EPYC hosts, with 4 GiB a core, in five regions with the [usual delays](local.md). Their traffic passes through tunnels,
+Virtual machines on shared AMD EPYC hosts, with 4 GiB a core, in five regions with the [usual delays](../docs/local.md). Their traffic passes through tunnels,
 which take about a core of each busy machine; those cores are counted. A round trip in a region is 1 to 2 ms. Speeds differ by up to a factor of
 two between machines, and from minute to minute. Each figure is one run.
 
@@ -15,7 +17,7 @@ two between machines, and from minute to minute. Each figure is one run.
 | Peak | One cell of five 8-core machines. One also runs the voter, with `--threads 2` | 200 | 20% | 9.3% at most |
 | Spare | Two cells of four 6-core machines, and a 2-core voter | 250 | 25% | 9.5% at most |
 
-One node in each region [lags 300 ms](benchmarking.md#a-lagging-node). Four 4-core generators in each region send single checks to that region, over
+One node in each region [lags 300 ms](../docs/benchmarking.md#a-lagging-node). Four 4-core generators in each region send single checks to that region, over
 four connections to each node, and writes to all regions.
 
 ```sh

@@ -1,13 +1,15 @@
 # 1,000 nodes
 
+These runs are of earlier commits, before the skeleton. [Performance](../docs/performance.md) has the current figures.
+
 A cluster of 1,000 nodes on 250 one-core machines forms in 4 s, loads 5 million relationships in 33 s, and passes verified runs. It held
 187,500 checks/s and 1,900 writes/s at p99 ≤ 100 ms. **The goal of 70% of linear scaling from 40 nodes was met at 200 nodes (83%), and missed at 1,000 (50%).**
 
-**The bound on this page is 100 ms over all checks, not 10 ms.** The 1,000 nodes did not hold 10 ms at any rate that was tried. [Scale](scale.md) has larger machines, which do.
+**The bound on this page is 100 ms over all checks, not 10 ms.** The 1,000 nodes did not hold 10 ms at any rate that was tried. [Scale](runs-200-million.md) has larger machines, which do.
 
 ## Hardware
 
-Virtual machines on shared AMD EPYC hosts, with 4 GiB a core, in five regions with the [usual delays](local.md). Each node machine
+Virtual machines on shared AMD EPYC hosts, with 4 GiB a core, in five regions with the [usual delays](../docs/local.md). Each node machine
 has one core and four nodes, and every cell is 20 nodes wide. Each region also has a voter of four cores, and a generator of three for every ten machines.
 Those are not counted below.
 
@@ -28,7 +30,7 @@ The table gives p99 in ms at each load, with one write for 100 checks. Each figu
 | 1,000 | 250 | 5 × 10 | 16 | 34 | **85** | 128 | 190 | | 187,500 | 50% |
 | 1,000, with only 125 writes/s | 250 | 5 × 10 | | | | **90** | 125 | | 250,000 | 67% |
 
-The 1,000-node rows have the code of commit 7a3da82. The other figures on this page are from 1574119, which [turned to more cells](checks.md#tails-and-overload) when peers were slow; of these rows, that affects only the 400.
+The 1,000-node rows have the code of commit 7a3da82. The other figures on this page are from 1574119, which [turned to more cells](../docs/checks.md#tails-and-overload) when peers were slow; of these rows, that affects only the 400.
 The 40 nodes were not tried above 1,500 here; on other machines they missed the bound at 2,000. Two later fixes to hedging have not been run at this size. No check failed in these runs. Each verified 100,000 answers or more, and no promise was broken. Of the 1,000 nodes, none owned more than 5.2% of the
 relationships, or held copies of more than 4.1% at the load that held. There 8% of checks took no network round, 39% one, 52% two and 0.4% more.
 
