@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,6 +53,7 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 		t.Fatal(output)
 	}
 	u.awaitFormat(format.Newest)
+	u.clients[0].MustWrite(testcluster.Touch(viewer(0, 0))) // Its record is in the new format.
 
 	// The last release is refused, with its own disk and with an empty one.
 	voter := u.voters()[1]
@@ -103,4 +105,21 @@ func TestUpgradeRefusesKeysWhileAVoterWouldStopAtThem(t *testing.T) {
 	must(t, err)
 	u.restart(u.nodes()...)
 	u.awaitFormat(format.Newest)
+}
+
+func TestUpgradeOfASingleNodeRaisesItsFormat(t *testing.T) {
+	if *lastRelease == "" {
+		t.Skip("it needs a release's binary: run .ci/upgrade")
+	}
+	dir, port := t.TempDir(), freePorts(t)
+	old, client := serveWith(t, *lastRelease, dir, port)
+	client.MustWriteSchema(smallSchema)
+	token := client.MustWrite(testcluster.Touch(viewer(1, 1)))
+	old.signal(syscall.SIGKILL)
+
+	_, client = serveWith(t, self(t), dir, port)
+	u := &upgrade{T: t, Manifest: &local.Manifest{Nodes: []local.Process{{Role: local.RoleNode, API: loopback(port)}}}}
+	if u.awaitFormat(format.Newest); !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
+		t.Error("a grant was lost")
+	}
 }

@@ -128,7 +128,18 @@ func (v *Voter) Lineage() (name [8]byte) {
 // Read returns the encoded records that follow a revision, and the revision of the last. They take at most
 // maxBytes, unless there is only one. It waits until there is one, and returns change.ErrTrimmed if it is gone.
 func (v *Voter) Read(ctx context.Context, after tuple.Revision, maxBytes int) ([]byte, tuple.Revision, error) {
-	return v.read(ctx, after, maxBytes, false)
+	records, last, err := v.read(ctx, after, maxBytes, false)
+	// A node that is too old stops at the record that raises the format, and says why, unless it cannot decode the whole run.
+	if raised := v.formatRevision(); after < raised && raised < last {
+		return records[:len(records)-len(change.SkipRecords(records, int(raised-after)))], raised, err
+	}
+	return records, last, err
+}
+
+func (v *Voter) formatRevision() tuple.Revision {
+	v.tail.mu.Lock()
+	defer v.tail.mu.Unlock()
+	return v.tail.state.FormatRevision
 }
 
 func (v *Voter) read(ctx context.Context, after tuple.Revision, maxBytes int, evenIfTrimmed bool) ([]byte, tuple.Revision, error) {

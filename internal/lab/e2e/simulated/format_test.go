@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -80,6 +81,25 @@ func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 		cluster.AddNode("late", last.Region, 0)
 		cluster.AwaitSettled()
 		wantFormat(t, cluster, format.Newest, "after a restart and a join")
+	})
+}
+
+func TestRemovingADeadVoterLetsTheFormatRise(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{Regions: 3, OldFormat: true})
+		dead := cluster.Voters[2]
+		dead.Crash()
+		for _, p := range cluster.Processes() {
+			p.Outdated.Store(false)
+		}
+		wantFormat(t, cluster, format.Level1, "while a voter is down")
+		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
+		defer endpoint.Close()
+		if err := (voter.Admin{Endpoint: endpoint, Addrs: []string{cluster.Voters[0].Addr}}).Reseat(t.Context(), voter.Reseat{Remove: dead.Name}); err != nil {
+			t.Fatal(err)
+		}
+		wantFormat(t, cluster, format.Newest, "once it has been removed")
 	})
 }
 
