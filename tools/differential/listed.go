@@ -49,6 +49,9 @@ func (d difference) listedAs(ctx context.Context) string {
 		}
 		return d.subjects(ctx, r)
 	case *v1.DeleteRelationshipsRequest:
+		if r.GetOptionalCursor() != nil && ours.code == codes.InvalidArgument && strings.Contains(ours.message, "cursor") {
+			return "a deletion's cursor is not ignored"
+		}
 		if r.GetOptionalLimit() > 0 && ours.code == codes.OK && ours.outcome() == strings.Replace(theirs.outcome(), "progress:2", "progress:1", 1) {
 			return "a deletion of exactly its limit is COMPLETE"
 		}
