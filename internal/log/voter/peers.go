@@ -15,8 +15,8 @@ const (
 	pingTicks = 5
 	// healthyTime is how long a report stays good.
 	healthyTime = 2 * time.Second
-	// strangerTime is how long a voter outside the roster is remembered after it falls silent.
-	strangerTime = 10 * time.Second
+	// unseatedTime is how long a voter outside the roster is remembered after it falls silent.
+	unseatedTime = 10 * time.Second
 	// tripSamples is how many round trips a peer's is the least of.
 	tripSamples = 8
 	// distanceTime is how long a round trip counts towards a peer's distance, at least.
@@ -159,7 +159,7 @@ func (c *core) tickPeers() {
 		return
 	}
 	for id, p := range c.peers {
-		if _, seated := c.roster.seat(id); !seated && c.uptime()-p.activeAt > strangerTime {
+		if _, seated := c.roster.seat(id); !seated && c.uptime()-p.activeAt > unseatedTime {
 			p.disconnect()
 			p.epoch++
 			delete(c.peers, id)

@@ -138,7 +138,7 @@ const checkWindow = 128
 
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
-	all := &gathering{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
 	batch := Batch{engine: e, paced: true}
 	for started, ended := 0, 0; ended < len(requests); ended++ {
 		if started-ended <= checkWindow/2 {
@@ -161,17 +161,17 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 	return all.outcomes, nil
 }
 
-type gathering struct {
+type collector struct {
 	ctx      context.Context
 	outcomes []Outcome
 	done     chan struct{}
 }
 
-func (g *gathering) Context() context.Context { return g.ctx }
+func (c *collector) Context() context.Context { return c.ctx }
 
-func (g *gathering) Checked(tag int, o Outcome) {
-	g.outcomes[tag] = o
-	g.done <- struct{}{}
+func (c *collector) Checked(tag int, o Outcome) {
+	c.outcomes[tag] = o
+	c.done <- struct{}{}
 }
 
 // Stats describes an engine's memory and traffic.

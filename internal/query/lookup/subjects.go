@@ -29,8 +29,8 @@ const (
 	MaxExcluded = 500_000
 	// maxClassBytes bounds the answers that one lookup remembers.
 	maxClassBytes = 4 << 20
-	// stranger is an id that no relationship can name, so that only wildcards give it anything.
-	stranger = "."
+	// unnamedID is an id that no relationship can name, so that only wildcards give it anything.
+	unnamedID = "."
 	// noWildcardYet follows the id in a position until a wildcard has been emitted. It sorts before every character of an id.
 	noWildcardYet = "!"
 )
@@ -110,11 +110,11 @@ func (s *sifter) request(id string) check.Request {
 	}
 }
 
-// wildcard emits the wildcard if a stranger has the permission. Only an id in a leaf that hinders
-// can have less than a stranger does.
+// wildcard emits the wildcard if an unnamed subject has the permission. Only an id in a leaf that hinders
+// can have less than that subject does.
 func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 	var everyone check.Result
-	err := s.checkAll(ctx, s.snapshot, []check.Request{s.request(stranger)}, []*check.Result{&everyone})
+	err := s.checkAll(ctx, s.snapshot, []check.Request{s.request(unnamedID)}, []*check.Result{&everyone})
 	if err != nil || everyone.Answer == check.No {
 		return err
 	}

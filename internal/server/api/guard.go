@@ -23,7 +23,7 @@ import (
 )
 
 // guard registers services with each handler wrapped, so that no call can skip authentication, whichever
-// server carries it, and no request is decoded for a stranger.
+// server carries it, and no request is decoded for an anonymous client.
 type guard struct {
 	server    *Server
 	registrar grpc.ServiceRegistrar

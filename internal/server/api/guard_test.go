@@ -69,10 +69,10 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 		connect := func(key string) *testcluster.Client {
 			return testcluster.Connect(t, cluster.Nodes[0].API, key, grpc.WithContextDialer(cluster.Nodes[0].Dial))
 		}
-		stranger, guesser, reader := connect(""), connect("guess"), connect("reader")
+		anonymous, guesser, reader := connect(""), connect("guess"), connect("reader")
 		for _, method := range methodNames() {
 			writes := slices.ContainsFunc([]string{"Write", "Delete", "Import", "egister"}, func(verb string) bool { return strings.Contains(method, verb) })
-			if a, b := callEmpty(t, stranger, method), callEmpty(t, guesser, method); a != codes.Unauthenticated || b != codes.PermissionDenied {
+			if a, b := callEmpty(t, anonymous, method), callEmpty(t, guesser, method); a != codes.Unauthenticated || b != codes.PermissionDenied {
 				t.Errorf("%s: %v without a key and %v with a wrong one", method, a, b)
 			}
 			if got := callEmpty(t, reader, method); (got == codes.PermissionDenied) != writes {
@@ -82,7 +82,7 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 				t.Errorf("%s is not UNIMPLEMENTED", method)
 			}
 		}
-		if got := callEmpty(t, stranger, "/grpc.health.v1.Health/Check"); got != codes.OK {
+		if got := callEmpty(t, anonymous, "/grpc.health.v1.Health/Check"); got != codes.OK {
 			t.Errorf("health gave %v without a key", got)
 		}
 

@@ -64,8 +64,8 @@ func wantServed(t *testing.T, node *testcluster.Process) {
 	if _, err := c.CheckPermission(t.Context(), checkRequest(wire.Latest(), anaMayView)); err != nil {
 		t.Error("a check failed:", err)
 	}
-	stranger := testcluster.Connect(t, node.API, "", grpc.WithContextDialer(node.Dial))
-	if _, err := healthpb.NewHealthClient(stranger.Conn).Check(t.Context(), &healthpb.HealthCheckRequest{}); err != nil {
+	anonymous := testcluster.Connect(t, node.API, "", grpc.WithContextDialer(node.Dial))
+	if _, err := healthpb.NewHealthClient(anonymous.Conn).Check(t.Context(), &healthpb.HealthCheckRequest{}); err != nil {
 		t.Error("a health check failed:", err)
 	}
 }
@@ -234,10 +234,10 @@ func TestARefusalForMemorySaysSo(t *testing.T) {
 	})
 }
 
-func TestStrangersHoldLittleAndCrowdNobodyOut(t *testing.T) {
+func TestAnonymousClientsHoldLittleAndCrowdNobodyOut(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, _ *testcluster.Client) {
-		stranger := testcluster.Connect(t, node.API, "", grpc.WithContextDialer(node.Dial))
-		watch := must(healthpb.NewHealthClient(stranger.Conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
+		anonymous := testcluster.Connect(t, node.API, "", grpc.WithContextDialer(node.Dial))
+		watch := must(healthpb.NewHealthClient(anonymous.Conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
 		must(watch.Recv())
 		var watching sync.WaitGroup
 		watching.Go(func() {
@@ -279,7 +279,7 @@ func TestStrangersHoldLittleAndCrowdNobodyOut(t *testing.T) {
 	})
 }
 
-func TestAStrangersFloodIsReadSlowly(t *testing.T) {
+func TestAnAnonymousFloodIsReadSlowly(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, _ *testcluster.Client) {
 		var answered atomic.Int32
 		c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)

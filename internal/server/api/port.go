@@ -20,7 +20,7 @@ import (
 // Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
 func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	port := front.New(front.Config{
-		Identify: s.Identify, Describe: classify, Refuse: s.refuseStranger, Budget: s.Budget,
+		Identify: s.Identify, Describe: classify, Refuse: s.refuseAnonymous, Budget: s.Budget,
 		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 	})
 	s.Register(port)
@@ -57,8 +57,8 @@ func classify(method string) (kind budget.Kind, public bool) {
 	}
 }
 
-// refuseStranger is the guard's refusal, for a port that starts no handler for a call without a key.
-func (s *Server) refuseStranger(method, authorization string) *status.Status {
+// refuseAnonymous is the guard's refusal, for a port that starts no handler for a call without a key.
+func (s *Server) refuseAnonymous(method, authorization string) *status.Status {
 	_, err := s.Keys.Authorize(authorization, method)
 	refusal := statusOf(cmp.Or[error](err, fault.Unavailable("the key was added as the call arrived; try again")))
 	s.Meter.Method(method).Observe(refusal.Code(), 0)

@@ -58,7 +58,7 @@ func BenchmarkInlineCall(b *testing.B) {
 	})
 	_, unused := net.Pipe()
 	socket := &socket{Conn: recording{unused, &sent}, retireAt: time.Now().Add(time.Hour), closed: func() {}}
-	s.strangers.arrive(socket, false)
+	s.anonymous.arrive(socket, false)
 	b.ReportAllocs()
 	b.ResetTimer()
 	if s.greet(socket); answered != b.N {

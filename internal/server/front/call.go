@@ -17,8 +17,8 @@ const (
 	prefixBytes = 5
 	// maxInlineBytes bounds the work of an inline handler. Larger requests go to the ordinary one.
 	maxInlineBytes = 128 << 10
-	// strangerBytes is all that is kept of what an unidentified client sends on a call.
-	strangerBytes = 1 << 10
+	// anonymousBytes is all that is kept of what an unidentified client sends on a call.
+	anonymousBytes = 1 << 10
 	// spareBytes bounds the buffer that a call keeps for its next use.
 	spareBytes = 1 << 10
 	// openBytes is a Call and its place in the connection.
@@ -28,8 +28,8 @@ const (
 type stage uint8
 
 const (
-	// gathering calls wait for their whole request, to offer it to an inline handler.
-	gathering stage = iota
+	// awaitingRequest calls wait for their whole request, to offer it to an inline handler.
+	awaitingRequest stage = iota
 	inlined
 	// replying calls have an inline handler's reply, and wait for room to send it.
 	replying
@@ -147,7 +147,7 @@ func (call *Call) leaveInline() {
 func (call *Call) cancel() {
 	call.closed = true
 	switch call.stage {
-	case gathering, replying:
+	case awaitingRequest, replying:
 		call.release()
 	case ordinary:
 		call.stream.cancel()
@@ -213,7 +213,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 		call.received = append(call.received, data...)
 		data = call.received
 	}
-	whole := ended && len(data) >= prefixBytes && (call.identified || len(data) <= strangerBytes) &&
+	whole := ended && len(data) >= prefixBytes && (call.identified || len(data) <= anonymousBytes) &&
 		data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
 	if whole {
 		call.stage = inlined

@@ -71,8 +71,8 @@ type conn struct {
 	keyed bool
 	// unreadBytes is the output's share of held.
 	unreadBytes int
-	// gathering holds the inline calls that were opened since the last read.
-	gathering []*Call
+	// opened holds the inline calls that were opened since the last read.
+	opened []*Call
 	// inlined counts the calls that inline handlers have yet to end.
 	inlined int
 	// finalStream is the last stream that will be served, once the client has been told.

@@ -210,9 +210,9 @@ func TestErrorsAndMetadata(t *testing.T) {
 		"an unknown method":             {call(ctx, "/test/Other", ""), codes.Unimplemented},
 		"a large message":               {call(ctx, echoMethod, strings.Repeat("x", maxMessage)), codes.ResourceExhausted},
 		"a large message, compressed":   {call(ctx, echoMethod, strings.Repeat("x", maxMessage), grpc.UseCompressor(gzip.Name)), codes.ResourceExhausted},
-		"a stranger's inline failure":   {call(t.Context(), echoMethod, "fail"), codes.Unauthenticated},
-		"a stranger's public call":      {call(t.Context(), publicMethod, ""), codes.OK},
-		"a stranger's middling message": {call(t.Context(), publicMethod, strings.Repeat("x", 2000)), codes.ResourceExhausted},
+		"an anonymous inline failure":   {call(t.Context(), echoMethod, "fail"), codes.Unauthenticated},
+		"an anonymous public call":      {call(t.Context(), publicMethod, ""), codes.OK},
+		"an anonymous middling message": {call(t.Context(), publicMethod, strings.Repeat("x", 2000)), codes.ResourceExhausted},
 	} {
 		if c.got.Code() != c.want {
 			t.Errorf("%s: got %v, want %v", name, c.got, c.want)

@@ -114,7 +114,7 @@ func (call *Call) begin(o *opening) {
 		if err := call.hold(openBytes + call.keptBytes); err != nil {
 			call.refuse(status.Convert(err))
 		} else {
-			c.gathering = append(c.gathering, call)
+			c.opened = append(c.opened, call)
 		}
 	}
 }

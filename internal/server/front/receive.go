@@ -28,8 +28,8 @@ func (s *stream) receive(data []byte) {
 	call := s.call
 	switch size := len(call.received) + len(data); {
 	case s.failure != nil:
-	case !call.identified && size > strangerBytes:
-		s.failure = status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", strangerBytes)
+	case !call.identified && size > anonymousBytes:
+		s.failure = status.Errorf(codes.ResourceExhausted, "without a key, a request may have %d bytes", anonymousBytes)
 	case size+s.unacked > streamWindow:
 		call.reset(http2.ErrCodeFlowControl)
 	default:
@@ -79,7 +79,7 @@ func (s *stream) Read(p []byte) (int, error) {
 func (s *stream) RecvMsg(m any) error {
 	limit := s.call.conn.server.config.MaxMessageBytes
 	if !s.call.identified {
-		limit = strangerBytes
+		limit = anonymousBytes
 	}
 	s.request.Release()
 	prefix, message := make([]byte, prefixBytes), []byte(nil)

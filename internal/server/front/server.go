@@ -37,11 +37,11 @@ const (
 
 // Config describes a server.
 type Config struct {
-	// Identify names the client that sent an authorization header, or reports that it is a stranger.
+	// Identify names the client that sent an authorization header, or reports that it is anonymous.
 	Identify func(authorization string) (client string, ok bool)
-	// Describe says how a method's memory is counted, and whether strangers may call it.
+	// Describe says how a method's memory is counted, and whether anonymous clients may call it.
 	Describe func(method string) (kind budget.Kind, public bool)
-	// Refuse returns the answer to a stranger's call of any other method, for which no handler runs.
+	// Refuse returns the answer to an anonymous call of any other method, for which no handler runs.
 	Refuse func(method, authorization string) *status.Status
 	// Budget pays for the calls of clients with keys.
 	Budget *budget.Budget
@@ -84,7 +84,7 @@ type Server struct {
 	web       *http.Server
 	webGate   *gate
 	turns     *turns
-	strangers *strangers
+	anonymous *anonymousSockets
 	keyed     keyedSockets
 	// files has an element for each socket that is open, or about to be accepted.
 	files   chan struct{}
@@ -101,9 +101,9 @@ type Server struct {
 func New(c Config) *Server {
 	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), turns: newTurns()}
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
-	// As many descriptors as strangers may have are left for the sockets that are closing, so Serve never waits long for one.
-	s.files, s.strangers = make(chan struct{}, files), newStrangers(min(maxStrangers, files/4))
-	s.keyed.limit = files - 2*s.strangers.limit
+	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
+	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
+	s.keyed.limit = files - 2*s.anonymous.limit
 	s.webMethod = &method{web: true, kind: budget.Reads}
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
@@ -208,7 +208,7 @@ func (s *Server) arrive(accepted net.Conn) {
 		s.keyed.remove(socket)
 		<-s.files
 	})
-	s.strangers.arrive(socket, s.config.TLS != nil)
+	s.anonymous.arrive(socket, s.config.TLS != nil)
 	s.conns[socket] = nil
 	s.running.Go(func() { s.greet(socket) })
 }

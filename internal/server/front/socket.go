@@ -14,7 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// socket is an accepted connection, beneath any TLS. It paces a stranger's reads and, for HTTP/2, never
+// socket is an accepted connection, beneath any TLS. It paces an anonymous client's reads and, for HTTP/2, never
 // lets a write wait for the peer.
 //
 // A client may stop reading until its own writes go through, as grpc-go does in a flood. If our reader then
@@ -119,7 +119,7 @@ func (s *socket) abort() {
 	_ = s.Close()
 }
 
-// dismiss ends a stranger's connection. That of HTTP/2 is ended by its reader, which first tells the
+// dismiss ends an anonymous connection. That of HTTP/2 is ended by its reader, which first tells the
 // client that a call on its way may be sent again.
 func (s *socket) dismiss() {
 	s.mu.Lock()

@@ -45,13 +45,13 @@ func (call *Call) awaitClient() {
 
 // awaitRequests is called before the reader waits, for the calls whose headers came without their whole request.
 func (c *conn) awaitRequests() {
-	for _, call := range c.gathering {
-		if call.stage == gathering && !call.closed {
+	for _, call := range c.opened {
+		if call.stage == awaitingRequest && !call.closed {
 			call.awaitClient()
 		}
 	}
-	clear(c.gathering)
-	c.gathering = c.gathering[:0]
+	clear(c.opened)
+	c.opened = c.opened[:0]
 }
 
 // look ends a call that waits for its client, if its deadline has passed or the client has gone idle.
@@ -60,7 +60,7 @@ func (call *Call) look() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s, unread := call.stream, len(call.unsent) > 0
-	if call.watching = false; call.closed || c.failed || !unread && call.stage != gathering && (s == nil || !s.reading) {
+	if call.watching = false; call.closed || c.failed || !unread && call.stage != awaitingRequest && (s == nil || !s.reading) {
 		return
 	}
 	deadline, ok := call.deadline()
@@ -69,9 +69,9 @@ func (call *Call) look() {
 	case unread && (late || !handling && call.stalled >= unreadTimeout):
 		call.reset(http2.ErrCodeCancel)
 	case late && handling: // The handler's context has ended too.
-	case call.stage == gathering && late:
+	case call.stage == awaitingRequest && late:
 		call.refuse(errLate)
-	case call.stage == gathering && idle:
+	case call.stage == awaitingRequest && idle:
 		call.refuse(status.Convert(ErrIdle))
 	case handling && idle && (!unread || s.grant.Abandoned(call.sentBytes, call.stalled)):
 		s.failure, call.stalled = ErrIdle, 0

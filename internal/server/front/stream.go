@@ -24,7 +24,7 @@ type stream struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	arrived chan struct{}
-	// grant is nil for a stranger, whose call is counted with its connection.
+	// grant is nil for an anonymous client, whose call is counted with its connection.
 	grant *budget.Grant
 	// request is the last message that the handler received. Only RecvMsg uses it.
 	request budget.Part

@@ -30,7 +30,7 @@ const healthPath = "/healthz"
 type Config struct {
 	// Register adds the services, whose handlers do their own authentication.
 	Register func(grpc.ServiceRegistrar)
-	// Authenticate vets an Authorization header, so that no body is read for a stranger.
+	// Authenticate vets an Authorization header, so that no body is read for an anonymous client.
 	Authenticate func(header string) error
 	// Open returns the grant that a call is charged to.
 	Open func(header, method string) *budget.Grant

@@ -143,7 +143,7 @@ func (s *Store) Drop(slots ident.SlotSet) error {
 		return err
 	}
 	err = s.installTrimmed(slots, delta.Everything, func(v *Layers) []*layer {
-		v.blind = v.blind.Minus(slots)
+		v.missedImport = v.missedImport.Minus(slots)
 		return v.withdraw(slots, func(*layer) bool { return true })
 	})
 	if err == nil {

@@ -48,10 +48,10 @@ type Layers struct {
 	// earlier holds the homes of the kinds of all earlier plans that the deltas may have edits from.
 	earlier plan.Homes
 
-	// whole slots have had every record, and filling ones get each new one. Blind ones have missed an import.
-	whole, filling, blind ident.SlotSet
-	deltas                [shards]shardDelta
-	rows                  *delta.Rows
+	// whole slots have had every record, and filling ones get each new one. Those in missedImport lack an import's rows.
+	whole, filling, missedImport ident.SlotSet
+	deltas                       [shards]shardDelta
+	rows                         *delta.Rows
 	// stacks follows from the rest.
 	stacks [ident.Slots]*stack
 }
@@ -98,7 +98,7 @@ func (v *Layers) restack() {
 		var kinds [2]*stack
 		for slot := range slotsOfShard(shard).All() {
 			kind := 0
-			if v.whole.Has(slot) && !v.blind.Has(slot) {
+			if v.whole.Has(slot) && !v.missedImport.Has(slot) {
 				kind = 1
 			}
 			if kinds[kind] == nil {

@@ -55,7 +55,7 @@ func (s *Store) link(record *change.Record) error {
 		for _, share := range parts {
 			result.missing = result.missing.Union(needing.Minus(share.Slots))
 		}
-		v.blind = v.blind.Union(result.missing)
+		v.missedImport = v.missedImport.Union(result.missing)
 		for _, share := range parts {
 			l := *share.Layer
 			if l.Slots, l.First, l.Last, l.Part = needing.Intersect(share.Slots), record.Revision, record.Revision, order[share.ID]; l.Slots.Empty() {

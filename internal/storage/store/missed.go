@@ -145,5 +145,5 @@ func (s *Store) Mended(slots ident.SlotSet) {
 	for _, result := range s.linked {
 		slots = slots.Minus(result.missing)
 	}
-	s.change(func(v *Layers) { v.blind = v.blind.Minus(slots) })
+	s.change(func(v *Layers) { v.missedImport = v.missedImport.Minus(slots) })
 }

@@ -74,7 +74,7 @@ func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (lis
 		}
 	}
 	if builder.TooLong() {
-		return nil, cmp.Or(c.close(), error(list.ErrTooLong))
+		return nil, cmp.Or(c.close(), list.ErrTooLong)
 	}
 	return builder.Finish(), c.close()
 }

@@ -218,7 +218,7 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	return v.all[start:end]
 }
 
-func (v *Layers) mergeable() ident.SlotSet { return v.whole.Minus(v.blind) }
+func (v *Layers) mergeable() ident.SlotSet { return v.whole.Minus(v.missedImport) }
 
 // DeltaBytes returns the memory that the delta takes.
 func (v *Layers) DeltaBytes() int { return v.editBytes() + v.rows.Size(allSlots).MemoryBytes }

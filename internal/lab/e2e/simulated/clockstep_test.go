@@ -12,9 +12,9 @@ import (
 func TestAnImportIsNotCommittedOnceAStepOfTheClockHasExpiredItsShares(t *testing.T) {
 	const slowReply = 4 * time.Second
 	// stepDuring steps the clock while the last of so many replies of the second node is on its way.
-	stepDuring := func(cluster *testcluster.Cluster, replies, step time.Duration) {
+	stepDuring := func(cluster *testcluster.Cluster, replies int, step time.Duration) {
 		cluster.Network.Delay(cluster.Nodes[1].Name, cluster.Nodes[0].Name, slowReply)
-		time.AfterFunc((replies-1)*slowReply+slowReply/8, func() { cluster.Voters[0].Skew.Store(int64(step)) })
+		time.AfterFunc(time.Duration(replies-1)*slowReply+slowReply/8, func() { cluster.Voters[0].Skew.Store(int64(step)) })
 	}
 	shape := testcluster.Options{Nodes: 2, Cells: 1}
 	t.Run("a stream", func(t *testing.T) {

@@ -18,7 +18,7 @@ type from struct {
 func (f from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(f.ip)} }
 
 // visitFrom returns the server's end of a connection on which one byte is being sent.
-func visitFrom(t *testing.T, all *strangers, ip string) *socket {
+func visitFrom(t *testing.T, all *anonymousSockets, ip string) *socket {
 	client, server := net.Pipe()
 	go func() { _, _ = client.Write([]byte{0}) }()
 	s := &socket{Conn: from{server, ip}}
@@ -30,7 +30,7 @@ func visitFrom(t *testing.T, all *strangers, ip string) *socket {
 
 func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := newStrangers(10)
+		all := newAnonymousSockets(10)
 		elsewhere, watcher, keyed := visitFrom(t, all, "192.0.2.1"), visitFrom(t, all, "2001:db8::1"), visitFrom(t, all, "2001:db8::1")
 		watcher.visit.requested(false)
 		keyed.visit.requested(true)
@@ -46,7 +46,7 @@ func TestAFloodOfConnectionsDisplacesOnlyItself(t *testing.T) {
 
 func TestHandshakesArePacedAndSharedBetweenAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all, began := newStrangers(maxStrangers), time.Now()
+		all, began := newAnonymousSockets(maxAnonymous), time.Now()
 		all.handshakes = rate.NewLimiter(100, 1)
 		var flood sync.WaitGroup
 		for range 200 {

@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	maxStrangers = 1024
-	// strangerTimeout ends a stranger's connection that has made no request for so long, and has no health watch.
-	strangerTimeout = 30 * time.Second
+	maxAnonymous = 1024
+	// anonymousTimeout ends an anonymous connection that has made no request for so long, and has no health watch.
+	anonymousTimeout = 30 * time.Second
 
-	// A stranger's connection is read strangerReadBytes at a time, and a read costs readCostBytes more than it brings.
-	strangerReadBytes = 1 << 10
-	readCostBytes     = 128
+	// An anonymous connection is read anonymousReadBytes at a time, and a read costs readCostBytes more than it brings.
+	anonymousReadBytes = 1 << 10
+	readCostBytes      = 128
 	// A connection has its own allowance, which no other can use up: at first enough for a handshake and a
 	// full TLS record with a key in it, and after a request with none, enough for a health check each second.
 	firstBytes        = 32 << 10
@@ -32,14 +32,14 @@ const (
 	handshakesPerSecond = 250
 )
 
-// strangers bounds the memory and the time that go to connections which have not shown a key.
+// anonymousSockets bounds the memory and the time that go to connections which have not shown a key.
 //
-// Every connection starts as a stranger's, so refusing new ones when there are too many would shut out the
+// Every connection starts anonymous, so refusing new ones when there are too many would shut out the
 // callers with keys. Room is made instead, at the cost of the largest group's least recent member. A group
 // is the connections from one address that have made a request, or those that have not. So a flood from one
 // address displaces only itself, and behind a proxy silent connections do not displace health watches,
 // nor health watches a connection that is about to show its key.
-type strangers struct {
+type anonymousSockets struct {
 	limit             int
 	bytes, handshakes *rate.Limiter
 
@@ -60,9 +60,9 @@ type group struct {
 	reading, handshaking chan struct{}
 }
 
-// visit is a connection's time as a stranger.
+// visit is a connection's time as an anonymous one.
 type visit struct {
-	all    *strangers
+	all    *anonymousSockets
 	socket *socket
 	// known is set once the connection has shown a key.
 	known atomic.Bool
@@ -83,9 +83,9 @@ type visit struct {
 	expiry *time.Timer
 }
 
-func newStrangers(limit int) *strangers {
+func newAnonymousSockets(limit int) *anonymousSockets {
 	handshakes := handshakesPerSecond * runtime.GOMAXPROCS(0)
-	return &strangers{
+	return &anonymousSockets{
 		limit: limit, groups: map[groupKey]*group{},
 		bytes: rate.NewLimiter(sharedBytesPerSecond, sharedBytesPerSecond), handshakes: rate.NewLimiter(rate.Limit(handshakes), handshakes),
 	}
@@ -100,7 +100,7 @@ func sourceOf(remote net.Addr) netip.Prefix {
 }
 
 // arrive begins a new connection's visit, and ends another if there are too many.
-func (s *strangers) arrive(socket *socket, secure bool) {
+func (s *anonymousSockets) arrive(socket *socket, secure bool) {
 	v := &visit{all: s, socket: socket, own: rate.NewLimiter(ownBytesPerSecond, firstBytes), owesHandshake: secure}
 	socket.visit = v
 	v.ctx, v.cancel = context.WithCancel(context.Background())
@@ -109,11 +109,11 @@ func (s *strangers) arrive(socket *socket, secure bool) {
 	if s.count >= s.limit {
 		s.displaced().dismiss()
 	}
-	v.expiry = time.AfterFunc(strangerTimeout, v.expire)
+	v.expiry = time.AfterFunc(anonymousTimeout, v.expire)
 	v.join(groupKey{source: sourceOf(socket.RemoteAddr())})
 }
 
-func (s *strangers) displaced() (oldest *visit) {
+func (s *anonymousSockets) displaced() (oldest *visit) {
 	most := 0
 	for _, g := range s.groups {
 		first, size := g.visits.Front().Value.(*visit), g.visits.Len()
@@ -131,7 +131,7 @@ func (v *visit) join(key groupKey) {
 		s.groups[key] = v.group
 	}
 	v.place, v.since = v.group.visits.PushBack(v), time.Now()
-	v.expiry.Reset(strangerTimeout)
+	v.expiry.Reset(anonymousTimeout)
 	s.count++
 }
 
@@ -160,7 +160,7 @@ func (v *visit) expire() {
 	v.all.mu.Lock()
 	defer v.all.mu.Unlock()
 	if v.watches.Load() > 0 && v.place != nil {
-		v.expiry.Reset(strangerTimeout)
+		v.expiry.Reset(anonymousTimeout)
 	} else {
 		v.dismiss()
 	}
@@ -203,7 +203,7 @@ func (v *visit) read(p []byte) (int, error) {
 	if v.dismissed() {
 		return 0, net.ErrClosed
 	}
-	n, err := v.socket.Conn.Read(p[:min(len(p), strangerReadBytes)])
+	n, err := v.socket.Conn.Read(p[:min(len(p), anonymousReadBytes)])
 	if v.owedBytes = n + readCostBytes; v.owesHandshake && n > 0 {
 		v.owesHandshake = false
 		if v.await(v.currentGroup().handshaking, v.all.handshakes, 1); v.dismissed() {
