@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,7 +84,7 @@ func writeOf(step randomcase.Step) proto.Message {
 	if step.Schema != nil {
 		return &v1.WriteSchemaRequest{Schema: step.Schema.Text}
 	}
-	return &v1.WriteRelationshipsRequest{Updates: must(wire.Updates(step.Updates))}
+	return &v1.WriteRelationshipsRequest{Updates: must.Get(wire.Updates(step.Updates))}
 }
 
 // readsOf returns every kind of read around each query.
@@ -92,7 +93,7 @@ func readsOf(queries []reference.Query) []proto.Message {
 	bulk := &v1.CheckBulkPermissionsRequest{Consistency: at}
 	reads := []proto.Message{bulk, &v1.ReflectSchemaRequest{Consistency: at}, &v1.ExportBulkRelationshipsRequest{Consistency: at}}
 	for i, q := range queries {
-		resource, subject, arguments := wire.Object(q.Resource), wire.Subject(q.Subject), must(structpb.NewStruct(q.Context))
+		resource, subject, arguments := wire.Object(q.Resource), wire.Subject(q.Subject), must.Get(structpb.NewStruct(q.Context))
 		if i < 5 {
 			bulk.Items = append(bulk.Items, &v1.CheckBulkPermissionsRequestItem{Resource: resource, Permission: q.Permission, Subject: subject, Context: arguments})
 		}
@@ -132,7 +133,7 @@ func filterNear(k tuple.Key, choice int) *v1.RelationshipFilter {
 func writesNear(updates []tuple.Update, random *rand.Rand) (writes []proto.Message) {
 	for range min(100, 10*len(updates)) {
 		some := []tuple.Update{pick(random, updates), pick(random, updates)}
-		batch, filter := must(wire.Updates(some)), filterNear(some[1].Key, random.IntN(4))
+		batch, filter := must.Get(wire.Updates(some)), filterNear(some[1].Key, random.IntN(4))
 		batch[0].Operation = v1.RelationshipUpdate_Operation(1 + random.IntN(3))
 		preconditions := []*v1.Precondition{{Operation: v1.Precondition_Operation(1 + random.IntN(2)), Filter: filter}}
 		write := pick(random, []proto.Message{
@@ -173,10 +174,3 @@ func (p *pair) deleteAll(ctx context.Context) error {
 }
 
 func pick[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

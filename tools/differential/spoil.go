@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 var oddStrings = []string{
@@ -36,7 +38,7 @@ func spoilers(m protoreflect.Message, random *rand.Rand) (all []func()) {
 	case *structpb.Struct:
 		return []func(){func() {
 			value := pick(random, []any{nil, 1.5, "text", true, []any{1}, strings.Repeat("a", 30_000)})
-			m.Fields = map[string]*structpb.Value{pick(random, []string{"level", "tags", "ip", "other"}): must(structpb.NewValue(value))}
+			m.Fields = map[string]*structpb.Value{pick(random, []string{"level", "tags", "ip", "other"}): must.Get(structpb.NewValue(value))}
 		}}
 	}
 	for i := range m.Descriptor().Fields().Len() {

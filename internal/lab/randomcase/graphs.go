@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -82,10 +83,10 @@ func (g *generator) payload(caveat string, expires bool) tuple.Payload {
 		context := g.context(0.4)
 		for _, parameter := range g.schema.Caveat(caveat).Parameters {
 			if value, given := context[parameter.Name]; given {
-				stored.Fields[parameter.Name] = must(structpb.NewValue(value))
+				stored.Fields[parameter.Name] = must.Get(structpb.NewValue(value))
 			}
 		}
-		p.Context = must(tuple.EncodeContext(stored))
+		p.Context = must.Get(tuple.EncodeContext(stored))
 	}
 	if expires {
 		const day = 24 * time.Hour
@@ -132,11 +133,4 @@ func (g *generator) query() reference.Query {
 		q.Context = g.context(pick(g, []float64{0.5, 1}))
 	}
 	return q
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

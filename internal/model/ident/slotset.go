@@ -19,9 +19,6 @@ func AllSlots() (s SlotSet) {
 // Add puts a slot in the set.
 func (s *SlotSet) Add(slot Slot) { s[slot/64] |= 1 << (slot % 64) }
 
-// Remove takes a slot out of the set.
-func (s *SlotSet) Remove(slot Slot) { s[slot/64] &^= 1 << (slot % 64) }
-
 // Has reports whether a slot is in the set.
 func (s *SlotSet) Has(slot Slot) bool { return s[slot/64]&(1<<(slot%64)) != 0 }
 
@@ -65,24 +62,6 @@ func (s SlotSet) All() iter.Seq[Slot] {
 				if !yield(Slot(i*64 + bits.TrailingZeros64(word))) {
 					return
 				}
-			}
-		}
-	}
-}
-
-// Runs yields each longest run of consecutive slots as its first and its last, in increasing order.
-func (s SlotSet) Runs() iter.Seq2[Slot, Slot] {
-	return func(yield func(first, last Slot) bool) {
-		for slot := Slot(0); slot < Slots; slot++ {
-			if !s.Has(slot) {
-				continue
-			}
-			first := slot
-			for slot+1 < Slots && s.Has(slot+1) {
-				slot++
-			}
-			if !yield(first, slot) {
-				return
 			}
 		}
 	}

@@ -156,15 +156,6 @@ func (r *Region) Cell(number int) *Cell {
 // CellOf returns the cell of one of the placement's members.
 func (p *Placement) CellOf(m *Member) *Cell { return p.Region(m.Region).Cell(m.Cell) }
 
-// CurrentSlots returns the slots that the named node owns now.
-func (p *Placement) CurrentSlots(name string) ident.SlotSet {
-	m := p.Member(name)
-	if m == nil {
-		return ident.SlotSet{}
-	}
-	return p.CellOf(m).Current().Slots(m)
-}
-
 // Slots returns the slots that the named node must keep: those that it owns now, and those that it is about to.
 func (p *Placement) Slots(name string) ident.SlotSet {
 	m := p.Member(name)

@@ -59,9 +59,6 @@ func New(node Node, maxBytes int, limits list.Limits) *Cache {
 	return &Cache{node: node, maxBytes: maxBytes, limits: limits}
 }
 
-// Limits returns the limits that the cache's lists follow.
-func (c *Cache) Limits() list.Limits { return c.limits }
-
 // Admits notes that a list which is not in memory is wanted, and reports whether that has happened often
 // enough lately for a copy to be worth its room.
 func (c *Cache) Admits(key list.Key) bool { return !c.AdmitsNothing && c.wanted.admits(key) }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
@@ -47,25 +48,18 @@ func (w *world) step(fill func()) *sequence.Batch {
 	defer w.mu.Unlock()
 	w.sequencer.Begin(w.now, 0)
 	fill()
-	batch := must(sequence.DecodeBatch(w.sequencer.Finish()))
-	must(w.machine.Apply(batch))
-	for _, record := range must(change.DecodeRecords(batch.Records)) {
+	batch := must.Get(sequence.DecodeBatch(w.sequencer.Finish()))
+	must.Get(w.machine.Apply(batch))
+	for _, record := range must.Get(change.DecodeRecords(batch.Records)) {
 		head := *w.head
 		head.Revision, head.Time = record.Revision, record.Time
 		if record.Kind == change.Schema {
-			head.Schema, head.SchemaRevision = must(schema.Compile(record.Text)), record.Revision
+			head.Schema, head.SchemaRevision = must.Get(schema.Compile(record.Text)), record.Revision
 		}
 		w.history.Apply(record.Revision, record.Updates)
 		w.records, w.head = append(w.records, record), &head
 	}
 	return batch
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (w *world) latest() *replica.Snapshot {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -95,7 +96,7 @@ func TestWriteIsJudgedByTheNewestSchema(t *testing.T) {
 	for before, after := range map[string]string{testSchema: withoutCaveat, withoutCaveat: testSchema} {
 		w := newWorld(t, before)
 		n := w.node()
-		must(w.node().writer.Schema(t.Context(), after, IdempotencyKey{}))
+		must.Get(w.node().writer.Schema(t.Context(), after, IdempotencyKey{}))
 		if err := n.try(request(atWork)); (err == nil) != (after == testSchema) {
 			t.Errorf("got %v under %s", err, after)
 		}
@@ -149,7 +150,7 @@ func TestCompareAndSwapLosesNoIncrement(t *testing.T) {
 					n := w.node()
 					n.meanwhile = func() { time.Sleep(100 * time.Millisecond) }
 					old := w.matching(n.stale, owners)[0]
-					next := fmt.Sprint("doc:count#owner@user:", must(strconv.Atoi(old.Subject.ID))+1)
+					next := fmt.Sprint("doc:count#owner@user:", must.Get(strconv.Atoi(old.Subject.ID))+1)
 					if err := n.try(request("-"+old.String(), next), Precondition{Filter: old.Filter(), MustMatch: true}); err == nil {
 						done++
 					} else if status.Code(err) != codes.FailedPrecondition {
@@ -199,7 +200,7 @@ func TestSchemaScanThatOutlastsTheLogsWindowIsNotRepeated(t *testing.T) {
 			w.write(bob)
 		}
 	})
-	must(n.writer.Schema(t.Context(), withoutCaveat, IdempotencyKey{}))
+	must.Get(n.writer.Schema(t.Context(), withoutCaveat, IdempotencyKey{}))
 	if n.reads != 1 || n.proposals != 2 {
 		t.Errorf("%d scans and %d proposals", n.reads, n.proposals)
 	}
@@ -214,7 +215,7 @@ func TestDeletionTakesWhatArrivesMeanwhile(t *testing.T) {
 		w := newWorld(t, testSchema, append(lines, ana)...)
 		n := w.node()
 		n.meanwhile = sync.OnceFunc(func() { w.write("-"+lines[0], "-"+lines[1], lines[2], atWork) })
-		deleted := must(n.writer.Delete(t.Context(), Deletion{Filter: viewers}))
+		deleted := must.Get(n.writer.Delete(t.Context(), Deletion{Filter: viewers}))
 		if left := w.matching(w.latest(), tuple.Filter{}); deleted.Count != size-1 || deleted.Partial || len(left) != 1 || n.reads != 1+size/pageRows {
 			t.Errorf("of %d: %+v after %d reads, leaving %d", size, deleted, n.reads, len(left))
 		}
@@ -227,7 +228,7 @@ func TestDeletionLimit(t *testing.T) {
 	wantCode(t, err, codes.InvalidArgument)
 	stale := w.node()
 	for _, partial := range []bool{true, false} {
-		if got := must(stale.writer.Delete(t.Context(), Deletion{Filter: viewers, Limit: 2, AllowPartial: true})); got.Count != 2 || got.Partial != partial {
+		if got := must.Get(stale.writer.Delete(t.Context(), Deletion{Filter: viewers, Limit: 2, AllowPartial: true})); got.Count != 2 || got.Partial != partial {
 			t.Errorf("got %+v", got)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/query/write"
@@ -16,7 +17,7 @@ import (
 func startLoaded(b *testing.B, n int) (*testcluster.Client, *v1.ZedToken) {
 	c := testcluster.Start(b, testcluster.Options{Loopback: true, MemoryBytes: 1 << 30}).Nodes[0].Client()
 	c.MustWriteSchema(documents)
-	return c, must(importAll(b, c, numbered("doc:d%[1]d#viewer@user:u%[1]d", n)...))
+	return c, must.Get(importAll(b, c, numbered("doc:d%[1]d#viewer@user:u%[1]d", n)...))
 }
 
 func reportRate(b *testing.B, n int, unit string) {
@@ -31,15 +32,15 @@ func BenchmarkWatch(b *testing.B) {
 	for share := range slices.Chunk(numbered("doc:w%d#viewer@user:ana", writes), writes/200) {
 		writers.Go(func() {
 			for _, text := range share {
-				must(c.Write(b.Context(), testcluster.Touch(text)))
+				must.Get(c.Write(b.Context(), testcluster.Touch(text)))
 			}
 		})
 	}
 	writers.Wait()
 	for b.Loop() {
-		watch := must(c.Watch(b.Context(), &v1.WatchRequest{OptionalStartCursor: start}))
+		watch := must.Get(c.Watch(b.Context(), &v1.WatchRequest{OptionalStartCursor: start}))
 		for range writes {
-			must(watch.Recv())
+			must.Get(watch.Recv())
 		}
 	}
 	reportRate(b, writes, "writes/s")
@@ -49,7 +50,7 @@ func BenchmarkExport(b *testing.B) {
 	const rows = 200_000
 	c, loaded := startLoaded(b, rows)
 	for b.Loop() {
-		must(drain(c.ExportBulkRelationships(b.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.AtLeast(loaded)})))
+		must.Get(drain(c.ExportBulkRelationships(b.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.AtLeast(loaded)})))
 	}
 	reportRate(b, rows, "rows/s")
 }
@@ -59,7 +60,7 @@ func BenchmarkLargestDelete(b *testing.B) {
 		b.StopTimer()
 		c, _ := startLoaded(b, write.MaxDeleteCount)
 		b.StartTimer()
-		deleted := must(c.DeleteRelationships(b.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
+		deleted := must.Get(c.DeleteRelationships(b.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
 		if c.MustAllow(wire.AtLeast(deleted.DeletedAt), "doc:d7#view@user:u7") || deleted.RelationshipsDeletedCount != write.MaxDeleteCount {
 			b.Fatalf("got %v", deleted)
 		}

@@ -11,6 +11,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -55,11 +56,11 @@ func TestCutOffNodeRefusesEveryReadThenRecovers(t *testing.T) {
 		far := isolated.Client()
 		shared := near.MustWrite(testcluster.Touch(anaViews))
 		far.MustAllow(wire.AtLeast(shared), anaMayView)
-		watch := must(far.Watch(ctx, &v1.WatchRequest{}))
-		must(watch.Header())
-		health := must(healthpb.NewHealthClient(far.Conn).Watch(ctx, &healthpb.HealthCheckRequest{}))
+		watch := must.Get(far.Watch(ctx, &v1.WatchRequest{}))
+		must.Get(watch.Header())
+		health := must.Get(healthpb.NewHealthClient(far.Conn).Watch(ctx, &healthpb.HealthCheckRequest{}))
 		wantHealth := func(want healthpb.HealthCheckResponse_ServingStatus) {
-			if got := must(health.Recv()).Status; got != want {
+			if got := must.Get(health.Recv()).Status; got != want {
 				t.Errorf("health is %v, want %v", got, want)
 			}
 		}
@@ -138,7 +139,7 @@ func TestBulkCheckKeepsOrderAndItemErrors(t *testing.T) {
 			items = append(items, &v1.BulkCheckPermissionRequestItem{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject})
 		}
 		// The deprecated call goes through the current one, so this covers both.
-		pairs := must(v1.NewExperimentalServiceClient(c.Conn).BulkCheckPermission(t.Context(), &v1.BulkCheckPermissionRequest{Consistency: at, Items: items})).Pairs //nolint:staticcheck // Released clients call it.
+		pairs := must.Get(v1.NewExperimentalServiceClient(c.Conn).BulkCheckPermission(t.Context(), &v1.BulkCheckPermissionRequest{Consistency: at, Items: items})).Pairs //nolint:staticcheck // Released clients call it.
 		if pairs[0].GetItem().GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION ||
 			pairs[1].GetError().GetCode() != int32(failed) || pairs[1].Request.Permission != "fly" ||
 			pairs[2].GetItem().GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION ||

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -38,7 +39,7 @@ definition doc {
 	relation viewer: user with plain | user with brief | group#member with slow
 }`
 
-var longText = must(structpb.NewStruct(map[string]any{"text": strings.Repeat("a", 4000)}))
+var longText = must.Get(structpb.NewStruct(map[string]any{"text": strings.Repeat("a", 4000)}))
 
 // startPatterns starts a node on the real clock, where a check of doc:costly evaluates slow so many times.
 func startPatterns(t testing.TB, times int) (*testcluster.Process, *testcluster.Client) {
@@ -69,7 +70,7 @@ type route struct {
 func unaryRoute(method string, request func(*v1.CheckPermissionRequest) proto.Message) route {
 	return route{method, func(ctx context.Context, c *testcluster.Client) (func(string), func(string) (bool, error)) {
 		send := func(doc string) {
-			_ = must(c.Conn.NewStream(ctx, new(grpc.StreamDesc), method)).SendMsg(request(viewOf(doc))) // A failure shows in the count of calls.
+			_ = must.Get(c.Conn.NewStream(ctx, new(grpc.StreamDesc), method)).SendMsg(request(viewOf(doc))) // A failure shows in the count of calls.
 		}
 		return send, func(doc string) (bool, error) {
 			reply, err := c.CheckPermission(ctx, viewOf(doc))
@@ -79,11 +80,11 @@ func unaryRoute(method string, request func(*v1.CheckPermissionRequest) proto.Me
 }
 
 func openStreamRoute(ctx context.Context, c *testcluster.Client) (func(string), func(string) (bool, error)) {
-	stream := must(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+	stream := must.Get(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
 	var message wrapperspb.BytesValue
 	_ = stream.RecvMsg(&message) // The directory. A failure here or in send comes again in ask.
 	send := func(doc string) {
-		query := checkstream.Query{Key: tuple.MustParse("doc:" + doc + "#viewer@user:ana").Key, Context: string(must(proto.Marshal(longText)))}
+		query := checkstream.Query{Key: tuple.MustParse("doc:" + doc + "#viewer@user:ana").Key, Context: string(must.Get(proto.Marshal(longText)))}
 		_ = stream.SendMsg(wrapperspb.Bytes(checkstream.AppendQuery(nil, &query)))
 	}
 	return send, func(doc string) (allowed bool, err error) {

@@ -8,6 +8,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -75,11 +76,11 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 		began := map[string][]*v1.Cursor{}
 		for name, page := range pagers(t, c) {
 			for i, k := range cases {
-				began[fmt.Sprint(name, i)] = must(page(k.first, nil))
+				began[fmt.Sprint(name, i)] = must.Get(page(k.first, nil))
 			}
 		}
 		revoked := c.MustWrite(testcluster.Delete(grants...))
-		must(pagers(t, c)["read"](wire.AtLeast(revoked), nil)) // The node now has the revocation.
+		must.Get(pagers(t, c)["read"](wire.AtLeast(revoked), nil)) // The node now has the revocation.
 		for name, page := range pagers(t, c) {
 			isLookup := name == "resources" || name == "subjects"
 			for i, k := range cases {

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -48,18 +49,11 @@ func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcl
 	})
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func relationship(text string) *v1.Relationship {
-	return must(wire.Relationship(tuple.MustParse(text)))
+	return must.Get(wire.Relationship(tuple.MustParse(text)))
 }
 
-func textOf(r *v1.Relationship) string { return must(wire.TupleOf(r)).String() }
+func textOf(r *v1.Relationship) string { return must.Get(wire.TupleOf(r)).String() }
 
 func update(operation v1.RelationshipUpdate_Operation, text string) *v1.RelationshipUpdate {
 	return &v1.RelationshipUpdate{Operation: operation, Relationship: relationship(text)}
@@ -95,7 +89,7 @@ func drain[T any](stream grpc.ServerStreamingClient[T], err error) (all []*T, _ 
 
 // everything returns the newest relationships, sorted.
 func everything(t *testing.T, c *testcluster.Client) (texts []string) {
-	for _, page := range must(drain(c.ExportBulkRelationships(t.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.Latest()}))) {
+	for _, page := range must.Get(drain(c.ExportBulkRelationships(t.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.Latest()}))) {
 		for _, r := range page.Relationships {
 			texts = append(texts, textOf(r))
 		}
@@ -110,7 +104,7 @@ func importAll(t testing.TB, c *testcluster.Client, texts ...string) (*v1.ZedTok
 
 func importIn(ctx context.Context, t testing.TB, c *testcluster.Client, texts []string) (*v1.ZedToken, error) {
 	var trailer metadata.MD
-	stream := must(c.ImportBulkRelationships(ctx, grpc.Trailer(&trailer)))
+	stream := must.Get(c.ImportBulkRelationships(ctx, grpc.Trailer(&trailer)))
 	for batch := range slices.Chunk(texts, 1000) {
 		req := &v1.ImportBulkRelationshipsRequest{}
 		for _, text := range batch {

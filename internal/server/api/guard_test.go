@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -51,7 +52,7 @@ func methodNames() (names []string) {
 func callEmpty(t *testing.T, c *testcluster.Client, method string) codes.Code {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	stream := must(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method))
+	stream := must.Get(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method))
 	_, _ = stream.SendMsg(&emptypb.Empty{}), stream.CloseSend() // The receive reports any failure.
 	return status.Code(stream.RecvMsg(&emptypb.Empty{}))
 }
@@ -64,7 +65,7 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 		}
 	}
 	save("web read-only reader")
-	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must(auth.NewKeyring(testcluster.Key, keyFile)) }}
+	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keyFile)) }}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, writer *testcluster.Client) {
 		connect := func(key string) *testcluster.Client {
 			return testcluster.Connect(t, cluster.Nodes[0].API, key, grpc.WithContextDialer(cluster.Nodes[0].Dial))
@@ -86,8 +87,8 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 			t.Errorf("health gave %v without a key", got)
 		}
 
-		watch := must(reader.Watch(t.Context(), &v1.WatchRequest{}))
-		must(watch.Header())
+		watch := must.Get(reader.Watch(t.Context(), &v1.WatchRequest{}))
+		must.Get(watch.Header())
 		save("")
 		_, err := watch.Recv()
 		wantError(t, err, codes.PermissionDenied, "", "invalid key")
@@ -106,9 +107,9 @@ func TestVersionAndReflection(t *testing.T) {
 			t.Errorf("the version is %q", got)
 		}
 
-		stream := must(grpc_reflection_v1.NewServerReflectionClient(c.Conn).ServerReflectionInfo(t.Context()))
+		stream := must.Get(grpc_reflection_v1.NewServerReflectionClient(c.Conn).ServerReflectionInfo(t.Context()))
 		_ = stream.Send(&grpc_reflection_v1.ServerReflectionRequest{MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_ListServices{}})
-		services := must(stream.Recv()).GetListServicesResponse()
+		services := must.Get(stream.Recv()).GetListServicesResponse()
 		if got := services.String(); !strings.Contains(got, "authzed.api.v1.WatchService") || !strings.Contains(got, "grpc.health.v1.Health") {
 			t.Errorf("reflection lists %s", got)
 		}
@@ -116,11 +117,11 @@ func TestVersionAndReflection(t *testing.T) {
 			_ = stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
 				MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: service.Name},
 			})
-			if failure := must(stream.Recv()).GetErrorResponse(); failure != nil {
+			if failure := must.Get(stream.Recv()).GetErrorResponse(); failure != nil {
 				t.Errorf("%s has no descriptor: %v", service.Name, failure)
 			}
 		}
-		if list := must(healthpb.NewHealthClient(c.Conn).List(t.Context(), &healthpb.HealthListRequest{})); list.Statuses[""].GetStatus() != healthpb.HealthCheckResponse_SERVING {
+		if list := must.Get(healthpb.NewHealthClient(c.Conn).List(t.Context(), &healthpb.HealthListRequest{})); list.Statuses[""].GetStatus() != healthpb.HealthCheckResponse_SERVING {
 			t.Errorf("health lists %v", list)
 		}
 	})
@@ -133,16 +134,16 @@ func TestIdleStreamsEnd(t *testing.T) {
 		c := testcluster.Connect(t, node.API, testcluster.Key, grpc.WithContextDialer(node.Dial), grpc.WithStaticStreamWindowSize(1<<16))
 		watching, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		watch := must(c.Watch(watching, &v1.WatchRequest{}))
-		must(watch.Header())
+		watch := must.Get(c.Watch(watching, &v1.WatchRequest{}))
+		must.Get(watch.Header())
 		long := numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", 4000)
 		for batch := range slices.Chunk(long, 500) {
 			c.MustWrite(testcluster.Touch(batch...))
 		}
-		read := must(c.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{
+		read := must.Get(c.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{
 			Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"},
 		}))
-		load := must(c.ImportBulkRelationships(t.Context()))
+		load := must.Get(c.ImportBulkRelationships(t.Context()))
 		_ = load.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship(anaViews)}})
 		time.Sleep(32 * time.Second)
 
@@ -160,13 +161,13 @@ func TestIdleStreamsEnd(t *testing.T) {
 func TestASteadyReaderIsNotIdle(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, writer *testcluster.Client) {
 		const rows, pause = 3000, time.Second / 5
-		must(importAll(t, writer, numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", rows)...))
+		must.Get(importAll(t, writer, numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", rows)...))
 		node, request := cluster.Nodes[0], &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
 		var readers sync.WaitGroup
 		defer readers.Wait()
 		readers.Go(func() {
 			c := testcluster.Connect(t, node.API, testcluster.Key, grpc.WithContextDialer(node.Dial), grpc.WithStaticStreamWindowSize(4<<20))
-			stream := must(c.ReadRelationships(t.Context(), request))
+			stream := must.Get(c.ReadRelationships(t.Context(), request))
 			for i := range rows {
 				if _, err := stream.Recv(); err != nil {
 					t.Errorf("row %d of gRPC: %v", i, err)
@@ -183,11 +184,11 @@ func TestASteadyReaderIsNotIdle(t *testing.T) {
 					DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return node.Dial(ctx, node.API) }}
 				transport.Protocols.SetHTTP1(version == 1)
 				transport.Protocols.SetUnencryptedHTTP2(version == 2)
-				post := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/relationships/read", strings.NewReader(protojson.Format(request))))
+				post := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/relationships/read", strings.NewReader(protojson.Format(request))))
 				post.Header.Set("Authorization", "Bearer "+testcluster.Key)
-				body := must(transport.RoundTrip(post)).Body //nolint:bodyclose // It is closed below.
+				body := must.Get(transport.RoundTrip(post)).Body //nolint:bodyclose // It is closed below.
 				defer body.Close()
-				first := must(io.ReadAll(io.LimitReader(body, 1<<20)))
+				first := must.Get(io.ReadAll(io.LimitReader(body, 1<<20)))
 				time.Sleep(2 * time.Minute) // As a program does that reads a megabyte at a time.
 				rest, err := io.ReadAll(body)
 				if got := strings.Count(string(first)+string(rest), `{"result"`); got != rows || err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/server/api"
 )
@@ -20,7 +21,7 @@ import (
 func TestHTTP(t *testing.T) {
 	simulate(t, sharded, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		web := cluster.Network.Host("web")
-		server, listener := &http.Server{Handler: cluster.Nodes[0].Node.API.HTTP()}, must(web.Listen("web"))
+		server, listener := &http.Server{Handler: cluster.Nodes[0].Node.API.HTTP()}, must.Get(web.Listen("web"))
 		go func() { _ = server.Serve(listener) }()
 		defer time.Sleep(time.Second) // net/http lingers on a connection whose body it did not finish.
 		defer server.Close()
@@ -28,11 +29,11 @@ func TestHTTP(t *testing.T) {
 		defer transport.CloseIdleConnections()
 		key := testcluster.Key
 		send := func(method, path, body string) (int, io.ReadCloser) {
-			req := must(http.NewRequestWithContext(t.Context(), method, "http://node"+path, strings.NewReader(body)))
+			req := must.Get(http.NewRequestWithContext(t.Context(), method, "http://node"+path, strings.NewReader(body)))
 			if key != "" {
 				req.Header.Set("Authorization", "Bearer "+key)
 			}
-			resp := must(transport.RoundTrip(req)) //nolint:bodyclose // The caller does.
+			resp := must.Get(transport.RoundTrip(req)) //nolint:bodyclose // The caller does.
 			if imported := strings.Contains(path, "import") && resp.StatusCode == http.StatusOK; imported == (resp.Header.Get(api.WrittenAtTrailer) == "") {
 				t.Errorf("%s gave the headers %v", path, resp.Header)
 			}
@@ -42,7 +43,7 @@ func TestHTTP(t *testing.T) {
 			t.Helper()
 			status, reply := send(http.MethodPost, path, body)
 			defer reply.Close()
-			if got := string(must(io.ReadAll(reply))); status != wantStatus || strings.Count(got, part) != times {
+			if got := string(must.Get(io.ReadAll(reply))); status != wantStatus || strings.Count(got, part) != times {
 				t.Errorf("%s gave %d %.300s; want %d with %q %d times", path, status, got, wantStatus, part, times)
 			}
 		}
@@ -94,7 +95,7 @@ func TestHTTP(t *testing.T) {
 		shared := c.MustWrite(testcluster.Touch(anaViews))
 		_, events := send(http.MethodPost, "/v1/watch", fmt.Sprintf(`{"optionalStartCursor": {"token": %q}}`, shared.Token))
 		revoked := c.MustWrite(testcluster.Delete(anaViews))
-		if line := must(bufio.NewReader(events).ReadString('\n')); !strings.Contains(line, revoked.Token) {
+		if line := must.Get(bufio.NewReader(events).ReadString('\n')); !strings.Contains(line, revoked.Token) {
 			t.Errorf("the watch gave %s", line)
 		}
 		events.Close()

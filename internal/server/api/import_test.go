@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -25,7 +26,7 @@ func TestAMalformedLoadIsRefusedAndAnUnknownPartIsLost(t *testing.T) {
 			_, err := client.Commit(t.Context(), request)
 			wantError(t, err, codes.InvalidArgument, "", "a load needs")
 		}
-		if outcome := must(client.Commit(t.Context(), loading.Commit{Load: name, Parts: parts})); len(outcome.Lost) != 1 || outcome.WrittenAt != "" {
+		if outcome := must.Get(client.Commit(t.Context(), loading.Commit{Load: name, Parts: parts})); len(outcome.Lost) != 1 || outcome.WrittenAt != "" {
 			t.Fatalf("%+v", outcome)
 		}
 	})
@@ -46,7 +47,7 @@ func TestAnImportUnderAKeyIsAppliedOnce(t *testing.T) {
 					})
 				}
 				copies.Wait()
-				must(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
+				must.Get(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
 				token, err := importIn(ctx, t, c, rows)
 				if tokens = append(tokens, fmt.Sprint(token.GetToken(), err)); err != nil || len(slices.Compact(tokens)) != 1 {
 					t.Errorf("the copies gave %q", tokens)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -25,14 +26,14 @@ func TestRemovingAKeyEndsItsOpenStreams(t *testing.T) {
 		}
 	}
 	save("old read-write leaked")
-	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must(auth.NewKeyring(testcluster.Key, path)) }}
+	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		rows := numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", 2000) // More than a window holds.
-		must(importAll(t, c, rows...))
+		must.Get(importAll(t, c, rows...))
 		holder := testcluster.Connect(t, cluster.Nodes[0].API, "leaked", grpc.WithContextDialer(cluster.Nodes[0].Dial), grpc.WithStaticStreamWindowSize(1<<16))
-		export := must(holder.ExportBulkRelationships(t.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.Latest(), OptionalLimit: 10}))
-		must(export.Recv())
-		load := must(holder.ImportBulkRelationships(t.Context()))
+		export := must.Get(holder.ExportBulkRelationships(t.Context(), &v1.ExportBulkRelationshipsRequest{Consistency: wire.Latest(), OptionalLimit: 10}))
+		must.Get(export.Recv())
+		load := must.Get(holder.ImportBulkRelationships(t.Context()))
 		if err := load.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship(anaViews)}}); err != nil {
 			t.Fatal(err)
 		}

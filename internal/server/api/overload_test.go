@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -90,7 +91,7 @@ func dialRaw(t *testing.T, conn net.Conn, windowBytes uint32) *rawClient {
 }
 
 func framed(m proto.Message) []byte {
-	message := must(proto.Marshal(m))
+	message := must.Get(proto.Marshal(m))
 	n := len(message)
 	return append([]byte{0, byte(n >> 24), byte(n >> 16), byte(n >> 8), byte(n)}, message...)
 }
@@ -113,7 +114,7 @@ func (c *rawClient) call(method, key string, data []byte, whole bool) error {
 func dialSmall(t *testing.T) *rawClient {
 	node := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
 	node.Client().MustWriteSchema(documents)
-	conn := must(net.Dial("tcp", node.API)).(*net.TCPConn)
+	conn := must.Get(net.Dial("tcp", node.API)).(*net.TCPConn)
 	if err := errors.Join(conn.SetReadBuffer(64<<10), conn.SetWriteBuffer(64<<10), conn.SetDeadline(time.Now().Add(time.Minute))); err != nil {
 		t.Fatal(err)
 	}
@@ -134,8 +135,8 @@ func TestAClientThatReadsOnlyOnceItHasWrittenIsServed(t *testing.T) {
 	}
 	decoder := hpack.NewDecoder(4096, nil)
 	for answered := 0; answered < calls; {
-		if headers, ok := must(c.framer.ReadFrame()).(*http2.HeadersFrame); ok {
-			if fields := must(decoder.DecodeFull(headers.HeaderBlockFragment())); headers.StreamEnded() {
+		if headers, ok := must.Get(c.framer.ReadFrame()).(*http2.HeadersFrame); ok {
+			if fields := must.Get(decoder.DecodeFull(headers.HeaderBlockFragment())); headers.StreamEnded() {
 				if answered++; fields[0] != (hpack.HeaderField{Name: "grpc-status", Value: "0"}) {
 					t.Fatalf("a call ended with %v", fields)
 				}
@@ -159,23 +160,23 @@ func TestAClientThatNeverReadsIsCutOff(t *testing.T) {
 
 func TestStalledExportsHoldLittle(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, client *testcluster.Client) {
-		must(importAll(t, client, numbered("doc:"+strings.Repeat("x", 900)+"%d#viewer@user:ana", 4000)...))
+		must.Get(importAll(t, client, numbered("doc:"+strings.Repeat("x", 900)+"%d#viewer@user:ana", 4000)...))
 		weigh(t, 100, func() {
-			c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1)
+			c := dialRaw(t, must.Get(node.Dial(t.Context(), node.API)), 1)
 			go func() { _, _ = io.Copy(io.Discard, c) }()
 			for range 100 {
 				_ = c.call(v1.PermissionsService_ExportBulkRelationships_FullMethodName, testcluster.Key, framed(&v1.ExportBulkRelationshipsRequest{}), true)
 			}
 			for range 100 {
 				request := fmt.Sprintf("POST /v1/relationships/exportbulk HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: 2\r\n\r\n{}", testcluster.Key)
-				conn := must(node.Dial(t.Context(), node.API))
+				conn := must.Get(node.Dial(t.Context(), node.API))
 				t.Cleanup(func() { _ = conn.Close() })
-				must(io.WriteString(conn, request))
+				must.Get(io.WriteString(conn, request))
 			}
 			time.Sleep(10 * time.Second)
 		})
 		wantServed(t, node)
-		must(drain(client.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})))
+		must.Get(drain(client.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})))
 		time.Sleep(3 * time.Minute)
 		if got := len(everything(t, client)); got != 4002 {
 			t.Errorf("once they had been ended, an export had %d relationships", got)
@@ -188,14 +189,14 @@ func TestUnfinishedRequestsHoldLittle(t *testing.T) {
 		start := append([]byte{0, 0, 0xff, 0, 0}, make([]byte, 1<<20-5)...)
 		body := `{"schema": "` + strings.Repeat("x", 4<<20)
 		weigh(t, 128+16, func() {
-			c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)
+			c := dialRaw(t, must.Get(node.Dial(t.Context(), node.API)), 1<<20)
 			go func() { _, _ = io.Copy(io.Discard, c) }()
 			for range 200 {
 				_ = c.call(v1.PermissionsService_WriteRelationships_FullMethodName, testcluster.Key, start, false)
 				_ = c.call(v1.PermissionsService_CheckPermission_FullMethodName, testcluster.Key, start[:100<<10], false)
 			}
 			for range 40 {
-				conn := must(node.Dial(t.Context(), node.API))
+				conn := must.Get(node.Dial(t.Context(), node.API))
 				t.Cleanup(func() { _ = conn.Close() })
 				head := fmt.Sprintf("POST /v1/schema/write HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", testcluster.Key, 5<<20)
 				go func() { _, _ = io.Copy(conn, io.MultiReader(strings.NewReader(head), strings.NewReader(body))) }()
@@ -212,7 +213,7 @@ func TestUnfinishedRequestsHoldLittle(t *testing.T) {
 
 func TestARefusalForMemorySaysSo(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, client *testcluster.Client) {
-		c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)
+		c := dialRaw(t, must.Get(node.Dial(t.Context(), node.API)), 1<<20)
 		_ = c.call(v1.PermissionsService_DeleteRelationships_FullMethodName, testcluster.Key, []byte{0, 0, 0xff, 0, 0}, false)
 		synctest.Wait()
 		schema := documents + strings.Repeat(" ", 12<<20)
@@ -221,14 +222,14 @@ func TestARefusalForMemorySaysSo(t *testing.T) {
 
 		web := http.Client{Transport: &http.Transport{DisableKeepAlives: true,
 			DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, node.API) }}}
-		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/schema/write", strings.NewReader(fmt.Sprintf(`{"schema": %q}`, schema))))
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://node/v1/schema/write", strings.NewReader(fmt.Sprintf(`{"schema": %q}`, schema))))
 		request.Header = http.Header{"Authorization": {"Bearer " + testcluster.Key}}
 		response, err := web.Do(request)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer response.Body.Close()
-		if text := must(io.ReadAll(response.Body)); response.StatusCode != http.StatusServiceUnavailable || !bytes.Contains(text, []byte("memory for requests")) {
+		if text := must.Get(io.ReadAll(response.Body)); response.StatusCode != http.StatusServiceUnavailable || !bytes.Contains(text, []byte("memory for requests")) {
 			t.Errorf("HTTP gave %s: %s", response.Status, text)
 		}
 	})
@@ -237,8 +238,8 @@ func TestARefusalForMemorySaysSo(t *testing.T) {
 func TestAnonymousClientsHoldLittleAndCrowdNobodyOut(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, _ *testcluster.Client) {
 		anonymous := testcluster.Connect(t, node.API, "", grpc.WithContextDialer(node.Dial))
-		watch := must(healthpb.NewHealthClient(anonymous.Conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
-		must(watch.Recv())
+		watch := must.Get(healthpb.NewHealthClient(anonymous.Conn).Watch(t.Context(), &healthpb.HealthCheckRequest{}))
+		must.Get(watch.Recv())
 		var watching sync.WaitGroup
 		watching.Go(func() {
 			if _, err := watch.Recv(); t.Context().Err() == nil {
@@ -248,7 +249,7 @@ func TestAnonymousClientsHoldLittleAndCrowdNobodyOut(t *testing.T) {
 		t.Cleanup(watching.Wait)
 
 		weigh(t, 10, func() {
-			c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)
+			c := dialRaw(t, must.Get(node.Dial(t.Context(), node.API)), 1<<20)
 			go func() { _, _ = io.Copy(io.Discard, c) }()
 			for range 8000 {
 				_ = c.call(healthpb.Health_Watch_FullMethodName, "guess", framed(&healthpb.HealthCheckRequest{}), true)
@@ -258,7 +259,7 @@ func TestAnonymousClientsHoldLittleAndCrowdNobodyOut(t *testing.T) {
 
 		var open atomic.Int32
 		for i := range 3000 {
-			conn := must(node.Dial(t.Context(), node.API))
+			conn := must.Get(node.Dial(t.Context(), node.API))
 			t.Cleanup(func() { _ = conn.Close() })
 			open.Add(1)
 			go func() {
@@ -282,7 +283,7 @@ func TestAnonymousClientsHoldLittleAndCrowdNobodyOut(t *testing.T) {
 func TestAnAnonymousFloodIsReadSlowly(t *testing.T) {
 	alone(t, func(t *testing.T, node *testcluster.Process, _ *testcluster.Client) {
 		var answered atomic.Int32
-		c := dialRaw(t, must(node.Dial(t.Context(), node.API)), 1<<20)
+		c := dialRaw(t, must.Get(node.Dial(t.Context(), node.API)), 1<<20)
 		go func() {
 			for range 100_000 {
 				_ = c.framer.WritePing(false, [8]byte{})

@@ -8,6 +8,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/wire"
 )
@@ -16,7 +17,7 @@ func TestCursorsResumeOneSnapshotOnAnyNode(t *testing.T) {
 	simulate(t, sharded, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		ofAna, ofPlan := numbered("doc:d%d#viewer@user:ana", 1100), numbered(`doc:plan#viewer@user:u%d[office:{"floor":3}]`, 90)
 		all := slices.Concat(ofAna, ofPlan, []string{"doc:x#viewer@user:bob[expiration:2100-01-01T00:00:00Z]"})
-		at := wire.Exactly(must(importAll(t, c, all...)))
+		at := wire.Exactly(must.Get(importAll(t, c, all...)))
 		for filter, want := range map[*v1.RelationshipFilter][]string{
 			{ResourceType: "doc"}:                             all,
 			{ResourceType: "doc", OptionalResourceId: "plan"}: ofPlan,
@@ -26,7 +27,7 @@ func TestCursorsResumeOneSnapshotOnAnyNode(t *testing.T) {
 			var got []string
 			req := &v1.ReadRelationshipsRequest{Consistency: at, RelationshipFilter: filter, OptionalLimit: 70}
 			for i := 0; ; i++ {
-				rows := must(drain(cluster.Nodes[i%3].Client().ReadRelationships(t.Context(), req)))
+				rows := must.Get(drain(cluster.Nodes[i%3].Client().ReadRelationships(t.Context(), req)))
 				if len(rows) == 0 {
 					break
 				}
@@ -45,10 +46,10 @@ func TestCursorsResumeOneSnapshotOnAnyNode(t *testing.T) {
 		}
 
 		export := &v1.ExportBulkRelationshipsRequest{Consistency: at, OptionalLimit: 500}
-		pages := must(drain(c.ExportBulkRelationships(t.Context(), export)))
+		pages := must.Get(drain(c.ExportBulkRelationships(t.Context(), export)))
 		export.OptionalCursor = pages[0].AfterResultCursor
 		var got []string
-		for _, page := range append(pages[:1], must(drain(c.ExportBulkRelationships(t.Context(), export)))...) {
+		for _, page := range append(pages[:1], must.Get(drain(c.ExportBulkRelationships(t.Context(), export)))...) {
 			for _, r := range page.Relationships {
 				got = append(got, textOf(r))
 			}
@@ -64,7 +65,7 @@ func TestExpiredRelationshipIsGoneForReadsAndWrites(t *testing.T) {
 		wantSame(t, everything(t, c), []string{brief})
 		time.Sleep(7 * time.Second)
 		wantSame(t, everything(t, c), nil)
-		must(c.WriteRelationships(t.Context(), &v1.WriteRelationshipsRequest{Updates: []*v1.RelationshipUpdate{update(create, anaViews)}}))
+		must.Get(c.WriteRelationships(t.Context(), &v1.WriteRelationshipsRequest{Updates: []*v1.RelationshipUpdate{update(create, anaViews)}}))
 	})
 }
 
@@ -72,11 +73,11 @@ func TestExpiredRelationshipIsGoneForReadsAndWrites(t *testing.T) {
 func TestLargeResultsFitDefaultClients(t *testing.T) {
 	simulate(t, sharded, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 		long := numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", 5000)
-		loaded := must(importAll(t, c, append(long, "doc:plan#banned@user:ana")...))
+		loaded := must.Get(importAll(t, c, append(long, "doc:plan#banned@user:ana")...))
 		if got := everything(t, c); len(got) != len(long)+1 {
 			t.Fatalf("exported %d", len(got))
 		}
-		deleted := must(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{
+		deleted := must.Get(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{
 			RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc", OptionalRelation: "viewer"},
 		}))
 		if deleted.RelationshipsDeletedCount != uint64(len(long)) || deleted.DeletionProgress != v1.DeleteRelationshipsResponse_DELETION_PROGRESS_COMPLETE {
@@ -85,9 +86,9 @@ func TestLargeResultsFitDefaultClients(t *testing.T) {
 		wantSame(t, everything(t, c), []string{"doc:plan#banned@user:ana"})
 
 		var got []string
-		watch := must(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: loaded}))
+		watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: loaded}))
 		for done := false; !done; {
-			message := must(watch.Recv())
+			message := must.Get(watch.Recv())
 			for _, u := range message.Updates {
 				got = append(got, textOf(u.Relationship))
 			}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/token"
@@ -26,7 +27,7 @@ const (
 )
 
 func blob(sizeBytes int) *structpb.Struct {
-	return must(structpb.NewStruct(map[string]any{"note": strings.Repeat("x", sizeBytes)}))
+	return must.Get(structpb.NewStruct(map[string]any{"note": strings.Repeat("x", sizeBytes)}))
 }
 
 func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
@@ -136,7 +137,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		wantError(t, err, invalid, "", "not both")
 
 		wantSame(t, everything(t, c), before)
-		if got := must(c.ReadSchema(ctx, &v1.ReadSchemaRequest{})).SchemaText; got != documents {
+		if got := must.Get(c.ReadSchema(ctx, &v1.ReadSchemaRequest{})).SchemaText; got != documents {
 			t.Errorf("the schema is now %.200q", got)
 		}
 	})

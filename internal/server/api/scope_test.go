@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/wire"
@@ -63,7 +64,7 @@ func withTenants(t *testing.T, test func(t *testing.T, p *testcluster.Process, s
 		}
 	}
 	save(tenantKeys)
-	options := testcluster.Options{Nodes: 2, Configure: func(c *node.Config) { c.Keys = must(auth.NewKeyring(testcluster.Key, path)) }}
+	options := testcluster.Options{Nodes: 2, Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Client) {
 		admin.MustWriteSchema(tenants)
 		admin.MustWrite(testcluster.Touch(tenantRows...))
@@ -77,19 +78,19 @@ func connectAs(t *testing.T, p *testcluster.Process, key string) *testcluster.Cl
 }
 
 func goClientOf(t *testing.T, p *testcluster.Process, key string) *client.Client {
-	c := must(client.New(client.Config{Endpoints: []string{"node:1"}, Key: key, Plaintext: true, DialOptions: []grpc.DialOption{grpc.WithContextDialer(p.Dial)}}))
+	c := must.Get(client.New(client.Config{Endpoints: []string{"node:1"}, Key: key, Plaintext: true, DialOptions: []grpc.DialOption{grpc.WithContextDialer(p.Dial)}}))
 	t.Cleanup(c.Close)
 	return c
 }
 
 // callJSON makes any call of authzed.api.v1, and returns all that comes back within a second.
 func callJSON(ctx context.Context, c *testcluster.Client, method, body string) (replies string, _ error) {
-	desc := must(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("authzed.api.v1." + method))).(protoreflect.MethodDescriptor)
+	desc := must.Get(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("authzed.api.v1." + method))).(protoreflect.MethodDescriptor)
 	request := dynamicpb.NewMessage(desc.Input())
-	must(0, protojson.Unmarshal([]byte(body), request))
+	must.Get(0, protojson.Unmarshal([]byte(body), request))
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	stream := must(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/authzed.api.v1."+strings.Replace(method, ".", "/", 1)))
+	stream := must.Get(c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, "/authzed.api.v1."+strings.Replace(method, ".", "/", 1)))
 	_, _ = stream.SendMsg(request), stream.CloseSend()
 	for {
 		reply := dynamicpb.NewMessage(desc.Output())
@@ -179,7 +180,7 @@ func TestALimitedKeyIsRefusedOtherTypesByEveryCall(t *testing.T) {
 			}
 		}
 		rows := &v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship("people/team:eng#member@user:eve")}}
-		commit := must(loading.Encode(loading.Commit{Load: loading.ID{1}, Small: must(proto.Marshal(rows))}))
+		commit := must.Get(loading.Encode(loading.Commit{Load: loading.ID{1}, Small: must.Get(proto.Marshal(rows))}))
 		wantError(t, docs.Conn.Invoke(t.Context(), loading.CommitMethod, commit, new(wrapperspb.BytesValue)), codes.PermissionDenied, "", "people/team")
 		wantError(t, docs.Conn.Invoke(t.Context(), loading.StageMethod, rows, new(wrapperspb.BytesValue)), codes.PermissionDenied, "", "people/team")
 	})
@@ -235,14 +236,14 @@ func TestNoAnswerShowsALimitedKeyTheRowsOfOtherTypes(t *testing.T) {
 func TestNarrowingAKeyEndsAStreamThatItNoLongerPermits(t *testing.T) {
 	withTenants(t, func(t *testing.T, p *testcluster.Process, save func(string)) {
 		reader := connectAs(t, p, "reader")
-		all := must(reader.Watch(t.Context(), &v1.WatchRequest{}))
-		some := must(reader.Watch(t.Context(), &v1.WatchRequest{OptionalObjectTypes: []string{"docs/doc"}}))
+		all := must.Get(reader.Watch(t.Context(), &v1.WatchRequest{}))
+		some := must.Get(reader.Watch(t.Context(), &v1.WatchRequest{OptionalObjectTypes: []string{"docs/doc"}}))
 		save("reader watch,check:docs/* reader\n")
 		time.Sleep(2 * time.Second)
 		p.Client().MustWrite(testcluster.Touch("people/team:classified#member@user:bo", "docs/doc:plan#viewer@user:bo"))
 		_, err := all.Recv()
 		wantError(t, err, codes.PermissionDenied, "", "limited")
-		if event := must(some.Recv()); len(event.Updates) != 1 || !reader.MustAllow(wire.Latest(), "docs/doc:plan#view@user:bo") {
+		if event := must.Get(some.Recv()); len(event.Updates) != 1 || !reader.MustAllow(wire.Latest(), "docs/doc:plan#view@user:bo") {
 			t.Errorf("the watch that is still permitted got %v", event)
 		}
 	})
@@ -255,6 +256,6 @@ func TestAKeyThatOnlyWritesCanUseTheGoClient(t *testing.T) {
 		wantError(t, err, codes.PermissionDenied, "", "check")
 		_, err = connectAs(t, p, "writer").CheckPermission(t.Context(), checkRequest(nil, "docs/doc:plan#view@user:ana"))
 		wantError(t, err, codes.PermissionDenied, "", "check")
-		must(c.Write(t.Context(), &v1.WriteRelationshipsRequest{Updates: must(wire.Updates(testcluster.Touch("docs/doc:plan#viewer@user:bo")))}))
+		must.Get(c.Write(t.Context(), &v1.WriteRelationshipsRequest{Updates: must.Get(wire.Updates(testcluster.Touch("docs/doc:plan#viewer@user:bo")))}))
 	})
 }

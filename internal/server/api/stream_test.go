@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -14,7 +15,7 @@ import (
 func TestRepliesShareAMessageButDoNotWaitForAFarCheck(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 		desc := &grpc.StreamDesc{StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true}
-		stream := must(c.Conn.NewStream(t.Context(), desc, checkstream.Method))
+		stream := must.Get(c.Conn.NewStream(t.Context(), desc, checkstream.Method))
 		var message wrapperspb.BytesValue
 		receive := func() []byte {
 			if err := stream.RecvMsg(&message); err != nil {

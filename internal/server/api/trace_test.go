@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -58,9 +59,9 @@ func outline(step *v1.CheckDebugTrace, indent string) string {
 func traceOf(t *testing.T, c *testcluster.Client, text string, context map[string]any) *v1.CheckDebugTrace {
 	t.Helper()
 	request := checkRequest(wire.Latest(), text)
-	request.WithTracing, request.Context = true, must(structpb.NewStruct(context))
-	reply := must(c.CheckPermission(t.Context(), request))
-	if err := (proto.UnmarshalOptions{RecursionLimit: 100}).Unmarshal(must(proto.Marshal(reply)), reply); err != nil {
+	request.WithTracing, request.Context = true, must.Get(structpb.NewStruct(context))
+	reply := must.Get(c.CheckPermission(t.Context(), request))
+	if err := (proto.UnmarshalOptions{RecursionLimit: 100}).Unmarshal(must.Get(proto.Marshal(reply)), reply); err != nil {
 		t.Fatal(err)
 	}
 	return reply.DebugTrace.Check
@@ -145,7 +146,7 @@ func TestACutTraceSaysSoAndKeepsTheDecidingStep(t *testing.T) {
 			rows = append(rows, fmt.Sprintf("group:%d_%d#member@group:%d_%d#member", level, group, level+1, (3*group+child)%20))
 		}
 		c.MustWriteSchema(tracedSchema)
-		must(importAll(t, c, rows...))
+		must.Get(importAll(t, c, rows...))
 		for check, want := range map[string]struct {
 			step string
 			cut  bool
@@ -207,7 +208,7 @@ func TestEveryStepOfATraceAgreesWithTheReference(t *testing.T) {
 			for _, q := range random.Queries {
 				reply, err := c.CheckPermission(t.Context(), &v1.CheckPermissionRequest{
 					Consistency: wire.AtLeast(at), Resource: wire.Object(q.Resource), Permission: q.Permission, Subject: wire.Subject(q.Subject),
-					Context: must(structpb.NewStruct(q.Context)), WithTracing: true,
+					Context: must.Get(structpb.NewStruct(q.Context)), WithTracing: true,
 				})
 				if _, want := truth.Check(q); (err != nil) != (want != nil) {
 					t.Fatalf("seed %d: %v gave %v, want %v", seed, q, err, want)
@@ -247,7 +248,7 @@ func TestEveryStepOfATraceAgreesWithTheReference(t *testing.T) {
 				seen[fmt.Sprint("cut ", cut)]++
 			}
 			for _, d := range truth.Schema.Definitions {
-				must(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: d.Name}}))
+				must.Get(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: d.Name}}))
 			}
 		}
 	})

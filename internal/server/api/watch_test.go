@@ -7,6 +7,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
@@ -18,10 +19,10 @@ func TestWatchIsOrderedFilteredAndResumable(t *testing.T) {
 			OptionalUpdateKinds:         []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_SCHEMA_UPDATES},
 		}
 		c.MustWrite(testcluster.Touch("doc:earlier#viewer@user:ana"))
-		watch := must(c.Watch(ctx, req))
-		must(watch.Header())
+		watch := must.Get(c.Watch(ctx, req))
+		must.Get(watch.Header())
 
-		first := must(c.WriteRelationships(ctx, &v1.WriteRelationshipsRequest{
+		first := must.Get(c.WriteRelationships(ctx, &v1.WriteRelationshipsRequest{
 			Updates:                     []*v1.RelationshipUpdate{update(create, anaViews+"[office]"), update(touch, "doc:plan#banned@user:bob")},
 			OptionalTransactionMetadata: blob(3),
 		})).WrittenAt
@@ -34,7 +35,7 @@ func TestWatchIsOrderedFilteredAndResumable(t *testing.T) {
 			fmt.Sprint(second.Token, " map[] true"),
 			fmt.Sprint(third.Token, " OPERATION_DELETE ", anaViews, " map[] false"),
 		} {
-			message := must(watch.Recv())
+			message := must.Get(watch.Recv())
 			got := message.ChangesThrough.Token
 			for _, u := range message.Updates {
 				got += fmt.Sprint(" ", u.Operation, " ", textOf(u.Relationship))
@@ -43,11 +44,11 @@ func TestWatchIsOrderedFilteredAndResumable(t *testing.T) {
 				t.Errorf("got %q, want %q", got, want)
 			}
 			req.OptionalStartCursor = message.ChangesThrough
-			watch = must(cluster.Nodes[i].Client().Watch(ctx, req))
+			watch = must.Get(cluster.Nodes[i].Client().Watch(ctx, req))
 		}
 
 		req.OptionalUpdateKinds = []v1.WatchKind{v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS}
-		if got := must(must(c.Watch(ctx, req)).Recv()); !got.IsCheckpoint || testcluster.Revision(got.ChangesThrough) <= testcluster.Revision(third) {
+		if got := must.Get(must.Get(c.Watch(ctx, req)).Recv()); !got.IsCheckpoint || testcluster.Revision(got.ChangesThrough) <= testcluster.Revision(third) {
 			t.Errorf("an idle watch got %v", got)
 		}
 		cluster.Nodes[2].Node.API.Drain()

@@ -256,21 +256,3 @@ func (v *Layers) Prefetch(refs []list.Ref) (sink uint64) {
 	}
 	return sink
 }
-
-// EachResident visits the lists of one side and type that the layers have in memory, until visit returns false.
-// They may be out of date, or parts of lists, so they are good only as hints.
-func (v *Layers) EachResident(side list.Side, t *plan.Type, visit func(list.List) bool) {
-	for _, l := range v.all {
-		table := l.tables[list.RefOf(side, t, ident.ID{}).Table]
-		if table.Table == nil || table.stale {
-			continue
-		}
-		if resident := table.Resident(); resident != nil {
-			for id, found := range resident.All() {
-				if l.Slots.Has(id.Slot()) && !visit(found) {
-					return
-				}
-			}
-		}
-	}
-}

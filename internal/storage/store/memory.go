@@ -13,11 +13,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// Loaded is closed once the lists that the store was opened with are in memory, as far as they fit.
+// IsLoaded reports whether the lists that the store was opened with are in memory, as far as they fit.
 // Reads do not wait for that.
-func (s *Store) Loaded() <-chan struct{} { return s.loaded }
-
-// IsLoaded reports whether Loaded is closed.
 func (s *Store) IsLoaded() bool {
 	select {
 	case <-s.loaded:

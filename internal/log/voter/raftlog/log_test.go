@@ -10,14 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"quillhouse.example/pemba/internal/lab/must"
+)
 
 // storage makes a Log a whole raft.Storage.
 type storage struct{ *Log }
@@ -26,12 +21,12 @@ func (storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) { re
 
 // describe prints all that Raft can ask of a storage.
 func describe(s raft.Storage) string {
-	first, last := must(s.FirstIndex()), must(s.LastIndex())
+	first, last := must.Get(s.FirstIndex()), must.Get(s.LastIndex())
 	_, err := s.Term(first - 2)
-	text := fmt.Sprintln(first, last, must(s.Term(first-1)), must(s.Term(last)), err)
+	text := fmt.Sprintln(first, last, must.Get(s.Term(first-1)), must.Get(s.Term(last)), err)
 	for from := first; from <= last; from++ {
-		entries := must(s.Entries(from, last+1, 40))
-		text += fmt.Sprintln(len(entries), entries[0].GetIndex(), must(s.Term(from)), entries[0].GetData()[0])
+		entries := must.Get(s.Entries(from, last+1, 40))
+		text += fmt.Sprintln(len(entries), entries[0].GetIndex(), must.Get(s.Term(from)), entries[0].GetData()[0])
 	}
 	return text
 }
@@ -39,32 +34,32 @@ func describe(s raft.Storage) string {
 // TestAgreesWithRaftsOwnStorage appends, overwrites, cuts and replaces the log, with power cuts in between.
 func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 	random, fs, logger := rand.New(rand.NewPCG(1, 2)), vfs.NewCrashableMem(), slog.New(slog.DiscardHandler)
-	log, model := must(Open(fs, "log", 32<<20, logger)), raft.NewMemoryStorage()
+	log, model := must.Get(Open(fs, "log", 32<<20, logger)), raft.NewMemoryStorage()
 	defer func() { log.Close() }()
 	commit := func(w Write) {
 		w.Sync = true
-		must(0, log.Commit(w))
+		must.Get(0, log.Commit(w))
 		log.Committed(w)
 	}
 	term := uint64(1)
 	for step := range 400 {
-		last, marked := must(model.LastIndex()), log.MarkAtMost(math.MaxUint64).Index
+		last, marked := must.Get(model.LastIndex()), log.MarkAtMost(math.MaxUint64).Index
 		switch kind := random.IntN(20); {
 		case kind == 0 || step == 0:
 			mark := &Mark{Index: last + 2, Term: term, Revision: last + 2, State: []byte("state")}
 			commit(Write{Replace: true, Mark: mark})
-			must(0, model.ApplySnapshot(must(log.Snapshot())))
+			must.Get(0, model.ApplySnapshot(must.Get(log.Snapshot())))
 		case kind < 3:
 			crashed := fs.CrashClone(vfs.CrashCloneCfg{})
 			log.Close()
-			fs, log = crashed, must(Open(crashed, "log", 32<<20, logger))
+			fs, log = crashed, must.Get(Open(crashed, "log", 32<<20, logger))
 		case kind < 6 && marked < last:
-			commit(Write{Mark: &Mark{Index: marked + 1, Term: must(model.Term(marked + 1)), Revision: marked + 1}})
+			commit(Write{Mark: &Mark{Index: marked + 1, Term: must.Get(model.Term(marked + 1)), Revision: marked + 1}})
 		case kind < 8:
 			mark := log.MarkAtMost(marked - random.Uint64N(2))
 			if cut, ok := log.Cut(mark, mark.Index+2-min(mark.Index, uint64(step%4))); ok {
 				commit(cut)
-				must(0, model.Compact(mark.Index))
+				must.Get(0, model.Compact(mark.Index))
 			}
 		default:
 			from := last + 1 - random.Uint64N(min(last-marked, 4)+1)
@@ -74,7 +69,7 @@ func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 				entries = append(entries, &raftpb.Entry{Index: new(from + i), Term: new(term), Type: raftpb.EntryNormal.Enum(), Data: []byte{byte(step)}})
 			}
 			commit(Write{Entries: entries})
-			must(0, model.Append(entries))
+			must.Get(0, model.Append(entries))
 		}
 		if got, want := describe(storage{log}), describe(model); got != want {
 			t.Fatalf("after step %d the log is\n%s\nand not\n%s", step, got, want)

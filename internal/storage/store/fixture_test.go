@@ -1,0 +1,73 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+var testCluster = &ident.Cluster{Name: [8]byte{1}, HashKey: [16]byte{2}, TokenKey: [16]byte{3}}
+
+func tryOpen(fs vfs.FS) (*Store, error) {
+	return Open(Config{FS: fs, Dir: "data", CacheBytes: 1 << 20, Limits: testLimits, MergeRows: 1})
+}
+
+// openStore opens a store that holds every slot. The test fails if the store leaves a file open.
+func openStore(t testing.TB, fs vfs.FS) *Store {
+	counted := &countingFS{FS: fs}
+	s := must.Get(tryOpen(counted))
+	t.Cleanup(func() {
+		if _ = s.Close(); counted.open.Load() != 0 {
+			t.Errorf("%d segments were left open", counted.open.Load())
+		}
+	})
+	s.Hold(ident.AllSlots(), ident.SlotSet{})
+	return s
+}
+
+var testLimits = list.Limits{Resource: 12, Subject: 6}
+
+func applyOne(s *Store, body change.Body) {
+	must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
+}
+
+// pipe keeps frames between a sender and a receiver.
+type pipe [][]byte
+
+func (p *pipe) send(frame []byte) error {
+	*p = append(*p, bytes.Clone(frame))
+	return nil
+}
+
+func (p *pipe) recv() (frame []byte, _ error) {
+	if len(*p) == 0 {
+		return nil, io.EOF
+	}
+	frame, *p = (*p)[0], (*p)[1:]
+	return frame, nil
+}
+
+func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
+	spool := s.NewSpool(testCluster)
+	defer spool.Close()
+	spool.limit = max(len(tuples)*20, 512)
+	for i := range tuples {
+		if err := spool.Add(&tuples[i]); err != nil {
+			return err
+		}
+	}
+	var frames pipe
+	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must.Get(IndexFrame(frame)).Select(nil, &share.Slots)) })
+	if err != nil {
+		return err
+	}
+	return s.Stage(t.Context(), share, frames.recv)
+}
