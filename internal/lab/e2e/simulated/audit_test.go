@@ -73,7 +73,7 @@ func deleteBy(t *testing.T, c *testcluster.Client, filter *v1.RelationshipFilter
 
 func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 	options := testcluster.Options{Regions: 3, Configure: func(c *node.Config) { c.LogTail = 10 * time.Second }}
-	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.Nodes[0].Client()
 		c.MustWriteSchema(testcluster.LedgerSchema)
 		c.MustWrite(testcluster.Touch(sharedPlan, "doc:plan#viewer@user:bob", "doc:menu#viewer@user:bob"))
@@ -117,7 +117,7 @@ func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 }
 
 func TestUndoingADeletionUndoesNothingThatCameAfterIt(t *testing.T) {
-	simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const schema = "use expiration\ncaveat office(floor int) { floor == 3 }\ndefinition user {}\n" +
 			"definition doc { relation viewer: user | user with office | user with expiration\nrelation owner: user }"
 		c, row := cluster.Nodes[0].Client(), func(user string) string { return "doc:plan#viewer@user:" + user }

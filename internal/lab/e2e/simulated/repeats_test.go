@@ -52,7 +52,7 @@ func TestTheHeaderIsReadAsTheDraftHasIt(t *testing.T) {
 }
 
 func TestARepeatIsKnownAfterAnUpgradeAndLongAfterFiveMinutes(t *testing.T) {
-	simulate(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.Simulate(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.Nodes[0].Client()
 		c.MustWriteSchema(testcluster.LedgerSchema)
 		repeat := shareAndRevoke(t, c, `"k"`)
