@@ -1,5 +1,5 @@
 # A cluster of five regions. Every machine gets the same copy, as /etc/pemba/cluster.yaml.
-# docs/operating.md explains each field.
+# docs/deploying.md explains each field.
 
 data: /var/lib/pemba
 credentials: credentials
