@@ -82,17 +82,17 @@ func (f *filler) stage(v Vertex, d direction, l Link) {
 	s.guarded[v%blockSize], f.stagedBytes = append(s.guarded[v%blockSize], l), f.stagedBytes+linkWords(&l)*wordBytes
 }
 
-// finish writes the pages and labels the graph, which may then be read.
-func (f *filler) finish(pacer func() func()) {
+// finish writes the pages and labels the graph, which may then be read. It does not give way to checks, since each
+// costs several times as much until it is done.
+func (f *filler) finish() {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	each := func(count int, work func(int) (grownBytes int)) {
 		for first := 0; first < count; first += overlap {
 			workers.Go(func() error {
-				grown, pace := 0, pacer()
+				grown := 0
 				for i := first; i < min(first+overlap, count); i++ {
 					grown += work(i)
-					pace()
 				}
 				f.mu.Lock()
 				defer f.mu.Unlock()
@@ -104,7 +104,7 @@ func (f *filler) finish(pacer func() func()) {
 	each(len(f.staged), func(block int) int { return f.writePage(block, down) + f.writePage(block, up) })
 	each(dictionaryShards, func(i int) int { return f.resize(&f.dictionary[i], f.dictionary[i].count*5/4) })
 	_ = workers.Wait() // None fails.
-	r := f.beginRelabel(pacer())
+	r := f.beginRelabel(runtime.Gosched)
 	r.compute()
 	r.install()
 	f.flood(1, true)

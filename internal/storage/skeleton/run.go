@@ -103,7 +103,7 @@ func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool)
 		})
 		if err == nil && i == len(tables)-1 {
 			// Pages are rounded up, so they may take more than was foreseen.
-			if filler.finish(k.config.Pacer); f.graph.Bytes > k.config.MaxBytes {
+			if filler.finish(); f.graph.Bytes > k.config.MaxBytes {
 				err = errFull
 			}
 		}
@@ -149,7 +149,7 @@ func (k *Keeper) tend(ctx context.Context, f *follower, fillTime time.Duration) 
 	var relabelAfter time.Time
 	for err == nil {
 		// Once catching up has cost more than filling would, and nobody can use the skeleton, it is filled.
-		catching, cancel := context.WithTimeoutCause(ctx, keptTicks*tick+2*fillTime, errBehind)
+		catching, cancel := context.WithTimeoutCause(ctx, keptTicks*tick+fillTime, errBehind)
 		err = k.catchUp(catching, f)
 		if cancel(); err == nil {
 			err = k.repeat(f, func() (bool, error) { return f.graph.flood(sliceLinks, true), nil })
