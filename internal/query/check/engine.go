@@ -187,7 +187,11 @@ type Stats struct {
 	Warming bool
 }
 
-func (e *Engine) warming() bool { return !e.Replica.Store().IsLoaded() || e.skeleton.State().Filling }
+// warming reports whether the node's lists, or a skeleton that checks can use, are on their way.
+func (e *Engine) warming() bool {
+	state, newest := e.skeleton.State(), e.skeleton.Newest()
+	return !e.Replica.Store().IsLoaded() || state.Filling || state.Behind && newest != nil && !e.Replica.IsFresh(newest)
+}
 
 // Cold returns the slots that the node has on disk, while it is warming.
 func (e *Engine) Cold() ident.SlotSet {
