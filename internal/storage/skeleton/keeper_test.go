@@ -116,7 +116,10 @@ func TestAFailedTransferIsTriedAgain(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		w.broken.Store(true)
 		w.Reset(w.head.Snapshot)
-		settle()
+		if settle(); !w.State().Filling {
+			t.Error("a node stops holding back at the first refusal")
+		}
+		time.Sleep(3 * time.Second)
 		if w.expect(w.write(remove("folder:low#parent@folder:top")), anaViews, "no", false); w.State().Filling {
 			t.Error("a node that cannot get the skeleton still holds back for it")
 		}

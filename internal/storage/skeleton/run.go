@@ -35,6 +35,7 @@ var (
 func (k *Keeper) Run(ctx context.Context) {
 	var omitted map[string]bool
 	var omittedUnder *plan.Plan
+	var failingSince time.Time
 	for ctx.Err() == nil {
 		attempt, end := context.WithCancelCause(ctx)
 		f := k.begin(end)
@@ -60,8 +61,14 @@ func (k *Keeper) Run(ctx context.Context) {
 		end(err)
 		err = context.Cause(attempt)
 		failed := !filled && !errors.Is(err, errFull) && !errors.Is(err, errGap)
+		if !failed {
+			failingSince = time.Time{}
+		} else if failingSince.IsZero() {
+			failingSince = began
+		}
 		k.mu.Lock()
-		if k.tried = failed; k.follower == f {
+		// Nodes that start together refuse each other at first, which is no reason to serve without a skeleton.
+		if k.tried = failed && time.Since(failingSince) >= keptTicks*tick; k.follower == f {
 			k.drop(err)
 		}
 		k.mu.Unlock()
@@ -69,7 +76,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.config.Logger.Info("reading the skeleton afresh", "cause", err)
 		}
 		if failed {
-			pause.For(ctx, max(tick, time.Since(began)))
+			pause.For(ctx, max(tick/4, time.Since(began)))
 		}
 	}
 }
