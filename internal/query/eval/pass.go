@@ -119,10 +119,13 @@ type Pass struct {
 
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
-	out := p.run(q, view, fetched, effort)
+	out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
+	if len(out.Cycle) > 0 && p.sought { // A search keeps no record of the steps that it passes.
+		out = p.run(q, view, fetched, effort, false)
+	}
 	if !view.Skeleton.Exact() { // The check has taken so long that the skeleton has moved on.
 		view.Skeleton = skeleton.View{}
-		out = p.run(q, view, fetched, effort)
+		out = p.run(q, view, fetched, effort, q.SubjectRelation == nil)
 	}
 	return out
 }
@@ -133,13 +136,13 @@ func (p *Pass) Release() { p.view, p.reader.View = Graph{}, skeleton.View{} }
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 
-func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
+func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySearch bool) Outcome {
 	p.query, p.view, p.fetched = q, view, fetched
 	p.begin(effort)
 	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	p.usable, p.sought, p.undecidedSteps = q.SubjectRelation == nil, false, 0
+	p.usable, p.sought, p.undecidedSteps = maySearch, false, 0
 	p.reset()
 	p.memo.reset()
 

@@ -11,9 +11,25 @@ import (
 type peers struct {
 	run   list.Run
 	links skeleton.Links
+	// If narrowed is set, only the chosen entries of the run count.
+	chosen   []int
+	narrowed bool
 }
 
-func (ps *peers) len() int { return ps.run.Len() + ps.links.Len() }
+func (ps *peers) len() int {
+	if ps.narrowed {
+		return len(ps.chosen)
+	}
+	return ps.run.Len() + ps.links.Len()
+}
+
+// index returns the place of relationship i in the run.
+func (ps *peers) index(i int) int {
+	if ps.narrowed {
+		return ps.chosen[i]
+	}
+	return i
+}
 
 // peersOf reports false if the object's list is wanted.
 func (p *Pass) peersOf(o *object, kind *plan.Kind) (ps peers, ok bool) {
@@ -37,16 +53,19 @@ func (ps *peers) edge(i int) skeleton.Edge {
 // subject returns the object that relationship i leads to.
 func (p *Pass) subject(ps *peers, i int) object {
 	if ps.run.Len() > 0 {
-		return object{id: ps.run.ID(i)}
+		return object{id: ps.run.ID(ps.index(i))}
 	}
-	vertex := p.reader.Target(ps.edge(i))
+	return p.numbered(p.reader.Target(ps.edge(i)))
+}
+
+func (p *Pass) numbered(vertex skeleton.Vertex) object {
 	return object{id: p.reader.ID(vertex), vertex: vertex, numbered: true}
 }
 
 // terms tells whether relationship i has expired, and whether it has a condition.
 func (ps *peers) terms(i int, now tuple.Time) (expired, conditional bool) {
 	if ps.run.Len() > 0 {
-		return ps.run.Terms(i, now)
+		return ps.run.Terms(ps.index(i), now)
 	}
 	payload := ps.payload(i)
 	return payload.ExpiredAt(now), payload.Caveat != ""
@@ -55,7 +74,7 @@ func (ps *peers) terms(i int, now tuple.Time) (expired, conditional bool) {
 func (ps *peers) payload(i int) tuple.Payload {
 	switch {
 	case ps.run.Len() > 0:
-		return ps.run.Payload(i)
+		return ps.run.Payload(ps.index(i))
 	case i < len(ps.links.Plain):
 		return tuple.Payload{}
 	}

@@ -9,18 +9,18 @@ import (
 // linksPerStep is how many links a search follows in the time of one step of the walk.
 const linksPerStep = 4
 
-// maxUndecidedSteps is what a pass spends on searches that leave conditional ways, before it walks instead. Such a
+// maxUndecidedSteps is what a pass spends on searches that leave ways, before it walks instead. Such a
 // search is forgotten, so each of its ways may cost as much again, whereas a walk visits a set once.
 const maxUndecidedSteps = 1 << 12
 
-// searching is how a pass hands the skeleton the sets that are only unions, such as groups and most folders. They
+// searching is how a pass hands the skeleton the sets that are unions, such as groups and most folders. They
 // are most of what a check visits, and need no gate and no memory of the path.
 type searching struct {
 	reader skeleton.Reader
 	// usable is cleared if every set must be walked. Sought is set once the reader has the subject's list.
 	usable, sought bool
-	// ways is a stack of the conditional ways that searches have left.
-	ways []skeleton.Conditional
+	// ways is a stack of the ways that searches have left.
+	ways []skeleton.Way
 	// undecidedSteps counts the steps of the searches that left any.
 	undecidedSteps int
 }
@@ -47,6 +47,18 @@ func (p *Pass) seeks() bool {
 	return p.usable
 }
 
+// narrow leaves out peers on which target cannot hold, if they are many.
+func (p *Pass) narrow(ps *peers, target *plan.Relation) {
+	if ps.run.Len() > 0 && !p.reader.Bounds(target) || !p.seeks() || !p.sought {
+		return
+	}
+	if ps.run.Len() == 0 {
+		ps.links = p.reader.Narrow(ps.links, target)
+	} else {
+		ps.chosen, ps.narrowed = p.reader.NarrowList(ps.run)
+	}
+}
+
 // searchObject evaluates a relation that the pass searches.
 func (p *Pass) searchObject(o *object, r *plan.Relation) value {
 	if !p.sought {
@@ -67,12 +79,12 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 	}
 	p.reader.Begin()
 	guarded := false
-	for i := range ps.len() {
+	for i := 0; i < ps.len() && !p.reader.Found(); i++ {
 		switch expired, conditional := ps.terms(i, p.view.Time); {
 		case expired || conditional:
 			guarded = true
 		case ps.run.Len() > 0:
-			p.reader.From(ps.run.ID(i), target)
+			p.reader.From(ps.run.ID(ps.index(i)), target)
 		default:
 			p.reader.FromVertex(p.reader.Target(ps.edge(i)), target)
 		}
@@ -103,11 +115,16 @@ func (p *Pass) search() value {
 	for i := below; i < below+len(ways) && v != yes && !p.exhausted(); i++ {
 		way, beyond := p.ways[i], yes
 		if way.Relation != nil {
-			beyond = p.onward(&object{id: way.ID}, way.Relation)
+			o := object{id: way.ID}
+			if way.Vertex != 0 {
+				o = p.numbered(way.Vertex)
+			}
+			beyond = p.onward(&o, way.Relation)
 		}
-		if beyond != no {
-			v = p.or(v, p.and(p.condition(way.Payload), beyond))
+		if beyond != no && way.Caveat != "" {
+			beyond = p.and(p.condition(way.Payload), beyond)
 		}
+		v = p.or(v, beyond)
 	}
 	clear(p.ways[below:])
 	p.ways = p.ways[:below]

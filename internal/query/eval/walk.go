@@ -94,7 +94,7 @@ func (p *Pass) visit(o *object, index int32) value {
 	switch {
 	case p.isSubject(o, r):
 		v = yes
-	case p.searches(r):
+	case p.searches(r) && !p.reader.Excludes(r):
 		v = p.searchObject(o, r)
 	case r.Expr != nil:
 		v = p.expression(o, r.Expr)
@@ -168,8 +168,8 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 	ps, ok := p.peersOf(o, kind)
-	if ps.links.Len() > 1 && p.seeks() && p.sought {
-		ps.links = p.reader.Narrow(ps.links, target)
+	if ps.len() > 1 {
+		p.narrow(&ps, target)
 	}
 	switch {
 	case !ok:

@@ -51,9 +51,14 @@ type set struct {
 	relation *plan.Relation
 	everyone *plan.Type
 	wildcard ident.ID
-	// searched is set if nothing but unions lies below it, so that its members are the subjects that are directly in
+	// union is set if nothing but unions lies below it, so that its members are the subjects that are directly in
 	// some set that it leads to. If it is nested too, all the ways there can be followed up as well.
-	searched, nested bool
+	union, nested bool
+	// searched is set if nothing but unions and exclusions does. One that excludes is a union on every object where
+	// the subject has none of the bars, and no link has one of the barLanes. Those come from barKinds.
+	searched, excludes bool
+	bars, barKinds     []*plan.Kind
+	barLanes           []lane
 	// bounded is set if whoever is in it is in a nested set of the same object, as in `holder & role->read`.
 	bounded bool
 	// direct holds the kinds of the subject's list that count.
@@ -89,7 +94,7 @@ func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 		l.sets = append(l.sets, set{relation: r})
 	}
 	for _, t := range p.Types {
-		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), searched: true})
+		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), searched: true, union: true})
 	}
 	l.nest(l.reach())
 	existed := map[string]bool{}
@@ -126,8 +131,6 @@ func (l *layout) take(into *lane, t *plan.Type, d direction) bool {
 func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	bounds = map[*plan.Relation][]*plan.Relation{}
 	reached := map[*plan.Relation]bool{}
-	users := map[setIndex][]setIndex{}
-	var spoiled []setIndex
 	for _, k := range l.plan.Kinds {
 		reached[k.Userset] = true
 	}
@@ -149,11 +152,23 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 		}
 	}
 	for i, r := range l.plan.Relations {
-		if !reached[r] || l.omitted[r.Type.Name] {
-			spoiled = append(spoiled, setIndex(i))
-			continue
+		if s := &l.sets[i]; reached[r] && !l.omitted[r.Type.Name] {
+			l.hold(r)
+			s.searched = l.flatten(s, &plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
+			s.union = s.searched && !s.excludes
 		}
-		if l.sets[i].searched = l.flatten(&l.sets[i]); !l.sets[i].searched {
+	}
+	l.spoil(func(s *set) *bool { return &s.searched })
+	l.spoil(func(s *set) *bool { return &s.union })
+	return bounds
+}
+
+// spoil clears a property of every set that leads to one without it.
+func (l *layout) spoil(property func(*set) *bool) {
+	users := map[setIndex][]setIndex{}
+	var spoiled []setIndex
+	for i := range l.sets {
+		if !*property(&l.sets[i]) {
 			spoiled = append(spoiled, setIndex(i))
 		}
 		for _, s := range l.sets[i].steps {
@@ -162,12 +177,11 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	}
 	for i := 0; i < len(spoiled); i++ {
 		for _, user := range users[spoiled[i]] {
-			if l.sets[user].searched {
-				l.sets[user].searched, spoiled = false, append(spoiled, user)
+			if has := property(&l.sets[user]); *has {
+				*has, spoiled = false, append(spoiled, user)
 			}
 		}
 	}
-	return bounds
 }
 
 // boundsOf returns relations of the same object that between them hold everyone whom an expression does, or nil.
@@ -196,45 +210,97 @@ func boundsOf(e *plan.Expr, within map[*plan.Relation]bool) (bounds []*plan.Rela
 	return bounds
 }
 
-// flatten gathers the parts of a relation on its own object, and reports whether it is their union.
-func (l *layout) flatten(s *set) (union bool) {
-	walk := func(k *plan.Kind, to setIndex) {
-		if l.kinds[k.Index].held = true; !slices.Contains(s.steps, step{k, to}) {
-			s.steps = append(s.steps, step{k, to})
-		}
-	}
-	union = true
-	for parts, i := []*plan.Relation{s.relation}, 0; i < len(parts); i++ {
-		for _, k := range parts[i].Direct {
-			if k.Wildcard {
-				walk(k, setIndex(len(l.plan.Relations))+setIndex(k.Subject.Index))
-			} else {
-				s.direct, union = append(s.direct, k), union && k.Held
-			}
-		}
-		for _, k := range parts[i].Usersets {
-			walk(k, setIndex(k.Userset.Index))
-		}
-		parts[i].Expr.Walk(func(e *plan.Expr) {
-			union = union && slices.Contains([]schema.Op{schema.OpNil, schema.OpRef, schema.OpArrow, schema.OpUnion}, e.Op)
-			if e.Ref != nil && !slices.Contains(parts, e.Ref) {
-				parts = append(parts, e.Ref)
-			}
-			for _, way := range e.Steps {
-				if l.kinds[way.Kind.Index].held = true; way.Target != nil {
-					walk(way.Kind, setIndex(way.Target.Index))
-				}
+// eachPart visits an expression and all of its parts, and those of the relations that it names on the same object.
+func eachPart(e *plan.Expr, visit func(*plan.Expr)) {
+	seen := map[*plan.Relation]bool{}
+	for pending := []*plan.Expr{e}; len(pending) > 0; pending = pending[1:] {
+		pending[0].Walk(func(e *plan.Expr) {
+			if visit(e); e.Ref != nil && !seen[e.Ref] {
+				seen[e.Ref], pending = true, append(pending, e.Ref.Expr)
 			}
 		})
 	}
-	return union
 }
 
-// nest marks the searched sets that a userset names, which is what groups are, those that bound others, and all below them.
+// hold holds the kinds that a relation walks from its own object.
+func (l *layout) hold(r *plan.Relation) {
+	eachPart(&plan.Expr{Op: schema.OpRef, Ref: r}, func(e *plan.Expr) {
+		for _, way := range e.Steps {
+			l.kinds[way.Kind.Index].held = true
+		}
+		if e.Ref != nil {
+			for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
+				l.kinds[k.Index].held = k.Wildcard || k.Userset != nil || l.kinds[k.Index].held
+			}
+		}
+	})
+}
+
+// flatten gathers the parts of a set on its own object, and reports whether it is their union, less its bars.
+func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) bool {
+	walk := func(k *plan.Kind, to setIndex) {
+		if !slices.Contains(s.steps, step{k, to}) {
+			s.steps = append(s.steps, step{k, to})
+		}
+	}
+	switch e.Op {
+	case schema.OpRef:
+		if seen[e.Ref] {
+			return true
+		}
+		seen[e.Ref] = true
+		for _, k := range e.Ref.Direct {
+			if k.Wildcard {
+				walk(k, setIndex(len(l.plan.Relations))+setIndex(k.Subject.Index))
+			} else if s.direct = append(s.direct, k); !k.Held {
+				return false
+			}
+		}
+		for _, k := range e.Ref.Usersets {
+			walk(k, setIndex(k.Userset.Index))
+		}
+		return e.Ref.Expr == nil || l.flatten(s, e.Ref.Expr, seen)
+	case schema.OpArrow:
+		for _, way := range e.Steps {
+			if way.Target != nil {
+				walk(way.Kind, setIndex(way.Target.Index))
+			}
+		}
+	case schema.OpUnion:
+		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !l.flatten(s, arg, seen) })
+	case schema.OpExclude:
+		return s.bar(e.Args[1]) && l.flatten(s, e.Args[0], seen)
+	case schema.OpIntersect, schema.OpArrowAll, schema.OpSelf:
+		return false
+	case schema.OpNil:
+	}
+	return true
+}
+
+// bar notes the kinds without which an excluded expression is empty. It reports false if a search cannot tell that, or
+// seldom would, because the expression has an arrow.
+func (s *set) bar(excluded *plan.Expr) (ok bool) {
+	s.excludes, ok = true, true
+	eachPart(excluded, func(e *plan.Expr) {
+		if ok = ok && e.Steps == nil && e.Op != schema.OpSelf; e.Ref == nil {
+			return
+		}
+		for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
+			if k.Wildcard || k.Userset != nil {
+				s.barKinds = append(s.barKinds, k)
+			} else {
+				s.bars, ok = append(s.bars, k), ok && k.Held
+			}
+		}
+	})
+	return ok
+}
+
+// nest marks the unions that a userset names, which is what groups are, those that bound others, and all below them.
 func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 	var pending []setIndex
 	for r, some := range bounds {
-		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].searched }) {
+		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].union }) {
 			l.sets[r.Index].bounded = true
 			for _, bound := range some {
 				pending = append(pending, setIndex(bound.Index))
@@ -247,7 +313,7 @@ func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 		}
 	}
 	for i := 0; i < len(pending); i++ {
-		if s := &l.sets[pending[i]]; s.searched && !s.nested {
+		if s := &l.sets[pending[i]]; s.union && !s.nested {
 			s.nested, s.bounded = true, true
 			for _, way := range s.steps {
 				l.kinds[way.kind.Index].nests, pending = true, append(pending, way.to)
@@ -271,6 +337,9 @@ func (l *layout) link() {
 			if move(setIndex(i), down, l.kinds[way.kind.Index].down, way.to); s.nested {
 				move(way.to, up, l.kinds[way.kind.Index].up, setIndex(i))
 			}
+		}
+		for _, k := range s.barKinds {
+			l.sets[i].barLanes = append(l.sets[i].barLanes, l.kinds[k.Index].down)
 		}
 		for _, k := range s.direct {
 			if s.nested {

@@ -41,6 +41,8 @@ func (m *marks) cell(s state) *markCell {
 	}
 }
 
+func (m *marks) has(s state) bool { return m.cell(s).stamp&^1 == m.stamp }
+
 // mark marks a set from one side, unless it has a mark.
 func (m *marks) mark(s state, side direction) markResult {
 	c := m.cell(s)

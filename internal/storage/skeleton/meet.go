@@ -1,7 +1,6 @@
 package skeleton
 
 import (
-	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -13,6 +12,8 @@ type meeting struct {
 	// seeds holds the groups that the subject is directly in, once seeded is set.
 	seeds  []membership
 	seeded bool
+	// unnumbered holds the rest of them, which have no links.
+	unnumbered []ident.ID
 	// climbed holds the groups that the subject is in, as far as they may lie below those that are deferred.
 	climbed []state
 	// floor is the least level of those, and all their origins. It is zero if that rules out nothing.
@@ -36,9 +37,7 @@ func (r *Reader) meet(labelled bool) {
 	if r.Counts.Meetings++; !labelled {
 		r.Counts.Unlabelled++
 	}
-	if !r.seeded {
-		r.seed()
-	}
+	r.seed()
 	r.climbed, r.doubtful, r.floor = r.climbed[:0], false, 0
 	if labelled {
 		r.floor = r.floorOf(r.deferred)
@@ -46,8 +45,7 @@ func (r *Reader) meet(labelled bool) {
 	r.ascend(r.seeds)
 	for next, effort := 0, firstEffort; r.goesOn(); effort *= effortGrowth {
 		if next = r.climb(next, effort); r.doubtful {
-			r.queue = append(r.queue[:0], r.deferred...)
-			r.descend(math.MaxInt)
+			r.descendAll()
 			return
 		}
 		if next == len(r.climbed) {
@@ -67,6 +65,16 @@ func (r *Reader) meet(labelled bool) {
 	}
 }
 
+// descendAll decides the deferred groups when the climb cannot. It races a climb that takes every condition to hold:
+// once that is complete, the descent keeps to the sets that it has reached.
+func (r *Reader) descendAll() {
+	for effort := effortGrowth * r.firstEffort(); len(r.deferred) > 0 && r.goesOn(); effort *= effortGrowth {
+		r.climbAll(effort)
+		r.queue, r.deferred = append(r.queue[:0], slices.DeleteFunc(r.deferred, r.rulesOut)...), r.deferred[:0]
+		r.descend(effort)
+	}
+}
+
 func (r *Reader) floorOf(states []state) label {
 	level, all := topLevel, label(0)
 	for _, s := range states {
@@ -79,9 +87,12 @@ func (r *Reader) floorOf(states []state) label {
 	return level | all
 }
 
-// seed numbers the subject's own groups.
+// seed numbers the subject's own groups, once.
 func (r *Reader) seed() {
-	r.seeds, r.seeded = r.seeds[:0], true
+	if r.seeded {
+		return
+	}
+	r.seeds, r.unnumbered, r.seeded = r.seeds[:0], r.unnumbered[:0], true
 	everyone := setIndex(len(r.layout.plan.Relations)) + setIndex(r.subjectType.Index)
 	if s := &r.layout.sets[everyone]; s.nested {
 		if v := r.graph.find(s.wildcard); v != 0 {
@@ -104,7 +115,9 @@ func (r *Reader) seed() {
 			r.sink += r.graph.warm(ids)
 			for _, id := range ids {
 				expired, conditional := run.Terms(i, r.time)
-				if v := r.graph.find(id); v != 0 && !expired {
+				if v := r.graph.find(id); v == 0 {
+					r.unnumbered = append(r.unnumbered, id)
+				} else if !expired {
 					for _, set := range r.layout.seeds[kind.Index] {
 						r.seeds = append(r.seeds, membership{state{v, set}, conditional})
 					}
@@ -145,7 +158,7 @@ func (r *Reader) ascend(groups []membership) {
 func (r *Reader) climb(next, effort int) int {
 	for effort >= 0 && next < len(r.climbed) && r.goesOn() && !r.doubtful {
 		some := r.climbed[next:min(next+overlap, len(r.climbed), next+1+effort/2)]
-		r.load(some, up)
+		r.load(&r.loaded, some, up)
 		r.parents = r.parents[:0]
 		for i, s := range some {
 			words, at := r.loaded[i].words, r.loaded[i].at

@@ -3,18 +3,87 @@ package skeleton
 import (
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// reachable holds every object that has a nested set which the subject may be in, once complete is set.
-// Most subjects are in few, so a run of thousands of links is better tested against those than followed.
+// reachable holds every nested set that the subject may be in, if all conditions hold, once complete is set.
+// Most subjects are in few, so a run of thousands of links is better tested against those than followed,
+// and a conditional way that leads to none of them need not be taken.
 type reachable struct {
-	vertices []Vertex
+	// sets is in the order of the climb, which has left the first so many.
+	sets  []state
+	left  int
+	marks marks
+	begun bool
+	// credit is how many more links the climb may follow. It is earned by the work that the climb would spare.
+	credit   int
 	complete bool
-	// triedLinks is the most that an attempt to complete it has been allowed.
-	triedLinks  int
-	memberships []membership
-	seen        marks
+	// vertices holds the objects of sets in order, once a run has needed them.
+	vertices []Vertex
+	parents  []membership
+	scratch  scratch
+}
+
+// narrowed returns about how many links are followed of so many.
+func (all *reachable) narrowed(links int) int {
+	if all.complete {
+		return min(links, len(all.sets))
+	}
+	return links
+}
+
+// rulesOut reports whether the subject is known not to be in a set.
+func (r *Reader) rulesOut(s state) bool {
+	return r.reachable.complete && r.layout.sets[s.set].nested && !r.reachable.marks.has(s)
+}
+
+// climbAll goes on with the climb for so many more links, and reports whether it is complete.
+func (r *Reader) climbAll(effort int) bool {
+	all := &r.reachable
+	if !all.begun {
+		r.seed()
+		all.marks.reset()
+		all.begun, all.sets, all.vertices, all.left, all.credit = true, all.sets[:0], all.vertices[:0], 0, 0
+		all.add(r.seeds)
+	}
+	for all.credit += effort; all.left < len(all.sets); {
+		some := all.sets[all.left:min(all.left+overlap, len(all.sets))]
+		var loaded loadedSets
+		r.load(&loaded, some, up)
+		for i, s := range some {
+			words, at := loaded[i].words, loaded[i].at
+			if weight := at.weight(words); weight > all.credit || !r.spend(weight) {
+				return false
+			} else if weight > 0 {
+				all.credit -= weight
+				all.parents = r.appendParents(all.parents[:0], s.set, all.scratch.read(words, at, r.revision))
+				all.scratch.reset()
+				all.add(all.parents)
+			}
+			all.left++
+		}
+	}
+	all.complete = !r.refused
+	return all.complete
+}
+
+func (all *reachable) add(groups []membership) {
+	for _, m := range groups {
+		if all.marks.mark(m.state, up) == unmarked {
+			all.sets = append(all.sets, m.state)
+		}
+	}
+}
+
+// isWorthNarrowing reports whether the subject's side is shorter than a run. To learn that, it climbs for so many links.
+func (r *Reader) isWorthNarrowing(links int) bool {
+	worth := links > r.firstEffort() && r.climbAll(links) && len(r.reachable.sets) < links
+	if worth {
+		r.Counts.Narrowings++
+	}
+	return worth
 }
 
 // Narrow returns those of a run's links whose far ends may have the subject in a relation. It needs Seek first.
@@ -23,7 +92,30 @@ func (r *Reader) Narrow(run Links, target *plan.Relation) Links {
 		r.warmTargets(run.Plain)
 		return run
 	}
-	return r.walked.selectTargets(r.graph, run, r.reachable.vertices)
+	return r.selectTargets(&r.walked, run)
+}
+
+// NarrowList is Narrow for a run of a list, whose target the view Bounds. It returns the indices of the entries that
+// remain, or false if all do.
+func (r *Reader) NarrowList(run list.Run) ([]int, bool) {
+	if !r.isWorthNarrowing(run.Len()) {
+		return nil, false
+	}
+	start := len(r.chosen)
+	choose := func(id ident.ID) {
+		if i, listed := run.Search(id); listed {
+			r.chosen = append(r.chosen, i)
+		}
+	}
+	for _, s := range r.reachable.sets {
+		choose(r.graph.id(s.vertex))
+	}
+	for _, id := range r.unnumbered {
+		choose(id)
+	}
+	r.spend(len(r.reachable.sets) + len(r.unnumbered))
+	slices.Sort(r.chosen[start:])
+	return slices.Compact(r.chosen[start:]), true
 }
 
 // warmTargets overlaps the waits for memory of a walk that is about to visit the far ends one by one.
@@ -36,7 +128,7 @@ func (r *Reader) warmTargets(edges []Edge) {
 		some[i].vertex = r.graph.target(e)
 		r.sink += r.graph.id(some[i].vertex).Lo
 	}
-	r.load(some[:min(len(edges), overlap)], down)
+	r.load(&r.loaded, some[:min(len(edges), overlap)], down)
 }
 
 // narrowRuns is Narrow for each run of a searched set's links. They last until r.searched is reset.
@@ -44,56 +136,24 @@ func (r *Reader) narrowRuns(from *set, links Links, visit func(Links)) {
 	for l, targets := range from.moves[down] {
 		run := r.graph.run(links, lane(l))
 		if !slices.ContainsFunc(targets, func(to setIndex) bool { return !r.layout.sets[to].bounded }) && r.isWorthNarrowing(run.Len()) {
-			run = r.searched.selectTargets(r.graph, run, r.reachable.vertices)
+			run = r.selectTargets(&r.searched, run)
 		}
 		visit(run)
 	}
 }
 
-// isWorthNarrowing reports whether the subject's side is the shorter. To learn that, it climbs for at most so many links.
-func (r *Reader) isWorthNarrowing(links int) bool {
+// selectTargets returns the links of a run that lead to the object of a reachable set.
+func (r *Reader) selectTargets(s *scratch, run Links) Links {
 	all := &r.reachable
-	if links <= r.firstEffort() {
-		return false
-	}
-	if !all.complete && links > effortGrowth*all.triedLinks {
-		all.triedLinks, all.complete = links, r.climbAll(links)
-	}
-	return all.complete && len(all.vertices) < links
-}
-
-// climbAll takes every condition to hold.
-func (r *Reader) climbAll(effort int) bool {
-	if !r.seeded {
-		r.seed()
-	}
-	all := &r.reachable
-	var s scratch
-	all.seen.reset()
-	all.vertices, all.memberships = all.vertices[:0], append(all.memberships[:0], r.seeds...)
-	for i := 0; i < len(all.memberships); i++ {
-		m := all.memberships[i]
-		if all.seen.mark(m.state, up) != unmarked {
-			continue
+	if len(all.vertices) == 0 {
+		for _, s := range all.sets {
+			all.vertices = append(all.vertices, s.vertex)
 		}
-		words, at := r.graph.entry(m.vertex, up)
-		if effort -= at.weight(words); effort < 0 || !r.spend(at.weight(words)) {
-			return false
-		}
-		if all.vertices = append(all.vertices, m.vertex); !at.isEmpty() {
-			all.memberships = r.appendParents(all.memberships, m.set, s.read(words, at, r.revision))
-			s.reset()
-		}
+		slices.Sort(all.vertices)
+		all.vertices = slices.Compact(all.vertices)
 	}
-	slices.Sort(all.vertices)
-	all.vertices = slices.Compact(all.vertices)
-	return !r.refused
-}
-
-// selectTargets returns the links of a run that lead to any of some vertices, which are in order.
-func (s *scratch) selectTargets(g *graph, run Links, vertices []Vertex) Links {
 	plain, guarded := len(s.plain), len(s.guarded)
-	s.plain, s.guarded = appendLeading(s.plain, g, run.Plain, vertices), appendLeading(s.guarded, g, run.Guarded, vertices)
+	s.plain, s.guarded = appendLeading(s.plain, r.graph, run.Plain, all.vertices), appendLeading(s.guarded, r.graph, run.Guarded, all.vertices)
 	return Links{s.plain[plain:], s.guarded[guarded:]}
 }
 

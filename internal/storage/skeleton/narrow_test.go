@@ -29,11 +29,15 @@ definition space {
 }
 definition doc {
 	relation space: space
+	relation grant: grant | grant with senior | grant with expiration
+	relation guest: group#member | group#member with senior | group#member with expiration
+	permission use = grant->read
 	permission read = space->read
 	permission enter = space->enter
 }`
 
-// A walk of every grant, or a search of every guest, would take many times the steps.
+// A walk of every grant, or a search of every guest, would take many times the steps. The space's runs are in the
+// skeleton, and the document's in its list.
 func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count, steps = 1500, 200
@@ -46,6 +50,7 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 				fmt.Sprintf("grant:%d#barred@user:%d", i, i+i%2))...)
 			for _, text := range []string{
 				fmt.Sprintf("space:top#grant@grant:%d", i), fmt.Sprintf("space:top#guest@group:%d#member", some()),
+				fmt.Sprintf("doc:plan#grant@grant:%d", i), fmt.Sprintf("doc:plan#guest@group:%d#member", some()),
 				fmt.Sprintf("grant:%d#holder@user:%d", i, i), fmt.Sprintf("grant:%d#holder@group:%d#member", i, some()),
 				fmt.Sprintf("group:%d#member@group:%d#member", some(), some()), fmt.Sprintf("group:%d#member@user:%d", some(), some()),
 			} {
@@ -56,9 +61,14 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 		answers := map[string]int{}
 		for i := range 40 {
 			time.Sleep(300 * time.Millisecond)
+			user := m.random.IntN(count)
+			if i%8 == 0 {
+				m.write(touch(fmt.Sprintf("space:top#guest@group:own%d#member[senior]", i), fmt.Sprintf("doc:plan#guest@group:own%d#member[senior]", i),
+					fmt.Sprintf("group:own%d#member@user:%d", i, user)))
+			}
 			m.write(remove(fmt.Sprintf("space:top#grant@grant:%d", i)))
-			for _, permission := range []string{"read", "enter"} {
-				q := query(fmt.Sprintf("doc:plan#%s@user:%d", permission, m.random.IntN(count)))
+			for _, permission := range []string{"read", "enter", "use", "guest"} {
+				q := query(fmt.Sprintf("doc:plan#%s@user:%d", permission, user))
 				want := m.compare(m.head, q)
 				answers[permission+" "+want[:2]]++
 				if got := m.evaluate(&m.pass, source{m.head, &m.gets}, q, steps); got != want {
@@ -66,7 +76,7 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 				}
 			}
 		}
-		if len(answers) != 6 {
+		if len(answers) != 12 || m.pass.Searches().Narrowings < 4*40 {
 			t.Errorf("the answers were only %v", answers)
 		}
 	})

@@ -1,6 +1,8 @@
 package skeleton
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -30,9 +32,9 @@ type Budget interface {
 
 // Reader reads one view, for one subject. It is reused, by one goroutine at a time.
 //
-// It answers whether the subject is in any of some sets that are only unions, which is a matter of what can be
-// reached. It goes down in breadth, since that suits the few dozen sets of most checks. If the groups are many
-// more, it turns to meet, whose cost follows the smaller side.
+// It answers whether the subject is in any of some sets, as far as that is a matter of what can be reached: through
+// unions, and exclusions that exclude nothing. It goes down in breadth, since that suits the few dozen sets of most
+// checks. If the groups are many more, it turns to meet, whose cost follows the smaller side.
 type Reader struct {
 	View
 	budget      Budget
@@ -43,7 +45,10 @@ type Reader struct {
 	filter [filterWords]uint64
 
 	found, refused bool
-	conditional    []Conditional
+	ways           []Way
+	// proven is the last set, other than a group, that a search found the subject in. A walk that comes back down a
+	// chain of intersections asks about each link of it in turn, and would otherwise search the whole each time.
+	proven state
 	// roots holds the sets to start from, and named those of them that have yet to be numbered.
 	roots    []state
 	namedIDs []ident.ID
@@ -55,10 +60,9 @@ type Reader struct {
 	meeting
 	reachable reachable
 	work      int
-	loaded    [overlap]struct {
-		words []uint32
-		at    entry
-	}
+	loaded    loadedSets
+	// chosen holds what NarrowList has returned.
+	chosen []int
 	// walked holds what Links has returned, and searched the links of one vertex.
 	walked, searched scratch
 	sink             uint64
@@ -67,8 +71,14 @@ type Reader struct {
 	Counts Counts
 }
 
-// Counts tells how many searches there were, how many went from both ends, and how many of those had no labels.
-type Counts struct{ Searches, Meetings, Unlabelled int }
+type loadedSets [overlap]struct {
+	words []uint32
+	at    entry
+}
+
+// Counts tells how many searches there were, how many went from both ends, how many of those had no labels,
+// how many ways they left, and how many runs were narrowed.
+type Counts struct{ Searches, Meetings, Unlabelled, Ways, Narrowings int }
 
 // state is one set of one object.
 type state struct {
@@ -76,12 +86,16 @@ type state struct {
 	set    setIndex
 }
 
-// Conditional is a way to the subject that a search has not taken, because it has a condition.
-type Conditional struct {
+// Way is a way to the subject that a search has not taken, because it has a condition, or leads to a set from which
+// the subject may be excluded.
+type Way struct {
+	// Payload has no Caveat if the way has no condition.
 	tuple.Payload
-	// Relation and ID name the set that the way leads to. Relation is nil if it leads to the subject itself.
+	// Relation is that of the set that the way leads to, or nil if it leads to the subject itself.
+	// The object has a Vertex, or else an ID.
 	Relation *plan.Relation
 	ID       ident.ID
+	Vertex   Vertex
 }
 
 // Reset points the reader at a view.
@@ -89,15 +103,16 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.held, r.work, r.refused = v, budget, nil, nil, 0, false
 	r.walked.reset()
 	r.marks.reset()
-	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.memberships)) > keptScratch {
-		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.meeting, r.reachable = nil, nil, nil, nil, nil, meeting{}, reachable{}
+	r.chosen = r.chosen[:0]
+	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
+		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.meeting, r.reachable = nil, nil, nil, nil, nil, nil, meeting{}, reachable{}
 	}
 }
 
 // Seek names the subject by its type and list. It reports false if a part of the list is too long to have been kept.
 func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 	r.subjectType, r.held, r.heldCount, r.filter, r.seeded = subjectType, held, 0, [filterWords]uint64{}, false
-	r.reachable.complete, r.reachable.triedLinks = false, 0
+	r.reachable.begun, r.reachable.complete, r.proven = false, false, state{}
 	for len(held) > 0 {
 		var run list.Run
 		if run, held = held.Next(); run.Overflowed() {
@@ -119,17 +134,27 @@ func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 
 // Begin starts a search, to which From and FromVertex add sets.
 func (r *Reader) Begin() {
-	clear(r.conditional)
-	r.found, r.conditional, r.roots, r.namedIDs, r.named = false, r.conditional[:0], r.roots[:0], r.namedIDs[:0], r.named[:0]
+	clear(r.ways)
+	r.found, r.ways, r.roots, r.namedIDs, r.named = false, r.ways[:0], r.roots[:0], r.namedIDs[:0], r.named[:0]
 }
 
 // From adds a relation of an object, which the view Searches.
 func (r *Reader) From(id ident.ID, relation *plan.Relation) {
 	s := &r.layout.sets[relation.Index]
+	if s.barLanes != nil {
+		if v := r.graph.find(id); v != 0 {
+			r.FromVertex(v, relation)
+			return
+		}
+	}
 	if r.mayHold(hashOf(id)) {
+		if r.holdsAny(id, s.bars) {
+			r.ways = append(r.ways, Way{Relation: relation, ID: id})
+			return
+		}
 		r.testDirect(id, s)
 	}
-	if s.moves[down] != nil {
+	if s.moves[down] != nil && s.barLanes == nil {
 		r.namedIDs, r.named = append(r.namedIDs, id), append(r.named, setIndex(relation.Index))
 	}
 }
@@ -139,7 +164,31 @@ func (r *Reader) FromVertex(v Vertex, relation *plan.Relation) {
 	r.roots = append(r.roots, state{v, setIndex(relation.Index)})
 }
 
+// Found reports whether the search is already decided by the sets that it has been given.
+func (r *Reader) Found() bool { return r.found }
+
 func (r *Reader) mayHold(hash uint16) bool { return r.filter[hash/64%filterWords]&(1<<(hash%64)) != 0 }
+
+// holdsAny reports whether the subject's list has an object under any of some kinds, on whatever terms.
+func (r *Reader) holdsAny(id ident.ID, kinds []*plan.Kind) bool {
+	return slices.ContainsFunc(kinds, func(kind *plan.Kind) bool {
+		_, listed := r.held.Find(kind.Tag).Search(id)
+		return listed
+	})
+}
+
+// isBarred reports whether what a set excludes may have the subject in it.
+func (r *Reader) isBarred(v Vertex, s *set, words []uint32, at entry) bool {
+	if r.mayHold(at.hash()) && r.holdsAny(r.graph.id(v), s.bars) {
+		return true
+	}
+	if s.barLanes == nil || at.isEmpty() {
+		return false
+	}
+	defer r.searched.reset()
+	links := r.searched.read(words, at, r.revision)
+	return slices.ContainsFunc(s.barLanes, func(l lane) bool { return r.graph.run(links, l).Len() > 0 })
+}
 
 // testDirect notes whether the subject's own list puts it in a set.
 func (r *Reader) testDirect(id ident.ID, s *set) {
@@ -150,7 +199,7 @@ func (r *Reader) testDirect(id ident.ID, s *set) {
 		run := r.held.Find(kind.Tag)
 		if i, listed := run.Search(id); listed {
 			if expired, conditional := run.Terms(i, r.time); conditional && !expired {
-				r.conditional = append(r.conditional, Conditional{Payload: run.Payload(i)})
+				r.ways = append(r.ways, Way{Payload: run.Payload(i)})
 			} else if !expired {
 				r.found = true
 			}
@@ -158,10 +207,11 @@ func (r *Reader) testDirect(id ident.ID, s *set) {
 	}
 }
 
-// Search reports whether the subject is in one of the sets by a way with no condition. If not, it is in them only
+// Search reports whether the subject is in one of the sets whatever the conditions. If not, it is in them only
 // by the ways that are returned, which last until the next search. The result means nothing if the budget refused.
-func (r *Reader) Search() (bool, []Conditional) {
+func (r *Reader) Search() (bool, []Way) {
 	r.Counts.Searches++
+	foundAtOnce := r.found
 	for i := 0; i < len(r.namedIDs) && !r.found && r.spend(1); i++ {
 		if i%overlap == 0 && len(r.namedIDs) > 1 {
 			r.sink += r.graph.warm(r.namedIDs[i:min(i+overlap, len(r.namedIDs))])
@@ -172,8 +222,8 @@ func (r *Reader) Search() (bool, []Conditional) {
 	}
 	// Labels that changed under a search may have hidden a way, so it is made again: in the end without them.
 	const triesWithLabels = 2
-	for try, direct := 0, len(r.conditional); r.goesOn(); try++ {
-		r.queue, r.deferred, r.conditional = r.queue[:0], r.deferred[:0], r.conditional[:direct]
+	for try, direct := 0, len(r.ways); r.goesOn(); try++ {
+		r.queue, r.deferred, r.ways = r.queue[:0], r.deferred[:0], r.ways[:direct]
 		for _, root := range r.roots {
 			r.queue = r.reach(r.queue, root)
 		}
@@ -187,11 +237,33 @@ func (r *Reader) Search() (bool, []Conditional) {
 			break
 		}
 	}
+	if !r.found && len(r.ways) > 0 {
+		r.pruneWays()
+	}
+	if r.found && len(r.roots) == 1 && len(r.named) == 0 && !foundAtOnce && !r.layout.sets[r.roots[0].set].nested {
+		r.proven = r.roots[0]
+	}
 	// The sets that a fruitless search has marked need not be searched again.
-	if r.found || len(r.conditional) > 0 {
+	if r.found || len(r.ways) > 0 {
 		r.marks.reset()
 	}
-	return r.found, r.conditional
+	return r.found, r.ways
+}
+
+// pruneWays drops the ways to groups that the subject cannot be in, if climbing costs less than searching each would.
+func (r *Reader) pruneWays() {
+	groups := 0
+	for i := range r.ways {
+		if to := r.ways[i].Relation; to != nil && r.layout.sets[to.Index].nested {
+			groups++
+		}
+	}
+	if groups > 1 && r.climbAll(groups*firstEffort) {
+		r.ways = slices.DeleteFunc(r.ways, func(w Way) bool {
+			return w.Relation != nil && r.rulesOut(state{w.Vertex, setIndex(w.Relation.Index)})
+		})
+	}
+	r.Counts.Ways += len(r.ways)
 }
 
 func (r *Reader) firstEffort() int { return firstEffort + effortGrowth*r.heldCount }
@@ -208,6 +280,9 @@ func (r *Reader) spend(links int) bool {
 
 // reach appends a set that the roots lead to, unless it has been reached before.
 func (r *Reader) reach(states []state, s state) []state {
+	if r.rulesOut(s) {
+		return states
+	}
 	switch r.marks.mark(s, down) {
 	case unmarked:
 		return append(states, s)
@@ -219,8 +294,8 @@ func (r *Reader) reach(states []state, s state) []state {
 }
 
 // load finds the links of up to overlap sets. Each loop does nothing but load, so that the waits for memory overlap.
-func (r *Reader) load(some []state, d direction) {
-	loaded := r.loaded[:len(some)]
+func (r *Reader) load(into *loadedSets, some []state, d direction) {
+	loaded := into[:len(some)]
 	for i, s := range some {
 		loaded[i].words, loaded[i].at = r.graph.entry(s.vertex, d)
 	}
@@ -237,27 +312,30 @@ func (r *Reader) descend(effort int) {
 	for next := 0; next < len(r.queue) && r.goesOn(); {
 		some := r.queue[next:min(next+overlap, len(r.queue))]
 		next += len(some)
-		r.load(some, down)
+		r.load(&r.loaded, some, down)
 		for i, s := range some {
 			words, at, set := r.loaded[i].words, r.loaded[i].at, &sets[s.set]
+			if set.excludes && s != r.proven && r.isBarred(s.vertex, set, words, at) {
+				r.ways = append(r.ways, Way{Relation: set.relation, Vertex: s.vertex})
+				continue
+			}
 			if r.mayHold(at.hash()) {
 				r.testDirect(g.id(s.vertex), set)
 			}
-			if r.found = r.found || set.everyone == r.subjectType; r.found {
+			if r.found = r.found || set.everyone == r.subjectType || s == r.proven; r.found {
 				return
 			}
 			if at.isEmpty() || set.moves[down] == nil {
 				continue
 			}
 			weight := at.weight(words)
-			if set.nested && weight > effort {
+			if cost := r.reachable.narrowed(weight); set.nested && cost > effort {
 				r.deferred = append(r.deferred, s)
 				continue
+			} else if set.nested {
+				effort -= cost
 			}
-			if set.nested {
-				effort -= weight
-			}
-			if set.nested || weight <= firstEffort {
+			if weight <= firstEffort || set.nested && !r.reachable.complete {
 				r.follow(set, r.searched.read(words, at, r.revision))
 			} else if r.spend(weight / copiedPerLink) {
 				r.narrowRuns(set, r.searched.read(words, at, r.revision), func(run Links) { r.follow(set, run) })
@@ -291,8 +369,8 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 		for _, to := range moves[l] {
 			if s := &r.layout.sets[to]; link.Caveat == "" {
 				states = r.reach(states, state{v, to})
-			} else if s.relation != nil || s.everyone == r.subjectType {
-				r.conditional = append(r.conditional, Conditional{link.Payload, s.relation, g.id(v)})
+			} else if s.everyone == r.subjectType || s.relation != nil && !r.rulesOut(state{v, to}) {
+				r.ways = append(r.ways, Way{Payload: link.Payload, Relation: s.relation, Vertex: v})
 			}
 		}
 	}

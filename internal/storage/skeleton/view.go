@@ -24,6 +24,12 @@ func (v *View) Searches(r *plan.Relation) bool {
 	return v.graph != nil && v.layout.sets[r.Index].searched
 }
 
+// Excludes reports whether a relation that the view Searches may come back as a Way, which must then be walked.
+func (v *View) Excludes(r *plan.Relation) bool { return v.layout.sets[r.Index].excludes }
+
+// Bounds reports whether a Reader can narrow the runs that lead to a relation.
+func (v *View) Bounds(r *plan.Relation) bool { return v.graph != nil && v.layout.sets[r.Index].bounded }
+
 // Exact reports whether all that has been read from the view is right. That lasts for a few seconds of the log.
 func (v *View) Exact() bool { return v.graph == nil || v.graph.oldest.Load() <= uint64(v.revision) }
 
