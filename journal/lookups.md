@@ -107,3 +107,8 @@ a condition on `grant#role` in the generator.
 **A wrong guess:** that probing a long list is cheap. On `records`, skipping through a company's employees for 130 candidates was 42% of a
 lookup, since each probe reads a block and 128 rows. When the candidates are few, each now gets a check instead. With that, and with
 held lists read without copies, the lookup's CPU went from 4.4 to 2.4 ms.
+
+**Reading on several cores.** What remains of a lookup on `bindings` is one block of rows for each grant, about 13 µs, a third of it
+decompression. A node with next to no checks now reads on up to four cores: 63 to 69 ms became 39 to 42, in three alternating runs on idle cores.
+On saturated cores it gained nothing. Sharing blocks between sorted reads was not built, since it helps only where one space has a large part of
+all grants. [The comparison with SpiceDB](spicedb.md) has the result.

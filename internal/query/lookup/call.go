@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
@@ -16,9 +17,15 @@ const (
 	freeRows  = 2048
 )
 
+// On a node that is not busy, a turn's reads get a goroutine for each readsPerWorker, up to the four cores that there are to a turn.
+const (
+	readsPerWorker = 8
+	maxWorkers     = 4
+)
+
 // call is one request's use of the engine.
 //
-// Lookups leave the cores to checks. Each uses one goroutine for all its work on this node, and others
+// Lookups leave the cores to checks. On a busy node each uses one goroutine for all its work there, and others
 // only to wait for peers. Long lookups take turns with the other long reads, and short ones with each other.
 type call struct {
 	*Engine
@@ -99,17 +106,34 @@ func (c *call) scanLocal(ctx context.Context, reads []*read) error {
 			return ctx.Err()
 		}
 	}
-	for _, r := range reads {
-		before := len(r.lists[0].rows)
-		if c.graph.ScanHeld(ctx, c.snapshot, r.filter(), r.lists[0].more, r.take) == nil {
-			continue
-		}
-		for _, l := range r.lists {
-			l.rows, r.count = l.rows[:before], 0
-		}
-		c.scan(ctx, r)
+	workers := 1
+	if !c.busy() {
+		workers = min(max(1, len(reads)/readsPerWorker), maxWorkers)
 	}
+	var taken atomic.Int64
+	work := func() {
+		for i := taken.Add(1); i <= int64(len(reads)); i = taken.Add(1) {
+			c.scanHeld(ctx, reads[i-1])
+		}
+	}
+	var others sync.WaitGroup
+	for range workers - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
 	return nil
+}
+
+func (c *call) scanHeld(ctx context.Context, r *read) {
+	before := len(r.lists[0].rows)
+	if c.graph.ScanHeld(ctx, c.snapshot, r.filter(), r.lists[0].more, r.take) == nil {
+		return
+	}
+	for _, l := range r.lists {
+		l.rows, r.count = l.rows[:before], 0
+	}
+	c.scan(ctx, r)
 }
 
 // scan finds exactly the limit unless there are fewer. Where a page ends thus depends on the

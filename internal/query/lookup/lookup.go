@@ -39,6 +39,7 @@ type Engine struct {
 	graph   Graph
 	checker Checker
 	pace    Pace
+	busy    func() bool
 	// brief bounds how many lookups in their free pages read this node's disk at once.
 	brief   chan struct{}
 	sizes   sizes
@@ -56,10 +57,10 @@ type sizes struct {
 	memoryBytes int
 }
 
-// New returns an engine.
-func New(graph Graph, checker Checker, pace Pace) *Engine {
+// New returns an engine. busy reports whether the node has checks to leave its cores to.
+func New(graph Graph, checker Checker, pace Pace, busy func() bool) *Engine {
 	return &Engine{
-		graph: graph, checker: checker, pace: pace, brief: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
+		graph: graph, checker: checker, pace: pace, busy: busy, brief: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
 	}
 }

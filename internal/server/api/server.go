@@ -91,7 +91,7 @@ func New(cfg Config) *Server {
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
 	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
-	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page)
+	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page, cfg.Replica.Store().Busy)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)

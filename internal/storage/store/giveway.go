@@ -27,6 +27,9 @@ func (s *Store) GiveWay(busy bool) {
 	}
 }
 
+// Busy reports what GiveWay was last told.
+func (s *Store) Busy() bool { return s.governor.Busy() }
+
 // pacer returns what one piece of work other than a merge calls between its steps.
 func (s *Store) pacer(level urgency) func() { return s.pacerOf(pace.Requested, level) }
 
