@@ -4,22 +4,33 @@ import (
 	"os"
 	"regexp"
 	"runtime"
+	"strconv"
 	"testing"
+	"unsafe"
 )
 
+// Only the block's own mappings count, since the race detector and new threads give advice on theirs.
 func TestNoRangeIsBannedWhereHugePagesNeedNoAdvice(t *testing.T) {
-	advised := func() int {
-		maps, err := os.ReadFile("/proc/self/smaps")
-		if err != nil {
-			t.Skip(err)
-		}
-		return len(regexp.MustCompile(`(?m)^VmFlags:.* (hg|nh)\b`).FindAll(maps, -1))
-	}
-	before := advised()
 	block := make([]byte, 4*pageBytes)
+	defer runtime.KeepAlive(block)
 	backUnder([]byte("[always] madvise never"), block)
-	if after := advised(); after > before {
-		t.Errorf("%d ranges had advice, and now %d have", before, after)
+
+	maps, err := os.ReadFile("/proc/self/smaps")
+	if err != nil {
+		t.Skip(err)
 	}
-	runtime.KeepAlive(block)
+	first, covered := uint64(uintptr(unsafe.Pointer(&block[0]))), false
+	advice := regexp.MustCompile(` (hg|nh)\b`)
+	for _, m := range regexp.MustCompile(`(?ms)^([0-9a-f]+)-([0-9a-f]+) .*?^VmFlags:(.*?)$`).FindAllStringSubmatch(string(maps), -1) {
+		start, _ := strconv.ParseUint(m[1], 16, 64)
+		end, _ := strconv.ParseUint(m[2], 16, 64)
+		if start < first+uint64(len(block)) && first < end {
+			if covered = true; advice.MatchString(m[3]) {
+				t.Errorf("the range %s-%s has advice:%s", m[1], m[2], m[3])
+			}
+		}
+	}
+	if !covered {
+		t.Error("no mapping holds the block")
+	}
 }
