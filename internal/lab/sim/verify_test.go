@@ -99,7 +99,11 @@ func (t *truth) matches(f *tuple.Filter, at tuple.Revision) bool {
 	return false
 }
 
+// conditionHolds reports whether a write could be made just after a revision. A deletion needs its relation to exist.
 func (t *truth) conditionHolds(op *write, at tuple.Revision) bool {
+	if f := op.deletes; f != nil && f.Relation != "" && t.history.At(at, t.records[at].Time).Schema.Definition(f.ResourceType).Relation(f.Relation) == nil {
+		return false
+	}
 	return (op.absent == nil || !t.matches(op.absent, at)) && (op.present == nil || t.matches(op.present, at))
 }
 
