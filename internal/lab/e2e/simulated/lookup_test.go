@@ -240,6 +240,10 @@ func TestLongLookupsFollowRevocationsAcrossNodes(t *testing.T) {
 			if afterBan, listed := found[fmt.Sprint("d", i)]; i < n/2 && afterBan || i >= n/2 && !listed {
 				t.Fatalf("d%d is listed: %t, and after the ban: %t; the ban takes away those below d%d", i, listed, afterBan, n/2)
 			}
+			delete(found, fmt.Sprint("d", i))
+		}
+		if len(found) > 0 || !banned {
+			t.Errorf("it also lists %v, and the ban was made: %t", found, banned)
 		}
 
 		request.Permission = "reach"
