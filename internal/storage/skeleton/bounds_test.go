@@ -73,3 +73,20 @@ func TestATransferIsGivenUpBeforeItsBacklogOutgrowsTheBudget(t *testing.T) {
 		w.expect(w.head, anaViews, "yes", true)
 	})
 }
+
+// An edit takes ten words, and most of these fold into none, so no later edit would ever fill their pages.
+func TestAnImportLeavesTheSkeletonLittleLargerThanOneFilledAfresh(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		w.importRows(touch(folders("imported", 20_000)...))
+		for range 10 {
+			w.write(touch("folder:low#parent@folder:top"))
+			time.Sleep(time.Second)
+		}
+		w.expect(w.head, anaViews, "yes", true)
+		folded := w.State().Usage
+		w.Reset(w.head.Snapshot)
+		if settle(); folded.Bytes > w.State().Bytes*4/3 || folded.Objects != w.State().Objects {
+			t.Errorf("it was %+v, and afresh is %+v", folded, w.State())
+		}
+	})
+}

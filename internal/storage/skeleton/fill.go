@@ -23,7 +23,6 @@ type filler struct {
 	staged [][2]stagedPage
 	// stagedBytes is about what those will take as pages.
 	stagedBytes int
-	sink        uint64
 }
 
 type stagedPage struct {

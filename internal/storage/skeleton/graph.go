@@ -70,6 +70,7 @@ type graph struct {
 	chains []chain
 	labelling
 	scratch scratch
+	sink    uint64
 }
 
 // Usage is what a skeleton holds, and how often its labels have been recomputed. Until an edit has been folded,
@@ -171,14 +172,32 @@ func (g *graph) forget(oldest tuple.Revision, time tuple.Time) (chains []chain) 
 	return chains
 }
 
-// fold works the edits that no reader can do without into their record, and returns about how many links it read.
-func (g *graph) fold(c chain) (work int) {
+// folding is a vertex's links at the oldest revision, and how many edits have gone into them.
+type folding struct {
+	chain
+	links Links
+	edits int
+}
+
+// prepareFold does the part of fold that may be long, and only reads. The result lasts until the scratch is reset.
+func (g *graph) prepareFold(s *scratch, c chain) folding {
+	f := folding{chain: c}
 	if oldest := tuple.Revision(g.oldest.Load()); c.first <= oldest {
 		words, at := g.entry(c.vertex, c.direction)
-		work, c.first = at.weight(words), g.rewrite(c.vertex, c.direction, oldest)
+		at, _ = splitChain(words, at, oldest)
+		for f.links = s.read(words, at, oldest); at.edited(); f.edits++ {
+			at, _, _ = at.lastEdit(words)
+		}
 	}
-	if c.first != 0 {
-		g.chains = append(g.chains, c)
+	return f
+}
+
+// fold works the edits that no reader can do without into their record.
+func (g *graph) fold(f *folding) {
+	if f.edits > 0 {
+		f.first = g.rewrite(f)
 	}
-	return work
+	if f.first != 0 {
+		g.chains = append(g.chains, f.chain)
+	}
 }

@@ -54,7 +54,7 @@ type Keeper struct {
 	published atomic.Pointer[published]
 	wake      chan struct{}
 
-	mu sync.Mutex // Guards the rest, and writing to a graph once it has been published.
+	mu sync.Mutex // Guards the rest, and writing to a graph that has been published and is not behind.
 	// head is the last that the keeper was told of.
 	head *replica.Snapshot
 	// follower is nil between attempts.
@@ -77,6 +77,8 @@ type follower struct {
 	behind       bool
 	backlog      []batch
 	backlogBytes int
+	// usage is the graph's, when the lock was last held.
+	usage Usage
 	// end gives the graph up.
 	end context.CancelCauseFunc
 }
@@ -137,7 +139,7 @@ func (k *Keeper) State() State {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if p := k.published.Load(); p != nil {
-		return State{Usage: p.graph.Usage, Behind: k.follower.behind, Omitted: len(p.layout.omitted)}
+		return State{Usage: k.follower.usage, Behind: k.follower.behind, Omitted: len(p.layout.omitted)}
 	}
 	return State{Filling: !k.tried}
 }
@@ -211,9 +213,12 @@ func importsInner(record *change.Record, p *plan.Plan) bool {
 	return false
 }
 
-// apply makes changes whose kinds are of the layout's plan. The caller holds k.mu.
+// apply makes changes whose kinds are of the layout's plan.
 func (k *Keeper) apply(f *follower, changes []stamped) error {
 	for i := range changes {
+		if i%overlap == 0 {
+			f.warm(changes[i:min(i+overlap, len(changes))])
+		}
 		if c := &changes[i]; f.layout.kinds[c.Kind.Index].held {
 			if err := f.graph.apply(&c.Change, f.layout.kinds[c.Kind.Index], c.revision); err != nil {
 				return err
@@ -221,6 +226,14 @@ func (k *Keeper) apply(f *follower, changes []stamped) error {
 		}
 	}
 	return k.checkSize(f.graph)
+}
+
+func (f *follower) warm(changes []stamped) {
+	ids := make([]ident.ID, 0, 2*overlap)
+	for i := range changes {
+		ids = append(ids, changes[i].ResourceID, changes[i].SubjectID)
+	}
+	f.graph.sink += f.graph.warm(ids)
 }
 
 func (f *follower) replan(p *plan.Plan, cluster *ident.Cluster) error {
@@ -240,6 +253,6 @@ func (k *Keeper) publish(f *follower, through *replica.Snapshot) {
 	if !f.graph.flood(sliceLinks, false) {
 		pause.Wake(k.wake)
 	}
-	f.through = through
+	f.through, f.usage = through, f.graph.Usage
 	k.published.Store(new(f.published))
 }

@@ -134,16 +134,15 @@ func (k *Keeper) locked(f *follower, step func() error) error {
 	if k.follower != f {
 		return context.Canceled
 	}
-	return step()
+	err := step()
+	f.usage = f.graph.Usage
+	return err
 }
 
-// repeat runs a step as the writer until it is done, and lets the log in between.
-func (k *Keeper) repeat(f *follower, step func() (done bool, _ error)) (err error) {
+// flood finishes the floods that the log has left, and lets it in between.
+func (k *Keeper) flood(f *follower) (err error) {
 	for done, pace := false, k.config.Pacer(); !done && err == nil; pace() {
-		err = k.locked(f, func() (err error) {
-			done, err = step()
-			return err
-		})
+		err = k.locked(f, func() error { done = f.graph.flood(sliceLinks, true); return nil })
 	}
 	return err
 }
@@ -159,7 +158,7 @@ func (k *Keeper) tend(ctx context.Context, f *follower, fillTime time.Duration) 
 		catching, cancel := context.WithTimeoutCause(ctx, keptTicks*tick+fillTime, errBehind)
 		err = k.catchUp(catching, f)
 		if cancel(); err == nil {
-			err = k.repeat(f, func() (bool, error) { return f.graph.flood(sliceLinks, true), nil })
+			err = k.flood(f)
 		}
 		if err != nil {
 			break
@@ -212,13 +211,14 @@ func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
 	}
 }
 
+// applyAll needs no lock, since the log leaves alone a graph that is behind.
 func (k *Keeper) applyAll(f *follower, changes []stamped) error {
 	for some := range slices.Chunk(changes, sliceLinks/8) {
-		if err := k.locked(f, func() error {
-			err := k.apply(f, some)
-			f.graph.flood(sliceLinks, false)
+		if err := k.apply(f, some); err != nil {
 			return err
-		}); err != nil {
+		}
+		f.graph.flood(sliceLinks, false)
+		if err := k.locked(f, func() error { return nil }); err != nil {
 			return err
 		}
 	}
@@ -263,12 +263,20 @@ func (k *Keeper) fold(f *follower, oldest *replica.Snapshot) error {
 	if err := k.locked(f, func() error { chains = f.graph.forget(oldest.Revision, oldest.Time); return nil }); err != nil {
 		return err
 	}
-	return k.repeat(f, func() (bool, error) {
-		for links := 0; links < sliceLinks && len(chains) > 0; chains = chains[1:] {
-			links += 8 + f.graph.fold(chains[0])
+	var s scratch
+	links, pace := 0, k.config.Pacer()
+	for _, c := range chains {
+		folding := f.graph.prepareFold(&s, c)
+		if err := k.locked(f, func() error { f.graph.fold(&folding); return nil }); err != nil {
+			return err
 		}
-		return len(chains) == 0, k.checkSize(f.graph)
-	})
+		s.reset()
+		if links += 8 + folding.links.Len(); links > sliceLinks {
+			pace()
+			links = 0
+		}
+	}
+	return k.locked(f, func() error { return k.checkSize(f.graph) })
 }
 
 func (k *Keeper) relabelIfWorn(f *follower) error {
