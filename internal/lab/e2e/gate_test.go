@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -81,6 +82,23 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	}
 	if u.clients[2].MustWrite(testcluster.Delete(viewer(0, 0))); u.clients[0].MustAllow(wire.Latest(), viewer(0, 0)) {
 		t.Error("a revocation had no effect")
+	}
+}
+
+// Applications are upgraded after their cluster, if ever. A release's bench stands for one that has its Go client.
+func TestUpgradeKeepsTheGoClientsOfTheReleases(t *testing.T) {
+	for name, binary := range map[string]string{"first": *release, "last": *lastRelease} {
+		t.Run(name, func(t *testing.T) {
+			u := startRelease(t, binary, "--nodes", "1", "--cells", "1")
+			u.restart(u.voters()...)
+			u.restart(u.nodes()...)
+			u.awaitFormat(format.Newest)
+			output := u.run(binary, "bench", "--client", "stream", "--endpoint", u.nodes()[0].API, "--state", t.TempDir(),
+				"--tuples", "10000", "--rate", "200", "--warmup", "0s", "--duration", "2s")
+			if !regexp.MustCompile(`verified [1-9]\d* answers`).MatchString(output) {
+				t.Errorf("its checks were not answered:\n%s", output)
+			}
+		})
 	}
 }
 

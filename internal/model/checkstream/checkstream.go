@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -160,6 +161,10 @@ func ReadReplies(body []byte, visit func(*Reply)) error {
 	}
 	return nil
 }
+
+// PlacementFormat is what a directory's placement says, whatever the cluster's format. Clients are not members, so
+// the format rises without them, and they refuse one that is newer than they are.
+const PlacementFormat = format.Level1
 
 // Directory tells a client where else to send checks. A node sends it again when the placement changes.
 type Directory struct {

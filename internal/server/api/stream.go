@@ -184,7 +184,7 @@ func (c *checkStream) send() error {
 	c.overdue.Stop()
 	c.mu.Unlock()
 	if routes := c.Replica.Routes(); routes.Revision != c.placement {
-		encoded, err := routes.Placement.Encode()
+		encoded, err := routes.Placement.WithFormat(checkstream.PlacementFormat).Encode()
 		if err != nil {
 			return err
 		}

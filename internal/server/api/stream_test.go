@@ -46,3 +46,16 @@ func TestRepliesShareAMessageButDoNotWaitForAFarCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestTheDirectoryHasTheFormatThatReleasedClientsRead(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		stream := must.Get(c.Conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+		var message wrapperspb.BytesValue
+		if err := stream.RecvMsg(&message); err != nil {
+			t.Fatal(err)
+		}
+		if first := must.Get(checkstream.ReadDirectory(message.GetValue()[1:])).Placement[0]; first != 1 {
+			t.Errorf("its placement has format %d", first)
+		}
+	})
+}
