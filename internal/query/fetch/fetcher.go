@@ -96,4 +96,4 @@ func (f *Fetcher) Counts() Counts {
 }
 
 // Fetch gets a list for a waiter. Flush must follow.
-func (f *Fetcher) Fetch(name *list.Name, w Waiter) { f.start(name, f.cache.Admits(name.Key()), w) }
+func (f *Fetcher) Fetch(name *list.Name, w Waiter) { f.start(name, f.cache.Admits(name), w) }

@@ -173,7 +173,7 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 		view := f.cache.View(at)
 		if name, ok := f.resolve(a, view.Plan); ok && view.Plan.Fingerprint == a.fingerprint {
 			if r, err := d.read(&view, &name); err == nil {
-				if answer = a.answer(r); f.cache.Admits(r.Key) {
+				if answer = a.answer(r); f.cache.Admits(&name) {
 					view.Adopt(r)
 				}
 			}

@@ -59,9 +59,11 @@ func New(node Node, maxBytes int, limits list.Limits) *Cache {
 	return &Cache{node: node, maxBytes: maxBytes, limits: limits}
 }
 
-// Admits notes that a list which is not in memory is wanted, and reports whether that has happened often
-// enough lately for a copy to be worth its room.
-func (c *Cache) Admits(key list.Key) bool { return !c.AdmitsNothing && c.wanted.admits(key) }
+// Admits notes that a list which is not in memory is wanted, and reports whether a copy is worth its room: if that has
+// happened lately, or if there is room to spare and it is a subject's. Those are few, and most of the bytes that peers send.
+func (c *Cache) Admits(name *list.Name) bool {
+	return !c.AdmitsNothing && (c.wanted.admits(name.Key()) || name.Side == list.Subject && c.state.Load().roomy.Load())
+}
 
 // Reset ends the range of every copy.
 func (c *Cache) Reset(head *replica.Snapshot) {

@@ -175,3 +175,18 @@ func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 		t.Errorf("after %v, %v it has %d, want %d", ok, err, count(now, top), longBytes-1)
 	}
 }
+
+func TestASubjectsListIsCopiedAtOnceOnlyWhileThereIsRoom(t *testing.T) {
+	f := follow(t)
+	resource := &list.Name{ID: f.id("doc", "plan")}
+	if f.Admits(resource) || !f.Admits(resource) || !f.Admits(&list.Name{Side: list.Subject, ID: f.id("user", "ana")}) {
+		t.Error("an empty cache must admit a resource's list on its second use, and a subject's on its first")
+	}
+	now := f.tick()
+	for i := range f.maxBytes / 32 {
+		now.Adopt(empty(f.id("doc", strconv.Itoa(i)), now))
+	}
+	if f.tick(); f.Admits(&list.Name{Side: list.Subject, ID: f.id("user", "bob")}) {
+		t.Error("a full cache admits a subject's list on its first use")
+	}
+}

@@ -26,6 +26,8 @@ type generation struct {
 	edited [1 << 15]atomic.Uint64
 	// imported is the revision of the last import, whose lists are too many to note in edited.
 	imported atomic.Uint64
+	// roomy is set while the copies take under half of what they may.
+	roomy atomic.Bool
 
 	// mu guards the rest, and writing to the copies. since <= recent.floor() <= applied.
 	mu      sync.Mutex
@@ -46,6 +48,9 @@ func (g *generation) limit(maxBytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.copies.LimitBytes(maxBytes)
+	if roomy := g.copies.Usage().Bytes < maxBytes/2; roomy != g.roomy.Load() {
+		g.roomy.Store(roomy)
+	}
 }
 
 // begin and end enclose the edits of one record, so that no list is adopted half way through it.
