@@ -115,3 +115,53 @@ or more from run to run.
 
 Pemba is at least twice as fast in 81 of the 84 cases. The other three, at 1.6 to 1.9 times, return 10,000 rows or more
 over gRPC.
+
+## Against a tuned SpiceDB, at 8b76a63
+
+SpiceDB had prepared statements and `GOGC=1600`. Each cell is the median of three runs, in ms, on 16 cores of a machine that was busy with other work.
+The smallest reflection calls, which are fully consistent, took twice as long over gRPC as over HTTP in some rows. We did not find out why.
+
+| Call | Input | gRPC: Pemba | SpiceDB | Ratio | HTTP: Pemba | SpiceDB | Ratio |
+|---|---|--:|--:|--:|--:|--:|--:|
+| CheckPermission | direct | 0.40 | 8.62 | 21.5 | 0.69 | 9.56 | 13.4 |
+| CheckPermission | 12 folders up | 0.37 | 7.89 | 18.9 | 0.67 | 7.94 | 11.8 |
+| CheckPermission | fully consistent | 0.76 | 8.03 | 10.6 | 0.84 | 8.64 | 9.7 |
+| CheckPermission | with a condition | 0.32 | 2.08 | 5.6 | 0.64 | 2.67 | 4.2 |
+| CheckPermission | the same again | 0.28 | 0.62 | 2.2 | 0.52 | 1.15 | 2.1 |
+| CheckBulkPermissions | 10 documents | 0.45 | 9.15 | 20.1 | 0.85 | 11 | 12.2 |
+| CheckBulkPermissions | 1000 documents | 4.53 | 41 | 9.6 | 12 | 63 | 5.0 |
+| LookupResources | 10 results | 0.74 | 10 | 12.5 | 1.04 | 12 | 11.1 |
+| LookupResources | 100, 12 folders down | 1.46 | 17 | 11.7 | 2.07 | 20 | 10.4 |
+| LookupResources | 10,000 results | 35 | 441 | 12.6 | 41 | 478 | 11.4 |
+| LookupSubjects | 10 results | 0.61 | 2.02 | 3.4 | 0.90 | 3.12 | 3.5 |
+| LookupSubjects | 10,000 results | 17 | 26 | 1.5 | 32 | 179 | 5.0 |
+| ExpandPermissionTree | 10 subjects | 0.49 | 1.17 | 2.4 | 0.60 | 1.73 | 2.9 |
+| ExpandPermissionTree | 10,000 subjects | 5.52 | 11 | 1.7 | 12 | 37 | 2.5 |
+| ReadRelationships | 10 rows | 0.54 | 1.18 | 2.4 | 0.77 | 2.07 | 2.7 |
+| ReadRelationships | 10 rows, by subject | 0.48 | 1.18 | 2.5 | 0.76 | 2.19 | 2.8 |
+| ReadRelationships | first 100 of a type | 0.88 | 1.84 | 2.1 | 1.63 | 5.01 | 2.9 |
+| ReadRelationships | 10,000 rows | 23 | 52 | 2.3 | 36 | 210 | 5.7 |
+| ExportBulkRelationships | 10 rows | 0.54 | 2.58 | 4.3 | 0.76 | 3.27 | 4.3 |
+| ExportBulkRelationships | 60,000 rows | 34 | 60 | 1.8 | 56 | 336 | 6.6 |
+| WriteRelationships | touch 1 | 1.09 | 2.98 | 2.9 | 1.38 | 3.64 | 2.8 |
+| WriteRelationships | create 1, a precondition | 1.43 | 3.20 | 2.5 | 1.54 | 3.88 | 2.4 |
+| DeleteRelationships | 1 matching | 1.14 | 2.40 | 2.1 | 1.36 | 3.16 | 2.2 |
+| Watch | catch up on 1 | 0.41 | 32 | 79.8 | 1.05 | 34 | 27.7 |
+| WriteRelationships | touch 1000 | 3.37 | 32 | 9.3 | 11 | 47 | 3.9 |
+| WriteRelationships | create 1000, a precondition | 6.25 | 32 | 4.6 | 15 | 37 | 2.5 |
+| DeleteRelationships | 1000 matching | 4.03 | 21 | 5.2 | 5.32 | 25 | 4.2 |
+| Watch | catch up on 1000 | 0.79 | 38 | 48.8 | 2.38 | 46 | 19.5 |
+| ImportBulkRelationships | 10 rows | 1.37 | 3.44 | 2.5 | 1.66 | 3.90 | 2.3 |
+| ImportBulkRelationships | 25000 rows | 90 | 411 | 4.8 | 203 | 530 | 2.6 |
+| WriteSchema | 6 types | 2.22 | 6.85 | 3.0 | 2.43 | 7.27 | 3.0 |
+| ReadSchema | 6 types | 0.68 | 1.74 | 2.6 | 0.73 | 2.25 | 3.1 |
+| ReflectSchema | 6 types | 0.67 | 1.69 | 2.7 | 0.78 | 2.41 | 3.0 |
+| DiffSchema | 6 types | 1.24 | 3.76 | 3.0 | 1.24 | 4.08 | 3.4 |
+| ComputablePermissions | 6 types | 0.93 | 1.39 | 1.5 | 0.72 | 1.93 | 2.6 |
+| DependentRelations | 6 types | 1.67 | 1.02 | 0.6 | 0.79 | 1.50 | 1.9 |
+| WriteSchema | 506 types | 11 | 177 | 15.9 | 11 | 215 | 18.0 |
+| ReadSchema | 506 types | 0.77 | 8.47 | 10.4 | 1.25 | 9.56 | 7.7 |
+| ReflectSchema | 506 types | 1.31 | 7.86 | 6.1 | 3.17 | 16 | 5.4 |
+| DiffSchema | 506 types | 6.35 | 196 | 30.9 | 6.34 | 192 | 30.3 |
+| ComputablePermissions | 506 types | 1.80 | 565 | 312.5 | 2.38 | 633 | 244.7 |
+| DependentRelations | 506 types | 1.65 | 1.09 | 0.7 | 0.79 | 1.63 | 2.1 |

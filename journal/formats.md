@@ -37,3 +37,9 @@ in the entry that raises the level.
 
 Every node then reads its skeleton and rewrites its segments at the same moment. CHANGELOG.md has the cost. Spreading that over the cells would
 need two layouts at one revision, and was not built.
+
+## What the gate missed
+
+Nodes give the Go client the placement, to route by, and so they gave it the format too. Released clients refuse any but 1. Every application built with one lost all its nodes
+at the moment that an upgrade completed. The upgrade tests mixed the servers of two releases, but their clients were always the checkout's. It showed when the old docs' example was run, as built then,
+against a new cluster. Clients are not members, so no gate can wait for them: they are now always sent format 1, and the upgrade tests run each release's client.
