@@ -84,7 +84,7 @@ func New(config Config) *Importer {
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	mesh.Handle(im.Endpoint, verifyMethod, im.serveVerify)
 	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
-	im.Endpoint.HandleStream(auditService, im.serveAudit)
+	im.Endpoint.HandleStream(validationService, im.serveValidation)
 	mesh.Handle(im.Endpoint, keepMethod, im.serveKeep)
 	return im
 }

@@ -17,22 +17,22 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// proposalsPerAudit is how often one audit may end in a proposal that the log rejects.
-const proposalsPerAudit = 5
+// proposalsPerValidation is how often one validation may end in a proposal that the log rejects.
+const proposalsPerValidation = 5
 
 // Load is any number of relationships, to be committed at one revision, and at most once.
 //
 // The node that commits it keeps nothing between calls, and sends the log nothing for each row:
 //
 //  1. Survey (keep.go). Every node says for which slots it holds all the parts. Each slot needs a majority of regions.
-//  2. Audit (audit.go). For each slot, one node checks that the schema admits the rows, and that none repeats
+//  2. Validate (validation.go). For each slot, one node checks that the schema admits the rows, and that none repeats
 //     or exists. From then on it checks each write that the log commits against them.
-//  3. Reserve. Once the auditors have caught up with the log, its leader is asked to hold back writes to the
-//     load's relations. The auditors catch up with that point.
+//  3. Reserve. Once the validators have caught up with the log, its leader is asked to hold back writes to the
+//     load's relations. The validators catch up with that point.
 //  4. Commit. One Import record lists the parts, and claims that nothing was written to those relations since.
 //
 // The claims make it safe, and the reservation only lets it finish under steady writes. The record also conflicts
-// with any other import since that point, and the auditors report any before it. So a second commit of a load,
+// with any other import since that point, and the validators report any before it. So a second commit of a load,
 // however it races with the first, has to start again, and then finds the first in the store.
 type Load struct {
 	store.Load
@@ -87,7 +87,7 @@ type committer struct {
 	load Load
 	// committedAt is set once the load is found in the store.
 	committedAt tuple.Revision
-	// failures counts those of each auditor.
+	// failures counts those of each validator.
 	failures map[string]int
 }
 
@@ -131,14 +131,14 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	if err != nil {
 		return 0, err
 	}
-	auditors, err := c.openAudit(ctx, held, snap)
+	validators, err := c.openValidation(ctx, held, snap)
 	if err != nil {
 		return 0, err
 	}
-	defer auditors.close()
-	for range proposalsPerAudit {
+	defer validators.close()
+	for range proposalsPerValidation {
 		var proposal change.Proposal
-		if proposal, err = c.prepare(ctx, auditors); err != nil || c.committedAt != 0 {
+		if proposal, err = c.prepare(ctx, validators); err != nil || c.committedAt != 0 {
 			return c.committedAt, err
 		}
 		var revision tuple.Revision
@@ -149,13 +149,13 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	return 0, err
 }
 
-// prepare returns the load's proposal, as of a revision that the auditors have reached, unless it finds the load committed.
-func (c *committer) prepare(ctx context.Context, auditors *auditors) (p change.Proposal, _ error) {
+// prepare returns the load's proposal, as of a revision that the validators have reached, unless it finds the load committed.
+func (c *committer) prepare(ctx context.Context, validators *validators) (p change.Proposal, _ error) {
 	snap, err := c.begin(ctx)
 	if err != nil || c.committedAt != 0 {
 		return p, err
 	}
-	held, err := c.survey(ctx, snap, c.load.Parts) // The audit may have taken hours.
+	held, err := c.survey(ctx, snap, c.load.Parts) // The validation may have taken hours.
 	if err != nil {
 		return p, err
 	}
@@ -163,15 +163,15 @@ func (c *committer) prepare(ctx context.Context, auditors *auditors) (p change.P
 	if snap, err = c.sync(ctx); err != nil {
 		return p, err
 	}
-	p = change.Proposal{ReadAt: snap.Revision, Until: keptUntil, Absent: auditors.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
-	if err := auditors.catchUp(ctx, p.ReadAt); err != nil {
+	p = change.Proposal{ReadAt: snap.Revision, Until: keptUntil, Absent: validators.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
+	if err := validators.catchUp(ctx, p.ReadAt); err != nil {
 		return p, err
 	}
 	if len(p.Absent) > 0 {
 		if p.ReadAt, err = c.reserve(ctx, p.Absent); err != nil {
 			return p, againError{err}
 		}
-		if err := auditors.catchUp(ctx, p.ReadAt); err != nil {
+		if err := validators.catchUp(ctx, p.ReadAt); err != nil {
 			_, _ = c.reserve(ctx, nil) // Or else it ends by itself.
 			return p, err
 		}

@@ -16,8 +16,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// auditors are the nodes that audit a load, as the node that commits it sees them. They share out the slots.
-type auditors struct {
+// validators are the nodes that validate a load, as the node that commits it sees them. They share out the slots.
+type validators struct {
 	*committer
 	nodes   []target
 	streams []*mesh.Stream
@@ -25,15 +25,15 @@ type auditors struct {
 	claims []change.Absent
 }
 
-// openAudit returns once the load has passed its audit. The result must be closed.
-func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.Snapshot) (*auditors, error) {
+// openValidation returns once the load has passed its validation. The result must be closed.
+func (c *committer) openValidation(ctx context.Context, held holding, snap *replica.Snapshot) (*validators, error) {
 	nodes, err := held.verifiers(c.failures)
 	if err != nil {
 		return nil, err
 	}
-	a := &auditors{committer: c, nodes: nodes, streams: make([]*mesh.Stream, len(nodes))}
+	a := &validators{committer: c, nodes: nodes, streams: make([]*mesh.Stream, len(nodes))}
 	reports, err := a.ask(ctx, time.Duration(len(c.load.Parts))*verifyTimeout, func(i int) any {
-		return audit{Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, At: snap.Revision, SchemaRevision: snap.SchemaRevision}
+		return validation{Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, At: snap.Revision, SchemaRevision: snap.SchemaRevision}
 	})
 	if err != nil {
 		a.close()
@@ -53,14 +53,14 @@ func (c *committer) openAudit(ctx context.Context, held holding, snap *replica.S
 	return a, nil
 }
 
-// catchUp returns once nothing up to the revision has voided the audit.
-func (a *auditors) catchUp(ctx context.Context, through tuple.Revision) error {
+// catchUp returns once nothing up to the revision has voided the validation.
+func (a *validators) catchUp(ctx context.Context, through tuple.Revision) error {
 	_, err := a.ask(ctx, verifyTimeout, func(int) any { return through })
 	return err
 }
 
-// ask sends each auditor a question, and fails as soon as one of them does.
-func (a *auditors) ask(ctx context.Context, patience time.Duration, question func(i int) any) ([]report, error) {
+// ask sends each validator a question, and fails as soon as one of them does.
+func (a *validators) ask(ctx context.Context, patience time.Duration, question func(i int) any) ([]report, error) {
 	reports := make([]report, len(a.nodes))
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -82,11 +82,11 @@ func (a *auditors) ask(ctx context.Context, patience time.Duration, question fun
 	return reports, context.Cause(ctx)
 }
 
-func (a *auditors) exchange(ctx context.Context, i int, patience time.Duration, question any, reply *report) (err error) {
+func (a *validators) exchange(ctx context.Context, i int, patience time.Duration, question any, reply *report) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if a.streams[i] == nil {
-		if a.streams[i], err = a.Endpoint.OpenStream(ctx, a.nodes[i].Addr, auditService); err != nil {
+		if a.streams[i], err = a.Endpoint.OpenStream(ctx, a.nodes[i].Addr, validationService); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (a *auditors) exchange(ctx context.Context, i int, patience time.Duration, 
 	return a.streams[i].RecvValue(reply)
 }
 
-func (a *auditors) close() {
+func (a *validators) close() {
 	for _, stream := range a.streams {
 		if stream != nil {
 			stream.Close()

@@ -26,11 +26,11 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// An audit stream carries an audit, and then any number of revisions to catch up with. Each gets a report.
-const auditService = "bulk.audit"
+// A validation stream carries a validation, and then any number of revisions to catch up with. Each gets a report.
+const validationService = "bulk.audit" // Every release calls it so.
 
-// audit asks whether the rows of a load whose resources are in the slots could be committed.
-type audit struct {
+// validation asks whether the rows of a load whose resources are in the slots could be committed.
+type validation struct {
 	Parts     []store.ImportID
 	Slots     ident.SlotSet
 	Overwrite bool
@@ -43,7 +43,7 @@ type report struct {
 	Relations []schema.Member
 	// Touched, in the first report, is the encoded set of the lists that they change.
 	Touched []byte
-	// Refusal says why the load cannot be committed, and Failure why this audit cannot tell.
+	// Refusal says why the load cannot be committed, and Failure why this validation cannot tell.
 	Refusal *fault.Error
 	Failure string
 }
@@ -53,10 +53,10 @@ type refusalError struct{ error }
 
 var errVoided = errors.New("the schema changed, or another import was committed")
 
-// auditor is a node's end of one audit.
-type auditor struct {
+// validator is a node's end of one validation.
+type validator struct {
 	*Importer
-	audit
+	validation
 	// shards divide the slots, so that they are read in parallel.
 	shards []*shard
 	// followed is the revision through which writes have been checked.
@@ -74,9 +74,9 @@ type shard struct {
 	index *index
 }
 
-func (im *Importer) serveAudit(ctx context.Context, stream *mesh.Stream) {
-	a := &auditor{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}}
-	if stream.RecvValue(&a.audit) != nil || a.Slots.Empty() {
+func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
+	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}}
+	if stream.RecvValue(&a.validation) != nil || a.Slots.Empty() {
 		return
 	}
 	// The other end sends nothing until it has a report, so only a read can tell that it has gone.
@@ -101,8 +101,8 @@ func (im *Importer) serveAudit(ctx context.Context, stream *mesh.Stream) {
 	_ = stream.SendValue(last) // If that fails, the other end has gone.
 }
 
-// run reports until the audit fails or the context ends.
-func (a *auditor) run(ctx context.Context, asked <-chan tuple.Revision, send func(any) error) error {
+// run reports until the validation fails or the context ends.
+func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send func(any) error) error {
 	closeShards, err := a.openShards()
 	defer closeShards()
 	if err != nil {
@@ -140,7 +140,7 @@ func (a *auditor) run(ctx context.Context, asked <-chan tuple.Revision, send fun
 }
 
 // openShards leaves half of the node's cores to checks.
-func (a *auditor) openShards() (closeAll func(), err error) {
+func (a *validator) openShards() (closeAll func(), err error) {
 	closeAll = func() {
 		for _, s := range a.shards {
 			if s.index != nil {
@@ -165,7 +165,7 @@ func (a *auditor) openShards() (closeAll func(), err error) {
 	return closeAll, nil
 }
 
-func (a *auditor) eachShard(ctx context.Context, do func(context.Context, *shard) error) error {
+func (a *validator) eachShard(ctx context.Context, do func(context.Context, *shard) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, s := range a.shards {
 		group.Go(func() error { return do(ctx, s) })
@@ -173,8 +173,8 @@ func (a *auditor) eachShard(ctx context.Context, do func(context.Context, *shard
 	return group.Wait()
 }
 
-// current returns the head, once it is on disk, if it has the audit's schema.
-func (a *auditor) current(ctx context.Context) (*replica.Snapshot, error) {
+// current returns the head, once it is on disk, if it has the validation's schema.
+func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 	if _, err := a.Replica.Await(ctx, a.At); err != nil {
 		return nil, err
 	}
@@ -186,7 +186,7 @@ func (a *auditor) current(ctx context.Context) (*replica.Snapshot, error) {
 }
 
 // read checks a shard's rows against the schema and one another, and indexes them.
-func (a *auditor) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
+func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
 	var previous row.Position
 	relations, touched := map[schema.Member]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
 	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
@@ -215,7 +215,7 @@ func (a *auditor) read(ctx context.Context, s *shard, snap *replica.Snapshot) er
 }
 
 // search fails if a row that may not overwrite exists at the snapshot.
-func (a *auditor) search(ctx context.Context, snap *replica.Snapshot) error {
+func (a *validator) search(ctx context.Context, snap *replica.Snapshot) error {
 	if a.Overwrite {
 		return nil
 	}
@@ -229,7 +229,7 @@ func (a *auditor) search(ctx context.Context, snap *replica.Snapshot) error {
 	})
 }
 
-func (a *auditor) checkRecords(records []change.Record) error {
+func (a *validator) checkRecords(records []change.Record) error {
 	for i := range records {
 		record := &records[i]
 		if record.Kind == change.Schema || record.Kind == change.Import {
@@ -249,7 +249,7 @@ func (a *auditor) checkRecords(records []change.Record) error {
 }
 
 // checkWritten fails if a relationship that has just been written is one of the rows.
-func (a *auditor) checkWritten(k tuple.Key) error {
+func (a *validator) checkWritten(k tuple.Key) error {
 	if !a.relations[schema.Member{Type: k.Resource.Type, Name: k.Relation}] {
 		return nil
 	}
@@ -266,7 +266,7 @@ func (a *auditor) checkWritten(k tuple.Key) error {
 }
 
 // awaitFollowed waits to be asked for a revision, and then until writes have been checked through it.
-func (a *auditor) awaitFollowed(ctx context.Context, asked <-chan tuple.Revision) error {
+func (a *validator) awaitFollowed(ctx context.Context, asked <-chan tuple.Revision) error {
 	for through := tuple.Revision(0); through == 0 || a.followed.Load() < uint64(through); {
 		select {
 		case through = <-asked:
