@@ -205,5 +205,6 @@ func (s *session) writeLate(ctx context.Context) {
 		}
 		clear(answers)
 		out.flush()
+		pause.For(ctx, gatherTime) // Reads end one by one, and a packet for each would cost more than they did.
 	}
 }
