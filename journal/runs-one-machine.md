@@ -179,3 +179,8 @@ relationships into one region of cells 20 wide, with every process on the same 8
 | 400 | 0.33 s | 1.4 s | 24 MB | 142 MB |
 
 With `pemba serve` and `pemba import` together on four shared cores, 10 million rows took 20 to 27 s, of which the commit took 4. Two million that all existed took 4.3 s with `--overwrite`.
+
+## The generator
+
+At 100,000 checks a second and 20 µs a packet, `--gather 100us` took a generator's lateness at p99 from 0.7 ms to 0.24 ms.
+Merging five minutes of 20,000 writes a second took about 35 s and 4 GB on 4 cores (`go test -bench Peak ./internal/lab/bench/verify`).

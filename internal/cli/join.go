@@ -16,8 +16,8 @@ func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join",
 		Short: "Add a node to a running cluster, and run it",
-		Long: "Add a node to a running cluster, and run it. The node copies its share of the data in the background, and in a\n" +
-			"busy region reports itself healthy once it is warm. It joins the seed's region unless --region names another.\n" +
+		Long: "Add a node to a running cluster, and run it. The node copies its share of the data in the background, and\n" +
+			"reports itself healthy once it has read the skeleton. It joins the seed's region unless --region names another.\n" +
 			"Restart it with the same command.",
 		Example: "  pemba join --seed 10.1.0.2:7001 --name east-9 --address 10.1.0.9:7001 --listen 10.1.0.9:50051 \\\n" +
 			"    --credentials creds --keys keys.txt --tls-cert api.crt --tls-key api.key",
