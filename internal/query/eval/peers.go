@@ -37,10 +37,28 @@ func (p *Pass) peersOf(o *object, kind *plan.Kind) (ps peers, ok bool) {
 		ps.run, ok = p.resourceRun(o, kind)
 		return ps, ok
 	}
-	if !o.numbered {
-		o.vertex, o.numbered = p.reader.Find(o.id), true
+	return peers{links: p.links(o, kind)}, true
+}
+
+// links returns an object's relationships of a kind that the skeleton holds.
+func (p *Pass) links(o *object, kind *plan.Kind) skeleton.Links {
+	if !o.read {
+		if o.vertex == 0 {
+			o.vertex = p.reader.Find(o.id)
+		}
+		o.links, o.read = p.reader.Links(o.vertex), true
 	}
-	return peers{links: p.reader.Links(o.vertex, kind)}, true
+	return p.reader.Run(o.links, kind)
+}
+
+// lacks reports whether the skeleton shows that an object has no relationships of some kinds.
+func (p *Pass) lacks(o *object, kinds []*plan.Kind) bool {
+	for _, kind := range kinds {
+		if !p.reader.Holds(kind) || p.links(o, kind).Len() > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (ps *peers) edge(i int) skeleton.Edge {
@@ -59,7 +77,7 @@ func (p *Pass) subject(ps *peers, i int) object {
 }
 
 func (p *Pass) numbered(vertex skeleton.Vertex) object {
-	return object{id: p.reader.ID(vertex), vertex: vertex, numbered: true}
+	return object{id: p.reader.ID(vertex), vertex: vertex}
 }
 
 // terms tells whether relationship i has expired, and whether it has a condition.

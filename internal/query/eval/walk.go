@@ -20,9 +20,10 @@ type object struct {
 	lazyList
 	// tags has a bit for each run in the list, since most that are sought are absent.
 	tags uint64
-	// vertex is its number in the skeleton, once numbered is set.
-	vertex   skeleton.Vertex
-	numbered bool
+	// vertex is its number in the skeleton, if that is known. Links is what it has there, once read is set.
+	vertex skeleton.Vertex
+	read   bool
+	links  skeleton.Links
 }
 
 func (p *Pass) lookUp(ref list.Ref) lazyList {
@@ -65,11 +66,11 @@ func (p *Pass) relation(o *object, r *plan.Relation) value {
 	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.usable {
 		return no // The object has no such relationships.
 	}
-	// Neither of these can lead back here, so they need not be remembered.
-	if r.Expr == nil && len(r.Usersets) == 0 && !p.isSubject(o, r) {
+	// Direct members cannot lead back here, so they need not be remembered.
+	if r.Expr == nil && p.lacks(o, r.Usersets) && !p.isSubject(o, r) {
 		return p.direct(o, r)
 	}
-	if p.steps++; p.exhausted() {
+	if p.exhausted() {
 		return wanted
 	}
 	if p.depth > MaxDepth {
@@ -88,6 +89,7 @@ func (p *Pass) relation(o *object, r *plan.Relation) value {
 
 func (p *Pass) visit(o *object, index int32) value {
 	r, parent := p.memo.visits[index].Relation, p.current
+	p.steps++
 	p.current = index
 	p.nesting++
 	var v value
@@ -217,7 +219,7 @@ func (p *Pass) follow(ps *peers, i int, target *plan.Relation) value {
 		return no
 	}
 	o := p.subject(ps, i)
-	if o.numbered && p.held.looked && !p.held.found {
+	if o.vertex != 0 && p.held.looked && !p.held.found {
 		return wanted // The skeleton would lead to no other list to want.
 	}
 	return p.and(guard, p.onward(&o, target))

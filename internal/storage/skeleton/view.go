@@ -50,20 +50,28 @@ func (v *View) Target(e Edge) Vertex { return v.graph.target(e) }
 // ID returns the identity of an object that has a number.
 func (v *View) ID(vertex Vertex) ident.ID { return v.graph.id(vertex) }
 
-// Links returns an object's relationships of a kind that the skeleton Holds. They last until the reader is reset.
-func (r *Reader) Links(v Vertex, kind *plan.Kind) Links {
+// Links returns an object's relationships of all the kinds that the skeleton Holds. They last until the reader is reset.
+func (r *Reader) Links(v Vertex) Links {
 	if v == 0 {
 		return Links{}
 	}
 	words, at := r.graph.entry(v, down)
-	if at.isEmpty() {
-		return Links{}
-	}
-	return r.graph.run(r.walked.read(words, at, r.revision), r.layout.kinds[kind.Index].down)
+	return r.walked.read(words, at, r.revision)
+}
+
+// Run returns those of an object's links that are of one kind.
+func (v *View) Run(all Links, kind *plan.Kind) Links {
+	return v.graph.run(all, v.layout.kinds[kind.Index].down)
 }
 
 // run returns the links of one lane.
 func (g *graph) run(all Links, l lane) (run Links) {
+	if n := len(all.Plain); n > 0 && g.lane(all.Plain[0]) == g.lane(all.Plain[n-1]) && len(all.Guarded) == 0 {
+		if g.lane(all.Plain[0]) == l {
+			return all
+		}
+		return Links{}
+	}
 	first, last := g.edge(l, 0), g.edge(l, g.target(^Edge(0)))
 	start, _ := slices.BinarySearch(all.Plain, first)
 	end, found := slices.BinarySearch(all.Plain, last)
