@@ -23,6 +23,9 @@ type searching struct {
 	ways []skeleton.Way
 	// undecidedSteps counts the steps of the searches that left any.
 	undecidedSteps int
+	// guided is set once a search has been made to guide the walk, and trail holds what is left of its way, the next last.
+	guided bool
+	trail  []skeleton.Vertex
 }
 
 // Allows implements skeleton.Budget.
@@ -77,8 +80,19 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 	if p.steps += ps.len() / linksPerStep; !p.sought || p.exhausted() {
 		return wanted
 	}
+	guarded := p.beginFrom(ps, target)
+	v := p.search()
+	for i := 0; guarded && i < ps.len() && v != yes && !p.exhausted(); i++ {
+		if expired, conditional := ps.terms(i, p.view.Time); conditional && !expired {
+			v = p.or(v, p.follow(ps, i, target))
+		}
+	}
+	return v
+}
+
+// beginFrom begins a search from the peers that have no condition, and reports whether it has left out any.
+func (p *Pass) beginFrom(ps *peers, target *plan.Relation) (guarded bool) {
 	p.reader.Begin()
-	guarded := false
 	for i := 0; i < ps.len() && !p.reader.Found(); i++ {
 		switch expired, conditional := ps.terms(i, p.view.Time); {
 		case expired || conditional:
@@ -89,13 +103,32 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 			p.reader.FromVertex(p.reader.Target(ps.edge(i)), target)
 		}
 	}
-	v := p.search()
-	for i := 0; guarded && i < ps.len() && v != yes && !p.exhausted(); i++ {
-		if expired, conditional := ps.terms(i, p.view.Time); conditional && !expired {
-			v = p.or(v, p.follow(ps, i, target))
+	return guarded
+}
+
+// mayHold reports false if a search shows that target, which must be walked, holds on none of the peers. Otherwise the
+// walk tries the search's way first. A pass does this once, since each level would search the same sets again.
+func (p *Pass) mayHold(ps *peers, target *plan.Relation) bool {
+	if p.guided || !p.reader.Guides(target) || !p.seeks() || !p.sought {
+		return true
+	}
+	p.guided, p.steps = true, p.steps+ps.len()/linksPerStep
+	guarded := p.beginFrom(ps, target)
+	found, ways := p.reader.Search()
+	p.trail = p.reader.AppendTrail(p.trail)
+	return found || guarded || len(ways) > 0 || p.ended != nil
+}
+
+// firstPeer returns the peer that is next on the trail, or else zero.
+func (p *Pass) firstPeer(ps *peers) int {
+	for i := 0; len(p.trail) > 0 && i < ps.len(); i++ {
+		next := p.trail[len(p.trail)-1]
+		if ps.run.Len() > 0 && ps.run.ID(ps.index(i)) == p.reader.ID(next) || ps.run.Len() == 0 && p.reader.Target(ps.edge(i)) == next {
+			p.trail = p.trail[:len(p.trail)-1]
+			return i
 		}
 	}
-	return v
+	return 0
 }
 
 func (p *Pass) search() value {

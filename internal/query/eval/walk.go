@@ -180,10 +180,12 @@ func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 		return no
 	case p.searches(target):
 		return p.searchPeers(&ps, target)
+	case !p.mayHold(&ps, target):
+		return no
 	}
-	v := no
+	v, first := no, p.firstPeer(&ps)
 	for i := 0; i < ps.len() && v != yes && !p.exhausted(); i++ {
-		v = p.or(v, p.follow(&ps, i, target))
+		v = p.or(v, p.follow(&ps, (first+i)%ps.len(), target))
 	}
 	return v
 }

@@ -43,19 +43,20 @@ func TestRandomCasesMatchTheReference(t *testing.T) {
 						if at.Schema.CheckQuery(q.Resource.Type, q.Permission, q.Subject.Type, q.Subject.Relation) != nil {
 							continue
 						}
-						searches := w.pass.Searches().Searches
+						before := w.pass.Searches()
 						answer := w.compare(at, q)
-						if w.pass.Searches().Searches > searches {
-							paths[fmt.Sprint("searched ", answer[:2], " at the head ", at == w.head)]++
-						}
+						after := w.pass.Searches()
+						paths[fmt.Sprint("searched ", answer[:2], " at the head ", at == w.head)] += after.Searches - before.Searches
+						paths["guided "+answer[:2]] += after.Guides - before.Guides
+						paths["left ways "+answer[:2]] += after.Ways - before.Ways
 					}
 				}
 			}
 		})
 	}
 	for _, answer := range []string{"ye", "no", "co"} {
-		for _, atHead := range []bool{true, false} {
-			if path := fmt.Sprint("searched ", answer, " at the head ", atHead); paths[path] == 0 {
+		for _, form := range []string{"searched %s at the head true", "searched %s at the head false", "guided %s", "left ways %s"} {
+			if path := fmt.Sprintf(form, answer); paths[path] == 0 {
 				t.Errorf("%q never came up in %v", path, paths)
 			}
 		}

@@ -59,6 +59,9 @@ type set struct {
 	searched, excludes bool
 	bars, barKinds     []*plan.Kind
 	barLanes           []lane
+	// covered is set if its moves and direct kinds lead to all of its members. If it is loose, they lead to others too,
+	// since they stand for one side of an intersection. Guides is set if it is covered, and leads to sets that are walked.
+	covered, loose, guides bool
 	// bounded is set if whoever is in it is in a nested set of the same object, as in `holder & role->read`.
 	bounded bool
 	// direct holds the kinds of the subject's list that count.
@@ -94,7 +97,7 @@ func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 		l.sets = append(l.sets, set{relation: r})
 	}
 	for _, t := range p.Types {
-		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), searched: true, union: true})
+		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), covered: true, searched: true, union: true})
 	}
 	l.nest(l.reach())
 	existed := map[string]bool{}
@@ -154,12 +157,20 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	for i, r := range l.plan.Relations {
 		if s := &l.sets[i]; reached[r] && !l.omitted[r.Type.Name] {
 			l.hold(r)
-			s.searched = l.flatten(s, &plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
+			s.covered = l.flatten(s, &plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
+			s.searched = s.covered && !s.loose
 			s.union = s.searched && !s.excludes
 		}
 	}
+	l.spoil(func(s *set) *bool { return &s.covered })
 	l.spoil(func(s *set) *bool { return &s.searched })
 	l.spoil(func(s *set) *bool { return &s.union })
+	for i := range l.sets {
+		if s := &l.sets[i]; !s.searched {
+			s.guides = s.covered && slices.ContainsFunc(s.steps, func(way step) bool { return !l.sets[way.to].searched })
+			s.excludes, s.bars, s.barKinds = false, nil, nil
+		}
+	}
 	return bounds
 }
 
@@ -236,7 +247,7 @@ func (l *layout) hold(r *plan.Relation) {
 	})
 }
 
-// flatten gathers the parts of a set on its own object, and reports whether it is their union, less its bars.
+// flatten gathers the parts of a set on its own object, and reports whether they cover it.
 func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) bool {
 	walk := func(k *plan.Kind, to setIndex) {
 		if !slices.Contains(s.steps, step{k, to}) {
@@ -260,7 +271,8 @@ func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) boo
 			walk(k, setIndex(k.Userset.Index))
 		}
 		return e.Ref.Expr == nil || l.flatten(s, e.Ref.Expr, seen)
-	case schema.OpArrow:
+	case schema.OpArrow, schema.OpArrowAll:
+		s.loose = s.loose || e.Op == schema.OpArrowAll
 		for _, way := range e.Steps {
 			if way.Target != nil {
 				walk(way.Kind, setIndex(way.Target.Index))
@@ -269,8 +281,12 @@ func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) boo
 	case schema.OpUnion:
 		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !l.flatten(s, arg, seen) })
 	case schema.OpExclude:
-		return s.bar(e.Args[1]) && l.flatten(s, e.Args[0], seen)
-	case schema.OpIntersect, schema.OpArrowAll, schema.OpSelf:
+		s.loose = !s.bar(e.Args[1]) || s.loose
+		return l.flatten(s, e.Args[0], seen)
+	case schema.OpIntersect:
+		s.loose = true
+		return l.flatten(s, e.Args[0], seen)
+	case schema.OpSelf:
 		return false
 	case schema.OpNil:
 	}
@@ -322,7 +338,7 @@ func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 	}
 }
 
-// link turns the steps of searched sets into moves along lanes.
+// link turns the steps of covered sets into moves along lanes.
 func (l *layout) link() {
 	move := func(from setIndex, d direction, along lane, to setIndex) {
 		moves := &l.sets[from].moves[d]
@@ -330,7 +346,7 @@ func (l *layout) link() {
 		(*moves)[along] = append((*moves)[along], to)
 	}
 	for i, s := range l.sets {
-		if !s.searched {
+		if !s.covered {
 			continue
 		}
 		for _, way := range s.steps {

@@ -46,6 +46,8 @@ type Reader struct {
 
 	found, refused bool
 	ways           []Way
+	// led is the queue up to the set that the subject was found in, if that is known.
+	led []state
 	// proven is the last set, other than a group, that a search found the subject in. A walk that comes back down a
 	// chain of intersections asks about each link of it in turn, and would otherwise search the whole each time.
 	proven state
@@ -77,8 +79,8 @@ type loadedSets [overlap]struct {
 }
 
 // Counts tells how many searches there were, how many went from both ends, how many of those had no labels,
-// how many ways they left, and how many runs were narrowed.
-type Counts struct{ Searches, Meetings, Unlabelled, Ways, Narrowings int }
+// how many guided a walk, how many ways they left, and how many runs were narrowed.
+type Counts struct{ Searches, Meetings, Unlabelled, Guides, Ways, Narrowings int }
 
 // state is one set of one object.
 type state struct {
@@ -103,7 +105,7 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.held, r.work, r.refused = v, budget, nil, nil, 0, false
 	r.walked.reset()
 	r.marks.reset()
-	r.chosen = r.chosen[:0]
+	r.chosen, r.led = r.chosen[:0], nil
 	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
 		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.meeting, r.reachable = nil, nil, nil, nil, nil, nil, meeting{}, reachable{}
 	}
@@ -135,13 +137,16 @@ func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 // Begin starts a search, to which From and FromVertex add sets.
 func (r *Reader) Begin() {
 	clear(r.ways)
+	r.led = nil
 	r.found, r.ways, r.roots, r.namedIDs, r.named = false, r.ways[:0], r.roots[:0], r.namedIDs[:0], r.named[:0]
 }
 
-// From adds a relation of an object, which the view Searches.
+// From adds a relation of an object, which the view Searches or Guides.
 func (r *Reader) From(id ident.ID, relation *plan.Relation) {
 	s := &r.layout.sets[relation.Index]
-	if s.barLanes != nil {
+	// Bars must be seen before the subject's own list is believed, and a trail needs its start.
+	needsNumber := s.barLanes != nil || s.guides
+	if needsNumber {
 		if v := r.graph.find(id); v != 0 {
 			r.FromVertex(v, relation)
 			return
@@ -154,7 +159,7 @@ func (r *Reader) From(id ident.ID, relation *plan.Relation) {
 		}
 		r.testDirect(id, s)
 	}
-	if s.moves[down] != nil && s.barLanes == nil {
+	if s.moves[down] != nil && !needsNumber {
 		r.namedIDs, r.named = append(r.namedIDs, id), append(r.named, setIndex(relation.Index))
 	}
 }
@@ -240,14 +245,37 @@ func (r *Reader) Search() (bool, []Way) {
 	if !r.found && len(r.ways) > 0 {
 		r.pruneWays()
 	}
-	if r.found && len(r.roots) == 1 && len(r.named) == 0 && !foundAtOnce && !r.layout.sets[r.roots[0].set].nested {
-		r.proven = r.roots[0]
+	if r.found && len(r.roots) == 1 && len(r.named) == 0 && !foundAtOnce {
+		if s := &r.layout.sets[r.roots[0].set]; s.searched && !s.nested {
+			r.proven = r.roots[0]
+		}
 	}
 	// The sets that a fruitless search has marked need not be searched again.
 	if r.found || len(r.ways) > 0 {
 		r.marks.reset()
 	}
 	return r.found, r.ways
+}
+
+// AppendTrail appends the objects by which the last search came to the subject, from the last to the first.
+// It may leave out any.
+func (r *Reader) AppendTrail(trail []Vertex) []Vertex {
+	if r.Counts.Guides++; len(r.led) == 0 {
+		return trail
+	}
+	trail = append(trail, r.led[len(r.led)-1].vertex)
+	for _, s := range slices.Backward(r.led[:len(r.led)-1]) {
+		words, at := r.graph.entry(s.vertex, down)
+		links := r.searched.read(words, at, r.revision)
+		for l, targets := range r.layout.sets[s.set].moves[down] {
+			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(lane(l), trail[len(trail)-1])); leads && targets != nil {
+				trail = append(trail, s.vertex)
+				break
+			}
+		}
+		r.searched.reset()
+	}
+	return trail
 }
 
 // pruneWays drops the ways to groups that the subject cannot be in, if climbing costs less than searching each would.
@@ -323,6 +351,7 @@ func (r *Reader) descend(effort int) {
 				r.testDirect(g.id(s.vertex), set)
 			}
 			if r.found = r.found || set.everyone == r.subjectType || s == r.proven; r.found {
+				r.led = r.queue[:next-len(some)+i+1]
 				return
 			}
 			if at.isEmpty() || set.moves[down] == nil {

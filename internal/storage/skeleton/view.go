@@ -27,6 +27,10 @@ func (v *View) Searches(r *plan.Relation) bool {
 // Excludes reports whether a relation that the view Searches may come back as a Way, which must then be walked.
 func (v *View) Excludes(r *plan.Relation) bool { return v.layout.sets[r.Index].excludes }
 
+// Guides reports whether a relation that must be walked is worth a search first. That finds all who are in it, and
+// perhaps others.
+func (v *View) Guides(r *plan.Relation) bool { return v.graph != nil && v.layout.sets[r.Index].guides }
+
 // Bounds reports whether a Reader can narrow the runs that lead to a relation.
 func (v *View) Bounds(r *plan.Relation) bool { return v.graph != nil && v.layout.sets[r.Index].bounded }
 

@@ -71,7 +71,7 @@ func TestASearchPassesExclusionsThatExcludeNothing(t *testing.T) {
 				}
 				answers[m.asked(fmt.Sprintf("doc:%d#%s@user:%d", some(count), []string{"view", "edit"}[i%2], some(people)))]++
 			}
-			if counts := m.pass.Searches(); counts.Ways < checks/4 || m.gets > 0 {
+			if counts := m.pass.Searches(); counts.Ways < checks/4 || counts.Guides < checks/4 || m.gets > 0 {
 				t.Errorf("seed %d: %+v, and %d lists", seed, counts, m.gets)
 			}
 		})
@@ -132,6 +132,77 @@ func TestConditionalWaysThatCannotLeadToTheSubjectAreDropped(t *testing.T) {
 		}
 		if counts := m.pass.Searches(); counts.Ways < checks/2 || counts.Searches > 8*checks || len(answers) != 3 {
 			t.Errorf("%+v gave %v", counts, answers)
+		}
+	})
+}
+
+// Each page has two parents, so a walk of all that are above one would take thousands of steps.
+func TestASearchGuidesAWalkThroughIntersections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const levels, width, steps = 20, 30, 200
+		w, random := newWorld(t, roomy), rand.New(rand.NewPCG(6, 6))
+		w.setSchema(pages)
+		rows := touch("doc:0#page@page:0x0", "doc:0#page@page:0x1")
+		for i := range levels * width {
+			for range 2 {
+				rows = append(rows, touch(fmt.Sprintf("page:%dx%d#parent@page:%dx%d", i/width, i%width, i/width+1, random.IntN(width)))...)
+			}
+			rows = append(rows, touch(fmt.Sprintf("page:%dx%d#author@user:%d", i/width, i%width, i))...)
+		}
+		w.write(distinct(rows))
+		settle()
+		answers := map[string]int{}
+		for user := range 8 * width {
+			q := query(fmt.Sprintf("doc:0#edit@user:%d", user))
+			want := w.compare(w.head, q)
+			if answers[want]++; w.evaluate(&w.pass, source{w.head, &w.gets}, q, steps) != want {
+				t.Errorf("%v is not %s within %d steps", q, want, steps)
+			}
+		}
+		if answers["yes"] < width || answers["no"] < width {
+			t.Errorf("the answers were %v", answers)
+		}
+	})
+}
+
+// No account has a link, so the skeleton knows none of them.
+func TestALongListOfSetsWithExclusionsIsTestedAgainstTheSubjectsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const accounts, steps = 1000, 20
+		w := newWorld(t, roomy)
+		w.setSchema(`definition user {}
+			definition account {
+				relation member: user
+				relation suspended: user
+				permission active = member - suspended
+			}
+			definition doc { relation audience: account#active }`)
+		rows := touch("account:7#member@user:ana", "account:8#member@user:bob", "account:8#suspended@user:bob", "account:other#member@user:cy")
+		for i := range accounts {
+			rows = append(rows, touch(fmt.Sprintf("doc:news#audience@account:%d#active", i))...)
+		}
+		w.write(rows)
+		for user, want := range map[string]string{"ana": "yes", "bob": "no", "cy": "no"} {
+			if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query("doc:news#audience@user:"+user), steps); got != want {
+				t.Errorf("within %d steps %s got %s, want %s", steps, user, got, want)
+			}
+		}
+	})
+}
+
+func TestFindingTheSubjectInOneOfSeveralSetsProvesNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, roomy)
+		w.setSchema(pages + `
+			definition pair {
+				relation left: page
+				relation right: page
+				permission view = left->view & right->view
+			}`)
+		w.write(touch("page:a#parent@page:anas", "page:anas#author@user:ana", "page:b#parent@page:bobs", "page:bobs#author@user:bob",
+			"pair:a#left@page:a", "pair:a#left@page:b", "pair:a#right@page:a", "pair:b#left@page:a", "pair:b#left@page:b", "pair:b#right@page:b"))
+		for check, want := range map[string]string{"a#view@user:ana": "yes", "a#view@user:bob": "no", "b#view@user:ana": "no", "b#view@user:bob": "yes"} {
+			w.expect(w.head, "pair:"+check, want, true)
 		}
 	})
 }
