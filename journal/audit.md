@@ -33,3 +33,6 @@ The write claims each of its rows, like any conditional write, so a revocation t
 
 An undo above one record's limit cannot be atomic, and checks would see grants back before their bans. Rows are sorted by resource to make that rare, and the operator must ask for it.
 On `pemba local`, on a shared machine, undoing a deletion of 99,000 rows took 3.6 s, and an import of 249,000 took 12 s in three parts.
+
+An undo at first skipped what it could not put back, and the docs said to read the list. But a skipped ban lets its grants return alone, and a note is no fix. It now refuses
+unless it is told otherwise, also when the skip arises between its preview and its write. Telling bans from grants by the schema would spare most users the flag. That was not built.

@@ -56,7 +56,8 @@ func newUndoCommand() *cobra.Command {
 		Use:   "undo [TOKEN [LAST_TOKEN]]",
 		Short: "Put relationships back as they were before some writes",
 		Long: "Undo one write, a range of them, or those since a time, as pemba audit lists them. Without --apply it only shows\n" +
-			"what it would do. It leaves the schema, and any relationship that another write or deletion has named since.",
+			"what it would do. It leaves the schema. It refuses if another write or deletion has named one of the\n" +
+			"relationships since, unless it is allowed to skip those.",
 		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing --apply",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -71,7 +72,11 @@ func newUndoCommand() *cobra.Command {
 			case f.request.Apply:
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restored %d relationships, removed %d and skipped %d.\n", touched, deleted, skipped)
 			default:
-				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add --apply to do it.\n", touched, deleted, skipped)
+				needed := "--apply"
+				if skipped > 0 {
+					needed += " --allow-skips"
+				}
+				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add %s to do it.\n", touched, deleted, skipped, needed)
 			}
 			return err
 		},
@@ -79,6 +84,7 @@ func newUndoCommand() *cobra.Command {
 	f.register(cmd)
 	cmd.Flags().BoolVar(&f.request.Apply, "apply", false, "make the changes, which needs a key that may write")
 	cmd.Flags().BoolVar(&f.request.InParts, "in-parts", false, "use several writes, if the changes do not fit one")
+	cmd.Flags().BoolVar(&f.request.AllowSkips, "allow-skips", false, "go ahead although some relationships cannot be put back")
 	return cmd
 }
 

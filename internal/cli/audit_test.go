@@ -62,6 +62,8 @@ TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
 		{"support", "audit --since 1h --by job --object doc:plan#viewer", `TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
   - doc:plan#viewer@user:ana
 TIME  TOKEN  job  write  {"pemba_undo":{"key":"job","object":"doc:plan","since":"`},
+		{"job", "undo --since 1h --by default --object doc:plan", "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nThis would restore 0 relationships, remove 0 and skip 1. Nothing was changed: add --apply --allow-skips"},
+		{"job", "undo --since 1h --by default --object doc:plan --apply --allow-skips", "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nRestored 0 relationships, removed 0 and skipped 1.\n"},
 	} {
 		var out strings.Builder
 		code := Main(append(strings.Fields(c.command), "--endpoint", p.API, "--key", c.key), &out, &out)

@@ -29,8 +29,10 @@ type Request struct {
 	Key string `json:"key,omitempty"`
 
 	// Apply makes an undo more than a preview. InParts lets it take several writes, if it does not fit one.
-	Apply   bool `json:"apply,omitempty"`
-	InParts bool `json:"in_parts,omitempty"`
+	// AllowSkips lets it go ahead although it must leave some relationships.
+	Apply      bool `json:"apply,omitempty"`
+	InParts    bool `json:"in_parts,omitempty"`
+	AllowSkips bool `json:"allow_skips,omitempty"`
 }
 
 // Kind says what an entry stands for.

@@ -237,31 +237,54 @@ func (u *Undo) Preview(ctx context.Context, head *replica.Snapshot) (Undoing, er
 	return u.decide(ctx, head, u.rows)
 }
 
-var errNothingLeft = errors.New("there is nothing left to undo")
+var (
+	errNothingLeft = errors.New("there is nothing left to undo")
+	errSkips       = errors.New("a relationship has been superseded since the preview")
+)
 
-// Apply makes the updates of a preview, unless they have been superseded since, and visits each write. It makes more than one only if it may.
-func (u *Undo) Apply(ctx context.Context, updates []tuple.Update, inParts bool, metadata []byte, visit func(Undoing) error) error {
+// Allowed says in which ways an undo may be less than whole. Either can bring back a grant without its ban.
+type Allowed struct{ Parts, Skips bool }
+
+// Apply makes the updates of a preview, unless they have been superseded since, and visits each write and what it skips.
+func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, metadata []byte, visit func(Undoing) error) error {
+	refuse := func(skipped []Skip) error {
+		return cmp.Or(visit(Undoing{Skipped: skipped}), error(fault.New(codes.FailedPrecondition, "",
+			"the undo stopped at %d relationships that it cannot put back. If one is a ban, grants would return without it; "+
+				"allow that with --allow-skips", len(skipped))))
+	}
+	if len(preview.Skipped) > 0 && !allowed.Skips {
+		return refuse(preview.Skipped)
+	}
 	var parts [][]*row
 	sizeBytes := 0
-	for _, update := range updates {
+	for _, update := range preview.Updates {
 		size := update.SizeBytes() + len(update.Context)
 		if sizeBytes += size; len(parts) == 0 || len(parts[len(parts)-1]) == write.MaxDeleteCount || sizeBytes > write.MaxDeleteBytes {
 			parts, sizeBytes = append(parts, nil), size
 		}
 		parts[len(parts)-1] = append(parts[len(parts)-1], u.byKey[update.Key])
 	}
-	if len(parts) > 1 && !inParts {
+	if len(parts) > 1 && !allowed.Parts {
 		return fault.New(codes.InvalidArgument, "", "nothing was undone: %d relationships need %d writes, and checks would see each as it is made; "+
-			"allow that with --in-parts", len(updates), len(parts))
+			"allow that with --in-parts", len(preview.Updates), len(parts))
 	}
 	for _, part := range parts {
 		var done Undoing
 		revision, err := u.Writer.Replace(ctx, metadata, func(at *replica.Snapshot) (_ []tuple.Update, err error) {
-			if done, err = u.decide(ctx, at, part); err == nil && len(done.Updates) == 0 {
-				err = errNothingLeft
+			if done, err = u.decide(ctx, at, part); err != nil {
+				return nil, err
 			}
-			return done.Updates, err
+			switch {
+			case len(done.Skipped) > 0 && !allowed.Skips:
+				return nil, errSkips
+			case len(done.Updates) == 0:
+				return nil, errNothingLeft
+			}
+			return done.Updates, nil
 		})
+		if errors.Is(err, errSkips) {
+			return refuse(done.Skipped)
+		}
 		if err != nil && !errors.Is(err, errNothingLeft) {
 			return err
 		}
@@ -270,5 +293,5 @@ func (u *Undo) Apply(ctx context.Context, updates []tuple.Update, inParts bool, 
 			return err
 		}
 	}
-	return nil
+	return visit(Undoing{Skipped: preview.Skipped})
 }

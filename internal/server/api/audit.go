@@ -171,20 +171,17 @@ func (c *auditCall) undo() error {
 		return c.sendUndoing(preview)
 	}
 	selected := c.request
-	selected.Apply, selected.InParts = false, false
+	selected.Apply, selected.InParts, selected.AllowSkips = false, false, false
 	text, _ := json.Marshal(map[string]any{"pemba_undo": selected}) // It was JSON before.
 	var fields structpb.Struct
 	if err := fields.UnmarshalJSON(text); err != nil {
 		return err
 	}
 	metadata, err := metadataOf(&fields)
-	if err == nil {
-		err = undo.Apply(c.ctx, preview.Updates, c.request.InParts, metadata, c.sendUndoing)
-	}
 	if err != nil {
 		return err
 	}
-	return c.sendUndoing(audit.Undoing{Skipped: preview.Skipped})
+	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, metadata, c.sendUndoing)
 }
 
 func (c *auditCall) sendUndoing(u audit.Undoing) error {

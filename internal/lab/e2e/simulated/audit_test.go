@@ -140,6 +140,11 @@ func TestUndoingADeletionUndoesNothingThatCameAfterIt(t *testing.T) {
 			t.Error("the preview wrote")
 		}
 		request.Apply = true
+		got, err := callTrail(t, c, trail.UndoMethod, request)
+		if status.Code(err) != codes.FailedPrecondition || !slices.Equal(got, slices.Sorted(slices.Values(skipped))) || c.MustAllow(wire.Latest(), row("ana")) {
+			t.Errorf("an undo that may not skip gave %v and %q", err, got)
+		}
+		request.AllowSkips = true
 		expectTrail(t, c, trail.UndoMethod, request, all...)
 		expectTrail(t, c, trail.UndoMethod, request, skipped...)
 		if !c.MustAllow(wire.Latest(), row("ana")) || countRows(t, cluster.Nodes[0], cluster.Nodes[0].Node.Replica.Head().Revision, tuple.Filter{ResourceType: "doc"}) != 4 {
@@ -198,10 +203,40 @@ func TestAnUndoRacingRevocationsRestoresNoneOfThem(t *testing.T) {
 				c.MustWrite(testcluster.Delete(row))
 			})
 		}
-		_, err := callTrail(t, far, trail.UndoMethod, trail.Request{First: deletion, Last: deletion, Apply: true})
+		_, err := callTrail(t, far, trail.UndoMethod, trail.Request{First: deletion, Last: deletion, Apply: true, AllowSkips: true})
 		revocations.Wait()
 		if err != nil || !c.MustAllow(wire.Latest(), sharedPlan) || slices.ContainsFunc(rows, func(row string) bool { return c.MustAllow(wire.Latest(), row) }) {
 			t.Errorf("the undo (%v) did not restore just the row that nobody revoked", err)
+		}
+	})
+}
+
+func TestAnUndoThatMayNotSkipIsWholeOrRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c, far := cluster.Nodes[0].Client(), cluster.Nodes[2].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		const raced = "doc:plan#viewer@user:raced"
+		outcomes := map[codes.Code]int{}
+		for delay := time.Duration(0); delay < time.Second; delay += 25 * time.Millisecond {
+			c.MustWrite(testcluster.Touch(sharedPlan, raced))
+			deletion := deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
+			var revocation sync.WaitGroup
+			revocation.Go(func() {
+				time.Sleep(delay)
+				c.MustWrite(testcluster.Delete(raced))
+			})
+			got, err := callTrail(t, far, trail.UndoMethod, trail.Request{First: deletion, Last: deletion, Apply: true})
+			revocation.Wait()
+			want := []string{"undo =" + raced}
+			if outcomes[status.Code(err)]++; err == nil {
+				want = []string{"undo +" + sharedPlan, "undo +" + raced}
+			}
+			if !slices.Equal(got, want) || c.MustAllow(wire.Latest(), sharedPlan) != (err == nil) {
+				t.Errorf("with a revocation after %s, the undo gave %v and %q", delay, err, got)
+			}
+		}
+		if len(outcomes) != 2 || outcomes[codes.OK] == 0 || outcomes[codes.FailedPrecondition] == 0 {
+			t.Errorf("the outcomes were %v", outcomes)
 		}
 	})
 }
