@@ -142,7 +142,8 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySea
 	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	p.usable, p.sought, p.undecidedSteps, p.guided, p.trail = maySearch, false, 0, false, p.trail[:0]
+	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
+	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
 	p.reset()
 	p.memo.reset()
 

@@ -22,7 +22,7 @@ type searching struct {
 	// ways is a stack of the ways that searches have left.
 	ways []skeleton.Way
 	// undecidedSteps counts the steps of the searches that left any.
-	undecidedSteps int
+	undecidedSteps struct{ groups, others int }
 	// guided is set once a search has been made to guide the walk, and trail holds what is left of its way, the next last.
 	guided bool
 	trail  []skeleton.Vertex
@@ -35,24 +35,34 @@ func (s *spending) Allows(links int) bool {
 }
 
 func (p *Pass) searches(r *plan.Relation) bool {
-	return p.undecidedSteps <= maxUndecidedSteps && p.reader.Searches(r) && p.seeks()
+	return p.reader.Searches(r) && *p.undecided(r) <= maxUndecidedSteps && p.seeks(r)
 }
 
-// seeks gives the reader the subject's list, if that is at hand, and reports whether the reader may be used.
-func (p *Pass) seeks() bool {
+// undecided returns the steps that count against a relation. Groups have their own, since a walk of those costs most.
+func (p *Pass) undecided(r *plan.Relation) *int {
+	if p.reader.IsGroup(r) {
+		return &p.undecidedSteps.groups
+	}
+	return &p.undecidedSteps.others
+}
+
+// seeks gives the reader the subject's list, if that is at hand, and reports whether the reader may be used for a relation.
+func (p *Pass) seeks(r *plan.Relation) bool {
 	if p.usable && !p.sought {
 		held, found := list.List(nil), true
 		if p.query.SubjectType.Holds {
 			held, found = p.subjectList()
 		}
-		p.usable, p.sought = !found || p.reader.Seek(p.query.SubjectType, held), found
+		if p.sought = found; found {
+			p.reader.Seek(p.query.SubjectType, held)
+		}
 	}
-	return p.usable
+	return p.usable && p.reader.Knows(r)
 }
 
 // narrow leaves out peers on which target cannot hold, if they are many.
 func (p *Pass) narrow(ps *peers, target *plan.Relation) {
-	if ps.run.Len() > 0 && !p.reader.Bounds(target) || !p.seeks() || !p.sought {
+	if ps.run.Len() > 0 && !p.reader.Bounds(target) || !p.seeks(target) || !p.sought {
 		return
 	}
 	if ps.run.Len() == 0 {
@@ -72,7 +82,7 @@ func (p *Pass) searchObject(o *object, r *plan.Relation) value {
 	} else {
 		p.reader.From(o.id, r)
 	}
-	return p.search()
+	return p.search(r)
 }
 
 // searchPeers evaluates whether target, which the pass searches, holds on any of the peers.
@@ -81,7 +91,7 @@ func (p *Pass) searchPeers(ps *peers, target *plan.Relation) value {
 		return wanted
 	}
 	guarded := p.beginFrom(ps, target)
-	v := p.search()
+	v := p.search(target)
 	for i := 0; guarded && i < ps.len() && v != yes && !p.exhausted(); i++ {
 		if expired, conditional := ps.terms(i, p.view.Time); conditional && !expired {
 			v = p.or(v, p.follow(ps, i, target))
@@ -109,7 +119,7 @@ func (p *Pass) beginFrom(ps *peers, target *plan.Relation) (guarded bool) {
 // mayHold reports false if a search shows that target, which must be walked, holds on none of the peers. Otherwise the
 // walk tries the search's way first. A pass does this once, since each level would search the same sets again.
 func (p *Pass) mayHold(ps *peers, target *plan.Relation) bool {
-	if p.guided || !p.reader.Guides(target) || !p.seeks() || !p.sought {
+	if p.guided || !p.reader.Guides(target) || !p.seeks(target) || !p.sought {
 		return true
 	}
 	p.guided, p.steps = true, p.steps+ps.len()/linksPerStep
@@ -131,11 +141,11 @@ func (p *Pass) firstPeer(ps *peers) int {
 	return 0
 }
 
-func (p *Pass) search() value {
+func (p *Pass) search(from *plan.Relation) value {
 	before := p.steps
 	found, ways := p.reader.Search()
 	if !found && len(ways) > 0 {
-		p.undecidedSteps += p.steps - before + len(ways)
+		*p.undecided(from) += p.steps - before + len(ways)
 	}
 	switch {
 	case found:

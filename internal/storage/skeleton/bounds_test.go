@@ -90,3 +90,37 @@ func TestAnImportLeavesTheSkeletonLittleLargerThanOneFilledAfresh(t *testing.T) 
 		}
 	})
 }
+
+// A walk of the groups, or a descent for as long as the subject's list, would take thousands of steps.
+func TestOwningManyFoldersCostsNoSearchOfGroups(t *testing.T) {
+	for _, limit := range []int{100, 10_000} {
+		synctest.Test(t, func(t *testing.T) {
+			const steps = 400
+			m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(1, 1)), count: 1, levels: 20, width: 300}
+			m.subjectLimit = limit
+			m.build()
+			m.setSchema(hierarchies + `
+				definition folder {
+					relation owner: user
+					relation viewer: group#member
+					relation parent: folder
+					permission view = owner + viewer + parent->view
+				}
+				definition file {
+					relation folder: folder
+					permission view = folder->view
+				}`)
+			rows := touch("file:shared#folder@folder:shared", "folder:shared#viewer@group:h0l0g0#member", "file:own#folder@folder:7")
+			for i := range 2000 {
+				rows = append(rows, touch(fmt.Sprintf("folder:%d#owner@user:robot", i))...)
+			}
+			m.write(rows)
+			settle()
+			for file, want := range map[string]string{"shared": "no", "own": "yes"} {
+				if got := m.evaluate(&m.pass, source{m.head, &m.gets}, query("file:"+file+"#view@user:robot"), steps); got != want {
+					t.Errorf("with runs of up to %d, and within %d steps, %s is %s", limit, steps, file, got)
+				}
+			}
+		})
+	}
+}

@@ -16,12 +16,15 @@ const roomy = 1 << 30
 
 func TestRandomCasesMatchTheReference(t *testing.T) {
 	paths := map[string]int{}
-	for seed := range uint64(60) {
+	for seed := range uint64(75) {
 		synctest.Test(t, func(t *testing.T) {
 			w, random := newWorld(t, roomy), rand.New(rand.NewPCG(seed, 0))
 			c := randomcase.Generate(seed, randomcase.Options{
 				Now: tuple.TimeOf(time.Now()), ExpireWithin: 10 * time.Second, FailingConditions: seed%3 == 0, Acyclic: seed%4 == 1,
 			})
+			if seed%5 == 4 {
+				w.subjectLimit = 1
+			}
 			var recent []*snapshot
 			for _, step := range c.Steps {
 				switch {

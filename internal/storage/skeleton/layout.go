@@ -66,6 +66,8 @@ type set struct {
 	bounded bool
 	// direct holds the kinds of the subject's list that count.
 	direct []*plan.Kind
+	// reads has bit Tag%64 for each kind of the subject's list that a search of it, or of its bounds, may read.
+	reads uint64
 	// moves holds, for each direction and lane, the sets of the far end that a link leads to.
 	moves [2][][]setIndex
 	steps []step
@@ -99,7 +101,9 @@ func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 	for _, t := range p.Types {
 		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), covered: true, searched: true, union: true})
 	}
-	l.nest(l.reach())
+	bounds := l.reach()
+	l.nest(bounds)
+	l.gatherReads(bounds)
 	existed := map[string]bool{}
 	for _, k := range old.plan.Kinds {
 		existed[k.String()] = true
@@ -162,9 +166,11 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 			s.union = s.searched && !s.excludes
 		}
 	}
-	l.spoil(func(s *set) *bool { return &s.covered })
-	l.spoil(func(s *set) *bool { return &s.searched })
-	l.spoil(func(s *set) *bool { return &s.union })
+	l.spread(func(user, from *set) bool {
+		spoils := user.covered && !from.covered || user.searched && !from.searched || user.union && !from.union
+		user.covered, user.searched, user.union = user.covered && from.covered, user.searched && from.searched, user.union && from.union
+		return spoils
+	})
 	for i := range l.sets {
 		if s := &l.sets[i]; !s.searched {
 			s.guides = s.covered && slices.ContainsFunc(s.steps, func(way step) bool { return !l.sets[way.to].searched })
@@ -174,25 +180,46 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	return bounds
 }
 
-// spoil clears a property of every set that leads to one without it.
-func (l *layout) spoil(property func(*set) *bool) {
+// spread lets each set take something from those that it leads to, until none reports a change.
+func (l *layout) spread(take func(user, from *set) (changed bool)) {
 	users := map[setIndex][]setIndex{}
-	var spoiled []setIndex
+	var pending []setIndex
 	for i := range l.sets {
-		if !*property(&l.sets[i]) {
-			spoiled = append(spoiled, setIndex(i))
-		}
+		pending = append(pending, setIndex(i))
 		for _, s := range l.sets[i].steps {
 			users[s.to] = append(users[s.to], setIndex(i))
 		}
 	}
-	for i := 0; i < len(spoiled); i++ {
-		for _, user := range users[spoiled[i]] {
-			if has := property(&l.sets[user]); *has {
-				*has, spoiled = false, append(spoiled, user)
+	for i := 0; i < len(pending); i++ {
+		for _, user := range users[pending[i]] {
+			if take(&l.sets[user], &l.sets[pending[i]]) {
+				pending = append(pending, user)
 			}
 		}
 	}
+}
+
+func tagBit(tag plan.Tag) uint64 { return 1 << (tag % 64) }
+
+func (l *layout) gatherReads(bounds map[*plan.Relation][]*plan.Relation) {
+	for i := range l.sets {
+		s := &l.sets[i]
+		for _, k := range slices.Concat(s.direct, s.bars) {
+			s.reads |= tagBit(k.Tag)
+		}
+	}
+	take := func(user, from *set) bool {
+		before := user.reads
+		user.reads |= from.reads
+		return user.reads != before
+	}
+	l.spread(take)
+	for r, some := range bounds {
+		for _, bound := range some {
+			take(&l.sets[r.Index], &l.sets[bound.Index])
+		}
+	}
+	l.spread(take)
 }
 
 // boundsOf returns relations of the same object that between them hold everyone whom an expression does, or nil.

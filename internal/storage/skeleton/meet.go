@@ -128,16 +128,12 @@ func (r *Reader) seed() {
 	}
 }
 
-// warmGroup loads a group's label and entry. Done for several before any is looked at, their waits for memory overlap.
-func (r *Reader) warmGroup(v Vertex, d direction) {
-	_, at := r.graph.entry(v, d)
-	r.sink += uint64(r.graph.label(v)) + uint64(at)
-}
-
 // ascend notes groups that the subject is in.
 func (r *Reader) ascend(groups []membership) {
-	for _, m := range groups {
-		r.warmGroup(m.vertex, up)
+	if r.floor != 0 {
+		for _, m := range groups {
+			r.sink += uint64(r.graph.label(m.vertex))
+		}
 	}
 	for _, m := range groups {
 		if r.floor != 0 {
@@ -214,10 +210,5 @@ func (r *Reader) plunge(ceiling label, effort int) {
 		}
 		r.deferred = r.expand(r.deferred[:last], &r.layout.sets[s.set], r.searched.read(words, at, r.revision))
 		r.searched.reset()
-		some := r.deferred[max(last, len(r.deferred)-overlap):]
-		for _, s := range some {
-			r.warmGroup(s.vertex, down)
-		}
-		r.load(&r.loaded, some, down)
 	}
 }

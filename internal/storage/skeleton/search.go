@@ -15,7 +15,7 @@ const (
 	filteredEntries = 512
 	// overlap is how many sets are loaded together, so that their waits for memory overlap.
 	overlap = 32
-	// firstEffort, and effortGrowth for each of the subject's own sets, is how many nesting links a search follows
+	// firstEffort, and effortGrowth for each of the subject's own groups, is how many nesting links a search follows
 	// downward before it turns to both ends. Each round there takes effortGrowth times the effort of the last.
 	firstEffort, effortGrowth = 32, 4
 	// The budget hears of work in pieces of about workPiece links.
@@ -40,7 +40,9 @@ type Reader struct {
 	budget      Budget
 	subjectType *plan.Type
 	held        list.List
-	heldCount   int
+	// groupCount is how many groups held names, and overflowed has the bits of the kinds that it lacks.
+	groupCount int
+	overflowed uint64
 	// filter has a bit for each object in held.
 	filter [filterWords]uint64
 
@@ -105,22 +107,25 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.held, r.work, r.refused = v, budget, nil, nil, 0, false
 	r.walked.reset()
 	r.marks.reset()
-	r.chosen, r.led = r.chosen[:0], nil
+	r.chosen, r.led, r.overflowed = r.chosen[:0], nil, 0
 	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
 		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.meeting, r.reachable = nil, nil, nil, nil, nil, nil, meeting{}, reachable{}
 	}
 }
 
-// Seek names the subject by its type and list. It reports false if a part of the list is too long to have been kept.
-func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
-	r.subjectType, r.held, r.heldCount, r.filter, r.seeded = subjectType, held, 0, [filterWords]uint64{}, false
+// Seek names the subject by its type and list.
+func (r *Reader) Seek(subjectType *plan.Type, held list.List) {
+	r.subjectType, r.held, r.groupCount, r.filter, r.seeded = subjectType, held, 0, [filterWords]uint64{}, false
 	r.reachable.begun, r.reachable.complete, r.proven = false, false, state{}
 	for len(held) > 0 {
 		var run list.Run
 		if run, held = held.Next(); run.Overflowed() {
-			return false
+			r.overflowed |= tagBit(run.Tag())
 		}
-		if r.heldCount += run.Len(); run.Len() > filteredEntries {
+		if kind := r.layout.plan.Tagged(run.Tag()); kind != nil && r.layout.seeds[kind.Index] != nil {
+			r.groupCount += run.Len()
+		}
+		if run.Len() > filteredEntries {
 			for i := range r.filter {
 				r.filter[i] = ^uint64(0)
 			}
@@ -131,7 +136,12 @@ func (r *Reader) Seek(subjectType *plan.Type, held list.List) bool {
 			r.filter[hash/64%filterWords] |= 1 << (hash % 64)
 		}
 	}
-	return true
+}
+
+// Knows reports whether the subject's list has all that is needed to search a relation, or to narrow a run to it.
+// It lacks any run that was too long to keep.
+func (r *Reader) Knows(relation *plan.Relation) bool {
+	return r.overflowed == 0 || r.layout.sets[relation.Index].reads&r.overflowed == 0
 }
 
 // Begin starts a search, to which From and FromVertex add sets.
@@ -294,7 +304,7 @@ func (r *Reader) pruneWays() {
 	r.Counts.Ways += len(r.ways)
 }
 
-func (r *Reader) firstEffort() int { return firstEffort + effortGrowth*r.heldCount }
+func (r *Reader) firstEffort() int { return firstEffort + effortGrowth*r.groupCount }
 
 func (r *Reader) goesOn() bool { return !r.found && !r.refused }
 

@@ -27,6 +27,9 @@ func (v *View) Searches(r *plan.Relation) bool {
 // Excludes reports whether a relation that the view Searches may come back as a Way, which must then be walked.
 func (v *View) Excludes(r *plan.Relation) bool { return v.layout.sets[r.Index].excludes }
 
+// IsGroup reports whether a relation that the view Searches can be searched from both ends.
+func (v *View) IsGroup(r *plan.Relation) bool { return v.layout.sets[r.Index].nested }
+
 // Guides reports whether a relation that must be walked is worth a search first. That finds all who are in it, and
 // perhaps others.
 func (v *View) Guides(r *plan.Relation) bool { return v.graph != nil && v.layout.sets[r.Index].guides }

@@ -181,7 +181,11 @@ func TestALongListOfSetsWithExclusionsIsTestedAgainstTheSubjectsOwn(t *testing.T
 		for i := range accounts {
 			rows = append(rows, touch(fmt.Sprintf("doc:news#audience@account:%d#active", i))...)
 		}
-		w.write(rows)
+		w.subjectLimit = 2
+		w.write(append(rows, touch("account:9#member@user:di", "account:9#suspended@user:di", "account:1#suspended@user:di", "account:2#suspended@user:di")...))
+		if got := w.compare(w.head, query("doc:news#audience@user:di")); got != "no" {
+			t.Errorf("with too many suspensions for her list, Di got %s", got)
+		}
 		for user, want := range map[string]string{"ana": "yes", "bob": "no", "cy": "no"} {
 			if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query("doc:news#audience@user:"+user), steps); got != want {
 				t.Errorf("within %d steps %s got %s, want %s", steps, user, got, want)

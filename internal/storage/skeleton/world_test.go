@@ -43,6 +43,8 @@ type world struct {
 	pass  eval.Pass
 	// gets counts the lists of inner objects that passes have read.
 	gets int
+	// subjectLimit is the longest run that a subject's list keeps.
+	subjectLimit int
 }
 
 // snapshot has all the lists of one revision.
@@ -52,7 +54,7 @@ type snapshot struct {
 }
 
 func newWorld(t *testing.T, maxBytes int) *world {
-	w := &world{T: t, cluster: ident.Cluster{HashKey: [16]byte{1}}, history: reference.New()}
+	w := &world{T: t, cluster: ident.Cluster{HashKey: [16]byte{1}}, history: reference.New(), subjectLimit: math.MaxInt}
 	w.head = &snapshot{Snapshot: &replica.Snapshot{Revision: 1, Plan: plan.Compile(nil), Format: format.Newest}}
 	w.Keeper = skeleton.NewKeeper(skeleton.Config{
 		Source: w, MaxBytes: maxBytes, Reserve: func(int) {}, Pacer: func() func() { return func() {} }, Logger: slog.New(slog.DiscardHandler),
@@ -123,9 +125,9 @@ func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Sc
 	edits := map[list.Key][]list.Edit{}
 	for i := range updates {
 		c, allowed := list.ChangeOf(&updates[i], s.Plan, &w.cluster)
-		for _, side := range []list.Side{list.Resource, list.Subject} {
+		for _, side := range []list.Side{list.Resource, list.Subject, list.Probe} {
 			if allowed && side.Holds(c.Kind) {
-				key, e := c.Edit(side, list.Limits{Resource: math.MaxInt, Subject: math.MaxInt})
+				key, e := c.Edit(side, list.Limits{Resource: math.MaxInt, Subject: w.subjectLimit})
 				edits[key] = append(edits[key], e)
 			}
 		}
@@ -180,7 +182,7 @@ type source struct {
 	innerGets *int
 }
 
-func (s source) Probe(list.Name) (list.List, bool) { return nil, false }
+func (s source) Probe(name list.Name) (list.List, bool) { return s.lists[name.Key()], true }
 
 func (s source) Get(ref list.Ref) (list.List, bool) {
 	if ref.Side() == list.Resource && s.Plan.Types[ref.Table/2].Inner {
@@ -193,7 +195,7 @@ func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, steps in
 	subject := lists.Plan.Type(q.Subject.Type)
 	out := p.Run(&eval.Query{
 		Resource: w.cluster.Of(q.Resource), Permission: lists.Plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
-		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation),
+		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation), SubjectName: q.Subject.ID,
 	}, eval.Graph{Lists: lists, Skeleton: w.View(lists.Snapshot), Schema: lists.Schema, Time: lists.Time}, new(eval.Fetched), eval.Effort{Steps: steps})
 	switch {
 	case out.Verdict != eval.Open:
