@@ -30,10 +30,10 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		CacheSize:                   memory,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: 4,
-		// Level 0 is merged when it is six layers deep. Writes fall all over the keys, so each merge rewrites
-		// the whole of the next level, which is therefore kept to about the size of what is merged into it.
-		L0CompactionThreshold:      12,
-		L0StopWritesThreshold:      1 << 20, // An import adds a layer for each of its parts, all at once.
+		// Level 0 is merged when it is twenty layers deep. Each of its tables spans the keys, so each merge rewrites
+		// the whole of the next level, and the history is written far more often than it is read.
+		L0CompactionThreshold:      40,
+		L0StopWritesThreshold:      1 << 20, // Merges must never wait for a compaction.
 		LBaseMaxBytes:              max(4*memTable, 128<<20),
 		FlushSplitBytes:            tableBytes,
 		MaxOpenFiles:               16384,
