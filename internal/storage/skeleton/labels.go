@@ -31,8 +31,13 @@ func (l label) join(other label) label { return max(l&^origins, other&^origins) 
 
 func (l label) deeper() label { return l + min(oneLevel, topLevel-l&^origins) }
 
-// origin picks a bit for a connected part. Parts that share one are only harder to tell apart.
-func origin(part int) label { return 1 << (part % originBits) }
+// origin picks a bit in each third of the word for a connected part, so that of 4,096 parts in a row none has another's
+// bits among its own. Parts that share theirs are only harder to tell apart.
+func origin(part int) label {
+	const third, scatter = originBits / 3, 2531 // Any odd number.
+	digits := uint(part * scatter)
+	return 1<<(digits%third) | 1<<(third+digits/third%third) | 1<<(2*third+digits/third/third%third)
+}
 
 func (g *graph) label(v Vertex) label {
 	if labels := g.block(v).labels.Load(); labels != nil {

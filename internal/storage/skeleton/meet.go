@@ -16,8 +16,9 @@ type meeting struct {
 	unnumbered []ident.ID
 	// climbed holds the groups that the subject is in, as far as they may lie below those that are deferred.
 	climbed []state
-	// floor is the least level of those, and all their origins. It is zero if that rules out nothing.
-	floor label
+	// floor may hold whatever any of those may: it has their least level, and the origins that they share.
+	// anyOrigin has the origins of all, and is zero if the labels rule out nothing.
+	floor, anyOrigin label
 	// doubtful is set once the climb has met a condition, past which it cannot tell what the subject is in.
 	doubtful bool
 	parents  []membership
@@ -38,9 +39,9 @@ func (r *Reader) meet(labelled bool) {
 		r.Counts.Unlabelled++
 	}
 	r.seed()
-	r.climbed, r.doubtful, r.floor = r.climbed[:0], false, 0
+	r.climbed, r.doubtful, r.anyOrigin = r.climbed[:0], false, 0
 	if labelled {
-		r.floor = r.floorOf(r.deferred)
+		r.floor, r.anyOrigin = r.floorOf(r.deferred)
 	}
 	r.ascend(r.seeds)
 	for next, effort := 0, firstEffort; r.goesOn(); effort *= effortGrowth {
@@ -75,16 +76,16 @@ func (r *Reader) descendAll() {
 	}
 }
 
-func (r *Reader) floorOf(states []state) label {
-	level, all := topLevel, label(0)
+func (r *Reader) floorOf(states []state) (floor, anyOrigin label) {
+	level, shared := topLevel, origins
 	for _, s := range states {
 		l := r.graph.label(s.vertex)
 		if l == 0 {
-			return 0
+			return 0, 0
 		}
-		level, all = min(level, l&^origins), all|l&origins
+		level, shared, anyOrigin = min(level, l&^origins), shared&l, anyOrigin|l&origins
 	}
-	return level | all
+	return level | shared, anyOrigin
 }
 
 // seed numbers the subject's own groups, once.
@@ -130,14 +131,14 @@ func (r *Reader) seed() {
 
 // ascend notes groups that the subject is in.
 func (r *Reader) ascend(groups []membership) {
-	if r.floor != 0 {
+	if r.anyOrigin != 0 {
 		for _, m := range groups {
 			r.sink += uint64(r.graph.label(m.vertex))
 		}
 	}
 	for _, m := range groups {
-		if r.floor != 0 {
-			if l := r.graph.label(m.vertex); l < r.floor&^origins || l&r.floor&origins == 0 {
+		if r.anyOrigin != 0 {
+			if l := r.graph.label(m.vertex); !r.floor.mayHold(l) || l&r.anyOrigin == 0 {
 				continue
 			}
 		}

@@ -231,3 +231,28 @@ func TestReadersAreRightWhileTheLogEdits(t *testing.T) {
 		}
 	})
 }
+
+// With a bit for each hierarchy, some would share one, and a search between those would exhaust a side.
+func TestASearchBetweenHierarchiesEndsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count, length, steps = 60, 300, 32
+		w := newWorld(t, roomy)
+		w.setSchema(hierarchies)
+		var rows []string
+		for h := range count {
+			for i := range length {
+				rows = append(rows, fmt.Sprintf("group:h%dg%d#nested@group:h%[1]dg%[3]d#member", h, i, i+1))
+			}
+			rows = append(rows, fmt.Sprintf("group:h%dg%d#direct@user:%[1]d", h, length))
+		}
+		w.write(touch(rows...))
+		w.Reset(w.head.Snapshot)
+		synctest.Wait()
+		for i := range count * count {
+			check := fmt.Sprintf("group:h%dg0#member@user:%d", i/count, i%count)
+			if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query(check), steps); got != "no" && i/count != i%count {
+				t.Fatalf("within %d steps %s is %s", steps, check, got)
+			}
+		}
+	})
+}
