@@ -71,7 +71,7 @@ func (r *Reader) meet(labelled bool) {
 func (r *Reader) descendAll() {
 	for effort := effortGrowth * r.firstEffort(); len(r.deferred) > 0 && r.goesOn(); effort *= effortGrowth {
 		r.climbAll(effort)
-		r.queue, r.deferred = append(r.queue[:0], slices.DeleteFunc(r.deferred, r.rulesOut)...), r.deferred[:0]
+		r.queue, r.deferred = append(r.queue[:0], r.deferred...), r.deferred[:0]
 		r.descend(effort)
 	}
 }

@@ -149,7 +149,7 @@ func (g *graph) compact(old *page, d direction, more int, without Vertex) *page 
 			words, at = appendVertex(words, old.words, at, others[0].links, others[0].later)
 			others = others[1:]
 		} else if v != without && !at.isInline() {
-			words, at = appendRecord(words, at, s.read(old.words, at, 0))
+			words, at = appendRecord(words, at, Links{Plain: at.shortEdges(old.words, nil)})
 		}
 		p.set(v, words, at)
 	}

@@ -89,6 +89,15 @@ func (at entry) weight(words []uint32) int {
 	}
 }
 
+// shortEdges returns the edges of a short record. A single one is put in room.
+func (at entry) shortEdges(words []uint32, room *[1]Edge) []Edge {
+	if at.isInline() {
+		room[0] = Edge(at.position())
+		return room[:at.shortLen()]
+	}
+	return edgesOf(words[at.position():][:at.shortLen()])
+}
+
 func wide(words []uint32) uint64 { return uint64(words[0]) | uint64(words[1])<<32 }
 
 func appendWide(words []uint32, n uint64) []uint32 { return append(words, uint32(n), uint32(n>>32)) }
@@ -186,12 +195,9 @@ const ever = tuple.Revision(math.MaxUint64)
 
 // read returns a vertex's links at a revision.
 func (s *scratch) read(words []uint32, at entry, revision tuple.Revision) Links {
-	if at.isInline() {
-		s.plain = append(s.plain, Edge(at.position()))
-		return Links{Plain: s.plain[len(s.plain)-int(at.shortLen()):]}
-	}
 	if at.isShort() {
-		return Links{Plain: edgesOf(words[at.position():][:at.shortLen()])}
+		s.plain = append(s.plain, 0)
+		return Links{Plain: at.shortEdges(words, (*[1]Edge)(s.plain[len(s.plain)-1:]))}
 	}
 	if !at.edited() {
 		w, start := words[at.position():], len(s.guarded)

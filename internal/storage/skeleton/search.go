@@ -100,9 +100,6 @@ func (r *Reader) spend(links int) bool {
 
 // reach appends a set that the roots lead to, unless it has been reached before.
 func (r *Reader) reach(states []state, s state) []state {
-	if r.rulesOut(s) {
-		return states
-	}
 	switch r.marks.mark(s, down) {
 	case unmarked:
 		return append(states, s)
@@ -129,7 +126,11 @@ func (r *Reader) load(into *loadedSets, some []state, d direction) {
 // descend empties the queue in breadth. Groups that would take it past so many nesting links are deferred.
 func (r *Reader) descend(effort int) {
 	g, sets := r.graph, r.layout.sets
-	for next := 0; next < len(r.queue) && r.goesOn(); {
+	for next, kept := 0, 0; next < len(r.queue) && r.goesOn(); {
+		if r.reachable.complete {
+			r.queue = r.queue[:kept+len(slices.DeleteFunc(r.queue[kept:], r.rulesOut))]
+		}
+		kept = len(r.queue)
 		some := r.queue[next:min(next+overlap, len(r.queue))]
 		next += len(some)
 		r.load(&r.loaded, some, down)
@@ -156,6 +157,11 @@ func (r *Reader) descend(effort int) {
 			} else if set.nested {
 				effort -= cost
 			}
+			if at.isShort() && weight <= firstEffort { // Nearly always, so it is spared putting Links together.
+				r.spend(weight)
+				r.queue = r.expandPlain(r.queue, set, at.shortEdges(words, new([1]Edge)))
+				continue
+			}
 			if weight <= firstEffort || set.nested && !r.reachable.complete {
 				r.follow(set, r.searched.read(words, at, r.revision))
 			} else if r.spend(weight / copiedPerLink) {
@@ -175,13 +181,7 @@ func (r *Reader) follow(from *set, links Links) {
 // expand appends the sets directly below one.
 func (r *Reader) expand(states []state, from *set, links Links) []state {
 	g, moves := r.graph, from.moves[down]
-	for _, e := range links.Plain {
-		if l := g.lane(e); int(l) < len(moves) {
-			for _, to := range moves[l] {
-				states = r.reach(states, state{g.target(e), to})
-			}
-		}
-	}
+	states = r.expandPlain(states, from, links.Plain)
 	for _, link := range links.Guarded {
 		l, v := g.lane(link.Edge), g.target(link.Edge)
 		if int(l) >= len(moves) || link.ExpiredAt(r.time) {
@@ -192,6 +192,18 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 				states = r.reach(states, state{v, to})
 			} else if s.everyone == r.subjectType || s.relation != nil && !r.rulesOut(state{v, to}) {
 				r.ways = append(r.ways, Way{Payload: link.Payload, Relation: s.relation, Vertex: v})
+			}
+		}
+	}
+	return states
+}
+
+func (r *Reader) expandPlain(states []state, from *set, edges []Edge) []state {
+	g, moves := r.graph, from.moves[down]
+	for _, e := range edges {
+		if l := g.lane(e); int(l) < len(moves) {
+			for _, to := range moves[l] {
+				states = r.reach(states, state{g.target(e), to})
 			}
 		}
 	}
