@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 // A client's streams stay few in any cluster.

@@ -13,7 +13,7 @@ import (
 
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const share = "doc:plan#viewer@user:ana"

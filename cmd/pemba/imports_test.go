@@ -11,7 +11,7 @@ const module = "quillhouse.example/pemba/"
 
 // layers lists the top folders from the bottom up, as docs/architecture.md does.
 // A package may import only from its own folder and those before it.
-var layers = []string{"model", "platform", "log", "storage", "cluster", "query", "server", "client", "lab", "cli", "cmd", "tools", "examples"}
+var layers = []string{"model", "protocol", "platform", "log", "storage", "cluster", "query", "mutation", "server", "client", "lab", "cli", "cmd", "tools", "examples"}
 
 // bans are the further rules, which hold through any chain of imports.
 var bans = []struct{ from, to, reason string }{
@@ -20,7 +20,7 @@ var bans = []struct{ from, to, reason string }{
 	{"cmd", "github.com/authzed/spicedb", "it links dozens of modules, for a parser that we have"},
 }
 
-// shorten returns query/plan for our internal/model/plan, and any other module's path as it is.
+// shorten returns model/plan for our internal/model/plan, and any other module's path as it is.
 func shorten(path string) (short string, ours bool) {
 	if path, ours = strings.CutPrefix(path, module); ours {
 		path = strings.TrimPrefix(path, "internal/")

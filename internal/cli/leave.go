@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -53,7 +53,7 @@ func newLeaveCommand() *cobra.Command {
 				return err
 			}
 			defer endpoint.Close()
-			return leave(cmd.Context(), cmd.OutOrStdout(), endpoint, seeds, steward.Departure{Nodes: names, Region: f.region})
+			return leave(cmd.Context(), cmd.OutOrStdout(), endpoint, seeds, controller.Departure{Nodes: names, Region: f.region})
 		},
 	}
 	flags := cmd.Flags()
@@ -64,14 +64,14 @@ func newLeaveCommand() *cobra.Command {
 	return cmd
 }
 
-func leave(ctx context.Context, out io.Writer, endpoint *mesh.Endpoint, seeds []string, d steward.Departure) error {
+func leave(ctx context.Context, out io.Writer, endpoint *mesh.Endpoint, seeds []string, d controller.Departure) error {
 	seed, _, err := firstStatus(ctx, endpoint, seeds)
 	if err != nil {
 		return err
 	}
 	starting, cancel := context.WithTimeout(ctx, leaveCallTimeout)
 	defer cancel()
-	if err := steward.Leave(starting, endpoint, seed, d); err != nil {
+	if err := controller.Leave(starting, endpoint, seed, d); err != nil {
 		return err
 	}
 	if d.Region != "" {
@@ -94,10 +94,10 @@ func leave(ctx context.Context, out io.Writer, endpoint *mesh.Endpoint, seeds []
 }
 
 // firstStatus returns the first of the nodes that answers, and its view of the cluster.
-func firstStatus(ctx context.Context, endpoint *mesh.Endpoint, seeds []string) (seed string, status *steward.Status, err error) {
+func firstStatus(ctx context.Context, endpoint *mesh.Endpoint, seeds []string) (seed string, status *controller.Status, err error) {
 	for _, seed = range seeds {
 		asking, cancel := context.WithTimeout(ctx, leaveCallTimeout)
-		status, err = steward.FetchStatus(asking, endpoint, seed)
+		status, err = controller.FetchStatus(asking, endpoint, seed)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return seed, status, err
@@ -107,11 +107,11 @@ func firstStatus(ctx context.Context, endpoint *mesh.Endpoint, seeds []string) (
 }
 
 // departureProgress says what the named nodes are waiting for, and whether they have all gone.
-func departureProgress(status *steward.Status, names []string) (progress string, done bool) {
+func departureProgress(status *controller.Status, names []string) (progress string, done bool) {
 	missing, done := 0, true
 	var silent []string
 	for _, region := range status.Regions {
-		leaving := func(n steward.NodeStatus) bool { return slices.Contains(names, n.Member.Name) }
+		leaving := func(n controller.NodeStatus) bool { return slices.Contains(names, n.Member.Name) }
 		if !slices.ContainsFunc(region.Nodes, leaving) {
 			continue
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -24,7 +24,7 @@ func TestLeaveWaitsUntilADeadNodesSlotsAreCopied(t *testing.T) {
 		defer endpoint.Close()
 
 		var out strings.Builder
-		err = leave(t.Context(), &out, endpoint, []string{dead.Addr, heir.Addr}, steward.Departure{Nodes: []string{dead.Name}})
+		err = leave(t.Context(), &out, endpoint, []string{dead.Addr, heir.Addr}, controller.Departure{Nodes: []string{dead.Name}})
 		if err != nil || !strings.HasSuffix(out.String(), "Left: "+dead.Name+"\n") {
 			t.Fatalf("got %v after %q", err, out.String())
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -121,7 +121,7 @@ func runUntilStopped(ctx context.Context, s service, log *slog.Logger, giveNotic
 		defer cancel()
 		s.Drain(ctx)
 	}
-	if errors.Is(s.Err(), steward.ErrLeft) {
+	if errors.Is(s.Err(), controller.ErrLeft) {
 		log.Info(s.Err().Error())
 		return s.Close()
 	}

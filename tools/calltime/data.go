@@ -9,7 +9,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const smallSchema = `

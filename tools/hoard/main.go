@@ -24,7 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

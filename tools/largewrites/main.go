@@ -21,8 +21,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 type timer struct {

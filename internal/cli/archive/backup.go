@@ -21,9 +21,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/token"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // A backup is a directory of three files. The manifest is written last.

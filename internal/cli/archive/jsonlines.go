@@ -12,7 +12,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // jsonLines reads JSON Lines.

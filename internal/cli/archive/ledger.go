@@ -13,7 +13,7 @@ import (
 	"strings"
 	"sync"
 
-	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // ledger is the file in which an import notes its progress, so that a later run can resume it.

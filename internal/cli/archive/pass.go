@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // pass is one reading of the files.

@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/grpc"
 
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // Restore loads a verified backup into a cluster that has no schema, or an unfinished restore. The cluster refuses

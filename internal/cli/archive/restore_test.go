@@ -22,7 +22,7 @@ import (
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // backup saves the newest snapshot, and returns its directory.

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

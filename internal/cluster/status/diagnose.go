@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -42,15 +42,15 @@ func symptoms(logWorks bool, inForce format.Level) []symptom {
 			"Refusing checks until the log works again",
 		},
 		{
-			func(n Node) bool { return !n.Reachable && n.cover == steward.Nowhere },
+			func(n Node) bool { return !n.Reachable && n.cover == controller.Nowhere },
 			silent + ". No other node can answer for some of those slots, so calls that need them fail. Start again with the same disk",
 		},
 		{
-			func(n Node) bool { return n.Fresh && n.MissingSlots > 0 && n.cover == steward.Nowhere },
+			func(n Node) bool { return n.Fresh && n.MissingSlots > 0 && n.cover == controller.Nowhere },
 			"Lacking slots that no other node can supply, so calls that need them fail. Start a node that has them, or restore a backup",
 		},
 		{
-			func(n Node) bool { return !n.Reachable && n.cover == steward.InOtherRegions },
+			func(n Node) bool { return !n.Reachable && n.cover == controller.InOtherRegions },
 			silent + ". No other node of the region can answer for some of those slots, so checks that need them go to another region, slowly",
 		},
 		{

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -51,7 +51,7 @@ func TestDiagnose(t *testing.T) {
 			}
 		}, []string{"losing one more", "d-log, e-log: Not voting, as the voter has restarted"}},
 		"lost slots": {func(r *Report) {
-			r.Regions[1].Nodes[2].MissingSlots, r.Regions[1].Nodes[2].cover = 9, steward.Nowhere
+			r.Regions[1].Nodes[2].MissingSlots, r.Regions[1].Nodes[2].cover = 9, controller.Nowhere
 		}, []string{"b-3: Lacking slots that no other node can supply"}},
 		"a slow voter": {func(r *Report) { r.Regions[1].Voter.LagMillis = 3000 }, []string{"b-log is more than a second behind"}},
 		"a learner": {func(r *Report) {

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -25,10 +25,10 @@ const (
 // Config is what a Gatherer is made from.
 type Config struct {
 	// Name is this node's.
-	Name     string
-	Endpoint *mesh.Endpoint
-	Steward  *steward.Steward
-	Head     func() *replica.Snapshot
+	Name       string
+	Endpoint   *mesh.Endpoint
+	Controller *controller.Controller
+	Head       func() *replica.Snapshot
 	// Voters are the first to ask. A voter that has been swapped since is learned from the others.
 	Voters []voter.Member
 }
@@ -56,12 +56,12 @@ func (g *Gatherer) Report(ctx context.Context) *Report {
 }
 
 func (g *Gatherer) gather(ctx context.Context) *Report {
-	var nodes *steward.Status
+	var nodes *controller.Status
 	var nodesErr error
 	var surveyedAt time.Time
 	var surveying sync.WaitGroup
 	surveying.Go(func() {
-		nodes, nodesErr = g.config.Steward.Status(ctx)
+		nodes, nodesErr = g.config.Controller.Status(ctx)
 		surveyedAt = time.Now()
 	})
 	before := g.config.Head()
@@ -97,7 +97,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	return report
 }
 
-func nodeOf(n steward.NodeStatus, surveyedAt time.Time) Node {
+func nodeOf(n controller.NodeStatus, surveyedAt time.Time) Node {
 	node := Node{
 		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
 		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,

@@ -2,7 +2,7 @@
 package status
 
 import (
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -123,5 +123,5 @@ type Node struct {
 	KeyErrors string `json:"key_errors,omitempty"`
 
 	progress progress
-	cover    steward.Cover
+	cover    controller.Cover
 }

@@ -26,7 +26,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/verify"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // fixture is a loaded node, reached through a client that may be made to lie.

@@ -29,7 +29,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
 	"quillhouse.example/pemba/internal/lab/chaos/witness"
 	"quillhouse.example/pemba/internal/lab/local"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const schema = `definition user {}

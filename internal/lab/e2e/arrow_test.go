@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const misspeltBan = `definition user {}

@@ -19,8 +19,8 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // securedRegion is a voter and two nodes, with TLS for clients.

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // writeCertificate replaces api.crt and api.key in dir, and returns a config that trusts only the new pair.

@@ -11,7 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestAcknowledgedWritesSurviveKillingEveryProcess(t *testing.T) {

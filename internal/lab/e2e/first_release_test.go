@@ -11,7 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // TestUpgradeFromTheFirstReleaseKeepsEverySnapshot follows CHANGELOG.md, and kills a node of each cell in its migration.

@@ -16,7 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // TestUpgradeEndsWithoutADeadNode upgrades the nodes first, all but one that never comes back in time.

@@ -14,7 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/cli"
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Whoever has not been told that an import landed must be able to resume it without undoing a revocation.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/loading"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestIdleClientsLeaveTheStoreItsDescriptors(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 var lastRelease = flag.String("last-release", "", "the last release's binary, to upgrade a cluster from")

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestServeKeepsItsDataAndItsTokens(t *testing.T) {

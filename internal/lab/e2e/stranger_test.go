@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
@@ -91,7 +91,7 @@ func TestStrangersGetOnlyHealth(t *testing.T) {
 		} {
 			endpoint, err := mesh.Listen(mesh.TCP{}, "", identity)
 			must(t, err)
-			_, nodeErr := steward.FetchStatus(t.Context(), endpoint, file.Nodes[0].Address)
+			_, nodeErr := controller.FetchStatus(t.Context(), endpoint, file.Nodes[0].Address)
 			_, voterErr := voter.FetchStatus(t.Context(), endpoint, file.Voters[0].Address)
 			if admitted := name == "member"; (nodeErr == nil) != admitted || (voterErr == nil) != admitted {
 				t.Errorf("%s: the node gave %v, and the voter %v", name, nodeErr, voterErr)

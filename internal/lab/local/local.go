@@ -22,9 +22,9 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"quillhouse.example/pemba/internal/lab/netem"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/credentials"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 const (

@@ -15,10 +15,10 @@ import (
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	querycheck "quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/node"
 )

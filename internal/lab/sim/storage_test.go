@@ -17,10 +17,10 @@ import (
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/node"
 )
 

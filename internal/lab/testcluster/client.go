@@ -16,8 +16,8 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
-	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/mutation/write"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Client calls one node's API. Its Must methods fail the test on any error.

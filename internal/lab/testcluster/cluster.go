@@ -177,7 +177,7 @@ func (c *Cluster) RaiseFormat() {
 	for _, p := range c.Processes() {
 		p.Outdated.Store(false)
 	}
-	c.Await("the format to be raised", func() bool { return c.Nodes[0].Node.Steward.RaiseFormat(c.t.Context()) == nil })
+	c.Await("the format to be raised", func() bool { return c.Nodes[0].Node.Controller.RaiseFormat(c.t.Context()) == nil })
 	for _, p := range c.Nodes {
 		c.Await(p.Name+" to have the newest format", func() bool { return p.Node.Replica.Head().Format == format.Newest })
 	}

@@ -15,10 +15,10 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/loading"
-	"quillhouse.example/pemba/internal/model/trail"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/audit"
+	"quillhouse.example/pemba/internal/mutation/audit"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/storage/replica"
 )

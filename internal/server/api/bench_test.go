@@ -9,8 +9,8 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
-	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/mutation/write"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // startLoaded starts one node that holds n viewers, each of a document of their own.

@@ -19,9 +19,9 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // On longText, the condition slow takes about 300 ms and does not hold.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // ownServices lists the services that Pemba adds to SpiceDB's. They have no .proto file.

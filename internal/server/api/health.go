@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
 )
 

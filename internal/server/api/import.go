@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/bulk"
+	"quillhouse.example/pemba/internal/mutation/bulk"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 

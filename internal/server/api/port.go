@@ -10,10 +10,10 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestCursorsResumeOneSnapshotOnAnyNode(t *testing.T) {

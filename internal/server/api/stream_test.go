@@ -8,8 +8,8 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/checkstream"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 func TestRepliesShareAMessageButDoNotWaitForAFarCheck(t *testing.T) {

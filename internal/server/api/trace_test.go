@@ -16,7 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 var marks = map[v1.CheckDebugTrace_Permissionship]string{

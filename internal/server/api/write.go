@@ -14,8 +14,8 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
-	"quillhouse.example/pemba/internal/query/write"
+	"quillhouse.example/pemba/internal/mutation/write"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 

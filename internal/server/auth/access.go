@@ -8,10 +8,10 @@ import (
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	oldreflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
-	"quillhouse.example/pemba/internal/model/checkstream"
-	"quillhouse.example/pemba/internal/model/loading"
-	"quillhouse.example/pemba/internal/model/trail"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
 // Calls is a set of kinds of call.

@@ -16,17 +16,17 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/cluster/status"
-	"quillhouse.example/pemba/internal/cluster/steward"
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/mutation/bulk"
+	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pause"
-	"quillhouse.example/pemba/internal/query/bulk"
 	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/console"
@@ -55,21 +55,21 @@ type Config struct {
 	SlowCheck time.Duration
 	Tracer    trace.Tracer
 	Version   string
-	// History, LogTail and DeadAfter are as in replica and steward. Zero means the default.
+	// History, LogTail and DeadAfter are as in replica and controller. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
 }
 
 // Node is a running node.
 type Node struct {
 	*process
-	Feed    *feed.Client
-	Replica *replica.Replica
-	Steward *steward.Steward
-	Meter   *meter.Meter
-	Budget  *budget.Budget
-	Engine  *check.Engine
-	API     *api.Server
-	Status  *status.Gatherer
+	Feed       *feed.Client
+	Replica    *replica.Replica
+	Controller *controller.Controller
+	Meter      *meter.Meter
+	Budget     *budget.Budget
+	Engine     *check.Engine
+	API        *api.Server
+	Status     *status.Gatherer
 	// HTTP serves everything but gRPC: the JSON API and the console.
 	HTTP http.Handler
 
@@ -129,18 +129,18 @@ func (n *Node) assemble(c Config) error {
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
 	})
-	n.Steward = steward.New(steward.Config{
+	n.Controller = controller.New(controller.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
-	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Steward: n.Steward, Head: n.Replica.Head, Voters: c.Voters})
+	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters})
 	n.HTTP = console.New(console.Config{
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
 	})
 	n.run(n.Replica.Run)
-	n.run(n.Steward.Run)
+	n.run(n.Controller.Run)
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
 	n.parts.Go(func() { n.tend(c.Logger) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })

@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/loading"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // ImportID names a load, or one staging of one part.

@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // standardChannel makes each call as an application would: on its own goroutine, through the generated client.

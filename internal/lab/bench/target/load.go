@@ -16,7 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/schema"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (

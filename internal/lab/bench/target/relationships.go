@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Write sends one write to the node, once.

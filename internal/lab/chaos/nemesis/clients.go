@@ -20,8 +20,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // These faults are clients that ask too much. They may be refused, but every node must keep serving others.

@@ -9,7 +9,7 @@ import (
 
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
@@ -114,12 +114,12 @@ func (n *Nemesis) surveyNodes(ctx context.Context) error {
 }
 
 // statusOfNodes returns what the node at a mesh address knows of every node, by name.
-func (n *Nemesis) statusOfNodes(ctx context.Context, addr string) (map[string]steward.NodeStatus, error) {
-	status, err := steward.FetchStatus(ctx, n.endpoint, addr)
+func (n *Nemesis) statusOfNodes(ctx context.Context, addr string) (map[string]controller.NodeStatus, error) {
+	status, err := controller.FetchStatus(ctx, n.endpoint, addr)
 	if err != nil {
 		return nil, err
 	}
-	found := map[string]steward.NodeStatus{}
+	found := map[string]controller.NodeStatus{}
 	for _, region := range status.Regions {
 		for _, s := range region.Nodes {
 			found[s.Member.Name] = s

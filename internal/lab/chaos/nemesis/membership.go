@@ -6,7 +6,7 @@ import (
 	"slices"
 	"syscall"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/log/voter"
@@ -35,7 +35,7 @@ func rejoin(ctx context.Context, n *Nemesis, p local.Process) {
 		n.strike(p)
 		n.excused[p.Name] = true
 		n.order(ctx, "let "+p.Name+" leave", func(ctx context.Context) error {
-			return steward.Leave(ctx, n.endpoint, seed, steward.Departure{Nodes: []string{p.Name}})
+			return controller.Leave(ctx, n.endpoint, seed, controller.Departure{Nodes: []string{p.Name}})
 		})
 		n.await(ctx, "move the slots of "+p.Name, func(ctx context.Context) error {
 			found, err := n.statusOfNodes(ctx, seed)

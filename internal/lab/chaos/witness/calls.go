@@ -12,7 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func permissions(node *target.Node) v1.PermissionsServiceClient {

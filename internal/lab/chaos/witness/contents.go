@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/verify"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // parcelSize is just enough for an import to bypass the log.

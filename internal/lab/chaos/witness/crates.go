@@ -12,7 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // A large write is 15.7 MiB, just under the limit of a message. Its padding repeats, to spare the disk.

@@ -9,7 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // clockSlack is how far the log's time may be from this machine's, which all but one of the voters share.

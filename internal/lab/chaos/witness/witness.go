@@ -28,8 +28,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 //go:embed witness.zed

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/loading"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // A node removes a share once the log's time has passed its expiry, so the log must not commit it after that.

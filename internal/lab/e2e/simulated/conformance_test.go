@@ -11,7 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/scenario"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // maxUpdates is the most that one write may hold.

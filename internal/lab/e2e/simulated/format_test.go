@@ -7,15 +7,15 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/wire"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// wantFormat gives the stewards time to act, and then looks at every running process.
+// wantFormat gives the controllers time to act, and then looks at every running process.
 func wantFormat(t *testing.T, cluster *testcluster.Cluster, want format.Level, when string) {
 	t.Helper()
 	time.Sleep(20 * time.Second)
@@ -65,7 +65,7 @@ func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 
 		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
 		defer endpoint.Close()
-		if err := steward.Leave(t.Context(), endpoint, cluster.Nodes[0].Addr, steward.Departure{Nodes: []string{last.Name}}); err != nil {
+		if err := controller.Leave(t.Context(), endpoint, cluster.Nodes[0].Addr, controller.Departure{Nodes: []string{last.Name}}); err != nil {
 			t.Fatal(err)
 		}
 		wantFormat(t, cluster, format.Newest, "once the dead node has been removed")

@@ -21,7 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/scenario"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // listing is the answer of a lookup: the answer for each id that it lists, or excepts from a wildcard.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/wire"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const sharedPlan = "doc:plan#viewer@user:ana"

@@ -1,4 +1,4 @@
-package steward
+package controller
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 )
 
 // tendFormat tries, while this node is on duty, to raise the cluster's format, until it is the newest.
-func (s *Steward) tendFormat(ctx context.Context) {
+func (s *Controller) tendFormat(ctx context.Context) {
 	// The first tries come soon, since a node that is the whole cluster has nobody to wait for.
 	for wait := waveGap; s.replica.Head().Format < format.Newest && pause.For(ctx, wait); wait = min(2*wait, patience) {
 		if s.onDuty() == nil {
@@ -23,7 +23,7 @@ func (s *Steward) tendFormat(ctx context.Context) {
 
 // RaiseFormat puts the newest format in force, if every node says that it reads it. The log refuses unless every voter
 // does too, or if the nodes are no longer those that were asked.
-func (s *Steward) RaiseFormat(ctx context.Context) error {
+func (s *Controller) RaiseFormat(ctx context.Context) error {
 	routes := s.replica.Routes()
 	status, err := s.Status(ctx)
 	if err != nil || status.Format == format.Newest {

@@ -12,8 +12,8 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/query/write"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 

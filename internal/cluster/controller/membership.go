@@ -1,4 +1,4 @@
-package steward
+package controller
 
 import (
 	"context"
@@ -31,7 +31,7 @@ var ErrLeft = errors.New("this node has left the cluster; to add it again, empty
 
 // stayEnrolled keeps the placement's entry for this node true: it adds a new node, records new addresses,
 // and brings back a node that was taken for dead.
-func (s *Steward) stayEnrolled(ctx context.Context) error {
+func (s *Controller) stayEnrolled(ctx context.Context) error {
 	var routes *replica.Routes
 	for listed := false; ; {
 		var err error
@@ -56,7 +56,7 @@ func (s *Steward) stayEnrolled(ctx context.Context) error {
 }
 
 // describes reports whether the placement has this node as it is.
-func (s *Steward) describes(routes *replica.Routes) bool {
+func (s *Controller) describes(routes *replica.Routes) bool {
 	if routes.Placement == nil {
 		return false
 	}
@@ -66,7 +66,7 @@ func (s *Steward) describes(routes *replica.Routes) bool {
 }
 
 // enrol returns the placement with this node in it, or nil if it is in it already.
-func (s *Steward) enrol(ctx context.Context, routes *replica.Routes, listed bool) (*placement.Placement, error) {
+func (s *Controller) enrol(ctx context.Context, routes *replica.Routes, listed bool) (*placement.Placement, error) {
 	self := s.config.Self
 	switch old := routes.Placement.Member(self.Name); {
 	case s.describes(routes):
@@ -87,14 +87,14 @@ func (s *Steward) enrol(ctx context.Context, routes *replica.Routes, listed bool
 }
 
 // answersElsewhere reports whether a process other than this one answers as the member.
-func (s *Steward) answersElsewhere(ctx context.Context, m *placement.Member) bool {
+func (s *Controller) answersElsewhere(ctx context.Context, m *placement.Member) bool {
 	r := s.ask(ctx, new(*m), nil)
 	return r != nil && r.Addr != s.config.Self.Addr
 }
 
 // edit applies a change to the log's current placement, again if another change comes first, until the context
 // ends or the change refuses. A change that returns no placement has nothing to do.
-func (s *Steward) edit(ctx context.Context, change func(*replica.Routes) (*placement.Placement, error)) error {
+func (s *Controller) edit(ctx context.Context, change func(*replica.Routes) (*placement.Placement, error)) error {
 	for backoff := 50 * time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
 		attempt, cancel := context.WithTimeout(ctx, proposalTimeout)
 		_, err := s.replica.Sync(attempt)
@@ -116,7 +116,7 @@ func (s *Steward) edit(ctx context.Context, change func(*replica.Routes) (*place
 }
 
 // propose commits a placement in place of that of the routes, and waits until this node has it.
-func (s *Steward) propose(ctx context.Context, routes *replica.Routes, next *placement.Placement) error {
+func (s *Controller) propose(ctx context.Context, routes *replica.Routes, next *placement.Placement) error {
 	// The routes change before the head does, so they are still current at a head that was read before them.
 	readAt := max(s.replica.Head().Revision, routes.Revision)
 	if s.replica.Routes().Revision != routes.Revision {
@@ -144,7 +144,7 @@ func Leave(ctx context.Context, endpoint *mesh.Endpoint, addr string, d Departur
 	return err
 }
 
-func (s *Steward) leave(ctx context.Context, d Departure) (struct{}, error) {
+func (s *Controller) leave(ctx context.Context, d Departure) (struct{}, error) {
 	proposed := false
 	return struct{}{}, s.edit(ctx, func(routes *replica.Routes) (next *placement.Placement, err error) {
 		// An attempt that seemed to fail may have succeeded.
@@ -166,7 +166,7 @@ func (s *Steward) leave(ctx context.Context, d Departure) (struct{}, error) {
 }
 
 // checkSpare refuses to lose a region unless most of the others each hold every slot.
-func (s *Steward) checkSpare(ctx context.Context, region string) error {
+func (s *Controller) checkSpare(ctx context.Context, region string) error {
 	status, err := s.Status(ctx)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package steward_test
+package controller_test
 
 import (
 	"errors"
@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -30,14 +30,14 @@ func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcl
 	})
 }
 
-func leave(t *testing.T, c *testcluster.Cluster, d steward.Departure) error {
+func leave(t *testing.T, c *testcluster.Cluster, d controller.Departure) error {
 	t.Helper()
 	endpoint, err := mesh.Listen(c.Network.Host("operator"), "", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer endpoint.Close()
-	return steward.Leave(t.Context(), endpoint, c.Nodes[0].Addr, d)
+	return controller.Leave(t.Context(), endpoint, c.Nodes[0].Addr, d)
 }
 
 func placementOf(c *testcluster.Cluster) *placement.Placement {
@@ -66,18 +66,18 @@ func TestARegionGrowsAndShrinksUnderLoad(t *testing.T) {
 		}
 		ledger.Verify(c.Nodes...)
 
-		if err := leave(t, c, steward.Departure{Nodes: []string{second.Name, "wider", "new-1", "new-2"}}); err != nil {
+		if err := leave(t, c, controller.Departure{Nodes: []string{second.Name, "wider", "new-1", "new-2"}}); err != nil {
 			t.Fatal(err)
 		}
 		for _, p := range append(added, second) {
-			c.Await(p.Name+" to stop", func() bool { return errors.Is(p.Node.Err(), steward.ErrLeft) })
+			c.Await(p.Name+" to stop", func() bool { return errors.Is(p.Node.Err(), controller.ErrLeft) })
 			p.Stop()
 		}
 		ledger.Verify(first)
 
 		second.Start()
-		c.Await("a node that has left to stay out", func() bool { return errors.Is(second.Node.Err(), steward.ErrLeft) })
-		if err := leave(t, c, steward.Departure{Nodes: []string{first.Name}}); err == nil || !strings.Contains(err.Error(), "no node left") {
+		c.Await("a node that has left to stay out", func() bool { return errors.Is(second.Node.Err(), controller.ErrLeft) })
+		if err := leave(t, c, controller.Departure{Nodes: []string{first.Name}}); err == nil || !strings.Contains(err.Error(), "no node left") {
 			t.Errorf("removing the last node got %v", err)
 		}
 	})
@@ -115,7 +115,7 @@ func TestADeadNodeIsReplacedAndReturns(t *testing.T) {
 	})
 }
 
-func TestAnotherNodeTakesOverFromADeadSteward(t *testing.T) {
+func TestAnotherNodeTakesOverFromADeadController(t *testing.T) {
 	simulate(t, testcluster.Options{Nodes: 4, Cells: 2}, func(_ *testing.T, c *testcluster.Cluster, ledger *testcluster.Ledger) {
 		dead := c.Nodes[0]
 		dead.Crash()
@@ -190,10 +190,10 @@ func TestALostRegionIsRemovedAndReplaced(t *testing.T) {
 		c.AwaitTrimmed(ledger.Write(1))
 		c.Nodes[4].Crash()
 		c.Nodes[5].Crash()
-		if err := leave(t, c, steward.Departure{Region: "us-west"}); err == nil {
+		if err := leave(t, c, controller.Departure{Region: "us-west"}); err == nil {
 			t.Error("a sound region was removed while another was lost")
 		}
-		if err := leave(t, c, steward.Departure{Region: "eu-west"}); err != nil {
+		if err := leave(t, c, controller.Departure{Region: "eu-west"}); err != nil {
 			t.Fatal(err)
 		}
 		fresh := c.AddNode("eu-south-1", "eu-south", placement.AnyCell)

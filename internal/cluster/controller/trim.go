@@ -1,4 +1,4 @@
-package steward
+package controller
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 )
 
 // tendLog trims the log behind the tail, as far as a majority of regions could do without it.
-func (s *Steward) tendLog(ctx context.Context) {
+func (s *Controller) tendLog(ctx context.Context) {
 	head := s.replica.Head()
 	overflow := s.tail.mark(head.Revision, s.config.LogTail)
 	routes := s.onDuty()

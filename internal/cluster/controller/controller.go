@@ -1,11 +1,13 @@
-// Package steward looks after a cluster without an operator: it enrols nodes, completes slot moves,
+// Package controller looks after a cluster without an operator: it enrols nodes, completes slot moves,
 // replaces dead nodes' copies, trims the log and raises the cluster's format after an upgrade.
 //
 // Every node runs one, but in each region only one at a time surveys the region's nodes, so the work grows
-// in step with the cluster. Nothing depends on there being exactly one. A steward remembers no reports from
+// in step with the cluster. Nothing depends on there being exactly one. A controller remembers no reports from
 // one survey to the next, so they cannot outlive a node's disk, and each of its decisions names the placement
 // that it was made for, so the log refuses it if that has changed.
-package steward
+//
+// Its methods on the mesh are named "steward.*", as every release calls them.
+package controller
 
 import (
 	"cmp"
@@ -39,12 +41,12 @@ const (
 	proposalTimeout = 10 * time.Second
 )
 
-// Log is the part of feed.Client that a steward needs beside the replica's.
+// Log is the part of feed.Client that a controller needs beside the replica's.
 type Log interface {
 	Trim(ctx context.Context, through, placement tuple.Revision) error
 }
 
-// Config is what a steward is made from.
+// Config is what a controller is made from.
 type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
@@ -66,15 +68,15 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Steward is one node's part in looking after the cluster.
-type Steward struct {
+// Controller is one node's part in looking after the cluster.
+type Controller struct {
 	config  Config
 	replica *replica.Replica
 	logger  *slog.Logger
 	tail    tail
 
 	mu sync.Mutex // guards deferredAt and remote
-	// deferredAt is when a steward ahead of this one last surveyed this node.
+	// deferredAt is when a controller ahead of this one last surveyed this node.
 	deferredAt time.Time
 	// remote is what reads in other regions need of this one's history.
 	remote replica.Retention
@@ -85,10 +87,10 @@ type Steward struct {
 	retention   replica.Retention
 }
 
-// New returns a steward that answers other nodes at once, and acts once it is Run.
-func New(config Config) *Steward {
+// New returns a controller that answers other nodes at once, and acts once it is Run.
+func New(config Config) *Controller {
 	config.DeadAfter, config.LogTail = cmp.Or(config.DeadAfter, DefaultDeadAfter), cmp.Or(config.LogTail, DefaultLogTail)
-	s := &Steward{
+	s := &Controller{
 		config: config, replica: config.Replica, deferredAt: time.Now(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
@@ -102,7 +104,7 @@ func New(config Config) *Steward {
 
 // Run works until the context ends, and then returns nil. Any other result is a reason for the node to
 // stop: ErrLeft, or why it cannot join.
-func (s *Steward) Run(ctx context.Context) error {
+func (s *Controller) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -124,7 +126,7 @@ func every(ctx context.Context, interval time.Duration, do func(context.Context)
 
 // onDuty returns the routes if this node should survey its region now, and nil otherwise. A node that is
 // cut off from the log never should: it is more likely the one at fault.
-func (s *Steward) onDuty() *replica.Routes {
+func (s *Controller) onDuty() *replica.Routes {
 	if !s.replica.Fresh() {
 		return nil
 	}
@@ -138,13 +140,13 @@ func (s *Steward) onDuty() *replica.Routes {
 	return nil
 }
 
-// rankOf returns a node's place in its region's line of stewards, or -1.
+// rankOf returns a node's place in its region's line of controllers, or -1.
 func rankOf(routes *replica.Routes, name string) int {
 	return slices.IndexFunc(routes.Region(), func(m *placement.Member) bool { return m.Name == name })
 }
 
 // tendRegion surveys the region, and changes the placement if moves are complete or nodes are dead.
-func (s *Steward) tendRegion(ctx context.Context) {
+func (s *Controller) tendRegion(ctx context.Context) {
 	routes := s.onDuty()
 	if routes == nil {
 		return
@@ -175,7 +177,7 @@ func (s *Steward) tendRegion(ctx context.Context) {
 }
 
 // longSilent returns the nodes that have missed every one of an unbroken run of surveys for DeadAfter.
-func (s *Steward) longSilent(survey *survey) map[string]bool {
+func (s *Controller) longSilent(survey *survey) map[string]bool {
 	previous := s.silentSince
 	if time.Since(s.surveyedAt) > patience {
 		previous = nil

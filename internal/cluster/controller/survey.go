@@ -1,4 +1,4 @@
-package steward
+package controller
 
 import (
 	"context"
@@ -27,7 +27,7 @@ const (
 	surveySpread = 400 * time.Millisecond
 )
 
-// advice is what a region's steward tells each node as it asks for a report.
+// advice is what a region's controller tells each node as it asks for a report.
 type advice struct {
 	From      string
 	Retention replica.Retention
@@ -57,7 +57,7 @@ type report struct {
 	heardAt time.Time
 }
 
-func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
+func (s *Controller) report(_ context.Context, advice *advice) (*report, error) {
 	// In this order, because a slot that is served later was not withdrawn before that revision.
 	durable := s.replica.Store().Durable()
 	routes := s.replica.Routes()
@@ -79,7 +79,7 @@ func (s *Steward) report(_ context.Context, advice *advice) (*report, error) {
 }
 
 // ask returns a member's report, or nil if it gives none in time.
-func (s *Steward) ask(ctx context.Context, m *placement.Member, a *advice) *report {
+func (s *Controller) ask(ctx context.Context, m *placement.Member, a *advice) *report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var r *report
@@ -103,7 +103,7 @@ type survey struct {
 	reports   map[string]*report
 }
 
-func (s *Steward) survey(ctx context.Context, routes *replica.Routes, region string, a *advice) *survey {
+func (s *Controller) survey(ctx context.Context, routes *replica.Routes, region string, a *advice) *survey {
 	result := &survey{region: routes.Placement.Region(region), placement: routes.Revision, reports: map[string]*report{}}
 	reports := make([]*report, len(result.region.Members))
 	var asking sync.WaitGroup

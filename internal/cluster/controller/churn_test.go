@@ -1,4 +1,4 @@
-package steward_test
+package controller_test
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/cluster/steward"
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
@@ -71,7 +71,7 @@ func (ch *churn) disturb(step int) {
 	case action == 4:
 		c.AddNode(fmt.Sprint("joiner-", step), p.Region, ch.random.IntN(4)-1)
 	case action == 5:
-		if leave(ch.t, c, steward.Departure{Nodes: []string{p.Name}}) == nil {
+		if leave(ch.t, c, controller.Departure{Nodes: []string{p.Name}}) == nil {
 			c.Nodes = slices.DeleteFunc(c.Nodes, func(other *testcluster.Process) bool { return other == p })
 			ch.leavers = append(ch.leavers, p)
 			ch.t.Cleanup(p.Stop)
@@ -98,7 +98,7 @@ func (ch *churn) calm() {
 		p.Start()
 	}
 	for _, p := range ch.leavers {
-		ch.c.Await(p.Name+" to leave", func() bool { return errors.Is(p.Node.Err(), steward.ErrLeft) })
+		ch.c.Await(p.Name+" to leave", func() bool { return errors.Is(p.Node.Err(), controller.ErrLeft) })
 	}
 	ch.c.AwaitSettled()
 }

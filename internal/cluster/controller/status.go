@@ -1,4 +1,4 @@
-package steward
+package controller
 
 import (
 	"context"
@@ -91,7 +91,7 @@ func FetchStatus(ctx context.Context, endpoint *mesh.Endpoint, addr string) (*St
 }
 
 // Status surveys every region. It takes a few seconds if nodes are silent.
-func (s *Steward) Status(ctx context.Context) (*Status, error) {
+func (s *Controller) Status(ctx context.Context) (*Status, error) {
 	routes := s.replica.Routes()
 	if routes.Placement == nil {
 		return nil, fault.Unavailable("node %s has not yet reached the log", routes.Self.Name)
@@ -136,7 +136,7 @@ func (s *Status) judgeCover(p *placement.Placement) {
 	}
 }
 
-func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, region *placement.Region) RegionStatus {
+func (s *Controller) regionStatus(ctx context.Context, routes *replica.Routes, region *placement.Region) RegionStatus {
 	if region.Name == routes.Self.Region {
 		return s.describeRegion(ctx, routes, region.Name)
 	}
@@ -159,8 +159,8 @@ func (s *Steward) regionStatus(ctx context.Context, routes *replica.Routes, regi
 }
 
 // contact returns the report of the first fresh node to answer from among a few of the region's, or else any that answers.
-// It prefers the region's first steward, because any other would have to connect to all its nodes as well.
-func (s *Steward) contact(ctx context.Context, region *placement.Region) (contact *report) {
+// It prefers the region's first controller, because any other would have to connect to all its nodes as well.
+func (s *Controller) contact(ctx context.Context, region *placement.Region) (contact *report) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -189,7 +189,7 @@ func (s *Steward) contact(ctx context.Context, region *placement.Region) (contac
 	return contact
 }
 
-func (s *Steward) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus, error) {
+func (s *Controller) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus, error) {
 	routes := s.replica.Routes()
 	if len(routes.Region()) == 0 {
 		return RegionStatus{}, fault.Unavailable("node %s does not know its region's nodes", routes.Self.Name)
@@ -197,7 +197,7 @@ func (s *Steward) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus
 	return s.describeRegion(ctx, routes, routes.Self.Region), nil
 }
 
-func (s *Steward) describeRegion(ctx context.Context, routes *replica.Routes, region string) RegionStatus {
+func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes, region string) RegionStatus {
 	survey := s.survey(ctx, routes, region, nil)
 	status := RegionStatus{
 		Name: survey.region.Name, Reachable: true, Placement: survey.placement,
