@@ -63,6 +63,15 @@ func (w *world) layAmbush(among processes, work storefault.Work, at step, passes
 	all.laid = append(all.laid, &ambush{among: among, work: work, at: at, passes: passes, unsynced: unsynced})
 }
 
+// covers reports whether a step is part of the ambush's work. Few files of the delta are begun, and most of those
+// as rows spill ahead of a save, so any counts.
+func (a *ambush) covers(op errorfs.Op, stack func() string) bool {
+	if storefault.IsDelta(op.Path) {
+		return a.work == storefault.Saving && (op.Kind == errorfs.OpCreate || a.work.In(stack()))
+	}
+	return a.work != storefault.Saving && a.work.In(stack())
+}
+
 // spring is called by the node's own goroutine, before each step.
 func (all *ambushes) spring(name string, op errorfs.Op, stack func() string) {
 	all.mu.Lock()
@@ -72,7 +81,7 @@ func (all *ambushes) spring(name string, op errorfs.Op, stack func() string) {
 	}
 	for i, a := range all.laid {
 		victim := slices.IndexFunc(a.among, func(p *testcluster.Process) bool { return p.Name == name })
-		if op.Kind != a.at.kind || victim < 0 || storefault.IsDelta(op.Path) != (a.work == storefault.Saving) || !a.work.In(stack()) {
+		if op.Kind != a.at.kind || victim < 0 || !a.covers(op, stack) {
 			continue
 		}
 		if a.passes--; a.passes < 0 {
