@@ -78,7 +78,8 @@ func (r *Reader) pruneWays() {
 			groups++
 		}
 	}
-	if groups > 1 && r.climbAll(groups*firstEffort) {
+	const fewWays = 4 // Finding the subject's own groups costs as much as taking so many.
+	if groups > fewWays && r.climbAll(groups*firstEffort) {
 		r.ways = slices.DeleteFunc(r.ways, func(w Way) bool {
 			return w.Relation != nil && r.rulesOut(state{w.Vertex, setIndex(w.Relation.Index)})
 		})
