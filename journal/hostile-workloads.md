@@ -62,7 +62,7 @@ Options and wrong guesses:
   following a short record's edges where they lie, gave 0.84 (8924df9).
 - **A chain of intersections** asks about each level on its way back, which would search the rest of the chain each time. So a reader remembers the last set that it proved.
 
-Nine bugs were planted in these paths. Four passed the tests as first written, and each now has a test that fails: a ban ignored on an object that has no links, such objects left out of a
+Ten bugs were planted in these paths. Four passed the tests as first written, and each now has a test that fails: a ban ignored on an object that has no links, such objects left out of a
 narrowed list, one of several roots taken as proven, and a ban in an overflowed run.
 
 ## Thresholds

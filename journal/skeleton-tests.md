@@ -15,7 +15,7 @@ No wrong answer. Each of these was shown by a test that failed first.
 | A transfer's backlog had no bound | | The transfer is given up when that passes the budget |
 | A store merged one shard without end, on a simulated clock | The delta has rows before they are applied, and they counted towards a merge | They do not, while the base is at the applied revision |
 
-Left: after an import of 500,000 subgroups of one group, folding their edits holds the log's lock once for about 300 ms
+Left then, and [mended since](skeleton-pages.md): after an import of 500,000 subgroups of one group, folding their edits holds the log's lock once for about 300 ms
 (620 with a stable sort), and growing their page for up to 50 ms. Those are single runs on a shared machine.
 
 ## How a test knows the path
