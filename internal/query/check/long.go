@@ -1,11 +1,13 @@
 package check
 
 import (
+	"context"
 	"runtime"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const (
@@ -16,11 +18,18 @@ const (
 	// Go looks for ready sockets only when a processor is idle, or every 10 ms. So while long passes
 	// have every core, each sleeps between its slices.
 	rest = 500 * time.Microsecond
+	// A pass that is long for want of a skeleton waits so long for one that is reading an import. Walks of deep groups would overload the node.
+	skeletonPatience = time.Second
 )
 
 // runLong makes a pass of any length, on its client's share of the cores, for as long as the caller wants it.
 func (t *task) runLong() {
 	e, l, ctx := t.engine, t.lane, t.context()
+	if t.skeleton == (skeleton.View{}) {
+		waiting, cancel := context.WithTimeout(ctx, skeletonPatience)
+		t.skeleton = e.skeleton.Await(waiting, t.view.Snapshot)
+		cancel()
+	}
 	select {
 	case l.begun <- struct{}{}:
 		defer func() { <-l.begun }()

@@ -68,6 +68,8 @@ type published struct {
 	graph   *graph
 	layout  *layout
 	through *replica.Snapshot
+	// replaced is closed once this is no longer the one that is published.
+	replaced chan struct{}
 }
 
 // follower is one graph's way through the log.
@@ -117,6 +119,17 @@ func (k *Keeper) View(s *replica.Snapshot) View {
 	return View{}
 }
 
+// Await is View, but first waits for a skeleton that is behind the snapshot, for as long as the context lasts.
+func (k *Keeper) Await(ctx context.Context, s *replica.Snapshot) View {
+	for p := k.published.Load(); p != nil && p.through.Revision < s.Revision && ctx.Err() == nil; p = k.published.Load() {
+		select {
+		case <-p.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return k.View(s)
+}
+
 // Newest returns the last snapshot that the skeleton has reached, or nil.
 func (k *Keeper) Newest() *replica.Snapshot {
 	if p := k.published.Load(); p != nil {
@@ -158,7 +171,7 @@ func (k *Keeper) drop(cause error) {
 		k.follower.end(cause)
 	}
 	k.follower = nil
-	k.published.Store(nil)
+	k.replace(nil)
 	pause.Wake(k.wake)
 }
 
@@ -253,6 +266,12 @@ func (k *Keeper) publish(f *follower, through *replica.Snapshot) {
 	if !f.graph.flood(sliceLinks, false) {
 		pause.Wake(k.wake)
 	}
-	f.through, f.usage = through, f.graph.Usage
-	k.published.Store(new(f.published))
+	f.through, f.usage, f.replaced = through, f.graph.Usage, make(chan struct{})
+	k.replace(new(f.published))
+}
+
+func (k *Keeper) replace(next *published) {
+	if old := k.published.Swap(next); old != nil {
+		close(old.replaced)
+	}
 }

@@ -1,6 +1,7 @@
 package skeleton_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const roomy = 1 << 30
@@ -152,6 +154,22 @@ func TestTheSkeletonStaysBeforeAnImportUntilItHasItsRows(t *testing.T) {
 		}
 		if w.fills.Load() != fills {
 			t.Error("an import cost the whole skeleton")
+		}
+	})
+}
+
+func TestAwaitEndsWithTheImportOrTheContext(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		w.stalled.Store(true)
+		imported := w.importRows(touch("group:staff#member@group:new#member"))
+		brief, cancel := context.WithTimeout(w.Context(), time.Second)
+		defer cancel()
+		if w.Await(brief, imported.Snapshot) != (skeleton.View{}) {
+			t.Error("there is a view before the import's rows have come")
+		}
+		time.AfterFunc(time.Second, func() { w.stalled.Store(false) })
+		if view := w.Await(w.Context(), imported.Snapshot); view == (skeleton.View{}) || view != w.View(imported.Snapshot) {
+			t.Error("there is no view once they have")
 		}
 	})
 }
