@@ -148,5 +148,5 @@ All of CI had not been run during the change.
 | `tools/differential` found unlisted differences | SpiceDB 1.56 ignores a deletion's cursor, and Pemba refuses a bad one, as the API says | Listed. On 30 seeds, 21,276 requests agreed and none differed otherwise |
 
 No run found a data race or a fault of the product. From a fresh clone with an empty build cache, CI passed in 16.6 minutes and 120 CPU-minutes, on 24 cores
-shared with other work at a load of 30 to 85. Two steps that mostly wait now overlap. On two of those cores `go test ./...` passed in 9.3 minutes, and its
-longest package took 162 s. Neither was timed on an idle machine.
+shared with other work at a load of 30 to 85. Two steps that mostly wait now overlap, and with its dependencies already compiled 64f3464 passed in 11 minutes.
+On two of those cores `go test ./...` passed at 28d203a in 9.3 minutes, and its longest package took 162 s. Nothing was timed on an idle machine.
