@@ -41,4 +41,4 @@ Direct grants on folders moved to the subject's list, which old nodes do not exp
 format. So a plan still changes only with the schema's revision, and the store's own path for a moved kind does the rest.
 
 Until then a new node has no skeleton, and no longer asks or answers questions, so checks in a mixed cluster take a round for each level. Keeping those for the length of one upgrade would have kept
-about 1,500 lines. The cost at the peak was not measured.
+an estimated 1,500 lines. The cost at the peak was not measured.

@@ -37,7 +37,7 @@ exactly that form: all inner lists, with whole IDs, read in place and prefetched
 So numbers bought the upward links and the labels for nothing, and no memory. **Our wrong guess was that links are what takes the room.** `quillhouse` has 1.57 million
 inner objects for 2.47 million links at 20 million, so the objects do:
 
-| Part | MB at 20 million |
+| Part | MB at 20 million, by arithmetic |
 |---|---|
 | IDs, 16 B each | 25 |
 | Entries, 8 B | 12.6 |
