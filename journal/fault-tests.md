@@ -493,3 +493,103 @@ Both clients were throwaway programs, on a local cluster under the faults of `pe
 Another model-made review, at f66e173. Seed 13001 ran for six minutes and passed, with 200,281 checks judged, and reached 33 of the 51 faults, but not `kill-migrating`. It found 0fc410a as strict as before, and the
 three tightened tests stricter. It reproduced the failures of storage seeds 13, 18 and 80, and found the test at fault in each: twice a removal that the harness had not synced, and once an ambush laid too late.
 The last correction (b33b3be) also changed a random draw from one in two to one in three.
+
+## 2027-01-05: the check repeated after the skeleton, the delta's files and the format gate
+
+A model-made check, by an author of none of the code, on a shared and often overloaded machine. The first pass began on 352377b, and the second was on 35dbfe6,
+after the last change to serving code. Seeds were fixed beforehand. **No promise was broken in either. Four runs of the simulation failed, through two mistakes in the test.**
+
+### A second judge
+
+A throwaway program drove `pemba local` (five regions, cells two to four wide) through `authzed-go` and the command line. It imported nothing of Pemba's, and had its own evaluator for
+five variants of one schema. Its graph had 360 groups in 30 levels and 120 folders in 20, with cycles and bans, and 16 writers re-nested it throughout. Every node was busy, and was asked the moment that it came back.
+
+Three schedules of faults ran at once. Two killed, paused, cut off, delayed, emptied and rolled back nodes. They also put one of a node's segments over another, put a peer's segment or delta file over its own,
+and rolled back the folder of either alone. The third killed, paused, cut off, emptied and rolled back voters, mostly the leader, split off one or two regions, and killed every process.
+
+| Promise | Judged by |
+|---|---|
+| P1 | Watch's log holds each acknowledged write whole, once and at its token, and nothing that was refused. Every node's export equals it at the end, as do five of earlier snapshots |
+| P2, P4 | Each check's and each page's snapshot, against its token and the times of acknowledgements |
+| P3, P5 | Each answer, against the program's evaluator. Each refusal of a read was `UNAVAILABLE` or `DEADLINE_EXCEEDED`, but for want of a schema around a restore |
+| P6 | All of those, and no node ends by itself, gives up a sound store, or stays unhealthy for two minutes |
+| The skeleton is exact across imports and schemas | Imports hung chains of groups and folders, and bans, on the hot graph. The schema changed every 10 s or so, which often moved lists |
+| A repeat under a key applies nothing | Writes, deletions, schemas and imports were repeated at any age, quoted or not, and had to give the first token and count |
+| `pemba import` is one commit | It was killed and resumed, and resumed again after success, over rows that were being revoked |
+| A deletion by filter wins over rivals, and is whole | Six writers kept matching it, across elections. Its record is exactly the matches just before. It was aborted only before an upgrade had ended |
+| Preconditions hold at the head | A register that three clients swap |
+| Later pages are fresh, and repeat and skip nothing | Each page went to another node, some 6 s later. An id that was allowed at every revision meanwhile must be listed |
+| Audit lists every change. Undo skips what was named since | Ranges against the log. Each undone row was last named by the undone write |
+| A limited key stays limited | Calls beyond it, at nodes in every state, never succeed or reach the log |
+| A restore is one commit, and undoes no write | 520,000 rows or more, beside the writers, with the command, nodes and then every process killed. Any answer must be that of the backup and the acknowledged writes |
+| An upgrade is safe in any order | From 4706286, in a random order, with disks lost on the way, and a node paused, one delayed and one killed as the format rose |
+
+Two planted bugs tested the judge, for 40 s each. Holding checks before an import whatever their token gave 10 breaches of P2. A skeleton that ignores imports gave 18,952 wrong answers.
+
+### Runs
+
+All passed. Each cell gives the seed, the faults and the checks judged.
+
+| Run | First pass | Second pass, on 35dbfe6 |
+|---|---|---|
+| All of the above but restores and upgrades, 8.5 minutes | 14011: 188, 3,293,122 | 14021: 199, 3,793,441 |
+| The upgrade, whose 25 restarts count as faults | 14012: 52, 1,001,011 | 14022: 53, 1,079,728 |
+| The restore | 14013: 21, 138,478 | 14023: 25, 212,380 |
+| Up to 2.5 million more updates, with `--memory 16MiB` | 14014: 39, 440,156 | 14024: 39, 504,967 |
+| Conditions and expiry on edges, and chains of groups that come and go | 14015, on c74910d: 76, 876,818. 14016, on 604f03c: 134, 1,652,070 | 14025: 62, 986,003 |
+| `pemba chaos`, 10 to 12 minutes | 14001: 69, 411,879. 14003, on 7108aff: 66, 325,668 | 14002: 66, 359,664 |
+
+The second pass also judged 14,470 pages, 6,414 repeats (68 after over 7 minutes), 1,157 deletions, 407 audits, 5,633 undone rows and 18,661 refusals of limited keys.
+The tests of `.ci/upgrade` passed on 7108aff.
+
+| The simulation | Seeds | Runs | Failed |
+|---|---|---|---|
+| 352377b | 10 each from 140000, 141000 and 142000, and 20 from 143000 and 144000 | 264 | 2 |
+| 7108aff | 30 each from 145000 and 146000 | 226 | 2 |
+| 604f03c, the skeleton's alone | 70 each from 147000, 148000 and 149000 | 105 | 0 |
+| 35dbfe6 | 36 each from 150000, 151000 and 152000 | 405, with 3,020,132 checks | 0 |
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| Storage seeds 140003 and 144016-delta: a deletion "refused for a condition that held" | A schema that dropped its relation had been saved, and the reply lost. The refusal was right | b4d2977 asks the log's schema, and excuses the refusal only if the relation was missing during the call |
+| 145020-delta and 146000-delta gave up unjudged | They waited for a file to be begun inside `Sync`. A whole run began 32, and 20 of those elsewhere in the same function | 604f03c takes any caller. A seed no longer guarantees that cut under `Sync` itself. 32 such runs passed |
+
+Another model-made review read both changes, and found them as strict but for that.
+
+### The reported faults, again
+
+Each was redone through the binary, in both passes.
+
+| Report | Now |
+|---|---|
+| One segment copied over another | The lone node refuses, fails its health check, and status says to restore |
+| A restore beside writers, `lease(expiration)`, the header, old tokens | As documented |
+| The lone voter's clock steps 31 minutes in an import | 16 imports, each with a step at a random moment: all whole. That may miss the window, which the simulated test aims at |
+| An old snapshot's ban, after its relation is dropped | Still denies |
+| A missed part with a long-expired row | Denies. The script shows the fault on 4706286 only once history has been swept: its first two forms passed there too |
+| Repeats: quoted, of imports, `--resume`, and 23.5 h later by the log's clock with the voter killed | Nothing comes back. Reuse gives 422, and an empty key 400 |
+| Page 2 after a revocation; a cut pipe; a cut key file; a stored dead ban | Not listed; refused; refused; named by status |
+| A keyed write with a new node and a new leader | Saved, and every process lives |
+| 1,500 idle clients with 1,024 descriptors | Imports and checks go on |
+| Status on a node that lags 1.6 or 3 s, and as voters restart | It blames the node's link, and never advises `override` |
+
+### Are the changed tests as strict?
+
+| Test | Verdict |
+|---|---|
+| The simulation's ambushes, storage faults and judge; `storefault`; the nemesis | Yes, and they add faults. Seeds that lose segments now draw another schedule |
+| The witness's graph | Yes. It is deeper, and keeps every earlier edit |
+| The store's model test | Stricter: ranges before a change of schema are no longer excused |
+| `round_test.go`, `starting_test.go`, the property test's shapes | Yes, for the design that replaced questions and closures. Every answer is still compared. A stuck joiner may hold back for 6 s, where one in a quiet region had 3 |
+| The undo's race, with `AllowSkips`; three tests kept off the real clock; SIGINT in cleanup | Yes. Their assertions are unchanged |
+| The long lookup | No: it stopped counting, so an unknown id passed. 75927f7 refuses one |
+| `TestRollingUpgrade` | Stricter on refusals, keys and pages. But it now starts at 4706286, so no real cluster migrated data of 96acf78, or was killed in that. 7108aff does both, without load |
+
+### Not covered
+
+- A memory cgroup, power cuts on real disks, the race detector, and cells wider than four.
+- Slowed writers, barely: one write in the first pass was refused for debt, and none in the second. How much the others waited was not measured.
+- A skeleton of millions, or one known to be over its budget, on real processes. Sweeps of history and a trimmed log were left to `pemba chaos` and the simulation.
+- An infinite number in a backup, status's p99 and its page, and a key that is a real day old.
+- A new secret that is cut after its sixth character still loads, as docs/keys.md says.
+- `pemba chaos` itself still has no restore, audit, undo, paged lookup or limited key, and the program that had them is not kept.
