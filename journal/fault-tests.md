@@ -516,7 +516,7 @@ and rolled back the folder of either alone. The third killed, paused, cut off, e
 | The skeleton is exact across imports and schemas | Imports hung chains of groups and folders, and bans, on the hot graph. The schema changed every 10 s or so, which often moved lists |
 | A repeat under a key applies nothing | Writes, deletions, schemas and imports were repeated at any age, quoted or not, and had to give the first token and count |
 | `pemba import` is one commit | It was killed and resumed, and resumed again after success, over rows that were being revoked |
-| A deletion by filter wins over rivals, and is whole | Six writers kept matching it, across elections. Its record is exactly the matches just before. It was aborted only before an upgrade had ended |
+| A deletion by filter wins over rivals, and is whole | Six writers kept matching it, across elections. Its record is exactly the matches just before. It was aborted only in the runs that began on 4706286, six times in each |
 | Preconditions hold at the head | A register that three clients swap |
 | Later pages are fresh, and repeat and skip nothing | Each page went to another node, some 6 s later. An id that was allowed at every revision meanwhile must be listed |
 | Audit lists every change. Undo skips what was named since | Ranges against the log. Each undone row was last named by the undone write |
