@@ -70,6 +70,23 @@ None of 89,602 verified answers was wrong. With 20,000 checks/s on a busy machin
 - **The history is still compacted,** at 15 µs a write in one profile of the ninth minute. Each flush spans all keys, so every sixth rewrote the level below.
   Now every twentieth does. Side by side on a busy machine, from 100 to 250 s into 20,000 writes/s, that took it from 9.5 to 4.8 µs, and the whole write from 69 to 63.
 
+### On machines of their own
+
+The same at 20 million, on 8-core virtual machines with four cores for the node. One good run of 8924df9 and one bad run of 64f3464 looked like a regression, so we ran both again on two machines, in opposite orders.
+
+| Commit | Machine | Minutes | Checks failed | p99 in each minute |
+|---|---|---|---|---|
+| 4706286 | C | 4 | 84% | |
+| 8924df9 | A | 5 | None | 5.8, 3.9, 12, 8.1, 8.8 |
+| 64f3464 | A | 10 | 24% | 45, then failed |
+| 8924df9 | A | 5 | None | 9.1, 15, 6.1, 18, 36 |
+| 64f3464 | A | 5 | 0.26% | 6.9, 17, 13, 12, failed |
+| 64f3464 | B | 5 | 0.28% | 11, 39, 28, 64, failed |
+| 8924df9 | B | 5 | 2.9% | 5.3, 6.9, 27, 153, failed |
+
+Each commit was the worse on one machine, so they show no regression, and cannot rule out a small one. The first good run was luck. The node has 3.2 to 3.6 of its four cores busy, and the tail grows with the minutes,
+as the data and the cost of merges do. Writers are not slowed soon enough to save the checks.
+
 ## Starting
 
 At 500 million, with an empty page cache and after a clean stop:

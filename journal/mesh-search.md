@@ -36,3 +36,6 @@ The last took 7 s to read its skeleton of 4.8 million links, and a single node s
 On virtual machines of their own, at 64f3464, the three runs of each are in [the manual](../docs/performance.md#one-node). `mesh` is near 10 ms at 100,000/s, where 4706286 collapsed at 5,000. Its variants are not.
 The node then has 3.3 to 3.5 of its 4 cores busy, and a server that does no work takes 2.7 there. So the searches add at most 10 µs to a check on average, against `quillhouse`'s 2.5 cores, but leave no room to absorb a pause.
 We did not find what makes the slow seconds.
+
+`wide-group` at 8924df9 failed no check once its skeleton was read (p99 3.5 ms), but 313,000 in the warm-up before, while every check walked. Long passes now wait up to 1 s for a skeleton that is behind (673ce29).
+One run with no warm-up then failed 83,000, with two slow seconds. That is better, and not mended.

@@ -42,6 +42,19 @@ at about 2 ms of 21, before its own cost of some 3 µs a check.
 The cap was 2.1 GB, of which `--memory` may have 72%. The skeleton took 622 MB and left 410 for 870 MB of own lists. No check failed and no node was killed, but answers from disk went back in a packet each, which doubled the packets
 between peers. They now gather for 1 ms (3603891); that was not run on these machines.
 
+## Rounds in wider cells
+
+These are `scripts/measure/cell.sh` at 20 million under the cap, with all of a cell's nodes on six cores of one machine, in single runs.
+
+| Workload | At most one round, 4 wide | 8 wide |
+|---|---|---|
+| `quillhouse`, alone and with `huge-group`, `hot-folder` and `deep`; `mesh`, `broadcast`, `library`, `bindings` | 100% | 100% |
+| `cold`, `new-enemy` | 100% | 100% |
+| `heavy-writes`, of the checks answered | 100%, and 16% failed | 100%, and 3% failed |
+| `onboarding` | 99.64% | 98.95% |
+
+With a tenth of the room that its skeleton needs, the cell of four answered 90,000 checks/s at a p99 of 6.3 ms with none failed. With all of it, it held 180,000 at 7.3.
+
 ## Left
 
 - A client that knows the placement could go to the resource's owner, and with subjects' lists copied would take no round. The Go client routes so already, but was not run here.
