@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
 // Each conditional way that a search leaves is searched in its turn, and most of those lead to the same groups.
@@ -13,7 +15,7 @@ func TestConditionsInAMeshCostAboutOneWalk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(1, 1)), count: 1, levels: 30, width: 300, oddity: 0.2}
 		m.build()
-		m.write(touch("group:h0l29g0#direct@user:ana[senior]"))
+		m.write(testcluster.Touch("group:h0l29g0#direct@user:ana[senior]"))
 		q := query("group:h0l0g0#member@user:ana")
 		if got, want := m.evaluate(&m.pass, source{m.head, &m.gets}, q, 10*len(m.edges)), m.truth(m.head, q); got != want {
 			t.Errorf("within ten steps for each edge the answer is %s, want %s", got, want)
@@ -31,10 +33,10 @@ func folders(prefix string, count int) (texts []string) {
 func TestObjectsThatAreGoneAreDroppedWhileWritesGoOn(t *testing.T) {
 	inOffice(t, 16<<20, func(w *world) {
 		gone := folders("gone", 10_000)
-		w.write(touch(gone...))
-		w.write(remove(gone...))
+		w.write(testcluster.Touch(gone...))
+		w.write(testcluster.Delete(gone...))
 		for range 20 {
-			w.write(touch("folder:low#parent@folder:top"))
+			w.write(testcluster.Touch("folder:low#parent@folder:top"))
 			time.Sleep(500 * time.Millisecond)
 		}
 		if w.expect(w.head, anaViews, "yes", true); w.State().Objects > 4 {
@@ -47,7 +49,7 @@ func TestWritesCannotTakeTheSkeletonPastItsBudget(t *testing.T) {
 	const maxBytes = 256 << 10
 	inOffice(t, maxBytes, func(w *world) {
 		for i := range 10 {
-			w.write(touch(folders(fmt.Sprint(i, "x"), 1000)...))
+			w.write(testcluster.Touch(folders(fmt.Sprint(i, "x"), 1000)...))
 			if synctest.Wait(); w.State().Bytes > maxBytes*9/8 {
 				t.Fatalf("the skeleton is %+v", w.State())
 			}
@@ -61,7 +63,7 @@ func TestATransferIsGivenUpBeforeItsBacklogOutgrowsTheBudget(t *testing.T) {
 		w.stalled.Store(true)
 		w.Reset(w.head.Snapshot)
 		synctest.Wait()
-		fills, same := w.fills.Load(), touch(folders("same", 100)...)
+		fills, same := w.fills.Load(), testcluster.Touch(folders("same", 100)...)
 		for range 100 {
 			w.write(same)
 		}
@@ -77,9 +79,9 @@ func TestATransferIsGivenUpBeforeItsBacklogOutgrowsTheBudget(t *testing.T) {
 // An edit takes ten words, and most of these fold into none, so no later edit would ever fill their pages.
 func TestAnImportLeavesTheSkeletonLittleLargerThanOneFilledAfresh(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
-		w.importRows(touch(folders("imported", 20_000)...))
+		w.importRows(testcluster.Touch(folders("imported", 20_000)...))
 		for range 10 {
-			w.write(touch("folder:low#parent@folder:top"))
+			w.write(testcluster.Touch("folder:low#parent@folder:top"))
 			time.Sleep(time.Second)
 		}
 		w.expect(w.head, anaViews, "yes", true)
@@ -110,9 +112,9 @@ func TestOwningManyFoldersCostsNoSearchOfGroups(t *testing.T) {
 					relation folder: folder
 					permission view = folder->view
 				}`)
-			rows := touch("file:shared#folder@folder:shared", "folder:shared#viewer@group:h0l0g0#member", "file:own#folder@folder:7")
+			rows := testcluster.Touch("file:shared#folder@folder:shared", "folder:shared#viewer@group:h0l0g0#member", "file:own#folder@folder:7")
 			for i := range 2000 {
-				rows = append(rows, touch(fmt.Sprintf("folder:%d#owner@user:robot", i))...)
+				rows = append(rows, testcluster.Touch(fmt.Sprintf("folder:%d#owner@user:robot", i))...)
 			}
 			m.write(rows)
 			settle()

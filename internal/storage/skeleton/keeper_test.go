@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -88,7 +89,7 @@ func inOffice(t *testing.T, maxBytes int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, maxBytes)
 		w.setSchema(documents)
-		w.write(touch("doc:plan#parent@folder:low", "folder:low#parent@folder:top", "folder:top#viewer@group:staff#member",
+		w.write(testcluster.Touch("doc:plan#parent@folder:low", "folder:low#parent@folder:top", "folder:top#viewer@group:staff#member",
 			"group:staff#member@group:team#member", "group:team#member@user:ana"))
 		synctest.Wait()
 		test(w)
@@ -106,7 +107,7 @@ func TestWritesWaitInABacklogWhileTheSkeletonIsInTransit(t *testing.T) {
 		w.Reset(w.head.Snapshot)
 		synctest.Wait()
 		before := w.head
-		revoked := w.write(remove("group:staff#member@group:team#member"))
+		revoked := w.write(testcluster.Delete("group:staff#member@group:team#member"))
 		w.expect(before, anaViews, "yes", false)
 		if w.expect(revoked, anaViews, "no", false); !w.State().Filling {
 			t.Error("the keeper does not say that it is filling")
@@ -126,7 +127,7 @@ func TestAFailedTransferIsTriedAgain(t *testing.T) {
 			t.Error("a node stops holding back at the first refusal")
 		}
 		time.Sleep(3 * time.Second)
-		if w.expect(w.write(remove("folder:low#parent@folder:top")), anaViews, "no", false); w.State().Filling {
+		if w.expect(w.write(testcluster.Delete("folder:low#parent@folder:top")), anaViews, "no", false); w.State().Filling {
 			t.Error("a node that cannot get the skeleton still holds back for it")
 		}
 		w.broken.Store(false)
@@ -137,10 +138,10 @@ func TestAFailedTransferIsTriedAgain(t *testing.T) {
 
 func TestTheSkeletonStaysBeforeAnImportUntilItHasItsRows(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
-		before, fills := w.write(remove("group:staff#member@group:team#member")), w.fills.Load()
+		before, fills := w.write(testcluster.Delete("group:staff#member@group:team#member")), w.fills.Load()
 		w.stalled.Store(true)
-		imported := w.importRows(touch("group:staff#member@group:new#member", "group:new#member@group:team#member"))
-		revoked := w.write(remove("group:new#member@group:team#member"))
+		imported := w.importRows(testcluster.Touch("group:staff#member@group:new#member", "group:new#member@group:team#member"))
+		revoked := w.write(testcluster.Delete("group:new#member@group:team#member"))
 		synctest.Wait()
 		if w.Newest() != before.Snapshot || !w.State().Behind {
 			t.Errorf("the skeleton is at %d, and %+v", w.Newest().Revision, w.State())
@@ -161,7 +162,7 @@ func TestTheSkeletonStaysBeforeAnImportUntilItHasItsRows(t *testing.T) {
 func TestAwaitEndsWithTheImportOrTheContext(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		w.stalled.Store(true)
-		imported := w.importRows(touch("group:staff#member@group:new#member"))
+		imported := w.importRows(testcluster.Touch("group:staff#member@group:new#member"))
 		brief, cancel := context.WithTimeout(w.Context(), time.Second)
 		defer cancel()
 		if w.Await(brief, imported.Snapshot) != (skeleton.View{}) {
@@ -178,7 +179,7 @@ func TestASkeletonThatCannotGetAnImportIsFilledAfresh(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		fills := w.fills.Load()
 		w.stalled.Store(true)
-		w.importRows(touch("folder:top#viewer@group:guests#member", "group:guests#member@user:bob"))
+		w.importRows(testcluster.Touch("folder:top#viewer@group:guests#member", "group:guests#member@user:bob"))
 		time.Sleep(time.Minute)
 		w.stalled.Store(false)
 		settle()
@@ -190,12 +191,12 @@ func TestASkeletonThatCannotGetAnImportIsFilledAfresh(t *testing.T) {
 
 func TestOnlyASchemaThatNeedsOtherLinksCostsTheSkeleton(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
-		w.write(touch("folder:top#barred@group:team#member"))
+		w.write(testcluster.Touch("folder:top#barred@group:team#member"))
 		fills := w.fills.Load()
 		guests := strings.Replace(documents, "permission view = viewer +", "relation guest: group#member\npermission view = guest + viewer +", 1)
 		w.setSchema("definition agent {}\n" + guests)
-		w.expect(w.write(touch("folder:top#guest@group:out#member", "group:out#member@user:bob")), "doc:plan#view@user:bob", "yes", true)
-		w.write(remove("folder:top#guest@group:out#member"))
+		w.expect(w.write(testcluster.Touch("folder:top#guest@group:out#member", "group:out#member@user:bob")), "doc:plan#view@user:bob", "yes", true)
+		w.write(testcluster.Delete("folder:top#guest@group:out#member"))
 		if w.expect(w.setSchema(documents), "doc:plan#view@user:bob", "no", true); w.fills.Load() != fills {
 			t.Error("adding and dropping a relation cost the whole skeleton")
 		}
@@ -212,7 +213,7 @@ func TestOnlyASchemaThatNeedsOtherLinksCostsTheSkeleton(t *testing.T) {
 func TestAnOldSnapshotIsReadFromLists(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		granted := w.head
-		w.write(remove("folder:top#viewer@group:staff#member"))
+		w.write(testcluster.Delete("folder:top#viewer@group:staff#member"))
 		w.expect(granted, anaViews, "yes", true)
 		view := w.View(granted.Snapshot)
 		time.Sleep(10 * time.Second)
@@ -229,7 +230,7 @@ func TestNestingComesFirstInASmallBudget(t *testing.T) {
 		for i := range 20_000 {
 			folders = append(folders, fmt.Sprintf("folder:%d#parent@folder:top", i))
 		}
-		w.importRows(touch(folders...))
+		w.importRows(testcluster.Touch(folders...))
 		settle()
 		w.expect(w.head, anaViews, "yes", false)
 		w.expect(w.head, "group:staff#member@user:ana", "yes", true)

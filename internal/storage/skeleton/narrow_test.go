@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
 const grants = `use expiration
@@ -43,10 +45,10 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 		const count, steps = 1500, 200
 		m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(3, 3)), oddity: 0.2}
 		m.setSchema(grants)
-		rows := touch("doc:plan#space@space:low", "space:low#parent@space:top", "role:0#read@user:*", "role:1#read@user:*")
+		rows := testcluster.Touch("doc:plan#space@space:low", "space:low#parent@space:top", "role:0#read@user:*", "role:1#read@user:*")
 		some := func() int { return m.random.IntN(3 * count) }
 		for i := 1; i < count; i++ {
-			rows = append(rows, touch(fmt.Sprintf("grant:%d#role@role:%d", i, i%3), fmt.Sprintf("grant:%d#deputy@user:%d", i, some()),
+			rows = append(rows, testcluster.Touch(fmt.Sprintf("grant:%d#role@role:%d", i, i%3), fmt.Sprintf("grant:%d#deputy@user:%d", i, some()),
 				fmt.Sprintf("grant:%d#barred@user:%d", i, i+i%2))...)
 			for _, text := range []string{
 				fmt.Sprintf("space:top#grant@grant:%d", i), fmt.Sprintf("space:top#guest@group:%d#member", some()),
@@ -63,10 +65,10 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 			time.Sleep(300 * time.Millisecond)
 			user := m.random.IntN(count)
 			if i%8 == 0 {
-				m.write(touch(fmt.Sprintf("space:top#guest@group:own%d#member[senior]", i), fmt.Sprintf("doc:plan#guest@group:own%d#member[senior]", i),
+				m.write(testcluster.Touch(fmt.Sprintf("space:top#guest@group:own%d#member[senior]", i), fmt.Sprintf("doc:plan#guest@group:own%d#member[senior]", i),
 					fmt.Sprintf("group:own%d#member@user:%d", i, user)))
 			}
-			m.write(remove(fmt.Sprintf("space:top#grant@grant:%d", i)))
+			m.write(testcluster.Delete(fmt.Sprintf("space:top#grant@grant:%d", i)))
 			for _, permission := range []string{"read", "enter", "use", "guest"} {
 				q := query(fmt.Sprintf("doc:plan#%s@user:%d", permission, user))
 				want := m.compare(m.head, q)

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
 )
@@ -43,7 +44,7 @@ func (m *mesh) group(hierarchy, level int) string {
 func (m *mesh) anyGroup() string { return m.group(m.random.IntN(m.count), m.random.IntN(m.levels)) }
 
 func (m *mesh) odd(text string) tuple.Update {
-	u := touch(text)[0]
+	u := testcluster.Touch(text)[0]
 	switch chance := m.random.Float64(); {
 	case chance < m.oddity/2:
 		u.Caveat = "senior"
@@ -55,7 +56,7 @@ func (m *mesh) odd(text string) tuple.Update {
 
 func (m *mesh) nest(parent, child string) {
 	if m.random.IntN(5) == 0 {
-		m.edges = append(m.edges, touch(parent+"#adopted@"+child)...)
+		m.edges = append(m.edges, testcluster.Touch(parent+"#adopted@"+child)...)
 	} else {
 		m.edges = append(m.edges, m.odd(parent+"#nested@"+child+"#member"))
 	}
@@ -77,7 +78,7 @@ func (m *mesh) build() {
 		rows = append(rows, m.odd(fmt.Sprintf("%s#direct@user:%d", m.anyGroup(), i/2)))
 	}
 	if m.oddity > 0 {
-		rows = append(rows, touch(m.group(0, 2)+"#direct@user:*")...)
+		rows = append(rows, testcluster.Touch(m.group(0, 2)+"#direct@user:*")...)
 	}
 	m.write(distinct(rows))
 	m.Reset(m.head.Snapshot)
@@ -160,9 +161,9 @@ func TestAGroupOfManySubgroupsIsNeverReadThrough(t *testing.T) {
 		w := newWorld(t, roomy)
 		w.setSchema(hierarchies)
 		all := subgroups("group:all", 40_000)
-		w.importRows(touch(append(all, "group:sub7#direct@user:ana", "group:sub8#direct@user:bob")...))
+		w.importRows(testcluster.Touch(append(all, "group:sub7#direct@user:ana", "group:sub8#direct@user:bob")...))
 		synctest.Wait()
-		w.write(remove(all[8]))
+		w.write(testcluster.Delete(all[8]))
 		for range 2 {
 			for user, want := range map[string]string{"ana": "yes", "bob": "no"} {
 				if got := w.evaluate(&w.pass, source{w.head, &w.gets}, query("group:all#member@user:"+user), 16); got != want {
@@ -178,14 +179,14 @@ func TestAFloodThatWouldHoldUpTheLogIsFinishedLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, roomy)
 		w.setSchema(hierarchies)
-		w.importRows(touch(append(subgroups("group:all", 10_000), "group:top#nested@group:other#member", "group:sub7#direct@user:ana")...))
+		w.importRows(testcluster.Touch(append(subgroups("group:all", 10_000), "group:top#nested@group:other#member", "group:sub7#direct@user:ana")...))
 		synctest.Wait()
 		// The keeper is kept from finishing by an import that does not come.
 		w.stalled.Store(true)
 		w.Reset(w.head.Snapshot)
 		synctest.Wait()
-		joined := w.write(touch("group:other#nested@group:all#member"))
-		w.importRows(touch("group:late#nested@group:later#member"))
+		joined := w.write(testcluster.Touch("group:other#nested@group:all#member"))
+		w.importRows(testcluster.Touch("group:late#nested@group:later#member"))
 		w.stallImports.Store(true)
 		w.stalled.Store(false)
 		time.Sleep(time.Second)
@@ -245,7 +246,7 @@ func TestASearchBetweenHierarchiesEndsAtOnce(t *testing.T) {
 			}
 			rows = append(rows, fmt.Sprintf("group:h%dg%d#direct@user:%[1]d", h, length))
 		}
-		w.write(touch(rows...))
+		w.write(testcluster.Touch(rows...))
 		w.Reset(w.head.Snapshot)
 		synctest.Wait()
 		for i := range count * count {

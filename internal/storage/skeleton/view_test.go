@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -25,8 +26,8 @@ func (d *dawdling) Get(ref list.Ref) (list.List, bool) {
 
 func TestAPassStartsAgainIfItsViewIsFoldedAwayMeanwhile(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
-		revoked := w.write(remove("group:staff#member@group:team#member"))
-		w.write(touch("group:staff#member@group:team#member"))
+		revoked := w.write(testcluster.Delete("group:staff#member@group:team#member"))
+		w.write(testcluster.Touch("group:staff#member@group:team#member"))
 		q, view := query(anaViews), w.View(revoked.Snapshot)
 		out := w.pass.Run(&eval.Query{
 			Resource: w.cluster.Of(q.Resource), Permission: revoked.Plan.Type("doc").Relation("view"),

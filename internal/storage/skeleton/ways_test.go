@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
 )
@@ -46,9 +47,9 @@ func TestASearchPassesExclusionsThatExcludeNothing(t *testing.T) {
 			m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(seed, 4)), oddity: float64(seed%2) / 8}
 			m.setSchema(pages)
 			some := m.random.IntN
-			rows := touch(fmt.Sprintf("page:%d#hidden@user:*", some(count)))
+			rows := testcluster.Touch(fmt.Sprintf("page:%d#hidden@user:*", some(count)))
 			for i := range count {
-				rows = append(rows, touch(fmt.Sprintf("doc:%d#page@page:%d", i, i))...)
+				rows = append(rows, testcluster.Touch(fmt.Sprintf("doc:%d#page@page:%d", i, i))...)
 				rows = append(rows, m.odd(fmt.Sprintf("page:%d#parent@page:%d", i, i+1+some(10))), m.odd(fmt.Sprintf("page:%d#author@user:%d", i, some(people))))
 			}
 			for range count / 10 {
@@ -61,12 +62,12 @@ func TestASearchPassesExclusionsThatExcludeNothing(t *testing.T) {
 				}
 			}
 			if seed >= 4 { // Some pages are then hidden from those who may view them.
-				rows = append(rows, touch("group:0#member@page:100#view", "group:1#member@page:50#view", "page:110#hidden@group:0#member")...)
+				rows = append(rows, testcluster.Touch("group:0#member@page:100#view", "group:1#member@page:50#view", "page:110#hidden@group:0#member")...)
 			}
 			m.write(distinct(rows))
 			for i := range checks {
 				if i%50 == 0 {
-					m.write(touch(fmt.Sprintf("page:%d#hidden@group:%d#member", some(count), some(8))))
+					m.write(testcluster.Touch(fmt.Sprintf("page:%d#hidden@group:%d#member", some(count), some(8))))
 					time.Sleep(2 * time.Second)
 				}
 				answers[m.asked(fmt.Sprintf("doc:%d#%s@user:%d", some(count), []string{"view", "edit"}[i%2], some(people)))]++
@@ -86,9 +87,9 @@ func TestAChainOfExclusionsAndIntersectionsCostsItsLength(t *testing.T) {
 		const length = 250
 		w := newWorld(t, roomy)
 		w.setSchema(pages)
-		rows := touch("doc:0#page@page:0", fmt.Sprintf("page:%d#author@user:ana", length/2))
+		rows := testcluster.Touch("doc:0#page@page:0", fmt.Sprintf("page:%d#author@user:ana", length/2))
 		for i := range 10 * length {
-			rows = append(rows, touch(fmt.Sprintf("page:%d#parent@page:%d", i, i+1))...)
+			rows = append(rows, testcluster.Touch(fmt.Sprintf("page:%d#parent@page:%d", i, i+1))...)
 		}
 		w.write(rows)
 		settle()
@@ -107,7 +108,7 @@ func TestACycleThroughANegationNamesTheSetsThatASearchWouldPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, roomy)
 		w.setSchema(pages)
-		w.write(touch("page:a#author@user:ana", "page:a#hidden@group:g#member", "group:g#member@page:b#view", "page:b#parent@page:a"))
+		w.write(testcluster.Touch("page:a#author@user:ana", "page:a#hidden@group:g#member", "group:g#member@page:b#view", "page:b#parent@page:a"))
 		page, id := w.head.Plan.Type("page"), func(kind, name string) tuple.Object { return tuple.Object{Type: kind, ID: name} }
 		out := w.pass.Run(&eval.Query{
 			Resource: w.cluster.Of(id("page", "a")), Permission: page.Relation("view"), Subject: w.cluster.Of(id("user", "ana")), SubjectType: w.head.Plan.Type("user"),
@@ -142,12 +143,12 @@ func TestASearchGuidesAWalkThroughIntersections(t *testing.T) {
 		const levels, width, steps = 20, 30, 200
 		w, random := newWorld(t, roomy), rand.New(rand.NewPCG(6, 6))
 		w.setSchema(pages)
-		rows := touch("doc:0#page@page:0x0", "doc:0#page@page:0x1")
+		rows := testcluster.Touch("doc:0#page@page:0x0", "doc:0#page@page:0x1")
 		for i := range levels * width {
 			for range 2 {
-				rows = append(rows, touch(fmt.Sprintf("page:%dx%d#parent@page:%dx%d", i/width, i%width, i/width+1, random.IntN(width)))...)
+				rows = append(rows, testcluster.Touch(fmt.Sprintf("page:%dx%d#parent@page:%dx%d", i/width, i%width, i/width+1, random.IntN(width)))...)
 			}
-			rows = append(rows, touch(fmt.Sprintf("page:%dx%d#author@user:%d", i/width, i%width, i))...)
+			rows = append(rows, testcluster.Touch(fmt.Sprintf("page:%dx%d#author@user:%d", i/width, i%width, i))...)
 		}
 		w.write(distinct(rows))
 		settle()
@@ -177,12 +178,12 @@ func TestALongListOfSetsWithExclusionsIsTestedAgainstTheSubjectsOwn(t *testing.T
 				permission active = member - suspended
 			}
 			definition doc { relation audience: account#active }`)
-		rows := touch("account:7#member@user:ana", "account:8#member@user:bob", "account:8#suspended@user:bob", "account:other#member@user:cy")
+		rows := testcluster.Touch("account:7#member@user:ana", "account:8#member@user:bob", "account:8#suspended@user:bob", "account:other#member@user:cy")
 		for i := range accounts {
-			rows = append(rows, touch(fmt.Sprintf("doc:news#audience@account:%d#active", i))...)
+			rows = append(rows, testcluster.Touch(fmt.Sprintf("doc:news#audience@account:%d#active", i))...)
 		}
 		w.subjectLimit = 2
-		w.write(append(rows, touch("account:9#member@user:di", "account:9#suspended@user:di", "account:1#suspended@user:di", "account:2#suspended@user:di")...))
+		w.write(append(rows, testcluster.Touch("account:9#member@user:di", "account:9#suspended@user:di", "account:1#suspended@user:di", "account:2#suspended@user:di")...))
 		if got := w.compare(w.head, query("doc:news#audience@user:di")); got != "no" {
 			t.Errorf("with too many suspensions for her list, Di got %s", got)
 		}
@@ -203,7 +204,7 @@ func TestFindingTheSubjectInOneOfSeveralSetsProvesNoOther(t *testing.T) {
 				relation right: page
 				permission view = left->view & right->view
 			}`)
-		w.write(touch("page:a#parent@page:anas", "page:anas#author@user:ana", "page:b#parent@page:bobs", "page:bobs#author@user:bob",
+		w.write(testcluster.Touch("page:a#parent@page:anas", "page:anas#author@user:ana", "page:b#parent@page:bobs", "page:bobs#author@user:bob",
 			"pair:a#left@page:a", "pair:a#left@page:b", "pair:a#right@page:a", "pair:b#left@page:a", "pair:b#left@page:b", "pair:b#right@page:b"))
 		for check, want := range map[string]string{"a#view@user:ana": "yes", "a#view@user:bob": "no", "b#view@user:ana": "no", "b#view@user:bob": "yes"} {
 			w.expect(w.head, "pair:"+check, want, true)

@@ -156,21 +156,6 @@ func (w *world) setSchema(text string) *snapshot {
 	return w.commit(change.Body{Kind: change.Schema}, nil, s)
 }
 
-func touch(texts ...string) (updates []tuple.Update) {
-	for _, text := range texts {
-		updates = append(updates, tuple.Update{Tuple: tuple.MustParse(text)})
-	}
-	return updates
-}
-
-func remove(texts ...string) []tuple.Update {
-	updates := touch(texts...)
-	for i := range updates {
-		updates[i].Delete = true
-	}
-	return updates
-}
-
 func query(text string) reference.Query {
 	k := tuple.MustParse(text).Key
 	return reference.Query{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject}
