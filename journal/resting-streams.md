@@ -47,3 +47,8 @@ placement sends the whole of it to every node, so joining k nodes costs k times 
 
 Probing half as often would save about 4 of a node's packets, and take a quarter of a second from the time that an election
 may last. We left it.
+
+## The rest is 28 beats
+
+With 30, `TestARestingStreamFindsItsPeerDead` failed 3 of 150 runs under the race detector, when the network was cut at the instant of a beat. By reading, a heartbeat that lands just after the opener's beat
+puts off the rest by one more, so the peer is found 38 s after the cut, and the test allows 37. We kept the test and shortened the rest: none of 1,200 runs failed.

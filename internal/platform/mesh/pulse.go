@@ -11,7 +11,8 @@ const (
 	// deadAfterBeats counts beats rather than time, so that a process that was itself paused blames nobody.
 	deadAfterBeats = 5
 	// restBeats is the longest that a stream rests before its ends prove themselves to each other again.
-	restBeats = 30
+	// A peer that dies is found up to three beats later than this and deadAfterBeats: two to begin the rest, and one to end it.
+	restBeats = 28
 )
 
 // pulse is how the ends of a stream know that the other is alive: each sends a heartbeat in any beat in
