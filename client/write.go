@@ -40,19 +40,21 @@ func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 }
 
 // write tries a write under one key until its outcome is known, or the time for that is up.
-func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.ClientConn) error) error {
+func (c *Client) write(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}
 	var unknown error // of the last try that may have been saved
-	began := time.Now()
-	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
-		l, err := c.awaitLink(ctx, tries)
+	began, tries := time.Now(), c.caller.NewTries()
+	for bound := firstWritePause; ; bound = min(2*bound, maxWritePause) {
+		err := tries.Next(ctx)
 		if unknown != nil && lapsed(began) {
 			return unknown
 		}
 		if err == nil {
-			err = l.try(ctx, writeGrace, send)
+			try, cancel := context.WithTimeout(ctx, callTimeout)
+			err = tries.Invoke(try, writeGrace, method, request, reply, options...)
+			cancel()
 		} else if unknown == nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -37,12 +38,16 @@ func newServeCommand() *cobra.Command {
 		Example: "  pemba serve --data pemba-data --key secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if file.History < 0 {
+				return errors.New("--history cannot be negative")
+			}
 			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "pemba-data", "`DIR` that holds the data")
 	cmd.Flags().StringVar(&listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
+	cmd.Flags().Var(&file.History, "history", "how long to keep old snapshots and the audit trail, such as 7d (default 1d)")
 	registerServingFlags(cmd, &file)
 	log.register(cmd)
 	return cmd
@@ -81,10 +86,14 @@ func runNode(
 	}
 	c.Version, c.MemoryBytes, c.VoterBytes = version, int64(caches), int(voterBytes)
 	var stopTracing func()
-	if c.Tracer, stopTracing, err = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger); err != nil {
+	c.Tracer, stopTracing = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger)
+	defer stopTracing()
+	scheduler, err := pace.OpenScheduler()
+	if err != nil {
 		return err
 	}
-	defer stopTracing()
+	defer func() { err = errors.Join(err, scheduler.Close()) }()
+	c.Processors = scheduler
 	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
 		return err
@@ -96,8 +105,7 @@ func runNode(
 	}
 	c.Logger.Info("listening for clients", "address", c.Listener.Addr().String(), "tls", file.Clients.TLSCert != "")
 	return runUntilStopped(ctx, n, c.Logger, func() {
-		n.API.Drain()
-		time.Sleep(cmp.Or(time.Duration(file.Clients.StopNotice), defaultNotice))
+		n.GiveNotice(cmp.Or(time.Duration(file.Clients.StopNotice), defaultNotice))
 	})
 }
 

@@ -37,10 +37,14 @@ func (p *Process) Client() *Client {
 
 // Dial connects to the node's port for clients. It ignores the address, so as to fit gRPC's dialer.
 func (p *Process) Dial(ctx context.Context, _ string) (net.Conn, error) {
-	if p.cluster.options.Loopback {
-		return new(net.Dialer).DialContext(ctx, "tcp", p.API)
+	return p.cluster.dial(ctx, p.API)
+}
+
+func (c *Cluster) dial(ctx context.Context, address string) (net.Conn, error) {
+	if c.options.Loopback {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	return p.cluster.Network.Host("client").Dial(ctx, p.API)
+	return c.Network.Host("client").Dial(ctx, address)
 }
 
 // Connect returns a plaintext client of any server, which is closed when the test ends. An empty key sends none.
@@ -82,7 +86,7 @@ func (p *Process) MustStoreSchema(text string) *v1.ZedToken {
 	if err != nil {
 		t.Fatalf("write the schema: %v\n%s", err, text)
 	}
-	return &v1.ZedToken{Token: r.Head().Lineage.Encode(r.Cluster(), revision)}
+	return &v1.ZedToken{Token: r.Token(revision)}
 }
 
 // Write makes one write of TOUCHes and DELETEs.

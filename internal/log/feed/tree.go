@@ -35,7 +35,8 @@ func relaysOf(self string, region map[string]string) []string {
 		if machine == "" || len(group) == 0 || len(group) > fanOut {
 			group, firsts = nil, append(firsts, addr)
 		}
-		if fedBy[machine] = append(group, addr); addr == self {
+		fedBy[machine] = append(group, addr)
+		if addr == self {
 			ownFirst = fedBy[machine][0]
 		}
 	}

@@ -30,6 +30,7 @@ type core struct {
 	incarnation uint64
 	started     time.Time
 	ticks       int
+	cadence     cadence
 
 	// raft is nil until the others have vouched for this voter.
 	raft *raft.RawNode
@@ -108,6 +109,7 @@ func (c *core) run() (err error) {
 
 func (c *core) tick() {
 	c.ticks++
+	c.cadence.tick(c.machine.Revision)
 	c.tickPeers()
 	c.tickLimit()
 	c.survey()
@@ -142,6 +144,7 @@ func (c *core) round() (wait time.Duration) {
 		wait = time.Nanosecond
 	}
 	c.flushDisk()
+	c.flushCallers()
 	c.flushPeers(c.sequencer != nil && wait > 0)
 	return wait
 }
@@ -191,7 +194,7 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
-	c.resendRequests(func(*pending) bool { return true })
+	c.followLeader()
 	c.resendReads()
 	c.publishStatus()
 }

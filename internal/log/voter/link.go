@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +23,8 @@ type link struct {
 	queue       chan *envelope
 	queuedBytes atomic.Int64
 	up          atomic.Bool
+	// lossy has a signal if requests were dropped. The stream then ends, since a new one has them sent again.
+	lossy chan struct{}
 	// filling is the envelope of the current round. Only the core uses it.
 	filling *envelope
 }
@@ -42,6 +45,10 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hel
 		greeting.Cluster = v.Checkpoint().Cluster.Name
 		stream, err := v.dial(ctx, addr, greeting)
 		if err == nil {
+			select {
+			case <-l.lossy:
+			default:
+			}
 			l.up.Store(true)
 			v.post(ctx, opened)
 			err = l.carry(ctx, stream)
@@ -73,11 +80,12 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	var packed mesh.Packed
+	var encoder envelopeEncoder
 	for {
 		select {
 		case e := <-l.queue:
 			l.queuedBytes.Add(-int64(e.bytes))
-			frame, err := encodeEnvelope(e)
+			frame, err := encoder.encode(e)
 			if err != nil {
 				return err
 			}
@@ -86,8 +94,10 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 				return err
 			}
 			if len(frame) > maxMessageBytes {
-				packed = mesh.Packed{}
+				packed, encoder = mesh.Packed{}, envelopeEncoder{}
 			}
+		case <-l.lossy:
+			return errors.New("its queue overflowed")
 		case <-stream.Context().Done():
 			return context.Cause(stream.Context())
 		}
@@ -115,8 +125,11 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	if err != nil || stream.Send([]byte{}) != nil {
 		return
 	}
-	for {
-		frame, err := stream.Recv()
+	for frame := []byte(nil); ; {
+		if cap(frame) > 2*maxMessageBytes {
+			frame = nil
+		}
+		frame, err = stream.RecvInto(frame)
 		if err != nil {
 			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return

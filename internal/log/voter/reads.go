@@ -36,8 +36,9 @@ type probe struct {
 }
 
 func (c *core) read(w waiter) {
-	switch {
-	case c.refuse(w):
+	switch err := c.refusal(); {
+	case err != nil:
+		w.answer(0, err)
 	case len(c.unsentReads) >= maxUnsentReads:
 		w.answer(0, fault.Unavailable("the log has too many reads waiting"))
 	default:

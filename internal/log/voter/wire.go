@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -68,21 +70,30 @@ type report struct {
 	Followed tuple.Revision
 	// Limits stand for those of its nodes. See limit.go.
 	Limits []int
-	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
-	Hauling bool
+	// LargeInFlight is set while a large record is on its way to the nodes. Only the leader's counts.
+	LargeInFlight bool `cbor:"Hauling"`
 	// Format is the highest level that the voter reads.
 	Format format.Level
 }
 
-func encodeEnvelope(e *envelope) ([]byte, error) {
+// envelopeEncoder reuses its memory, so each frame lasts until the next.
+type envelopeEncoder struct {
+	messages []byte
+	frame    bytes.Buffer
+}
+
+func (into *envelopeEncoder) encode(e *envelope) (_ []byte, err error) {
+	into.messages = into.messages[:0]
 	for _, m := range e.messages {
-		data, err := proto.Marshal(m)
-		if err != nil {
+		start := len(into.messages)
+		if into.messages, err = (proto.MarshalOptions{}).MarshalAppend(into.messages, m); err != nil {
 			return nil, err
 		}
-		e.Raft = append(e.Raft, data)
+		e.Raft = append(e.Raft, into.messages[start:])
 	}
-	return encode(e), nil
+	into.frame.Reset()
+	err = cbor.MarshalToBuffer(e, &into.frame)
+	return into.frame.Bytes(), err
 }
 
 func decodeEnvelope(frame []byte) (*envelope, error) {
@@ -97,12 +108,16 @@ func decodeEnvelope(frame []byte) (*envelope, error) {
 		}
 		e.messages = append(e.messages, m)
 	}
-	for i := range e.Requests {
-		if err := e.Requests[i].prepare(); err != nil {
-			return nil, err
+	return e, withDecoder(func(d *change.ProposalDecoder) error {
+		for i := range e.Requests {
+			if r := &e.Requests[i]; r.Trim == nil {
+				if _, err := r.weigh(d, true); err != nil {
+					return err
+				}
+			}
 		}
-	}
-	return e, nil
+		return nil
+	})
 }
 
 func encode(value any) []byte {

@@ -42,9 +42,7 @@ func (s *Schema) DeadArrows() []DeadArrow {
 	return dead
 }
 
-// CheckArrows refuses a schema in which a dead arrow widens access. Compile does not, since
-// stored schemas may have one.
-func (s *Schema) CheckArrows() error {
+func (s *Schema) checkArrows() error {
 	for _, d := range s.DeadArrows() {
 		if d.Widening() {
 			return d.Err()

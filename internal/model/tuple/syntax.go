@@ -37,12 +37,13 @@ var classes = func() (table [256]class) {
 }()
 
 func allOf(c class, s string) bool {
-	for i := range len(s) {
-		if classes[s[i]]&c == 0 {
-			return false
-		}
+	for ; len(s) >= 4; s = s[4:] {
+		c &= classes[s[0]] & classes[s[1]] & classes[s[2]] & classes[s[3]]
 	}
-	return true
+	for i := range len(s) {
+		c &= classes[s[i]]
+	}
+	return c != 0
 }
 
 // ValidID reports whether s is an object id. The wildcard is not one.

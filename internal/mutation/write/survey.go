@@ -34,7 +34,8 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 				return err
 			}
 		}
-		if after = next; after == "" {
+		after = next
+		if after == "" {
 			return nil
 		}
 	}
@@ -65,7 +66,8 @@ func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, visit f
 					return errStop
 				}
 			}
-			if complete = record.Revision == to.Revision; complete {
+			complete = record.Revision == to.Revision
+			if complete {
 				return errStop
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	"math"
 	"net"
 	"slices"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,7 +17,7 @@ import (
 const MaxFrameBytes = 64 << 20
 
 // A frame is a big-endian length and that many bytes. Three lengths are signals, and have no bytes.
-// Only a peer that has agreed on the protocol is sent rest, or a length with packedFlag.
+// A length with packedFlag is that of a compressed frame.
 const (
 	headerBytes = 4
 	heartbeat   = math.MaxUint32
@@ -49,8 +48,8 @@ type Stream struct {
 	raw    net.Conn
 	conn   net.Conn // raw, or TLS on top of it
 	opener bool
-	// current is set once the peer is known to speak this release's protocol.
-	current atomic.Bool
+	// compresses is set unless the peer is in this process.
+	compresses bool
 
 	// sending and receiving are locks. They are channels because they are held across network waits.
 	sending, receiving chan struct{}

@@ -56,7 +56,8 @@ type polledStatus struct {
 func (p *healthPoller) watch() (stop func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.watchers++; p.status == nil {
+	p.watchers++
+	if p.status == nil {
 		p.status = &polledStatus{p.serving(), make(chan struct{})}
 		time.AfterFunc(healthPoll, p.poll)
 	}

@@ -33,7 +33,7 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	}
 	compiled, err := schema.Compile(req.GetSchema())
 	if err == nil {
-		err = compiled.CheckArrows()
+		err = compiled.CheckNew()
 	}
 	if err != nil {
 		return nil, err

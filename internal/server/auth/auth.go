@@ -11,12 +11,16 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// Key is one client credential. It is immutable, and is replaced when the key file changes.
+// Key is one of a name's secrets. All of them have the same access, and nothing but this package tells them apart.
+// It is immutable, and is replaced when the key file changes.
 type Key struct {
 	// Name identifies the key in logs and metrics.
 	Name string
 	access
 	secret string
+	// line is where the key file gives it, or zero.
+	line int
+	use  *use
 }
 
 // String returns the name, so that printing a key never shows its secret.
@@ -27,15 +31,15 @@ func (k *Key) String() string { return k.Name }
 type table struct {
 	seed  maphash.Seed
 	keys  map[uint64]*Key
-	named map[string]*Key
+	named map[string][]*Key
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string]*Key{}}
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string][]*Key{}}
 }
 
 func (t *table) add(key *Key) {
-	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, key
+	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, append(t.named[key.Name], key)
 }
 
 func (t *table) find(secret string) *Key {
@@ -57,6 +61,7 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 	if key == nil {
 		return nil, fault.New(codes.PermissionDenied, "", "invalid key: it is not one of this server's keys")
 	}
+	key.use.note()
 	if err := key.Require(Needs(method)); err != nil {
 		return nil, err
 	}
@@ -64,7 +69,12 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 }
 
 // Named returns the key that has a name now, or nil.
-func (r *Keyring) Named(name string) *Key { return r.table.Load().named[name] }
+func (r *Keyring) Named(name string) *Key {
+	if keys := r.table.Load().named[name]; len(keys) > 0 {
+		return keys[0]
+	}
+	return nil
+}
 
 // Require refuses a kind of call that the key does not have.
 func (k *Key) Require(kind Calls) error {
@@ -76,6 +86,14 @@ func (k *Key) Require(kind Calls) error {
 	default:
 		return fault.New(codes.PermissionDenied, "", "the key %q lacks the %s access that this call needs", k.Name, kind)
 	}
+}
+
+// RequireDeletes refuses a call that would remove more relationships than the key may.
+func (k *Key) RequireDeletes(count int) error {
+	if k.MaxDeletes == 0 || count <= k.MaxDeletes {
+		return nil
+	}
+	return fault.New(codes.PermissionDenied, "", "nothing was deleted: the key %q may remove at most %d relationships in one call, and this one would remove more", k.Name, k.MaxDeletes)
 }
 
 // RequireType refuses a resource type that the key does not have. The empty one stands for all.

@@ -14,16 +14,17 @@ import (
 // Headers that are too long must still be decoded, or the connection's table would be lost. This is where that stops.
 const maxDecodedHeaderBytes = 16 * maxHeaderBytes
 
-var unknownMethod = new(method)
-
 // readHeaders takes a part of a header block, and opens a call with the last.
 func (c *conn) readHeaders(block []byte, last bool) error {
 	o := &c.opening
-	if o.frames++; len(o.parts)+len(block)+o.frames > maxDecodedHeaderBytes {
+	o.continues = !last
+	o.frames++
+	if len(o.parts)+len(block)+o.frames > maxDecodedHeaderBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	if !last || o.parts != nil {
-		if o.parts = append(o.parts, block...); !last {
+		o.parts = append(o.parts, block...)
+		if !last {
 			return nil
 		}
 		block, o.parts = o.parts, nil
@@ -32,7 +33,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	switch old := o.stream <= c.lastStream; {
-	case o.stream%2 == 0 || old && (!o.ended || o.path != ""):
+	case o.stream%2 == 0 || old && (!o.ended || o.pseudo != 0 || o.malformed):
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case old: // Trailers say only that the request has ended.
 		c.receive(o.stream, nil, 0, true)
@@ -42,7 +43,11 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if !o.isGRPC() {
 		authorization = bearer(authorization)
 	} else if m = c.server.methods[o.path]; m == nil {
-		m = unknownMethod
+		m = c.server.otherMethod
+	}
+	c.backlog.calls++
+	if (c.backlog.late || c.overdue) && m.inline != nil && m.kind == budget.Checks && c.keyed && c.shed(o, m) {
+		return nil
 	}
 	client, identified := c.server.config.Identify(authorization)
 	c.client = client
@@ -50,16 +55,26 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if identified && !c.keyed {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
 	}
-	c.backlog.calls++
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keyed = c.keyed || identified
-	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
-		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
+	c.lastStream = o.stream
+	switch {
+	case o.stream > c.finalStream:
+		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
+		return nil
+	case o.bytes <= maxHeaderBytes && !o.wellFormed():
+		c.resetStream(o.stream, http2.ErrCodeProtocol)
+		return nil
+	case len(c.calls)-c.cancelled >= c.limit.most() || len(c.calls) >= 2*wideStreams:
+		c.server.refused(m, codes.Unavailable, 1)
+		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
+		return nil
 	}
 	call := c.open(o, m)
-	if call.client, call.identified = client, identified; crowded != nil {
+	call.client, call.identified = client, identified
+	if crowded != nil {
 		call.refuse(crowded)
 	} else {
 		call.begin(o)
@@ -79,8 +94,8 @@ func (c *conn) open(o *opening, m *method) *Call {
 	}
 	extra := append(call.extra[:0], o.extra...)
 	*call = Call{
-		conn: c, id: o.stream, method: m, request: o.request, readAt: c.readAt,
-		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
+		conn: c, id: o.stream, method: m, path: o.path, request: o.request, readAt: c.readAt,
+		window: c.newWindow, received: call.received[:0], requestEnded: o.ended, expectedBytes: o.contentLength,
 	}
 	call.extra, c.calls[call.id] = extra, call
 	return call
@@ -97,14 +112,14 @@ func (call *Call) begin(o *opening) {
 	case o.bytes > maxHeaderBytes:
 		call.refuse(errLongHeaders)
 	case m.web:
-		if r := o.webRequest(); r == nil || r.Method == "" {
+		if r := o.webRequest(); r == nil {
 			call.reset(http2.ErrCodeProtocol)
 		} else {
 			call.startHandler(func(s *stream) error { return s.serveWeb(r) })
 		}
 	case o.method != http.MethodPost:
 		refuse(http.StatusMethodNotAllowed, status.Newf(codes.Internal, "a gRPC call is a POST, and this is %.16q", o.method))
-	case m == unknownMethod:
+	case m.other && m.stream == nil:
 		call.refuse(status.Newf(codes.Unimplemented, "unknown method %q", o.path))
 	case !call.identified && !m.public:
 		call.refuse(c.server.config.Refuse(o.path, o.authorization))

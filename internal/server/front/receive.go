@@ -24,8 +24,13 @@ const (
 )
 
 // receive queues data for the handler. The caller holds the connection's lock.
-func (s *stream) receive(data []byte) {
+func (s *stream) receive(data []byte, ended bool) {
 	call := s.call
+	data = s.offerMessages(data)
+	if len(data) == 0 && !ended || call.closed {
+		return
+	}
+	call.requestEnded = ended
 	switch size := len(call.received) + len(data); {
 	case s.failure != nil:
 	case !call.identified && size > anonymousBytes:
@@ -34,7 +39,8 @@ func (s *stream) receive(data []byte) {
 		call.reset(http2.ErrCodeFlowControl)
 	default:
 		more := max(0, budget.Excess(size)-s.bufferBytes)
-		if s.failure = s.grant.Take(more); s.failure == nil {
+		s.failure = s.grant.Take(more)
+		if s.failure == nil {
 			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
 		}
 	}
@@ -64,16 +70,25 @@ func (s *stream) Read(p []byte) (int, error) {
 		return 0, cmp.Or(s.failure, io.EOF)
 	}
 	n := copy(p, call.received)
-	if call.received = call.received[n:]; len(call.received) == 0 && !s.reserved {
+	s.betweenMessages = false
+	call.received = call.received[n:]
+	if len(call.received) == 0 && !s.reserved {
 		s.grant.Return(s.bufferBytes)
 		call.received, s.bufferBytes = nil, 0
 	}
-	if s.unacked += n; s.unacked >= streamWindow/4 && !call.requestEnded && !call.closed {
+	s.taken(n)
+	return n, nil
+}
+
+// taken lets the client send as much again as the handler has taken.
+func (s *stream) taken(sizeBytes int) {
+	call, c := s.call, s.call.conn
+	s.unacked += sizeBytes
+	if s.unacked >= streamWindow/4 && !call.requestEnded && !call.closed {
 		_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
 		s.unacked = 0
-		c.wakeWriter()
+		c.flushSoon()
 	}
-	return n, nil
 }
 
 func (s *stream) RecvMsg(m any) error {
@@ -82,6 +97,9 @@ func (s *stream) RecvMsg(m any) error {
 		limit = anonymousBytes
 	}
 	s.request.Release()
+	s.call.conn.mu.Lock()
+	s.betweenMessages = true
+	s.call.conn.mu.Unlock()
 	prefix, message := make([]byte, prefixBytes), []byte(nil)
 	begun, err := io.ReadFull(s, prefix)
 	if err == nil {
@@ -104,14 +122,7 @@ func (s *stream) RecvMsg(m any) error {
 			return err
 		}
 	}
-	into := m.(proto.Message)
-	if err := s.request.Resize(s.ctx, budget.Copies*len(message)+budget.ValueBytes(message, into.ProtoReflect().Descriptor())); err != nil {
-		return err
-	}
-	if err := proto.Unmarshal(message, into); err != nil {
-		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
-	}
-	return nil
+	return s.decode(message, m.(proto.Message))
 }
 
 // makeRoom waits for the memory of a message that has begun to arrive, while flow control holds the rest of it

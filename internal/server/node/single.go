@@ -27,13 +27,10 @@ func StartSingle(c Config) (*Node, error) {
 	}
 	c.Host = host("node")
 	c.Self = placement.Member{Name: "node", Region: region, Addr: "node", API: c.Listener.Addr().String()}
-	c.Initial = []placement.Member{c.Self}
+	c.Initial, c.besideVoter = []placement.Member{c.Self}, true
 
 	n := &Node{process: newProcess()}
 	n.own(v.Close)
 	n.failWith(v.Done(), v.Err)
-	if n, err = n.start(c, singleStart); err == nil {
-		n.Feed.ProposeTo(v.Log)
-	}
-	return n, err
+	return n.start(c, singleStart)
 }

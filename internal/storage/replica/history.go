@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -23,7 +22,7 @@ const (
 	notice = time.Minute
 	// holdLapse is how long word of a read on another node is believed without being repeated.
 	holdLapse = 10 * time.Minute
-	// sweepSpacing is the least time between two sweeps, each of which reads the whole history.
+	// sweepSpacing is the least time between two sweeps, each of which has a few files of the history written again.
 	sweepSpacing = 5 * time.Minute
 )
 
@@ -101,7 +100,7 @@ func (h *history) horizon() tuple.Revision {
 }
 
 // collect removes the snapshots that nobody may read any more, if enough have gathered to be worth a sweep.
-func (r *Replica) collect(ctx context.Context, routes *Routes) error {
+func (r *Replica) collect() error {
 	h, now := &r.history, r.Head().Time
 	oldestTime, err := r.store.TimeAt(max(1, r.store.Oldest()))
 	if err != nil && !errors.Is(err, store.ErrCompacted) {
@@ -129,7 +128,7 @@ func (r *Replica) collect(ctx context.Context, routes *Routes) error {
 		return nil
 	}
 	h.swept = time.Now()
-	return r.sweep(ctx, routes, below)
+	return r.store.CollectGarbage(below)
 }
 
 // relieveDisk gives notice of halving the history, if the disk is short of space and the last cut has been made.
@@ -150,21 +149,5 @@ func (r *Replica) relieveDisk(now tuple.Time) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.cut, h.cutAt = cut, time.Now()
-	return nil
-}
-
-// sweep collects garbage, but gives way as soon as there may be slots to copy.
-func (r *Replica) sweep(ctx context.Context, routes *Routes, below tuple.Revision) error {
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watching.Go(func() {
-		defer cancel()
-		_, _ = r.AwaitRoutes(ctx, routes) // Either way the sweep is over.
-	})
-	if err := r.store.CollectGarbage(ctx, below); ctx.Err() == nil {
-		return err
-	}
 	return nil
 }

@@ -152,7 +152,8 @@ func (c *Conn[T]) Start(call T, deadline time.Duration) {
 		c.abandonOldest(codes.DeadlineExceeded)
 	}
 	c.calls.add(c.started, c.oldest, pending[T]{call: call, deadline: deadline, live: true})
-	if c.started++; c.started == maxCalls {
+	c.started++
+	if c.started == maxCalls {
 		c.retired.Store(true)
 	}
 	if c.broken {

@@ -188,7 +188,8 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	add := func(e *raftpb.Entry) bool {
-		if size += uint64(proto.Size(e)); size > maxBytes && len(entries) > 0 {
+		size += uint64(proto.Size(e))
+		if size > maxBytes && len(entries) > 0 {
 			return false
 		}
 		entries = append(entries, e)
