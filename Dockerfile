@@ -10,8 +10,6 @@ COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /out/pemba /pemba
 COPY --from=build --chown=65532:65532 /out/data /data
 USER 65532:65532
-# The user has no home, and `pemba import` notes its progress here.
-ENV XDG_CACHE_HOME=/data/.cache
 WORKDIR /data
 VOLUME /data
 EXPOSE 50051

@@ -6,14 +6,22 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"strings"
+	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 
-	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Config says how to reach a cluster.
@@ -35,22 +43,84 @@ type Config struct {
 //
 // It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
 type Client struct {
-	router *router.Router
-	caller *router.Caller
+	config   Config
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	routes   atomic.Pointer[routes]
+	slots    slots
+	inFlight atomic.Int32
+	// trouble is why a node last could not be used.
+	trouble atomic.Pointer[error]
+
+	mu        sync.Mutex // guards the fields below, and each node's region
+	nodes     map[string]*node
+	directory directory
 }
 
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
-	key := strings.TrimSpace(config.Key)
-	if key == "" {
+	config.Key = strings.TrimSpace(config.Key)
+	switch {
+	case len(config.Endpoints) == 0:
+		return nil, errors.New("pemba: the client needs at least one endpoint")
+	case config.Key == "":
 		return nil, errors.New("pemba: the client needs a key")
+	case config.Plaintext && config.TLS != nil:
+		return nil, errors.New("pemba: set either TLS or Plaintext")
 	}
-	r, err := router.New(router.Config{Endpoints: config.Endpoints, TLS: config.TLS, Plaintext: config.Plaintext, DialOptions: config.DialOptions})
+	c := &Client{config: config, nodes: map[string]*node{}, directory: newDirectory(), slots: newSlots()}
+	c.config.Endpoints = nil
+	for _, endpoint := range config.Endpoints {
+		endpoint = strings.TrimSpace(endpoint)
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("pemba: the endpoint %q is not HOST:PORT", endpoint)
+		}
+		c.config.Endpoints = append(c.config.Endpoints, endpoint)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.mu.Lock()
+	err := c.reroute()
+	c.mu.Unlock()
 	if err != nil {
+		c.Close()
 		return nil, fmt.Errorf("pemba: %w", err)
 	}
-	return &Client{router: r, caller: r.Open("Bearer " + key)}, nil
+	return c, nil
 }
 
 // Close ends the client's connections. Checks in flight fail.
-func (c *Client) Close() { c.router.Close() }
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.running.Wait()
+}
+
+func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+	transport := credentials.NewTLS(c.config.TLS)
+	if c.config.Plaintext || c.config.TLS == nil && isLoopback(addr) {
+		transport = insecure.NewCredentials()
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithPerRPCCredentials(wire.Bearer(c.config.Key)),
+		grpc.WithStaticStreamWindowSize(1 << 20), // A window that adapts costs a ping for every batch.
+		grpc.WithStaticConnWindowSize(16 << 20),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: minRedial, Multiplier: 2, Jitter: 0.2, MaxDelay: maxRedial},
+			MinConnectTimeout: greetTimeout,
+		}),
+	}
+	return grpc.NewClient("passthrough:///"+addr, append(options, c.config.DialOptions...)...)
+}
+
+// isLoopback reports whether HOST:PORT can only name the machine that dials it.
+func isLoopback(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	if err != nil {
+		return false
+	}
+	ip, err := netip.ParseAddr(host)
+	return host == "" || host == "localhost" || err == nil && (ip.IsLoopback() || ip.IsUnspecified())
+}

@@ -40,21 +40,19 @@ func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 }
 
 // write tries a write under one key until its outcome is known, or the time for that is up.
-func (c *Client) write(ctx context.Context, method string, request, reply any, options []grpc.CallOption) error {
+func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.ClientConn) error) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}
 	var unknown error // of the last try that may have been saved
-	began, tries := time.Now(), c.caller.NewTries()
-	for bound := firstWritePause; ; bound = min(2*bound, maxWritePause) {
-		err := tries.Next(ctx)
+	began := time.Now()
+	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
+		l, err := c.awaitLink(ctx, tries)
 		if unknown != nil && lapsed(began) {
 			return unknown
 		}
 		if err == nil {
-			try, cancel := context.WithTimeout(ctx, callTimeout)
-			err = tries.Invoke(try, writeGrace, method, request, reply, options...)
-			cancel()
+			err = l.try(ctx, writeGrace, send)
 		} else if unknown == nil {
 			return err
 		}

@@ -27,13 +27,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses more than 1% of its calls."
 
-      - alert: PembaOutOfRequestMemory
-        expr: sum by (instance, kind) (rate(pemba_request_refusals_total[2m])) > 0
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.instance }} has no room for some {{ $labels.kind }}. A client sends too many at once, or --memory is too low."
-
       - alert: PembaVoterDown
         expr: max by (voter) (pemba_voter_up) == 0
         for: 2m
@@ -75,15 +68,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
-
-      - alert: PembaBackupBehind
-        expr: >
-          min(pemba_backup_age_seconds) > 60
-          or absent(pemba_backup_age_seconds) and on () count(last_over_time(pemba_backup_age_seconds[1d]))
-        for: 2m
-        labels: {severity: critical}
-        annotations:
-          summary: The continuous backup has stopped or fallen behind, so a restore would lose the newest writes.
 
       - alert: PembaBadKeyFile
         expr: pemba_key_file_errors > 0

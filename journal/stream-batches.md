@@ -28,5 +28,3 @@ Holding costs up to 1 ms, and nothing for a lone check. On loopback the nodes' C
 
 A query is about 98 bytes and a reply 13. Leaving out repeated types and permissions would save about a fifth of a query, by our count, and
 no packet. The rest is ids and tokens, which seldom repeat. So the wire form stays.
-
-Both choices were later replaced: [the proxy](proxy.md) paces its messages, has ready replies sent at once, and compresses large messages.

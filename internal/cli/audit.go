@@ -56,18 +56,14 @@ func newUndoCommand() *cobra.Command {
 		Use:   "undo [TOKEN [LAST_TOKEN]]",
 		Short: "Put relationships back as they were before some writes",
 		Long: "Undo one write, a range of them, or those since a time, as pemba audit lists them. Without --apply it only shows\n" +
-			"what it would do, and the command that does it. It leaves the schema. It refuses if a later change has decided\n" +
-			"about one of the relationships, unless it is allowed to skip those.",
-		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing",
+			"what it would do. It leaves the schema. It refuses if another write or deletion has named one of the\n" +
+			"relationships since, unless it is allowed to skip those.",
+		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing --apply",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var touched, deleted, skipped int
 			err := f.call(cmd, trail.UndoMethod, args, func(e *trail.Entry) {
-				touched, deleted, skipped = touched+len(e.Touched), deleted+len(e.Deleted), skipped+len(e.Skipped)
-				if e.Kind == trail.Selected {
-					args = slices.Compact([]string{e.Token, e.Last})
-				}
-				if e.Kind == trail.Schema {
+				if touched, deleted, skipped = touched+len(e.Touched), deleted+len(e.Deleted), skipped+len(e.Skipped); e.Kind == trail.Schema {
 					fmt.Fprintf(cmd.ErrOrStderr(), "The change of the schema at %s is not undone.\n", e.Token)
 				}
 			})
@@ -75,11 +71,12 @@ func newUndoCommand() *cobra.Command {
 			case err != nil:
 			case f.request.Apply:
 				fmt.Fprintf(cmd.ErrOrStderr(), "Restored %d relationships, removed %d and skipped %d.\n", touched, deleted, skipped)
-			case touched+deleted+skipped == 0:
-				fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to undo.")
 			default:
-				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed. To do it, run:\n  %s\n",
-					touched, deleted, skipped, applyCommand(cmd.Flags(), args, skipped > 0))
+				needed := "--apply"
+				if skipped > 0 {
+					needed += " --allow-skips"
+				}
+				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add %s to do it.\n", touched, deleted, skipped, needed)
 			}
 			return err
 		},
@@ -89,34 +86,6 @@ func newUndoCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&f.request.InParts, "in-parts", false, "use several writes, if the changes do not fit one")
 	cmd.Flags().BoolVar(&f.request.AllowSkips, "allow-skips", false, "go ahead although some relationships cannot be put back")
 	return cmd
-}
-
-// applyCommand repeats a preview's command with tokens in place of its times. It leaves out the key, which is secret.
-func applyCommand(flags *pflag.FlagSet, tokens []string, skips bool) string {
-	command := "pemba undo " + strings.Join(tokens, " ") + passedOn(flags, "since", "until", "key", "allow-skips")
-	if skips {
-		command += " --allow-skips"
-	}
-	return command + " --apply"
-}
-
-// passedOn returns the flags that were given, but for the named ones, as a shell would take them. Each follows a space.
-func passedOn(flags *pflag.FlagSet, but ...string) string {
-	var words strings.Builder
-	flags.Visit(func(flag *pflag.Flag) {
-		if !slices.Contains(but, flag.Name) {
-			fmt.Fprintf(&words, " --%s=%s", flag.Name, shellWord(flag.Value.String()))
-		}
-	})
-	return words.String()
-}
-
-// shellWord quotes text that has more than a shell takes literally.
-func shellWord(text string) string {
-	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-./:,#") == "" {
-		return text
-	}
-	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 const trailTime = "2006-01-02T15:04:05.000000Z07:00"
@@ -140,19 +109,13 @@ func (f *trailFlags) register(cmd *cobra.Command) {
 	flags.BoolVar(&f.json, "json", false, "print JSON Lines")
 }
 
-// refuseEmpty refuses a flag with no value, as an unset variable gives, which would select more than was meant.
-func refuseEmpty(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(flag *pflag.Flag) {
+// complete fills in the request. An empty value, as an unset variable gives, would select more than was meant.
+func (f *trailFlags) complete(cmd *cobra.Command, tokens []string) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		if flag.Value.String() == "" {
 			err = fmt.Errorf("--%s is empty", flag.Name)
 		}
 	})
-	return err
-}
-
-// complete fills in the request.
-func (f *trailFlags) complete(cmd *cobra.Command, tokens []string) error {
-	err := refuseEmpty(cmd.Flags())
 	if len(tokens) > 0 {
 		if f.request.First, f.request.Last = tokens[0], tokens[len(tokens)-1]; f.request.First == "" || f.request.Last == "" {
 			err = errors.New("a token is empty")
@@ -210,11 +173,8 @@ func printEntry(out io.Writer, e *trail.Entry, headed bool) {
 		parts := []string{e.Time.Format(trailTime), e.Token, cmp.Or(e.Key, "-"), string(e.Kind), e.Filter, string(e.Metadata)}
 		fmt.Fprintln(out, strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "  "))
 	}
-	for _, declaration := range e.Removed {
-		fmt.Fprintln(out, "  -", declaration)
-	}
-	for _, added := range slices.Concat(e.Added, e.Touched) {
-		fmt.Fprintln(out, "  +", added)
+	for _, relationship := range e.Touched {
+		fmt.Fprintln(out, "  +", relationship)
 	}
 	for _, relationship := range e.Deleted {
 		fmt.Fprintln(out, "  -", relationship)

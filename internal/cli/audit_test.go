@@ -39,8 +39,6 @@ func TestAuditAndUndo(t *testing.T) {
 	job.MustWrite(testcluster.Delete("doc:menu#viewer@user:bob"))
 
 	times, tokens := regexp.MustCompile(`\d{4}-[\d-]+T[\d:.]+Z`), regexp.MustCompile(`AQAA[\w-]{30}`)
-	const asShown = "the command that the last one printed"
-	var out strings.Builder
 	for _, c := range []struct{ key, command, want string }{
 		{"support", "audit --subject user:ana", `TIME  TOKEN  default  write
   + doc:plan#viewer@user:ana
@@ -49,7 +47,6 @@ TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
   - doc:plan#viewer@user:ana
 `},
 		{"job", "audit --object doc:plan --by default --since 1h --json", `{"kind":"write","time":"TIME","token":"TOKEN","key":"default","touched":["doc:plan#viewer@user:ana"]}` + "\n"},
-		{"support", "audit --by default", "TIME  TOKEN  default  schema\n  + definition user\n"},
 		{"support", "audit --object doc:none", "No change matches.\n"},
 		{"job", "audit --subject user:ana", `pemba: the key "job" is limited to some types`},
 		{"job", "undo --since 1h --object team", `pemba: the key "job" has no access to the type "team"`},
@@ -61,21 +58,16 @@ TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
 		{"support", "undo --since 1h --until 2h", "pemba: the range ends before it begins"},
 		{"support", "undo nonsense", "pemba: invalid token"},
 		{"support", "undo --since 1h --by job", "  + doc:menu#viewer@user:bob\n  + doc:plan#viewer@user:ana\nThis would restore 2 relationships, remove 0 and skip 0."},
-		{"job", "undo --since 1h --by job --object doc:plan --apply", "  + doc:plan#viewer@user:ana\npemba: nothing was undone: a period may"},
-		{"job", "undo --since 1h --by job --object doc:plan", "  + doc:plan#viewer@user:ana\nThis would restore 1 relationships, remove 0 and skip 0."},
-		{"job", asShown, "written at TOKEN\n  + doc:plan#viewer@user:ana\nRestored 1 relationships, removed 0 and skipped 0.\n"},
+		{"job", "undo --since 1h --by job --object doc:plan --apply", "written at TOKEN\n  + doc:plan#viewer@user:ana\nRestored 1 relationships, removed 0 and skipped 0.\n"},
 		{"support", "audit --since 1h --by job --object doc:plan#viewer", `TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
   - doc:plan#viewer@user:ana
-TIME  TOKEN  job  write  {"pemba_undo":{"first":"TOKEN","key":"job","last":"TOKEN","object":"doc:plan"}}`},
-		{"job", "undo --since 1h --by default --object doc:plan", "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nThis would restore 0 relationships, remove 0 and skip 1. Nothing was changed."},
-		{"job", asShown, "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nRestored 0 relationships, removed 0 and skipped 1.\n"},
+TIME  TOKEN  job  write  {"pemba_undo":{"key":"job","object":"doc:plan","since":"`},
+		{"job", "undo --since 1h --by default --object doc:plan", "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nThis would restore 0 relationships, remove 0 and skip 1. Nothing was changed: add --apply --allow-skips"},
+		{"job", "undo --since 1h --by default --object doc:plan --apply --allow-skips", "The change of the schema at TOKEN is not undone.\n  = doc:plan#viewer@user:ana  (superseded by TOKEN)\nRestored 0 relationships, removed 0 and skipped 1.\n"},
 	} {
-		if c.command == asShown {
-			_, c.command, _ = strings.Cut(out.String(), "To do it, run:\n  pemba ")
-		}
-		out.Reset()
+		var out strings.Builder
 		code := Main(append(strings.Fields(c.command), "--endpoint", p.API, "--key", c.key), &out, &out)
-		if got := tokens.ReplaceAllString(times.ReplaceAllString(out.String(), "TIME"), "TOKEN"); !strings.HasPrefix(got, c.want) || (code != 0) != strings.Contains(c.want, "pemba: ") {
+		if got := tokens.ReplaceAllString(times.ReplaceAllString(out.String(), "TIME"), "TOKEN"); !strings.HasPrefix(got, c.want) || (code != 0) != strings.HasPrefix(c.want, "pemba:") {
 			t.Errorf("%s with the key %s exited with %d:\n%s", c.command, c.key, code, got)
 		}
 	}

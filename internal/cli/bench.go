@@ -46,7 +46,6 @@ func newBenchCommand() *cobra.Command {
 	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
 	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand(), newBenchLagCommand())
-	cmd.AddCommand(newBenchOnboardCommand(), newBenchEchoCommand(), newBenchFloorCommand())
 	return cmd
 }
 
@@ -101,6 +100,8 @@ func newBenchLoadCommand() *cobra.Command {
 
 func newBenchRunCommand() *cobra.Command {
 	var f benchFlags
+	var record string
+	var start int64
 	cmd := &cobra.Command{
 		Use:   "run --record FILE",
 		Short: "Send one machine's part of the traffic to a loaded server, and keep a record for merge",
@@ -108,16 +109,17 @@ func newBenchRunCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.withSession(cmd, func(s *bench.Session) error {
 				config := f.config(f.rate)
-				var err error
-				if config.Start, err = f.startTime(); err != nil {
-					return err
+				if start != 0 {
+					config.Start = time.Unix(start, 0)
+				} else if f.part.Of > 1 {
+					return errors.New("a run in several parts needs a common --start")
 				}
 				result, err := driver.Run(cmd.Context(), s.World, s.Target, config)
 				if err != nil {
 					return err
 				}
 				fmt.Fprintln(cmd.OutOrStdout(), report.New(result.Measurement, nil).Line())
-				return result.Save(f.record)
+				return result.Save(record)
 			})
 		},
 	}
@@ -125,7 +127,8 @@ func newBenchRunCommand() *cobra.Command {
 	f.registerData(cmd)
 	f.registerTraffic(cmd)
 	cmd.Flags().Var(&f.part, "part", "this machine's part, such as 2/8; rates are those of all parts together")
-	f.registerRecord(cmd)
+	cmd.Flags().Int64Var(&start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
+	cmd.Flags().StringVar(&record, "record", "", "`FILE` to write")
 	cobra.CheckErr(cmd.MarkFlagRequired("record"))
 	return cmd
 }
@@ -160,7 +163,8 @@ func newBenchMergeCommand() *cobra.Command {
 
 func newBenchCPUCommand() *cobra.Command {
 	var f benchFlags
-	var role string
+	var record, role string
+	var start int64
 	cmd := &cobra.Command{
 		Use:   "cpu --start SECONDS --record FILE",
 		Short: "Record a server machine's CPU time during a run, for merge",
@@ -169,40 +173,17 @@ func newBenchCPUCommand() *cobra.Command {
 			if !slices.Contains([]string{report.RoleNode, report.RoleOther}, role) {
 				return fmt.Errorf("--role is %s or %s", report.RoleNode, report.RoleOther)
 			}
-			result, err := bench.MachineCPU(cmd.Context(), time.Unix(f.start, 0).Add(f.warmup), f.measured(), role)
+			result, err := bench.MachineCPU(cmd.Context(), time.Unix(start, 0).Add(f.warmup), f.measured(), role)
 			if err != nil {
 				return err
 			}
-			return result.Save(f.record)
+			return result.Save(record)
 		},
 	}
 	f.registerTimes(cmd)
-	f.registerRecord(cmd)
+	cmd.Flags().Int64Var(&start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
+	cmd.Flags().StringVar(&record, "record", "", "`FILE` to write")
 	cmd.Flags().StringVar(&role, "role", report.RoleNode, "node, or other for a machine that answers no checks")
-	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("record"), cmd.MarkFlagRequired("start")))
-	return cmd
-}
-
-func newBenchOnboardCommand() *cobra.Command {
-	var f benchFlags
-	cmd := &cobra.Command{
-		Use:   "onboard --start SECONDS --record FILE",
-		Short: "Make the onboarding scenario's imports during a run on several machines, and keep a record for merge",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.withSession(cmd, func(s *bench.Session) error {
-				result, err := s.Onboard(cmd.Context(), time.Unix(f.start, 0), f.warmup+f.measured())
-				if err != nil {
-					return err
-				}
-				return result.Save(f.record)
-			})
-		},
-	}
-	f.registerTarget(cmd)
-	f.registerData(cmd)
-	f.registerTimes(cmd)
-	f.registerRecord(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("record"), cmd.MarkFlagRequired("start")))
 	return cmd
 }
@@ -235,7 +216,6 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks, or 20,000 in the heavy-writes scenario")
 	flags.Float64Var(&f.lookupRate, "lookup-rate", -1, "lookups a second beside the checks; if negative, 2 in the bindings workload and none in others")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
-	flags.StringSliceVar(&f.proxyAddrs, "proxy", nil, "send the checks through a pemba proxy on this machine, at `[REGION=]HOST:PORT`; writes go to the nodes")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
 	flags.BoolVar(&f.failover, "failover", false, "follow the nodes' health: use those that serve, and other regions' if none does")
@@ -246,23 +226,6 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.DurationVar(&f.timeout, "timeout", 3*time.Second, "deadline of each check")
 	flags.IntVar(&f.sample, "sample", 150_000, "answers to verify; 0 neither loads nor verifies")
 	f.registerTimes(cmd)
-}
-
-// registerRecord adds the flags of a command that is one machine's part of a run.
-func (f *benchFlags) registerRecord(cmd *cobra.Command) {
-	cmd.Flags().Int64Var(&f.start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
-	cmd.Flags().StringVar(&f.record, "record", "", "`FILE` to write, for merge")
-}
-
-// startTime is zero if the run may begin at once.
-func (f *benchFlags) startTime() (start time.Time, _ error) {
-	switch {
-	case f.start != 0:
-		return time.Unix(f.start, 0), nil
-	case f.part.Of > 1:
-		return start, errors.New("a run in several parts needs a common --start")
-	}
-	return start, nil
 }
 
 func (f *benchFlags) registerTimes(cmd *cobra.Command) {
@@ -285,7 +248,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: f.part.Of,
 			Flood: f.flood, Failover: f.failover, Retry: f.retry, LookupRate: max(0, f.lookupRate),
 		},
-		Part: f.part.Index, CheckRegions: f.checkRegions, Proxies: f.proxies, Consistent: f.consistent, Timeout: f.timeout,
+		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
 	}
 	if c.Connections == 0 {

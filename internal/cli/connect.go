@@ -42,12 +42,8 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 
 // registerSecurity adds the key and TLS flags alone, for a command that names its endpoints otherwise.
 func (f *clientFlags) registerSecurity(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.key, "key", "", "client key (default $"+keyVariable+")")
-	f.registerTLS(cmd)
-}
-
-func (f *clientFlags) registerTLS(cmd *cobra.Command) {
 	flags := cmd.Flags()
+	flags.StringVar(&f.key, "key", "", "client key (default $"+keyVariable+")")
 	flags.StringVar(&f.caFile, "tls-ca", "", "PEM `FILE` of the authority to trust, in place of the system's")
 	flags.BoolVar(&f.tls, "tls", false, "use TLS on loopback too")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "do not use TLS, even beyond loopback")

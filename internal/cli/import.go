@@ -7,14 +7,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 
 	"quillhouse.example/pemba/internal/cli/archive"
 )
@@ -39,9 +37,6 @@ func newImportCommand() *cobra.Command {
 					return fmt.Errorf("--time-zone takes a name such as UTC or Europe/Berlin: %w", err)
 				}
 			}
-			if !slices.Contains([]archive.Backslashes{archive.Unstated, archive.Literal, archive.Copy}, f.importer.Backslashes) {
-				return errors.New("--backslashes takes copy or literal")
-			}
 			var files []archive.File
 			for _, name := range names {
 				reader := cmd.InOrStdin()
@@ -58,7 +53,7 @@ func newImportCommand() *cobra.Command {
 			if dryRun {
 				return f.dryRun(cmd, files)
 			}
-			return f.run(cmd, -1, importReport, func(im *archive.Importer) (archive.Totals, error) { return im.Import(cmd.Context(), files...) })
+			return f.run(cmd, -1, func(im *archive.Importer) (archive.Totals, error) { return im.Import(cmd.Context(), files...) })
 		},
 	}
 	f.register(cmd)
@@ -66,7 +61,6 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every bad row, and import nothing")
 	cmd.Flags().StringSliceVar(&f.importer.Ignored, "ignore-columns", nil, "`NAMES` of columns that are no part of a relationship, such as id,created_at")
 	cmd.Flags().StringVar(&zone, "time-zone", "", "`ZONE` of the expiries that name none, such as UTC")
-	cmd.Flags().StringVar((*string)(&f.importer.Backslashes), "backslashes", "", "`KIND` of the files' backslashes: copy, if PostgreSQL's COPY wrote them as text, or literal")
 	return cmd
 }
 
@@ -100,12 +94,6 @@ func (f *nodesFlags) register(cmd *cobra.Command) {
 	f.registerSecurity(cmd)
 }
 
-// reconnectSoon finds a node again within a second of its return. By default gRPC waits for up to two minutes.
-var reconnectSoon = grpc.ConnectParams{
-	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 2, Jitter: 0.2, MaxDelay: time.Second},
-	MinConnectTimeout: 20 * time.Second,
-}
-
 // with runs a job on connections to the nodes.
 func (f *nodesFlags) with(job func([]grpc.ClientConnInterface) error) error {
 	if len(f.endpoints) == 0 {
@@ -113,11 +101,7 @@ func (f *nodesFlags) with(job func([]grpc.ClientConnInterface) error) error {
 	}
 	var nodes []grpc.ClientConnInterface
 	for _, f.endpoint = range f.endpoints {
-		options, err := f.dialOptions(f.endpoint)
-		if err != nil {
-			return err
-		}
-		conn, err := grpc.NewClient(f.endpoint, append(options, grpc.WithConnectParams(reconnectSoon))...)
+		conn, err := f.dial()
 		if err != nil {
 			return err
 		}
@@ -140,7 +124,7 @@ func (f *importFlags) register(cmd *cobra.Command) {
 }
 
 // run runs an import of the given number of rows, or -1 if that is unknown, and reports how it went.
-func (f *importFlags) run(cmd *cobra.Command, rows int, report func(archive.Totals, time.Duration) string, do func(*archive.Importer) (archive.Totals, error)) error {
+func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importer) (archive.Totals, error)) error {
 	if f.importer.Streams < 1 {
 		return errors.New("--streams must be at least 1")
 	}
@@ -154,24 +138,19 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, report func(archive.Tota
 		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
 		f.importer.Report = func(t archive.Totals) error {
 			_ = bar.Finish()
-			_, err := io.WriteString(cmd.OutOrStdout(), report(t, time.Since(start).Round(100*time.Millisecond)))
+			report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, time.Since(start).Round(100*time.Millisecond))
+			if t.Repeated {
+				report = fmt.Sprintf("An earlier run imported these %d relationships, so nothing was changed.\n", t.Rows)
+			} else if t.Resumed > 0 {
+				report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
+			}
+			_, err := io.WriteString(cmd.OutOrStdout(), report)
 			return err
 		}
 		_, err := do(&f.importer)
 		_ = bar.Finish()
 		return err
 	})
-}
-
-func importReport(t archive.Totals, took time.Duration) string {
-	if t.Repeated {
-		return fmt.Sprintf("An earlier run imported these %d relationships, so nothing was changed.\n", t.Rows)
-	}
-	report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, took)
-	if t.Resumed > 0 {
-		report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
-	}
-	return report
 }
 
 // newRowsBar shows progress through a number of rows, or -1 if that is unknown.

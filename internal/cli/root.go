@@ -78,7 +78,7 @@ func newRoot() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	// Running the service.
-	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand(), newProxyCommand())
+	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand())
 
 	// Operating it.
 	root.AddCommand(newStatusCommand())
@@ -87,7 +87,7 @@ func newRoot() *cobra.Command {
 	// Working with data.
 	root.AddCommand(newValidateCommand())
 	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newAuditCommand(), newUndoCommand(), newDeleteCommand())
+	root.AddCommand(newAuditCommand(), newUndoCommand())
 
 	// Measuring and testing it.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

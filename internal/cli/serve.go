@@ -14,7 +14,6 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/config"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -38,16 +37,12 @@ func newServeCommand() *cobra.Command {
 		Example: "  pemba serve --data pemba-data --key secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if file.History < 0 {
-				return errors.New("--history cannot be negative")
-			}
 			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "pemba-data", "`DIR` that holds the data")
 	cmd.Flags().StringVar(&listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
-	cmd.Flags().Var(&file.History, "history", "how long to keep old snapshots and the audit trail, such as 7d (default 1d)")
 	registerServingFlags(cmd, &file)
 	log.register(cmd)
 	return cmd
@@ -86,14 +81,10 @@ func runNode(
 	}
 	c.Version, c.MemoryBytes, c.VoterBytes = version, int64(caches), int(voterBytes)
 	var stopTracing func()
-	c.Tracer, stopTracing = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger)
-	defer stopTracing()
-	scheduler, err := pace.OpenScheduler()
-	if err != nil {
+	if c.Tracer, stopTracing, err = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, scheduler.Close()) }()
-	c.Processors = scheduler
+	defer stopTracing()
 	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
 		return err
@@ -105,7 +96,8 @@ func runNode(
 	}
 	c.Logger.Info("listening for clients", "address", c.Listener.Addr().String(), "tls", file.Clients.TLSCert != "")
 	return runUntilStopped(ctx, n, c.Logger, func() {
-		n.GiveNotice(cmp.Or(time.Duration(file.Clients.StopNotice), defaultNotice))
+		n.API.Drain()
+		time.Sleep(cmp.Or(time.Duration(file.Clients.StopNotice), defaultNotice))
 	})
 }
 

@@ -64,6 +64,8 @@ func printCanStop(out io.Writer, report *status.Report, name string) error {
 	switch v := report.Voter(name); {
 	case v == nil:
 		return fmt.Errorf("the log has no voter named %q; `pemba status` lists them", name)
+	case !v.SafeToStop && v.IfStopped == "":
+		return fmt.Errorf("%s runs a version that cannot judge this: ask a node that has been upgraded", report.SeenFrom)
 	case !v.SafeToStop:
 		return fmt.Errorf("%s is not safe to stop now, since %s", name, v.IfStopped)
 	}

@@ -3,33 +3,36 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
-	"go.opentelemetry.io/contrib/exporters/autoexport"
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/attribute"
+	"go.opentelemetry.io/otel/exporters/otlp/otlptrace/otlptracehttp"
 	"go.opentelemetry.io/otel/sdk/resource"
 	sdk "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
 )
 
-// startTracing returns a tracer if OpenTelemetry's usual variables ask for traces, and otherwise nil. They may be meant for
-// every program on the machine, so a mistake in them does not keep the node from starting.
-func startTracing(ctx context.Context, name string, log *slog.Logger) (_ trace.Tracer, stop func()) {
-	asked := cmp.Or(os.Getenv("OTEL_TRACES_EXPORTER"), os.Getenv("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"), os.Getenv("OTEL_EXPORTER_OTLP_ENDPOINT")) != ""
-	if !asked || strings.EqualFold(os.Getenv("OTEL_SDK_DISABLED"), "true") {
-		return nil, func() {}
+// startTracing returns a tracer if OpenTelemetry's usual variables name a collector, and otherwise nil.
+func startTracing(ctx context.Context, name string, log *slog.Logger) (_ trace.Tracer, stop func(), _ error) {
+	setting := func(suffix string) string {
+		return cmp.Or(os.Getenv("OTEL_EXPORTER_OTLP_TRACES_"+suffix), os.Getenv("OTEL_EXPORTER_OTLP_"+suffix))
+	}
+	if setting("ENDPOINT") == "" {
+		return nil, func() {}, nil
+	}
+	// The variables may be meant for every program on the machine, so this must not keep the node from starting.
+	if protocol := setting("PROTOCOL"); protocol != "" && protocol != "http/protobuf" {
+		log.Warn("sending no traces: the only protocol is http/protobuf", "protocol", protocol)
+		return nil, func() {}, nil
 	}
 	otel.SetErrorHandler(otel.ErrorHandlerFunc(func(err error) { log.Warn("cannot send traces", "error", err) }))
-	exporter, err := autoexport.NewSpanExporter(ctx)
+	exporter, err := otlptracehttp.New(ctx)
 	if err != nil {
-		log.Warn("sending no traces", "error", err)
-	}
-	if err != nil || autoexport.IsNoneSpanExporter(exporter) {
-		return nil, func() {}
+		return nil, nil, fmt.Errorf("set up traces: %w", err)
 	}
 	// The provider puts the environment's attributes beneath these, so they are merged again on top.
 	self, _ := resource.Merge(resource.NewSchemaless( // Only two schemas can conflict.
@@ -40,5 +43,5 @@ func startTracing(ctx context.Context, name string, log *slog.Logger) (_ trace.T
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
 		defer cancel()
 		_ = provider.Shutdown(ctx) // The last spans are not worth a longer wait.
-	}
+	}, nil
 }

@@ -4,8 +4,6 @@
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
 # With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
-# MEMORY sets each node's --memory. With PROXY_CORES, checks go through a proxy on those cores, which has a routing key
-# and also uses the node that gets a signal. That needs jq.
 #
 #   scripts/measure/cluster.sh "--top --rate 100000" "--rate 140000 --scenario deep,new-enemy"
 source "$(dirname "$0")/common.sh"
@@ -24,20 +22,7 @@ if [[ -n ${CAP:-} ]]; then
 	cap us-east-1 $((TUPLES * CELLS / NODES))
 	pins+=(--memory "$memory")
 	echo "each node's memory is capped at $cap_mb MB"
-elif [[ -n ${MEMORY:-} ]]; then
-	cluster+=(--memory "$MEMORY")
 fi
-
-if [[ -n ${PROXY_CORES:-} ]]; then
-	echo "proxy route routing" >"$scratch/keys"
-	cluster+=(--keys "$scratch/keys") regions+=(--proxy "127.0.0.1:$((PORT - 1))")
-fi
-
-start_proxy() {
-	launch proxy.log taskset -c "$PROXY_CORES" "$PEMBA" proxy --listen "127.0.0.1:$((PORT - 1))" --routing-key routing \
-		--endpoint "$(jq -r '.nodes[] | select(.name == "us-east-1").api' "$manifest")"
-	await listening $((PORT - 1))
-}
 
 start() {
 	stop
@@ -63,16 +48,6 @@ confine_nodes() {
 	for api in $(jq -r "$nodes.api" "$manifest"); do await curl -sf "http://$api/healthz"; done
 }
 
-# warm succeeds once every node has its skeleton and its halo. A node may serve before that, if its peers were slow to start.
-warm() {
-	local api
-	for api in $(jq -r '.nodes[] | select(.role == "node").api' "$manifest"); do
-		curl -sf -H "Authorization: Bearer $PEMBA_KEY" "http://$api/metrics" >"$scratch/metrics"
-		grep -q '^pemba_warming 0' "$scratch/metrics" || return
-		grep -Eq '^pemba_(resident_bytes\{kind="skeleton"\}|skeleton_omitted_types) [1-9]' "$scratch/metrics" || return
-	done
-}
-
 if ! loaded; then
 	start "${cluster[@]}"
 	GENERATOR_CORES=$(taskset -cp $$ | cut -d: -f2 | xargs) bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
@@ -83,8 +58,6 @@ for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
 		start taskset -c "$OTHER_CORES" "${cluster[@]}" "${pins[@]}"
 		if [[ -n ${CAP:-} ]]; then confine_nodes; fi
-		if [[ -n ${MEMORY:-} ]]; then await warm; fi
-		if [[ -n ${PROXY_CORES:-} ]]; then start_proxy; fi
 		echo "serving after $((SECONDS - since)) s"
 	fi
 	if [[ $flags =~ ^(STOP|KILL)(.*) ]]; then

@@ -26,7 +26,7 @@ func (p *pair) runCase(ctx context.Context, seed uint64) error {
 	random := rand.New(rand.NewPCG(seed, 1))
 	options := randomcase.Options{Acyclic: true, NoConditions: seed%2 == 0, Now: now, Steps: 3}
 	c := randomcase.Generate(seed, options)
-	for slices.ContainsFunc(c.Steps, func(s randomcase.Step) bool { return s.Schema != nil && s.Schema.CheckNew() != nil }) {
+	for slices.ContainsFunc(c.Steps, func(s randomcase.Step) bool { return s.Schema != nil && s.Schema.CheckArrows() != nil }) {
 		c = randomcase.Generate(random.Uint64(), options) // Only SpiceDB takes a dead arrow that widens access.
 	}
 	var reads []proto.Message

@@ -68,7 +68,7 @@ func (d difference) listedAs(ctx context.Context) string {
 		if strings.Contains(theirs.message, "Expected end of statement or definition, found: TokenTypeRightBrace") && braceAfterStatement.MatchString(r.GetSchema()) {
 			return "a closing brace may follow a statement"
 		}
-		if compiled, err := schema.Compile(r.GetSchema()); err == nil && compiled.CheckNew() != nil && ours.code == codes.FailedPrecondition {
+		if compiled, err := schema.Compile(r.GetSchema()); err == nil && compiled.CheckArrows() != nil && ours.code == codes.FailedPrecondition {
 			return "an arrow that can match nothing, where that widens access"
 		}
 		if ours.code == codes.OK && wildcardInTheWay.MatchString(theirs.message) {

@@ -2,7 +2,6 @@
 //
 // A file holds relationships in zed's text form, CSV or JSON Lines. The files of an import are cut into chunks, which are staged
 // several at a time and then committed together (see package loading). A backup is a file in the text form, with the schema of the same snapshot.
-// A continuous backup is several of those, and the changes since the first.
 package archive
 
 import (
@@ -12,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -99,15 +97,6 @@ type run struct {
 	ledger *ledger
 	// backup is set if the run is a restore.
 	backup token.Lineage
-	// replay is set if it restores a continuous backup.
-	replay *replay
-}
-
-func (r *run) allRows() iter.Seq2[row, error] {
-	if r.replay == nil {
-		return r.rows(r.files)
-	}
-	return r.replay.over(r.rows(r.files))
 }
 
 // Import imports the files at one revision, or not at all.
@@ -163,11 +152,6 @@ func (r *run) load(ctx context.Context) (totals Totals, _ error) {
 		}
 		if passes == 1 {
 			totals = p.totals
-		}
-		if passes == 1 && r.replay != nil {
-			if err := r.replay.bequeath(ctx, r.Nodes); err != nil {
-				return Totals{}, err
-			}
 		}
 		outcome, err := r.commit(ctx, p)
 		lost := outcome.Lost

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -78,7 +77,7 @@ func (c Columns) read(l *lines, visit visitor) {
 	var before []row // They are titles if a header follows, and otherwise bad rows.
 	isJSON, found := false, l.nextRow()
 	for ; found && len(before) < maxTitleLines; found = l.nextRow() {
-		_, err := tuple.Parse(c.Backslashes.decode(l.text))
+		_, err := tuple.Parse(l.text)
 		if isJSON = strings.HasPrefix(l.trimmed().text, "{"); isJSON || err == nil {
 			break
 		}
@@ -93,28 +92,16 @@ func (c Columns) read(l *lines, visit visitor) {
 			visit(r, err)
 			return
 		}
-		visit(r, c.checkText(r.text))
+		visit(r, nil)
 	}
 	objects := jsonLines{Columns: c}
 	for more := true; found && more; found = more && l.nextRow() {
-		r := l.trimmed()
-		r.text = c.Backslashes.decode(r.text)
 		if isJSON {
-			more = objects.read(r, visit)
+			more = objects.read(l.trimmed(), visit)
 		} else {
-			more = visit(r, c.checkText(r.text))
+			more = visit(l.trimmed(), nil)
 		}
 	}
-}
-
-// checkText refuses a row in the text form whose context would be read as another.
-func (c Columns) checkText(text string) error {
-	start := strings.IndexByte(text, '{')
-	if start < 0 {
-		return nil
-	}
-	context := text[start:max(start, strings.LastIndexByte(text, '}')+1)]
-	return cmp.Or(c.Backslashes.check(context), checkIntegers(context))
 }
 
 // hintAtForm says so if a file that starts with the line is in a form that no mending of rows would help.

@@ -31,7 +31,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 	// A failure lets the streams under way finish, for a resumed run to use.
 	var streams errgroup.Group
 	streams.SetLimit(r.Streams)
-	err := readChunks(r.allRows(), cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
+	err := readChunks(r.rows(r.files), cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
 		if r.backup == "" && c.last && c.number == 0 && len(c.rows) <= loading.SmallRelationships && c.sizeBytes <= loading.SmallBytes {
 			p.totals.Rows = len(c.rows)
 			p.digests, p.small = []string{c.settle(r.Overwrite)}, c.rows

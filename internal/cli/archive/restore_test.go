@@ -36,15 +36,11 @@ func (f fixture) backup() string {
 }
 
 func (f fixture) restore(dir string) (Totals, error) {
-	return f.restoreUntil(dir, Until{})
-}
-
-func (f fixture) restoreUntil(dir string, until Until) (Totals, error) {
-	moment, err := Open(dir, until)
+	manifest, err := VerifyBackup(dir)
 	if err != nil {
 		return Totals{}, err
 	}
-	return f.Restore(f.Context(), moment)
+	return f.Restore(f.Context(), dir, manifest)
 }
 
 func (f fixture) mustRestore(dir string) fixture {

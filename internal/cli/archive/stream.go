@@ -115,7 +115,7 @@ func (r *run) rowsOf(p *pass) iter.Seq[row] {
 		if p.small != nil {
 			slices.Values(p.small)(yield)
 		} else if r.rewind() {
-			for row, err := range r.allRows() {
+			for row, err := range r.rows(r.files) {
 				if err != nil || !yield(row) { // They only explain another error.
 					return
 				}
@@ -161,7 +161,7 @@ func (r *run) parse(row row) (*v1.Relationship, error) {
 // explain adds to a server's error the line, or the lines, that it is about.
 func explain(err error, rows iter.Seq[row]) error {
 	s, fromServer := status.FromError(err)
-	if !fromServer || err == nil {
+	if !fromServer {
 		return err
 	}
 	if s.Code() == codes.Unimplemented {
@@ -173,7 +173,7 @@ func explain(err error, rows iter.Seq[row]) error {
 			key = info.GetMetadata()["relationship"]
 		}
 	}
-	if key == "" || rows == nil {
+	if key == "" {
 		return plain(err)
 	}
 	var named []row

@@ -62,8 +62,6 @@ type Config struct {
 	Cold func() ident.SlotSet
 	// KeyErrors says what is wrong with its key file, if anything, for Status.
 	KeyErrors func() string
-	// Secrets, if set, returns when its keys' secrets were last used, for Status. It is given a secret of the cluster.
-	Secrets func(salt []byte) []meter.SecretUse
 	// DeadAfter and LogTail take their defaults when zero.
 	DeadAfter time.Duration
 	LogTail   time.Duration

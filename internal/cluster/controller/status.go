@@ -80,7 +80,6 @@ type NodeStatus struct {
 	Load                  meter.Load
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string
-	Secrets   []meter.SecretUse
 	// Format is the highest level that it says it reads.
 	Format  format.Level
 	Version string
@@ -211,7 +210,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
-				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Secrets: r.Secrets, Format: r.Format, Version: r.Version,
+				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Format: r.Format, Version: r.Version,
 			}
 		}
 		status.Nodes = append(status.Nodes, node)

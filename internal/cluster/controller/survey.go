@@ -50,7 +50,6 @@ type report struct {
 	Load      meter.Load
 	Retention replica.Retention
 	KeyErrors string
-	Secrets   []meter.SecretUse
 	Format    format.Level
 	Version   string
 
@@ -75,15 +74,8 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 	return &report{
 		Name: routes.Self.Name, Addr: s.config.Self.Addr, Fresh: fresh, Head: head.Revision, HeadTime: head.Time, Placement: routes.Revision,
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
-		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Secrets: s.secrets(), Format: s.config.Format.Reads(), Version: s.config.Version,
+		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(), Version: s.config.Version,
 	}, err
-}
-
-func (s *Controller) secrets() []meter.SecretUse {
-	if cluster := s.replica.Cluster(); cluster != nil && s.config.Secrets != nil {
-		return s.config.Secrets(cluster.TokenKey[:])
-	}
-	return nil
 }
 
 // ask returns a member's report, or nil if it gives none in time.

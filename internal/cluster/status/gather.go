@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -18,9 +17,7 @@ import (
 )
 
 const (
-	// A voter that takes over voterTimeout is taken for silent, once a majority has answered. A report waits for that
-	// majority for up to majorityTimeout, to tell slow links from a log that is down.
-	voterTimeout, majorityTimeout = 1500 * time.Millisecond, 7 * time.Second
+	voterTimeout = 1500 * time.Millisecond
 	// gatherTimeout outlasts a survey of a region whose nodes are silent.
 	gatherTimeout = 10 * time.Second
 )
@@ -68,14 +65,13 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		surveyedAt = time.Now()
 	})
 	before := g.config.Head()
-	log := g.log(ctx, majorityTimeout)
+	log := g.Log(ctx)
 	head := g.config.Head()
 	surveying.Wait()
 
 	report := &Report{
-		SeenFrom: g.config.Name, Leader: log.Leader, Revision: uint64(head.Revision), Format: head.Format, schema: head.Schema, restoring: head.Restoring,
-		majorityAfter: log.majorityAfter,
-		logMoves:      head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
+		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema, restoring: head.Restoring,
+		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
 	for name, v := range log.Voters {
@@ -83,7 +79,6 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		report.Revision = max(report.Revision, v.Revision)
 	}
 	if nodes != nil {
-		report.Secrets = secretsOf(nodes)
 		for _, r := range nodes.Regions {
 			region := Region{Name: r.Name, Voter: log.Voters[r.Name]}
 			for _, n := range r.Nodes {
@@ -93,7 +88,6 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		}
 	}
 	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
-	report.markUnknown()
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
@@ -122,47 +116,34 @@ type Log struct {
 	Leader string
 	// Voters is keyed by region. Of a voter and the one that is replacing it, it has the first.
 	Voters map[string]*Voter
-
-	// majorityAfter is how long a majority of them took to answer, or zero if none did.
-	majorityAfter time.Duration
 }
 
 // Log asks the voters alone, which is cheap enough for every scrape of every node.
-func (g *Gatherer) Log(ctx context.Context) Log { return g.log(ctx, voterTimeout) }
-
-func (g *Gatherer) log(ctx context.Context, timeout time.Duration) Log {
+func (g *Gatherer) Log(ctx context.Context) Log {
 	g.mu.Lock()
 	members := g.voters
 	g.mu.Unlock()
-	log, current := g.askVoters(ctx, members, timeout)
+	log, current := g.askVoters(ctx, members)
 	if current == nil || sameMembers(current, members) {
 		return log
 	}
 	g.mu.Lock()
 	g.voters = current
 	g.mu.Unlock()
-	log, _ = g.askVoters(ctx, current, timeout)
+	log, _ = g.askVoters(ctx, current)
 	return log
 }
 
 // askVoters also returns the members that the most advanced voter knows, or nil if none serves.
-func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeout time.Duration) (log Log, current []voter.Member) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
+	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
-	askedAt := time.Now()
 	answers, heardAt := make([]*voter.Status, len(members)), make([]time.Time, len(members))
-	var answered atomic.Int64
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr)
-			if err != nil {
-				return
-			}
-			answers[i], heardAt[i] = &s, time.Now()
-			if answered.Add(1) == int64(len(members)/2+1) {
-				log.majorityAfter = time.Since(askedAt)
-				time.AfterFunc(max(voterTimeout-log.majorityAfter, log.majorityAfter/4), cancel)
+			if s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr); err == nil {
+				answers[i], heardAt[i] = &s, time.Now()
 			}
 		})
 	}
@@ -175,7 +156,6 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 		log.Voters[m.Region] = cmp.Or(log.Voters[m.Region], v)
 		if s := answers[i]; s != nil {
 			v.describe(s, heardAt[i])
-			v.prompt = heardAt[i].Sub(askedAt) <= voterTimeout
 			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
 				newest = s
 			}
@@ -201,7 +181,6 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program = Program{cmp.Or(s.Version, silentVersion), s.Format}
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
-	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
 	for _, peer := range s.Peers {
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)

@@ -5,12 +5,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -42,36 +40,6 @@ func TestBadKeyLineShows(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 		if cluster.Nodes[1].Node.HTTP.ServeHTTP(metrics, request); !strings.Contains(metrics.Body.String(), "\npemba_key_file_errors 1\n") {
 			t.Errorf("the metrics are %s", metrics.Body)
-		}
-	})
-}
-
-func TestStatusSaysWhenEachSecretOfARotationWasLastUsed(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "keys")
-	if err := os.WriteFile(path, []byte("web check hunter1\nweb check hunter2\nweb check hunter3\njob check hunter4\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	var rings []*auth.Keyring
-	configure := func(c *node.Config) {
-		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path))
-		rings = append(rings, c.Keys)
-	}
-	simulate(t, testcluster.Options{Nodes: 2, Configure: configure}, func(t *testing.T, cluster *testcluster.Cluster) {
-		must.Get(rings[1].Authorize("Bearer hunter1", ""))
-		must.Get(rings[1].Authorize("Bearer hunter2", ""))
-		time.Sleep(time.Minute + time.Second)
-		must.Get(rings[0].Authorize("Bearer hunter2", ""))
-		var text strings.Builder
-		if err := cluster.Nodes[0].Node.Status.Report(t.Context()).Print(&text); err != nil {
-			t.Fatal(err)
-		}
-		want := regexp.MustCompile(`Key web: the secret on line 1 was last used 1m0s ago, and is on 2 of 2 nodes.
-Key web: the secret on line 2 was last used 0s ago, and is on 2 of 2 nodes.
-Key web: the secret on line 3 has not been used in 1m\d+s, and is on 2 of 2 nodes.
-
-`)
-		if !want.MatchString(text.String()) {
-			t.Errorf("the status is:\n%s", text.String())
 		}
 	})
 }

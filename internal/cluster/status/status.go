@@ -2,8 +2,6 @@
 package status
 
 import (
-	"time"
-
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
@@ -27,15 +25,11 @@ type Report struct {
 	Stops []string `json:"stops"`
 	// Upgrade says what keeps the cluster from the newest format. That is no problem, since an upgrade waits for there to be none.
 	Upgrade string `json:"upgrade,omitempty"`
-	// Secrets lists those of the keys that have several.
-	Secrets []Secret `json:"secrets,omitempty"`
 
 	// logMoves says that records went on reaching this node while it waited for the voters.
-	logMoves bool
-	// majorityAfter is as in Log.
-	majorityAfter time.Duration
-	schema        *schema.Schema
-	restoring     bool
+	logMoves  bool
+	schema    *schema.Schema
+	restoring bool
 }
 
 // Program is what a process runs. It is unknown unless the process answers.
@@ -97,8 +91,6 @@ type Voter struct {
 	progress progress
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
-	// prompt says that it answered within voterTimeout, and leaderless that it lacks only a leader to serve.
-	prompt, leaderless bool
 	// starting says that it has only just started.
 	starting  bool
 	testimony recovery.Report

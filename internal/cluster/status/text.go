@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"text/tabwriter"
-	"time"
 )
 
 // Print writes the report as a table, followed by the voters that can be stopped and by its problems.
 func (r *Report) Print(out io.Writer) error {
-	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "no known voter"), r.SeenFrom)
+	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "nobody"), r.SeenFrom)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "REGION\tNAME\tSTATE\tREVISION\tCELL\tSLOTS\tLAG\tCHECKS/S\tP99\tWRITES/S\tREFUSED/S\tDISK\tVERSION")
 	const blanks = "\t\t\t\t\t\t\t\t\t\n"
@@ -40,12 +38,6 @@ func (r *Report) Print(out io.Writer) error {
 	if r.Upgrade != "" {
 		fmt.Fprint(out, "\n", r.Upgrade)
 	}
-	if ages := r.backupAges(); len(ages) > 0 {
-		fmt.Fprintf(out, "\nThe continuous backup is %v behind.", slices.Min(ages).Round(100*time.Millisecond))
-	}
-	for _, secret := range r.Secrets {
-		fmt.Fprint(out, "\n", secret.describe(r.nodeCount()))
-	}
 	fmt.Fprintln(out)
 	if len(r.Problems) == 0 {
 		fmt.Fprintln(out, "\nNothing is wrong.")
@@ -56,16 +48,4 @@ func (r *Report) Print(out io.Writer) error {
 		fmt.Fprintln(out, "  -", problem)
 	}
 	return nil
-}
-
-// backupAges has one for each node that a continuous backup has called. The one that it called last has the least.
-func (r *Report) backupAges() (ages []time.Duration) {
-	for _, region := range r.Regions {
-		for _, n := range region.Nodes {
-			if n.BackupAgeSeconds > 0 {
-				ages = append(ages, time.Duration(n.BackupAgeSeconds*float64(time.Second)))
-			}
-		}
-	}
-	return ages
 }

@@ -62,13 +62,13 @@ type Config struct {
 	Progress io.Writer
 }
 
-// load is the benchmark's traffic. The seed picks which of the four ways to check it takes.
+// load is the benchmark's traffic. The seed picks which of the three ways to check it takes.
 func (c Config) load() driver.Config {
 	seconds := int(c.Length.Seconds())
-	way := []report.Settings{{Client: driver.Stream}, {Client: driver.Lean, Proxied: c.Seed%2 == 0}, {Client: driver.Lean, Bulk: 5}}[c.Seed%3]
+	way := []report.Settings{{Client: driver.Stream}, {Client: driver.Lean}, {Client: driver.Lean, Bulk: 5}}[c.Seed%3]
 	return driver.Config{
 		Settings: report.Settings{
-			Scenarios: []string{workload.NewEnemy, workload.Deep}, Client: way.Client, Bulk: way.Bulk, Proxied: way.Proxied, Connections: 1,
+			Scenarios: []string{workload.NewEnemy, workload.Deep}, Client: way.Client, Bulk: way.Bulk, Connections: 1,
 			Rate: c.Rate, WriteRate: c.WriteRate, Seconds: seconds, Generators: 1,
 		},
 		Consistent: 0.05, Timeout: witness.CallTimeout, Sample: min(maxSample, int(c.Rate)*seconds), TrafficSeed: c.Seed,
@@ -95,12 +95,8 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	keys, err := saveRoutingKey(c.Dir)
-	if err != nil {
-		return nil, err
-	}
 	cluster, err := local.Start(ctx, local.Options{
-		Dir: c.Dir, Keys: keys, Regions: c.Regions, Nodes: c.Nodes, Cells: c.Cells, BasePort: c.BasePort, Memory: memory, Threads: 2,
+		Dir: c.Dir, Regions: c.Regions, Nodes: c.Nodes, Cells: c.Cells, BasePort: c.BasePort, Memory: memory, Threads: 2,
 		CarryAll: true, Skewable: true, History: witness.History, LogTail: logTail, DeadAfter: nemesis.DeadAfter,
 		Logger: slog.New(slog.NewTextHandler(c.Progress, nil)),
 	})
@@ -192,14 +188,6 @@ func (t *Trial) Drive(ctx context.Context, faults func(ctx context.Context, orig
 	)
 	load := c.load()
 	load.Changes = observer.Changes
-	if load.Proxied {
-		proxies, stop, err := startProxies(ctx, t.Target, c.Progress)
-		defer stop()
-		if err != nil {
-			return nil, err
-		}
-		load.Proxies = proxies.Nodes
-	}
 	load.Beside = func(ctx context.Context, origin time.Time) {
 		var calling sync.WaitGroup
 		converged := make(chan struct{})

@@ -16,11 +16,9 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -112,37 +110,29 @@ func TestProbesSeeANodeStop(t *testing.T) {
 	}
 }
 
-func needHAProxy(t *testing.T) {
-	if _, err := exec.LookPath("haproxy"); err != nil {
+// TestRollingRestartBehindHAProxy runs deploy/haproxy.cfg, with clients that never retry.
+func TestRollingRestartBehindHAProxy(t *testing.T) {
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
 		t.Skip("haproxy is not on the PATH")
 	}
 	t.Parallel()
-}
-
-// TestRollingRestartBehindHAProxy runs deploy/haproxy.cfg, with clients that never retry.
-func TestRollingRestartBehindHAProxy(t *testing.T) {
-	needHAProxy(t)
-	t.Run("as shipped", func(t *testing.T) { restartBehind(t, "retries 3") })
+	t.Run("as shipped", func(t *testing.T) { restartBehind(t, haproxy, "retries 3") })
 	// Then only a node's notice keeps new connections away from it.
-	t.Run("if it never tries another node", func(t *testing.T) { restartBehind(t, "retries 0") })
+	t.Run("if it never tries another node", func(t *testing.T) { restartBehind(t, haproxy, "retries 0") })
 }
 
-// balance runs deploy/haproxy.cfg on the spare port, with some of its text replaced.
-func (r *securedRegion) balance(t *testing.T, replacements ...string) *program {
+func restartBehind(t *testing.T, haproxy, retries string) {
+	t.Parallel()
+	r := startSecuredRegion(t)
 	shipped, err := os.ReadFile("../../../deploy/haproxy.cfg")
 	must(t, err)
 	path := filepath.Join(r.dir, "haproxy.cfg")
-	local := strings.NewReplacer(append(replacements,
+	local := strings.NewReplacer(
 		"bind :50051", "bind "+r.spare, "10.1.0.11:50051", r.apis[0], "10.1.0.12:50051", r.apis[1], "/etc/pemba", r.dir,
-		"maxconn 20000", "maxconn 200")...)
+		"maxconn 20000", "maxconn 200", "retries 3", retries)
 	must(t, os.WriteFile(path, []byte(local.Replace(string(shipped))), 0o600))
-	return startCommand(t, []string{"haproxy", "-db", "-f", path})
-}
-
-func restartBehind(t *testing.T, retries string) {
-	t.Parallel()
-	r := startSecuredRegion(t)
-	proxy := r.balance(t, "retries 3", retries)
+	proxy := startCommand(t, []string{haproxy, "-db", "-f", path})
 	token := r.connect(t, r.apis[0]).MustWrite(testcluster.Touch(viewer(1, 1)))
 
 	ctx, stop := context.WithCancel(t.Context())
@@ -178,80 +168,4 @@ func restartBehind(t *testing.T, retries string) {
 		}
 	}
 	t.Logf("%d checks were answered", answered.Load())
-}
-
-// allows reports whether a check is allowed within a second.
-func allows(t *testing.T, c *testcluster.Client) bool {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	reply, _ := c.CheckPermission(ctx, &v1.CheckPermissionRequest{
-		Resource: &v1.ObjectReference{ObjectType: "doc", ObjectId: "d1"}, Permission: "viewer",
-		Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "u1"}},
-	})
-	return reply.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION
-}
-
-// spread returns clients of a balancer that has both its nodes, so each node has some of them.
-func spread(t *testing.T, proxy *program, connect func() *testcluster.Client) (clients []*testcluster.Client) {
-	for range 4 {
-		c := connect()
-		proxy.await("a check was allowed", func() bool { return allows(t, c) })
-		clients = append(clients, c)
-	}
-	return clients
-}
-
-// awaitMoved waits until every client is answered again. Left alone, a connection would last for minutes more than that.
-func awaitMoved(t *testing.T, proxy *program, clients []*testcluster.Client) {
-	for _, c := range clients {
-		proxy.await("a client had moved to the other node", func() bool { return allows(t, c) })
-	}
-}
-
-func TestClientsLeaveAFrozenNodeBehindHAProxy(t *testing.T) {
-	needHAProxy(t)
-	r := startSecuredRegion(t)
-	r.connect(t, r.apis[0]).MustWrite(testcluster.Touch(viewer(1, 1)))
-	proxy := r.balance(t)
-	clients := spread(t, proxy, func() *testcluster.Client { return r.connect(t, r.spare) })
-	frozen := r.nodes[0].cmd.Process
-	must(t, frozen.Signal(syscall.SIGSTOP))
-	defer func() { must(t, frozen.Signal(syscall.SIGCONT)) }()
-	r.nodes[0].await("it had stopped", func() bool { return !allows(t, r.connect(t, r.apis[0])) })
-	awaitMoved(t, proxy, clients)
-}
-
-func TestClientsLeaveACutOffNodeBehindHAProxy(t *testing.T) {
-	needHAProxy(t)
-	cluster := testcluster.Start(t, testcluster.Options{Nodes: 2, Cells: 2, Loopback: true})
-	cut, direct := cluster.Nodes[0], cluster.Nodes[1].Client()
-	direct.MustWriteSchema(smallSchema)
-	direct.MustWrite(testcluster.Touch(viewer(1, 1)))
-	r := &securedRegion{dir: t.TempDir(), spare: loopback(freePorts(t)), apis: [2]string{cut.API, cluster.Nodes[1].API}}
-	proxy := r.balance(t, " check-ssl ca-file /etc/pemba/api.crt", "")
-	clients := spread(t, proxy, func() *testcluster.Client { return testcluster.Connect(t, r.spare, testcluster.Key) })
-	for _, p := range cluster.Processes() {
-		cluster.Network.Cut(p.Name, cut.Name)
-	}
-	cluster.Await("the node is unhealthy", func() bool { return !cut.Node.API.Serving() })
-	awaitMoved(t, proxy, clients)
-}
-
-// The balancer closes a dead node's connections, and must not take a node that is finishing its calls for dead.
-func TestALongCallFinishesOnAStoppingNodeBehindHAProxy(t *testing.T) {
-	needHAProxy(t)
-	r := startSecuredRegion(t)
-	proxy := r.balance(t, "server us-east-2", "#")
-	c := r.connect(t, r.spare)
-	proxy.awaitServing(c)
-	stream, err := c.ImportBulkRelationships(t.Context())
-	must(t, err)
-	must(t, r.nodes[0].cmd.Process.Signal(syscall.SIGTERM))
-	c.Conn.WaitForStateChange(t.Context(), connectivity.Ready)
-	time.Sleep(2 * time.Second) // Four of the balancer's checks.
-	relationship, err := wire.Relationship(tuple.MustParse(viewer(1, 1)))
-	must(t, err)
-	must(t, stream.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship}}))
-	_, err = stream.CloseAndRecv()
-	must(t, err)
 }

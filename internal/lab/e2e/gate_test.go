@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
@@ -85,12 +87,11 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 
 // Applications are upgraded after their cluster, if ever. A release's bench stands for one that has its Go client.
 func TestUpgradeKeepsTheGoClientsOfTheReleases(t *testing.T) {
-	for name, binary := range map[string]string{"first": *release, "second": *secondRelease, "last": *lastRelease} {
+	for name, binary := range map[string]string{"first": *release, "last": *lastRelease} {
 		t.Run(name, func(t *testing.T) {
 			u := startRelease(t, binary, "--nodes", "1", "--cells", "1")
-			u.stop(u.Nodes...)
-			u.start(self(t), u.Nodes...)
-			u.awaitCleanStatus("the upgrade")
+			u.restart(u.voters()...)
+			u.restart(u.nodes()...)
 			u.awaitFormat(format.Newest)
 			output := u.run(binary, "bench", "--client", "stream", "--endpoint", u.nodes()[0].API, "--state", t.TempDir(),
 				"--tuples", "10000", "--rate", "200", "--warmup", "0s", "--duration", "2s")
@@ -99,6 +100,29 @@ func TestUpgradeKeepsTheGoClientsOfTheReleases(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A voter of the first release stops at the log's first idempotency key.
+func TestUpgradeRefusesKeysWhileAVoterWouldStopAtThem(t *testing.T) {
+	u := startRelease(t, *release, "--nodes", "1", "--cells", "1")
+	u.clients[0].MustWriteSchema(smallSchema)
+	voters := u.voters()
+	u.restart(u.nodes()[0], voters[0])
+	keyed := metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", "k")
+	if _, err := u.clients[0].Write(keyed, testcluster.Touch(viewer(1, 1))); err == nil || !strings.Contains(err.Error(), "has been upgraded") {
+		t.Errorf("the keyed write gave %v", err)
+	}
+	u.clients[0].MustWrite(testcluster.Touch(viewer(2, 2)))
+	u.awaitCleanStatus("the keyed write")
+	if output, _ := start(t, "status", "--can-stop", voters[1].Name, "--endpoint", u.nodes()[1].API, "--key", testcluster.Key).wait(); !strings.Contains(output, "ask a node") {
+		t.Errorf("an old node's word on a stop was given as %q", output)
+	}
+
+	u.restart(voters...)
+	_, err := u.clients[0].Write(keyed, testcluster.Touch(viewer(1, 1)))
+	must(t, err)
+	u.restart(u.nodes()...)
+	u.awaitFormat(format.Newest)
 }
 
 func TestUpgradeOfASingleNodeRaisesItsFormat(t *testing.T) {

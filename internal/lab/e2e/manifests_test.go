@@ -2,14 +2,11 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 
 	"go.yaml.in/yaml/v3"
 
-	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
@@ -20,12 +17,6 @@ func TestManifestsFitTheProgram(t *testing.T) {
 	cluster, err := config.Load(dir + "cluster.yaml")
 	must(t, err)
 	must(t, cluster.Validate())
-	if len(cluster.Voters) != 5 {
-		t.Errorf("%d voters cannot lose one and restart another", len(cluster.Voters))
-	}
-	if api := cluster.Nodes[0].API; strings.Count(api, ".") < 2 {
-		t.Errorf("curl and Node accept no wildcard certificate for %s", api)
-	}
 	for file, first := range map[string]string{"zone/voter.yaml": cluster.Voters[0].Name, "zone/nodes.yaml": cluster.Nodes[0].Name} {
 		var set struct {
 			Metadata struct{ Name string }
@@ -43,49 +34,5 @@ func TestManifestsFitTheProgram(t *testing.T) {
 		if output, _ := start(t, strings.Fields(args)...).wait(); !strings.Contains(args, first) || !strings.Contains(output, "read the credentials") {
 			t.Errorf("pemba %s said: %s", args, output)
 		}
-	}
-}
-
-func TestTheSidecarFitsTheProgram(t *testing.T) {
-	t.Parallel()
-	var deployment struct {
-		Spec struct {
-			Template struct {
-				Spec struct {
-					Sidecars []struct{ Args []string } `yaml:"initContainers"`
-				}
-			}
-		}
-	}
-	text, err := os.ReadFile("../../../deploy/kubernetes/sidecar.yaml")
-	must(t, err)
-	must(t, yaml.Unmarshal(text, &deployment))
-	// With all its flags accepted, the proxy gets as far as the secret.
-	args := deployment.Spec.Template.Spec.Sidecars[0].Args
-	if output, _ := start(t, args...).wait(); !strings.Contains(output, "ca.crt: no such file") {
-		t.Errorf("pemba %s said: %s", args, output)
-	}
-}
-
-func TestImportWorksInTheImagesEnvironment(t *testing.T) {
-	t.Parallel()
-	dockerfile, err := os.ReadFile("../../../Dockerfile")
-	must(t, err)
-	volume, port := t.TempDir(), freePorts(t)
-	command := []string{"env", "-u", "HOME", "-u", "XDG_CACHE_HOME", "TMPDIR=" + filepath.Join(volume, "absent")}
-	for line := range strings.Lines(string(dockerfile)) {
-		if setting, ok := strings.CutPrefix(strings.TrimSpace(line), "ENV "); ok {
-			command = append(command, strings.Replace(setting, "/data", volume, 1))
-		}
-	}
-	if runtime.GOOS != "linux" {
-		t.Skip("the image is for Linux")
-	}
-	_, client := serveWith(t, self(t), t.TempDir(), port)
-	client.MustWriteSchema(smallSchema)
-	file := filepath.Join(volume, "relationships.txt")
-	must(t, os.WriteFile(file, []byte(viewer(1, 1)+"\n"), 0o600))
-	if output, code := startCommand(t, append(command, self(t), "import", file, "--endpoint", loopback(port), "--key", testcluster.Key)).wait(); code != 0 {
-		t.Error(output)
 	}
 }

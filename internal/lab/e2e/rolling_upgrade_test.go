@@ -175,7 +175,7 @@ func (u *loadedUpgrade) steadily(do func()) {
 // exercise shows that a mixed cluster does all its work, and keeps the old format.
 func (u *loadedUpgrade) exercise() {
 	u.steadily(u.useEveryNode)
-	if r := u.status(); r.Format != format.Level2 || !strings.Contains(r.Upgrade, "keeps format 2") {
+	if r := u.status(); r.Format != format.Level1 || !strings.Contains(r.Upgrade, "keeps format 1") {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)
 	}
 }

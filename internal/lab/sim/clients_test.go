@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -111,7 +110,6 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 			}
 		})
 	}
-	running.Go(func() { w.checkThroughProxy(ctx) })
 	w.startRepeaters(ctx, running)
 	running.Go(func() { w.loadNowAndThen(ctx) })
 	if w.storage != nil {
@@ -131,27 +129,12 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 	}
 }
 
-// checkThroughProxy makes lone checks, and now and then enough at once to share messages.
-func (w *world) checkThroughProxy(ctx context.Context) {
-	random := rand.New(rand.NewPCG(w.seed, math.MaxUint64))
-	for pause.For(ctx, between(random, time.Millisecond, 300*time.Millisecond)) {
-		if random.IntN(8) == 0 {
-			w.checkEveryDocument(random, w.proxied)
-		} else {
-			w.checkSomething(random, w.proxied)
-		}
-	}
-}
-
 // timed makes a call and fills in how it went.
 func (w *world) timed(c *call, client *testcluster.Client, timeout time.Duration, send func(context.Context) (*v1.ZedToken, error)) {
 	ctx, cancel := context.WithTimeout(w.Context(), timeout)
 	defer cancel()
 	c.node, c.sent = client.Conn.Target(), time.Now()
-	token, err := send(ctx)
-	w.record.mu.Lock() // A write is in the record while it is under way, where a flood reads its error.
-	c.token, c.err = token, err
-	w.record.mu.Unlock()
+	c.token, c.err = send(ctx)
 	c.done = time.Now()
 	// What a node has seen, a voter has committed, and the record of the log is at most one retry behind.
 	time.Sleep(60 * time.Millisecond)

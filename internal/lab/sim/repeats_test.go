@@ -138,16 +138,6 @@ func (t *truth) verifyRepeats() {
 	}
 }
 
-// removedBy counts the relationships of a deletion that existed before it, and had not expired by its time.
-func (t *truth) removedBy(deletion change.Record) (count uint64) {
-	for _, live := range t.history.Tuples(deletion.Revision-1, deletion.Time) {
-		if slices.ContainsFunc(deletion.Updates, func(u tuple.Update) bool { return u.Key == live.Key }) {
-			count++
-		}
-	}
-	return count
-}
-
 func (t *truth) judgeTry(r *repeated, this *try) string {
 	switch code := status.Code(this.err); {
 	case refusal(this.err):
@@ -159,8 +149,8 @@ func (t *truth) judgeTry(r *repeated, this *try) string {
 		if this.token.GetToken() != r.token.GetToken() {
 			return "a repeat got another token"
 		}
-		if r.deletes != nil && this.deleted != t.removedBy(t.records[this.revision()]) {
-			return "a deletion's count is not what its record removed"
+		if r.deletes != nil && this.deleted != uint64(len(t.records[this.revision()].Updates)) {
+			return "a deletion's count is not that of its record"
 		}
 	case code == codes.AlreadyExists || code == codes.FailedPrecondition:
 		if at := slices.IndexFunc(t.records, r.made); at >= 0 && tuple.Revision(at) <= t.acknowledgedBefore(this.sent) {

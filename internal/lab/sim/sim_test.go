@@ -43,9 +43,6 @@ func TestStorageSeeds(t *testing.T) {
 		if seed%4 == 0 {
 			run(t, fmt.Sprint(seed, "-delta"), &world{seed: seed, storage: &storage{faults: deltaFaults}})
 		}
-		if seed%4 == 1 {
-			run(t, fmt.Sprint(seed, "-history"), &world{seed: seed, storage: &storage{faults: historyFaults}})
-		}
 	}
 }
 
@@ -53,13 +50,6 @@ func TestStorageSeeds(t *testing.T) {
 func TestSkeletonSeeds(t *testing.T) {
 	for seed := *firstSeed + *firstSeed%2; seed < *firstSeed+*seedCount; seed += 2 {
 		run(t, fmt.Sprint(seed), &world{seed: seed, mesh: new(meshRun)})
-	}
-}
-
-// TestSubproblemSeeds runs every fourth seed with that mesh on nodes that have no skeleton, and with owners that trail the log.
-func TestSubproblemSeeds(t *testing.T) {
-	for seed := *firstSeed + -*firstSeed%4; seed < *firstSeed+*seedCount; seed += 4 {
-		run(t, fmt.Sprint(seed), &world{seed: seed, alwaysAsks: true, mesh: &meshRun{noSkeleton: true}})
 	}
 }
 
@@ -86,13 +76,9 @@ type world struct {
 	storage *storage
 	// mesh is nil unless the run is aimed at the skeleton.
 	mesh *meshRun
-	// flood is nil unless another key floods the log with writes.
-	flood *flood
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
-	// proxied calls through a proxy in the first region.
-	proxied *testcluster.Client
 	log     *logRecord
 	record  *clientRecord
 	// fullDisk names the node whose disk refuses writes.
@@ -110,10 +96,6 @@ func (w *world) simulate(t *testing.T) {
 	defer stopClients()
 	w.startClients(ctx, &clients)
 	switch {
-	case w.flood != nil:
-		w.flood.runFaults(ctx, &clients)
-	case w.mesh != nil && w.mesh.noSkeleton:
-		w.runSubproblemFaults()
 	case w.mesh != nil:
 		w.runSkeletonFaults()
 	case w.storage == nil:
@@ -127,9 +109,6 @@ func (w *world) simulate(t *testing.T) {
 	clients.Wait()
 
 	w.verify()
-	if w.flood != nil {
-		w.flood.verify()
-	}
 }
 
 func (w *world) startCluster() {
@@ -141,7 +120,7 @@ func (w *world) startCluster() {
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
 		c.LogTail = 2 * time.Second
-		c.Thresholds.AlwaysAsk, c.Thresholds.NoSubjects = w.alwaysAsks, w.alwaysAsks
+		c.Thresholds.AlwaysAsk = w.alwaysAsks
 		c.FS = w.fillable(c.FS, c.Self.Name)
 		if w.storage != nil {
 			w.storage.configure(c)
@@ -155,7 +134,6 @@ func (w *world) startCluster() {
 	for _, p := range w.Nodes {
 		w.clients = append(w.clients, p.Client())
 	}
-	w.proxied = w.StartProxy("proxy", w.Nodes[0], "").Client(testcluster.Key)
 	for i, p := range w.Voters {
 		w.log.follow(p)
 		if w.alwaysAsks && i%2 == 0 {

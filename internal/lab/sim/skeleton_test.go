@@ -26,25 +26,19 @@ import (
 // meshRun is what a run that is aimed at the skeleton has besides: a randomcase.Mesh, with clients that edit it,
 // import into it, change its schema and check it, and regions in which its skeleton does not fit.
 type meshRun struct {
-	// noSkeleton aims the run at subproblems instead.
-	noSkeleton bool
 	// bars is set while they count, which needs links that the skeleton otherwise lacks.
 	bars atomic.Bool
-	// While these are set, clients leave the schema alone, start no import into the mesh, and do not edit it.
-	keepsSchema, importsRest, editsRest atomic.Bool
+	// While these are set, clients leave the schema alone, and start no import into the mesh.
+	keepsSchema, importsRest atomic.Bool
 }
 
 // The numbers of these clients' receipts and schemas start above all others'.
 const editReceipts, aideReceipts = 1 << 24, 1 << 25
 
-func (m *meshRun) configure(c *node.Config) {
-	if m.noSkeleton {
-		configureSubproblems(c)
-		return
-	}
-	// The last region has room for no skeleton, the one before only for nesting, and the third none for subjects.
+func (*meshRun) configure(c *node.Config) {
+	// The last region has room for no skeleton, and the one before only for nesting.
 	c.Thresholds.SkeletonBytes = []int{0, 0, 0, 150 << 10, 1}[slices.Index(netem.Regions(), c.Self.Region)]
-	c.Thresholds.AlwaysAsk, c.Thresholds.NoSubjects = true, c.Self.Region == netem.Regions()[2]
+	c.Thresholds.AlwaysAsk = true
 }
 
 func (m *meshRun) schema() string {
@@ -76,9 +70,6 @@ func (w *world) writeWithReceipt(client *testcluster.Client, n int, updates []tu
 
 func (w *world) editMesh(ctx context.Context, m randomcase.Mesh) {
 	for n := editReceipts; pause.For(ctx, between(m.Rand, 0, 200*time.Millisecond)); n++ {
-		if w.mesh.editsRest.Load() {
-			continue
-		}
 		updates := m.Edits(8, time.Now())
 		if n%8 == 0 {
 			updates = m.Graph(time.Now())
@@ -152,8 +143,6 @@ func (w *world) runSkeletonFaults() {
 		}
 	})
 	w.awaitOnSomeNode("a search from both ends", func(s querycheck.Stats) bool { return s.Meetings > 0 })
-	w.awaitOnSomeNode("a batch with subjects in the skeleton", func(s querycheck.Stats) bool { return s.Batched > 0 && s.Skeleton.Subjects })
-	w.awaitOnSomeNode("a batch with subjects' lists", func(s querycheck.Stats) bool { return s.Batched > 0 && s.Skeleton.Memberships == 0 })
 	w.awaitOnSomeNode("new labels", func(s querycheck.Stats) bool { return s.Skeleton.Relabellings > 0 })
 	w.awaitOnSomeNode("a search in a part of the skeleton", func(s querycheck.Stats) bool { return s.Skeleton.Omitted > 0 && s.Meetings > 0 })
 	w.awaitOnSomeNode("an import to be read", func(s querycheck.Stats) bool { return s.Skeleton.Behind })

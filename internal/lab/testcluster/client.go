@@ -37,14 +37,10 @@ func (p *Process) Client() *Client {
 
 // Dial connects to the node's port for clients. It ignores the address, so as to fit gRPC's dialer.
 func (p *Process) Dial(ctx context.Context, _ string) (net.Conn, error) {
-	return p.cluster.dial(ctx, p.API)
-}
-
-func (c *Cluster) dial(ctx context.Context, address string) (net.Conn, error) {
-	if c.options.Loopback {
-		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	if p.cluster.options.Loopback {
+		return new(net.Dialer).DialContext(ctx, "tcp", p.API)
 	}
-	return c.Network.Host("client").Dial(ctx, address)
+	return p.cluster.Network.Host("client").Dial(ctx, p.API)
 }
 
 // Connect returns a plaintext client of any server, which is closed when the test ends. An empty key sends none.
@@ -86,7 +82,7 @@ func (p *Process) MustStoreSchema(text string) *v1.ZedToken {
 	if err != nil {
 		t.Fatalf("write the schema: %v\n%s", err, text)
 	}
-	return &v1.ZedToken{Token: r.Token(revision)}
+	return &v1.ZedToken{Token: r.Head().Lineage.Encode(r.Cluster(), revision)}
 }
 
 // Write makes one write of TOUCHes and DELETEs.

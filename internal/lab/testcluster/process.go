@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -118,7 +119,7 @@ func (p *Process) listenForClients() (net.Listener, error) {
 	if _, _, err := net.SplitHostPort(p.API); err != nil {
 		p.API = "127.0.0.1:0"
 	}
-	listener, err := net.Listen("tcp", p.API)
+	listener, err := mesh.TCP{}.Listen(p.API)
 	if err != nil {
 		return nil, err
 	}

@@ -8,17 +8,24 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// retryPause separates two tries of anything that failed.
-const retryPause = 50 * time.Millisecond
+const (
+	// retryPause separates two tries of anything that failed.
+	retryPause = 50 * time.Millisecond
+	// A call with a large proposal stays for heavyLoyalty with a voter that is no longer the chosen one,
+	// and waits a further second for each resendBytes before it is sent again.
+	heavyLoyalty = 5 * time.Second
+	resendBytes  = 16 << 20
+)
 
 // Config says how a node finds the log.
 type Config struct {
@@ -26,9 +33,7 @@ type Config struct {
 	Region   string
 	// Voters are addresses to start from, nearest first. The rest are learned from any that answers.
 	Voters []string
-	// BesideVoter says that the log's only voter is in this process.
-	BesideVoter bool
-	Logger      *slog.Logger
+	Logger *slog.Logger
 }
 
 // Client is a node's connection to the log.
@@ -46,13 +51,11 @@ type Client struct {
 	window        window
 	proofs        proofs
 	probes        merger
-	probeTimes    probeTimes
-	regionSize    atomic.Int64
-	lanes         [voter.Lanes]*lane
+	proposals     atomic.Int32
+	lanes         [voter.Lanes]*semaphore.Weighted
 	limit         atomic.Pointer[func() int]
-	besideVoter   bool
+	beside        atomic.Pointer[voter.Voter]
 	applied       atomic.Pointer[func() tuple.Revision]
-	epochCheck    atomic.Pointer[func(token.Epoch) error]
 }
 
 // Connect starts to follow the log and to prove freshness. It does not wait for a voter.
@@ -61,17 +64,15 @@ func Connect(config Config) *Client {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	c := &Client{endpoint: config.Endpoint, logger: config.Logger, besideVoter: config.BesideVoter}
-	c.window.near.Store(config.BesideVoter)
+	c := &Client{endpoint: config.Endpoint, logger: config.Logger}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for lane := range voter.Lanes {
+		c.lanes[lane] = semaphore.NewWeighted(int64(lane.WindowBytes()))
+	}
 	c.voters = newVoters(c.ctx, config)
 	c.subscriptions = newSubscriptions(c)
 	c.probes.ctx, c.probes.send = c.ctx, c.probeNow
 	c.endpoint.HandleStream(recordsService, c.relay)
-	for kind := range voter.Lanes {
-		c.lanes[kind] = newLane(c, kind)
-		c.running.Go(c.lanes[kind].run)
-	}
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.keepProving)
 	c.running.Go(c.keepStandby)
@@ -87,7 +88,7 @@ func (c *Client) Close() {
 
 // Checkpoint returns the log's state at a recent revision. It tries until ctx ends.
 func (c *Client) Checkpoint(ctx context.Context) (change.Checkpoint, error) {
-	r, err := c.insist(ctx, checkpointMethod, request{})
+	r, _, err := c.insist(ctx, checkpointMethod, request{})
 	if err != nil {
 		return change.Checkpoint{}, err
 	}
@@ -96,30 +97,36 @@ func (c *Client) Checkpoint(ctx context.Context) (change.Checkpoint, error) {
 
 // Trim lets the log forget records through a revision, if the placement is still the one given.
 func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) error {
-	_, err := c.insist(ctx, trimMethod, request{Revision: through, Number: uint64(placement)})
+	_, _, err := c.insist(ctx, trimMethod, request{Revision: through, Number: uint64(placement)})
 	return err
 }
 
 // insist calls whichever voter is chosen, until there is a definite answer or ctx ends.
-func (c *Client) insist(ctx context.Context, method string, req request) (reply, error) {
-	for c.ctx.Err() == nil {
+func (c *Client) insist(ctx context.Context, method string, req request) (r reply, resent bool, err error) {
+	heavy := voter.LaneOf(len(req.Proposal)) == voter.Large
+	for ; c.ctx.Err() == nil; resent = true {
 		chosen := c.voters.current()
 		attempt, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(chosen.ctx, cancel)
-		r, err := c.call(attempt, chosen.addr, method, req)
+		stop := context.AfterFunc(chosen.ctx, func() {
+			for stay := heavy; stay; {
+				stay = c.ctx.Err() == nil && pause.For(attempt, heavyLoyalty) && c.voters.current().addr == chosen.addr
+			}
+			cancel()
+		})
+		r, err = c.call(attempt, chosen.addr, method, req)
 		stop()
 		cancel()
 		if err == nil {
-			return r, nil
+			return r, resent, nil
 		}
 		if definite(err) {
-			return reply{}, change.Restore(err)
+			return reply{}, resent, change.Restore(err)
 		}
-		if !pause.For(ctx, retryPause) {
-			return reply{}, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
+		if !pause.For(ctx, retryPause+time.Duration(len(req.Proposal))*time.Second/resendBytes) {
+			return reply{}, resent, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
 		}
 	}
-	return reply{}, errStopping()
+	return reply{}, resent, errStopping()
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping") }

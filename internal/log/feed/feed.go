@@ -1,9 +1,8 @@
 // Package feed joins nodes to the log. A Server runs beside each voter, and a Client in each node.
 //
 // Records are pushed: a voter encodes each batch once, and it flows down a tree of nodes in the
-// region (see subscriptions). Proposals pass the node's door, and go to a voter in batches, on streams of their own
-// (see door and lane). Everything else is a call straight to a voter: catching up from afar, and the probes that
-// prove a node fresh (see proofs).
+// region (see subscriptions). Everything else is a call straight to a voter: proposals, catching up
+// from afar, and the probes that prove a node fresh (see proofs).
 //
 // Invariant: a follower sees the committed records in order, with no gap and no repeat, whichever
 // voters and relays they came through. Every choice of upstream is therefore only about speed.
@@ -12,6 +11,7 @@ package feed
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -23,13 +23,11 @@ import (
 // The names under which the feed appears in the mesh.
 const (
 	recordsService   = "feed.records"
-	proposalsService = "feed.proposals"
 	pingMethod       = "feed.ping"
 	probeMethod      = "feed.probe"
 	proposeMethod    = "feed.propose"
 	readMethod       = "feed.read"
 	archiveMethod    = "feed.archive"
-	keysMethod       = "feed.keys"
 	sinceMethod      = "feed.since"
 	checkpointMethod = "feed.checkpoint"
 	trimMethod       = "feed.trim"
@@ -48,13 +46,17 @@ type request struct {
 	// Revision is where to read after, what to trim through or, in a standing probe, the node's progress.
 	Revision tuple.Revision
 	// Number is the revision of the placement under which a trim was decided or, in a standing probe, the node's limit on writes.
-	// In a read it is the most bytes wanted, or zero.
 	Number uint64
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool
 	// Proposal is encoded. In a search of the archive it is a time.
 	Proposal []byte
+
+	linger time.Duration
 }
+
+// Linger implements mesh.Lingerer.
+func (r request) Linger() time.Duration { return r.linger }
 
 // readRequest is a request for records.
 type readRequest request
@@ -68,13 +70,17 @@ type reply struct {
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or a number: a receipt's result, or the grace that large records need.
-	// In the reply to a probe, the log's epoch follows the number.
+	// Encoded holds records or a number: a receipt's result, or the delay that large records excuse.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
 	Checkpoint *change.Checkpoint
+
+	linger time.Duration
 }
+
+// Linger implements mesh.Lingerer.
+func (r reply) Linger() time.Duration { return r.linger }
 
 func encodeNumber(n uint64) []byte {
 	if n == 0 {

@@ -194,17 +194,26 @@ func FuzzFrame(f *testing.F) {
 			t.Fatal("the frame does not encode as it came")
 		}
 		if b.after < b.last {
-			if records, err := b.decodeAfter(b.last - 1); err == nil && len(records) != 1 {
+			var c Client
+			c.window.add(b)
+			if records, err := c.recordsAfter(t.Context(), b.last-1); err == nil && len(records) != 1 {
 				t.Fatalf("got %d records for one revision", len(records))
 			}
-			delivered := 0
-			err := b.deliverAfter(b.last-1, new(change.RecordDecoder), func(records []change.Record) error {
-				delivered += len(records)
-				return nil
-			})
-			if err == nil && delivered != 1 {
-				t.Fatalf("%d records were delivered for one revision", delivered)
-			}
+		}
+	})
+}
+
+func TestASubscriberThatNamesNoRegionIsFed(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodes[0]
+		stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], recordsService)
+		c.must(err)
+		defer stream.Close()
+		c.must(stream.Send(appendFrame(nil, clusterName{}, batch{})))
+		revision := c.write(n)
+		for b := (batch{}); b.last < revision; {
+			_, b, err = receiveFrame(stream)
+			c.must(err)
 		}
 	})
 }

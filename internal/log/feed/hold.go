@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const (
@@ -18,17 +19,18 @@ const (
 	maxBacklog = 500 * time.Millisecond
 )
 
-// hold waits until a record that this voter has just learned of is pushed. It returns how much longer the farthest
-// node will take to have it, so that a check with its token waits nowhere. Only speed depends on that.
-func (s *Server) hold(ctx context.Context, revision tuple.Revision) (time.Duration, error) {
-	if revision == 0 || s.alone() {
-		return 0, nil
-	}
-	b, err := s.window.await(ctx, revision-1, 0)
+// holdAcknowledgement waits until the farthest node should have a record that this voter has just learned of,
+// so that a check with its token waits nowhere. Only speed depends on it.
+func (s *Server) holdAcknowledgement(ctx context.Context, revision tuple.Revision) {
+	b, err := s.window.await(ctx, revision-1, 0) // The batch that holds the record, once it is pushed.
 	if err != nil {
-		return 0, err
+		return
 	}
-	return max(time.Until(b.appliedBy)+min(s.log.Status().HeadStart+s.gap.get()+spreadTime, maxHold), 0), nil
+	hold := time.Until(b.appliedBy) + min(s.log.Status().HeadStart+s.gap.get()+spreadTime, maxHold)
+	if deadline, ok := ctx.Deadline(); ok {
+		hold = min(hold, time.Until(deadline)/2)
+	}
+	pause.For(ctx, hold)
 }
 
 // appliedBy estimates when a node beside the voter will have applied a batch that is pushed now, given that

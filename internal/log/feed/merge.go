@@ -37,9 +37,9 @@ type sharedProbe struct {
 	err      error
 }
 
-// ask returns a commit index that was read after ask was called. The probe may be put off by a delay.
-func (m *merger) ask(ctx context.Context, delay time.Duration) (tuple.Revision, error) {
-	p := m.join(delay)
+// ask returns a commit index that was read after ask was called. The probe may be put off by patience.
+func (m *merger) ask(ctx context.Context, patience time.Duration) (tuple.Revision, error) {
+	p := m.join(patience)
 	select {
 	case <-p.answered:
 		return p.revision, p.err
@@ -48,11 +48,11 @@ func (m *merger) ask(ctx context.Context, delay time.Duration) (tuple.Revision, 
 	}
 }
 
-func (m *merger) join(delay time.Duration) *sharedProbe {
+func (m *merger) join(patience time.Duration) *sharedProbe {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	wait := max(delay, probeGap-now.Sub(m.sentAt))
+	wait := max(patience, probeGap-now.Sub(m.sentAt))
 	switch due := now.Add(wait); {
 	case m.unsent == nil:
 		m.unsent = &sharedProbe{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}

@@ -2,14 +2,9 @@ package feed
 
 import (
 	"context"
-	"encoding/binary"
-	"slices"
-	"sync"
 	"time"
 
-	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -21,23 +16,11 @@ const probeInterval = 250 * time.Millisecond
 func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.ask(ctx, 0) }
 
 func (c *Client) probeNow(ctx context.Context) (tuple.Revision, error) {
-	r, err := c.insist(ctx, probeMethod, request{})
+	r, _, err := c.insist(ctx, probeMethod, request{})
 	if err != nil {
 		return 0, fault.Unavailable("a majority of regions did not confirm the newest revision: %v", err)
 	}
-	return r.Revision, c.checkEpoch(r)
-}
-
-// SetEpochCheck has every probe fail if check refuses the log's epoch: its revisions are then not the node's.
-func (c *Client) SetEpochCheck(check func(token.Epoch) error) { c.epochCheck.Store(&check) }
-
-func (c *Client) checkEpoch(probed reply) error {
-	check := c.epochCheck.Load()
-	_, numberBytes := binary.Uvarint(probed.Encoded)
-	if check == nil || numberBytes <= 0 {
-		return nil
-	}
-	return (*check)(token.Epochs(probed.Encoded[numberBytes:]).Last())
+	return r.Revision, nil
 }
 
 // keepProving sends the standing probes, which also tell which voters are worth using.
@@ -49,14 +32,6 @@ func (c *Client) keepProving() {
 			c.running.Go(func() { c.prove(addr) })
 			if searching {
 				c.running.Go(func() { c.ping(addr) })
-			}
-		}
-		for _, l := range c.lanes {
-			l.tend(c.probeTimes.least(), int(c.regionSize.Load())*len(c.Voters()))
-			if next := c.voters.next(); searching && next != "" {
-				c.running.Go(func() { l.prepare(next) })
-			} else {
-				l.standby.set("", nil)
 			}
 		}
 		interval := probeInterval
@@ -75,51 +50,21 @@ func (c *Client) prove(addr string) {
 	asked := time.Now()
 	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
-		err = c.checkEpoch(r)
-	}
-	if err == nil {
-		c.probeTimes.add(time.Since(asked))
 		c.proofs.add(proof{asked, r.Revision})
-		c.subscriptions.grace.Store(int64(r.number()))
+		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
 		c.voters.learn(addr, r.Voters)
-		if addr == c.voters.current().addr {
-			c.lanes[voter.Small].noteProof()
-		}
 	}
-	if time.Since(asked) <= answerLife { // A later answer does not say how the voter is now.
+	if time.Since(asked) <= patience { // A later answer does not say how the voter is now.
 		c.voters.note(addr, healthy, err == nil)
 	}
 }
 
 // ping finds a voter to be subscribed to already when an election ends.
 func (c *Client) ping(addr string) {
-	ctx, cancel := context.WithTimeout(c.ctx, answerLife)
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	defer cancel()
 	r, err := c.call(ctx, addr, pingMethod, request{})
-	c.voters.setGrace(addr, time.Duration(r.number()))
+	c.voters.excuse(addr, time.Duration(r.number()))
 	c.voters.note(addr, reachable, err == nil)
-}
-
-// probeTimes holds how long the standing probes of the last seconds took. A probe goes the way of a proposal, to the
-// leader and a majority, but it waits behind none. So the least of them is a proposal's delay on an idle log.
-type probeTimes struct {
-	mu    sync.Mutex // guards times
-	times []time.Duration
-}
-
-func (p *probeTimes) add(took time.Duration) {
-	const kept = 32
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.times = append(p.times[max(len(p.times)+1-kept, 0):], took)
-}
-
-func (p *probeTimes) least() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.times) == 0 {
-		return 0
-	}
-	return slices.Min(p.times)
 }

@@ -34,12 +34,6 @@ func (p *progress) note(node mesh.Peer, applied tuple.Revision, limit int) {
 	p.nodes[node] = position{applied, cmp.Or(limit, voter.NoLimit), time.Now()}
 }
 
-func (p *progress) count() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.nodes)
-}
-
 // sum returns the slowest node's revision, or zero if none has said, and each node's limit on writes.
 func (p *progress) sum() (least tuple.Revision, limits []int) {
 	p.mu.Lock()
@@ -62,14 +56,14 @@ func (c *Client) SetProgress(applied func() tuple.Revision) { c.applied.Store(&a
 func (c *Client) SetWriteLimit(limit func() int) { c.limit.Store(&limit) }
 
 // writeCost is how many times more it costs to serve a write and commit it too than only to follow it.
-const writeCost = 2
+const writeCost = 4
 
 func (c *Client) writeLimit() int {
 	limit := c.limit.Load()
 	switch {
 	case limit == nil:
 		return 0
-	case c.besideVoter:
+	case c.beside.Load() != nil:
 		return ((*limit)() + writeCost - 1) / writeCost
 	}
 	return (*limit)()

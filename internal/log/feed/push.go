@@ -49,7 +49,7 @@ func receiveFrame(s *mesh.Stream) (clusterName, batch, error) {
 }
 
 // push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
-// It passes the subscriber's region to admit.
+// It passes the subscriber's region to admit, but does not wait for it, since the first release sends none.
 func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clusterName, admit func(context.Context, string)) {
 	frame, err := s.Recv()
 	standIn := string(frame) == standInFrame
@@ -63,11 +63,14 @@ func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clus
 	if err != nil {
 		return
 	}
-	region, err := s.Recv()
-	if err != nil {
-		return
-	}
-	admit(ctx, string(region))
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	defer s.Close()
+	listening.Go(func() {
+		if region, err := s.Recv(); err == nil {
+			admit(ctx, string(region))
+		}
+	})
 	// The first frame says where the stream starts. A subscriber with nothing starts from now.
 	start := from.head()
 	if has.last != 0 {
@@ -77,11 +80,11 @@ func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clus
 	for b := (batch{after: start, last: start}); err == nil; b, err = from.next(ctx, b.last) {
 		packed := &own
 		switch {
-		case standIn && b.large():
-			return
 		case b.shared == nil:
 			frame = appendFrame(frame[:0], cluster(), b)
 			own.Set(frame)
+		case standIn:
+			return
 		default:
 			packed = b.shared.pack(cluster(), b)
 		}
@@ -91,7 +94,7 @@ func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clus
 	}
 }
 
-// sharedFrame is the frame of a batch. It is made and compressed once for all subscribers, and lasts while one is sending it.
+// sharedFrame is the frame of a large batch. It is made once for all subscribers, and lasts while one is sending it.
 type sharedFrame struct {
 	mu     sync.Mutex // guards packed
 	packed weak.Pointer[mesh.Packed]
@@ -103,7 +106,7 @@ func (f *sharedFrame) pack(cluster clusterName, b batch) *mesh.Packed {
 	packed := f.packed.Value()
 	if packed == nil {
 		packed = new(mesh.Packed)
-		packed.Set(appendFrame(make([]byte, 0, frameHeaderBytes+len(b.records)), cluster, b))
+		packed.Set(appendFrame(nil, cluster, b))
 		f.packed = weak.Make(packed)
 	}
 	return packed

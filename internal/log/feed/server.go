@@ -12,7 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -21,6 +20,8 @@ import (
 const (
 	// gatherTime is how long standing probes wait for each other at the voter.
 	gatherTime = 50 * time.Millisecond
+	// replyLinger lets the acknowledgements of one batch, whose holds end together, share a frame.
+	replyLinger = time.Millisecond
 	// catchUpBytes is larger than a batch, because each read may cost a trip between regions.
 	catchUpBytes = 4 * batchBytes
 	// largeRecordTime is the most that a node can wait for its usual source, and still have time to turn to another.
@@ -48,13 +49,11 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.probes.ctx, s.probes.send = s.ctx, log.ReadIndex
 	s.audience.log = log
-	endpoint.HandleStream(proposalsService, s.takeProposals)
 	s.handle(pingMethod, s.ping)
 	s.handle(probeMethod, s.probe)
 	s.handle(proposeMethod, s.propose)
 	s.handle(readMethod, s.read)
 	s.handle(archiveMethod, s.readArchive)
-	s.handle(keysMethod, s.archivedKeys)
 	s.handle(sinceMethod, s.since)
 	s.handle(checkpointMethod, s.checkpoint)
 	s.handle(trimMethod, s.trim)
@@ -81,8 +80,12 @@ func (s *Server) Close() {
 
 func (s *Server) handle(method string, answer func(context.Context, request) (reply, error)) {
 	mesh.Handle(s.endpoint, method, func(ctx context.Context, req request) (reply, error) {
-		if err := s.admit(req.Cluster); err != nil {
-			return reply{}, err
+		name := s.log.Lineage()
+		switch {
+		case s.ctx.Err() != nil || name == clusterName{}:
+			return reply{}, fault.Unavailable("the log voter at %s is starting or stopping", s.endpoint.Addr())
+		case req.Cluster != name && req.Cluster != clusterName{}:
+			return reply{}, errForeign(s.endpoint.Addr())
 		}
 		r, err := answer(ctx, req)
 		r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
@@ -90,20 +93,9 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 	})
 }
 
-// admit refuses a node that has followed another log. One that has followed none names no cluster.
-func (s *Server) admit(cluster clusterName) error {
-	switch name := s.log.Lineage(); {
-	case s.ctx.Err() != nil || name == clusterName{}:
-		return fault.Unavailable("the log voter at %s is starting or stopping", s.endpoint.Addr())
-	case cluster != name && cluster != clusterName{}:
-		return errForeign(s.endpoint.Addr())
-	}
-	return nil
-}
-
 // pump moves committed records into the window: at once when the log is idle, and in batches when it is busy.
 func (s *Server) pump() {
-	var applied, pushedAt time.Time
+	var applied time.Time
 	for s.ctx.Err() == nil {
 		after := s.window.head()
 		if after == 0 {
@@ -116,15 +108,15 @@ func (s *Server) pump() {
 			pause.For(s.ctx, retryPause)
 		case err != nil:
 			pause.For(s.ctx, retryPause)
-		// A voter on its own does without a gap: it holds no acknowledgements, so one would delay checks.
-		case time.Since(pushedAt) < s.gap.get() && len(records) < batchBytes/2 && !s.alone():
-			pause.For(s.ctx, s.gap.get()-time.Since(pushedAt))
 		default:
-			pushedAt = time.Now()
-			s.window.near.Store(s.alone() && s.progress.count() <= 1)
+			s.window.near.Store(s.alone())
 			applied = appliedBy(applied, len(records))
 			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
 			s.gap.follow(s.log.Checkpoint())
+			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
+			if len(records) < batchBytes/2 && !s.alone() {
+				pause.For(s.ctx, s.gap.get())
+			}
 		}
 	}
 }
@@ -142,33 +134,24 @@ func (s *Server) ping(context.Context, request) (reply, error) {
 	if status.Recovering {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return reply{Encoded: graceOf(status)}, nil
+	return reply{Encoded: excuse(status)}, nil
 }
 
 func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 	if !req.Patient {
 		revision, err := s.probes.ask(ctx, 0)
-		return reply{Revision: revision, Encoded: s.withEpoch(nil)}, err
+		return reply{Revision: revision}, err
 	}
 	s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
 	revision, err := s.probes.ask(ctx, gatherTime)
 	status := s.log.Status()
-	return reply{Revision: revision, Voters: nearestFirst(status), Encoded: s.withEpoch(graceOf(status))}, err
+	return reply{Revision: revision, Voters: nearestFirst(status), Encoded: excuse(status)}, err
 }
 
-// withEpoch appends the log's epoch to an encoded number.
-func (s *Server) withEpoch(number []byte) []byte {
-	checkpoint := s.log.Checkpoint()
-	if len(number) == 0 {
-		number = []byte{0}
-	}
-	return append(number, token.Epochs("").Then(checkpoint.Epochs().Last())...)
-}
-
-// graceOf says how much later than usual this voter and its relays may be. While a large record is on its way, a node
+// excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
 // that turned to another source would only have it sent again, over the links that it is already filling.
-func graceOf(status voter.Status) []byte {
-	if status.LargeInFlight {
+func excuse(status voter.Status) []byte {
+	if status.Hauling {
 		return encodeNumber(uint64(largeRecordTime))
 	}
 	return nil
@@ -199,8 +182,18 @@ func nearestFirst(status voter.Status) []address {
 	return addresses
 }
 
+func (s *Server) propose(ctx context.Context, req request) (reply, error) {
+	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
+	r := reply{Revision: receipt.Revision, Encoded: encodeNumber(uint64(receipt.Result))}
+	if err == nil && !s.alone() {
+		s.holdAcknowledgement(ctx, receipt.Revision)
+		r.linger = replyLinger
+	}
+	return r, err
+}
+
 func (s *Server) read(ctx context.Context, req request) (reply, error) {
-	records, last, err := s.log.Read(ctx, req.Revision, int(min(cmp.Or(req.Number, catchUpBytes), catchUpBytes)))
+	records, last, err := s.log.Read(ctx, req.Revision, catchUpBytes)
 	return reply{Revision: last, Encoded: records}, err
 }
 

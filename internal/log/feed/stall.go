@@ -24,8 +24,7 @@ func (c *Client) coverStalls() {
 	var earlier, previous uint64
 	for seen := batches.Load(); pause.For(c.ctx, stallTime); {
 		latest := batches.Load() - seen
-		seen += latest
-		if latest == 0 && earlier+previous >= busyBatches {
+		if seen += latest; latest == 0 && earlier+previous >= busyBatches {
 			c.standIn(seen)
 			earlier, previous = 0, 0
 		} else {

@@ -8,12 +8,9 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// standby is a stream to the next voter, open but not yet used. When the chosen voter dies,
-// it flows again after one round trip to another region, where a new connection would take four.
+// standby is a records stream to the next voter, open but not yet subscribed. When the chosen voter dies,
+// the log flows again after one round trip to another region, where a new connection would take four.
 type standby struct {
-	// opening is held while a stream is being opened for it.
-	opening sync.Mutex
-
 	mu     sync.Mutex // guards both fields
 	addr   string
 	stream *mesh.Stream
@@ -52,7 +49,7 @@ func (s *standby) set(addr string, stream *mesh.Stream) {
 // keepStandby keeps one while a voter feeds this node directly, so a voter has few in a cluster of any size.
 func (c *Client) keepStandby() {
 	defer c.standby.set("", nil)
-	for pause.For(c.ctx, answerLife) {
+	for pause.For(c.ctx, patience) {
 		switch next := c.voters.next(); {
 		case next == "" || len(*c.subscriptions.relays.Load()) > 0:
 			c.standby.set("", nil)

@@ -36,8 +36,8 @@ type subscriptions struct {
 	changed  chan struct{}       // the relays have changed, or a subscription has failed
 	expected chan tuple.Revision // what the voter has had since a moment ago
 	batches  atomic.Uint64       // how many the subscriptions have received
-	// grace is the time.Duration by which the voter last said that its relays may be late.
-	grace atomic.Int64
+	// allowance is the time.Duration by which the voter last excused its relays.
+	allowance atomic.Int64
 
 	// Only run uses these.
 	candidates []string
@@ -63,7 +63,6 @@ func newSubscriptions(c *Client) *subscriptions {
 // of its machine if it shares one.
 func (c *Client) SetRelays(self string, region map[string]string) {
 	relays := relaysOf(self, region)
-	c.regionSize.Store(int64(len(region)))
 	c.subscriptions.relays.Store(&relays)
 	offer(c.subscriptions.changed, struct{}{})
 }
@@ -106,7 +105,7 @@ func (ss *subscriptions) run() {
 			}
 		case revision := <-ss.expected:
 			pause.For(ctx, relayGrace)
-			for waited := time.Duration(0); waited < time.Duration(ss.grace.Load()) && ss.awaits(revision) && pause.For(ctx, relayGrace); {
+			for waited := time.Duration(0); waited < time.Duration(ss.allowance.Load()) && ss.awaits(revision) && pause.For(ctx, relayGrace); {
 				waited += relayGrace
 			}
 			wanted = ss.needed(revision)
@@ -169,12 +168,9 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		})
 		if s.failed.Swap(true) {
 			backoff = min(backoff+retryPause, maxRedialPause)
-		} else {
-			backoff = 0
-			if attempt.Err() == nil {
-				ss.client.logger.Info("not receiving the log", "from", upstream.addr, "error", err)
-				offer(ss.changed, struct{}{})
-			}
+		} else if backoff = 0; attempt.Err() == nil {
+			ss.client.logger.Info("not receiving the log", "from", upstream.addr, "error", err)
+			offer(ss.changed, struct{}{})
 		}
 		if s.addr == theVoter && attempt.Err() == nil {
 			ss.client.failOver(upstream.addr)

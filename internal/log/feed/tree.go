@@ -35,8 +35,7 @@ func relaysOf(self string, region map[string]string) []string {
 		if machine == "" || len(group) == 0 || len(group) > fanOut {
 			group, firsts = nil, append(firsts, addr)
 		}
-		fedBy[machine] = append(group, addr)
-		if addr == self {
+		if fedBy[machine] = append(group, addr); addr == self {
 			ownFirst = fedBy[machine][0]
 		}
 	}

@@ -9,11 +9,11 @@ import (
 )
 
 const (
-	// answerLife is how long a voter's answer counts for, and how long it may take to come.
-	answerLife = 800 * time.Millisecond
-	// switchDelay is how long a reachable voter is kept after a farther one has become healthy. As an election
+	// patience is how long a voter's answer counts for, and how long it may take to come.
+	patience = time.Second
+	// loyalty is how long a reachable voter is kept after a farther one has become healthy. As an election
 	// ends, the new leader is healthy a round trip before its followers are.
-	switchDelay = 500 * time.Millisecond
+	loyalty = 500 * time.Millisecond
 )
 
 // standing ranks what a voter has lately done for this node.
@@ -42,8 +42,8 @@ type voterState struct {
 	until [healthy + 1]time.Time // when each standing lapses
 	// healthySince is when it last became healthy.
 	healthySince time.Time
-	// grace is how much later than usual it last said that it may be.
-	grace time.Duration
+	// excused is the delay that it last asked to be excused.
+	excused time.Duration
 }
 
 // choice is a voter, and a context that ends when another is chosen.
@@ -58,7 +58,7 @@ func newVoters(ctx context.Context, config Config) *voters {
 	for _, addr := range config.Voters {
 		v.ranked = append(v.ranked, &voterState{addr: addr})
 	}
-	v.ranked[0].until[healthy] = time.Now().Add(answerLife) // So that a healthy cluster never calls the others.
+	v.ranked[0].until[healthy] = time.Now().Add(patience) // So that a healthy cluster never calls the others.
 	v.choose()
 	return v
 }
@@ -79,9 +79,9 @@ func (v *voters) choose() (rank int) {
 	now, best := time.Now(), silent
 	rank = max(0, v.index(v.chosen.addr))
 	current := rank
-	staying := v.ranked[current].standing(now) == reachable
+	loyal := v.ranked[current].standing(now) == reachable
 	for i, s := range v.ranked {
-		if s.standing(now) > best && (!staying || i <= current || now.Sub(s.healthySince) >= switchDelay+v.ranked[current].grace) {
+		if s.standing(now) > best && (!loyal || i <= current || now.Sub(s.healthySince) >= loyalty+v.ranked[current].excused) {
 			rank, best = i, s.standing(now)
 		}
 	}
@@ -104,6 +104,13 @@ func (v *voters) current() choice {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.chosen
+}
+
+// lone reports whether the log has only one voter, as far as this node knows.
+func (v *voters) lone() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.ranked) == 1
 }
 
 // next returns the nearest voter beyond the chosen one, or "" if there is none.
@@ -129,22 +136,13 @@ func (v *voters) toProbe() (addrs []string, searching bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	rank := v.choose()
-	searching = v.ranked[rank].standing(time.Now().Add(answerLife/2)) != healthy
-	if left := time.Until(v.ranked[rank].until[healthy]); left > 0 && left < probeInterval {
-		time.AfterFunc(left, v.reconsider)
-	}
+	searching = v.ranked[rank].standing(time.Now().Add(patience/2)) != healthy
 	for i, s := range v.ranked {
 		if i <= rank || searching {
 			addrs = append(addrs, s.addr)
 		}
 	}
 	return addrs, searching
-}
-
-func (v *voters) reconsider() {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.choose()
 }
 
 // note records whether a voter has just passed or failed the test for a standing.
@@ -158,17 +156,17 @@ func (v *voters) note(addr string, test standing, passed bool) {
 		}
 		s.until[test] = time.Time{}
 		if passed {
-			s.until[test] = now.Add(answerLife)
+			s.until[test] = now.Add(patience)
 		}
 		v.choose()
 	}
 }
 
-func (v *voters) setGrace(addr string, delay time.Duration) {
+func (v *voters) excuse(addr string, delay time.Duration) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if i := v.index(addr); i >= 0 {
-		v.ranked[i].grace = delay
+		v.ranked[i].excused = delay
 	}
 }
 

@@ -131,7 +131,7 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 }
 
 func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
-	const electionTimeout = 15 * time.Second
+	const patience = 15 * time.Second
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(adminPause) {
 		voters := a.Survey(ctx)
 		if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader == s.Name }); i >= 0 {
@@ -140,7 +140,7 @@ func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
 		if len(voters) == 0 && ctx.Err() == nil {
 			return Status{}, a.errNoVoter()
 		}
-		if len(voters) > 0 && time.Since(began) > electionTimeout {
+		if len(voters) > 0 && time.Since(began) > patience {
 			return Status{}, fmt.Errorf("the log has no leader that answers: %s", voters[0].Problem)
 		}
 	}

@@ -93,20 +93,17 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		return err
 	}
 	c.batchTerm = e.GetTerm()
-	c.warm = c.warm || c.raft != nil && e.GetTerm() == c.raft.BasicStatus().GetTerm()
 	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes())
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
 			if p := c.pending[id]; p != nil {
-				c.settle(p, change.Receipt{Revision: batch.After + 1 + tuple.Revision(i), Result: p.result}, nil)
+				c.settle(id, result{Receipt: change.Receipt{Revision: batch.After + 1 + tuple.Revision(i), Result: p.request.result}})
 			}
 		}
 		for _, verdict := range batch.Verdicts {
-			if p := c.pending[verdict.ID]; p != nil {
-				c.settle(p, verdict.Receipt, verdict.Err())
-			}
+			c.settle(verdict.ID, result{verdict.Receipt, verdict.Err()})
 		}
 	}
 	if turned && c.appliedIndex > c.markedIndex {

@@ -30,7 +30,6 @@ type core struct {
 	incarnation uint64
 	started     time.Time
 	ticks       int
-	cadence     cadence
 
 	// raft is nil until the others have vouched for this voter.
 	raft *raft.RawNode
@@ -109,7 +108,6 @@ func (c *core) run() (err error) {
 
 func (c *core) tick() {
 	c.ticks++
-	c.cadence.tick(c.machine.Revision)
 	c.tickPeers()
 	c.tickLimit()
 	c.survey()
@@ -144,7 +142,6 @@ func (c *core) round() (wait time.Duration) {
 		wait = time.Nanosecond
 	}
 	c.flushDisk()
-	c.flushCallers()
 	c.flushPeers(c.sequencer != nil && wait > 0)
 	return wait
 }
@@ -194,7 +191,7 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
-	c.followLeader()
+	c.resendRequests(func(*pending) bool { return true })
 	c.resendReads()
 	c.publishStatus()
 }

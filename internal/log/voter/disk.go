@@ -81,7 +81,6 @@ func (c *core) written(group []diskWrite) {
 			c.restore(*w.Mark, w.snapshot)
 			c.markedIndex = w.Mark.Index
 			c.adoptRoster(c.members)
-			c.resendRequests(everyRequest) // The entries that the snapshot stands for may have settled some.
 		}
 		for _, response := range w.responses {
 			c.route(response)

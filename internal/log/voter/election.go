@@ -41,7 +41,7 @@ func (c *core) tickElection() {
 		return
 	}
 	// A large record may hold up the leader's loop or its links, so silence then counts half.
-	if p := c.peers[c.leader]; p == nil || p.report == nil || !p.report.LargeInFlight || p.doubted || c.ticks%2 == 0 {
+	if p := c.peers[c.leader]; p == nil || p.report == nil || !p.report.Hauling || p.doubted || c.ticks%2 == 0 {
 		c.silentTicks++
 	}
 	if c.leaderIsLate() { // The line must be settled by the time that it is needed.
@@ -63,8 +63,7 @@ func (c *core) tickElection() {
 // doubt shortens the wait for a leader whose stream has ended, as it does at once when its process is killed.
 // If the leader lives, the next heartbeat undoes this, and one doubter cannot unseat it.
 func (c *core) doubt(p *peer) {
-	p.doubted = true
-	if p.id == c.leader {
+	if p.doubted = true; p.id == c.leader {
 		c.silentTicks = max(c.silentTicks, campaignTicks-2*heartbeatTicks)
 	}
 }
@@ -163,13 +162,10 @@ func (c *core) yieldLeadership() {
 	best := c.successor()
 	leaving := c.members.replacing(c.id)
 	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
-		c.worseTicks = 0
-		return
-	}
-	c.worseTicks++
-	if c.worseTicks >= yieldTicks {
+		c.outshoneTicks = 0
+	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
-		c.worseTicks, c.heir = 0, best.id
+		c.outshoneTicks, c.heir = 0, best.id
 	}
 }
 
@@ -184,7 +180,7 @@ func (c *core) handOver() {
 
 // keepsUp reports whether a follower has all but the entries of the last moment.
 func (c *core) keepsUp(id uint64) bool {
-	const slackEntries = uint64(time.Second / 2 / shortestCadence)
+	const slackEntries = uint64(time.Second / 2 / batchInterval)
 	progress := c.progressOf(id)
 	return progress.State == tracker.StateReplicate && progress.Match+slackEntries >= c.appliedIndex
 }

@@ -3,24 +3,29 @@ package voter
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/log/voter/sequence"
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
+	// batchInterval is the least time between two entries in a group of voters. Each entry costs a sync on every
+	// voter and a frame to every node, so under load this buys much for the 4 ms that a write waits on average.
+	batchInterval = 8 * time.Millisecond
+	// A lone voter whose nodes need their cores leaves loneGap after a batch for each request in it. That delays
+	// nothing below 10,000 writes a second, and above it the batches grow until each sync is shared by dozens.
+	loneGap = 100 * time.Microsecond
 	// idleInterval is how long the log's time may stand still.
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
 	maxInFlightBytes = 64 << 20
+	// maxQueueBytes bounds one lane's queue. A request that is dropped is sent again.
+	maxQueueBytes = 256 << 20
 	// maxFillTime is how long the core resolves requests before it turns to its heartbeats.
 	maxFillTime = 20 * time.Millisecond
 )
@@ -33,21 +38,33 @@ type leading struct {
 	inFlightBytes int
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
-	// creditedAt is the uptime at which the lanes were last given credit.
+	// creditedAt is the uptime at which the lanes were last given credit, and batched counts the requests of the last batch.
 	creditedAt time.Duration
-	// decoder and prepared hold the small proposal that is being resolved.
-	decoder  change.ProposalDecoder
-	prepared sequence.Prepared
-	// worseTicks counts the ticks for which another voter would have made a better leader.
-	worseTicks int
+	batched    int
+	// outshoneTicks counts the ticks for which another voter would have made a better leader.
+	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	heir uint64
+}
+
+// queue is one lane of the requests that the leader has been sent.
+type queue struct {
+	requests []request
+	bytes    int
+	backlog  backlog
+	// creditBytes is what the nodes' limit lets it append now. A large request may overdraw it.
+	creditBytes int
+}
+
+// ready reports whether the next request may be appended, after so many bytes that the backlog does not count yet.
+func (q *queue) ready(lane Lane, moreBytes int) bool {
+	return len(q.requests) > 0 && moreBytes < q.creditBytes && lane.admits(q.backlog.bytes+moreBytes, q.requests[0].footprint())
 }
 
 // readyBytes is the size of the queues from which something may be appended.
 func (l *leading) readyBytes() (size int) {
 	for lane := range Lanes {
-		if q := &l.queues[lane]; q.admits(lane, 0) {
+		if q := &l.queues[lane]; q.ready(lane, 0) {
 			size += q.bytes
 		}
 	}
@@ -57,7 +74,7 @@ func (l *leading) readyBytes() (size int) {
 // heldBack reports whether requests are waiting for nodes to apply earlier ones.
 func (l *leading) heldBack() bool {
 	for lane := range Lanes {
-		if q := &l.queues[lane]; q.bytes > 0 && !q.admits(lane, 0) {
+		if q := &l.queues[lane]; len(q.requests) > 0 && !q.ready(lane, 0) {
 			return true
 		}
 	}
@@ -71,11 +88,10 @@ func (c *core) takeOffice() {
 	}
 }
 
-// enqueue takes a request for the next batch. The voters' windows bound the queues. A voter that does not lead drops
-// the request, and its sender, which is about to learn of another term, sends it again.
+// enqueue takes a request for the next batch. One that is dropped will be sent again.
 func (c *core) enqueue(r request) {
-	if c.leader == c.id {
-		c.queues[r.lane()].push(r, min(c.bytesIn(lightTime), maxMessageBytes))
+	if q := &c.queues[r.lane()]; c.leader == c.id && q.bytes+r.footprint() <= maxQueueBytes {
+		q.requests, q.bytes = append(q.requests, r), q.bytes+r.footprint()
 	}
 }
 
@@ -83,15 +99,14 @@ func (c *core) enqueue(r request) {
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval, c.readyBytes()
-	alone, needed := len(c.members.Seats) == 1, readyBytes > 0 || idle
-	if !needed && !c.cadence.busy() || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || alone && c.diskBusy {
+	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || len(c.members.Seats) == 1 && c.diskBusy {
 		return 0
 	}
-	if wait := c.cadence.get() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes && c.gathers() {
+	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
 		return wait
 	}
 	now, known := c.logTime()
-	if !needed || !c.leads() || c.raft.BasicStatus().LeadTransferee != raft.None || !known && c.sequencer.Revision() == 0 {
+	if !c.leads() || c.raft.BasicStatus().LeadTransferee != raft.None || !known && c.sequencer.Revision() == 0 {
 		return 0
 	}
 	batch := c.fillBatch(now, idle)
@@ -102,10 +117,15 @@ func (c *core) appendRequests() time.Duration {
 	return 0
 }
 
-// gathers reports whether entries keep to the cadence. A lone voter's do only when several nodes keep it busy: the frames
-// of a single node are gathered already, and its callers may be waiting for each answer.
-func (c *core) gathers() bool {
-	return len(c.members.Seats) > 1 || c.cadence.busy() && len(c.nodesLimits()) > 1
+// batchGap is the least time from the last batch to the next.
+func (c *core) batchGap() time.Duration {
+	switch {
+	case len(c.members.Seats) > 1:
+		return batchInterval
+	case c.limit == NoLimit:
+		return 0
+	}
+	return min(time.Duration(c.batched)*loneGap, batchInterval/2)
 }
 
 func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
@@ -113,15 +133,12 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 	before := s.Revision()
 	began := time.Now()
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
-	c.batchedAt = began
+	c.batchedAt, c.batched = began, 0
 	if before == 0 {
 		s.Genesis(newCluster())
 	}
 	if c.lossAccepted && c.recordedAt.IsZero() {
 		s.Break()
-	}
-	if (c.lossAccepted || !c.warm) && c.recordedAt.IsZero() && before != 0 {
-		s.BeginEpoch(newEpochID())
 	}
 	for lane := range Lanes {
 		c.fillFrom(lane)
@@ -137,33 +154,21 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 
 // fillFrom resolves a lane's requests. Each lane that is ready gives at least one, so none starves.
 func (c *core) fillFrom(lane Lane) {
-	const perClockReading = 16
 	q, size := &c.queues[lane], 0
-	for taken := 0; size < maxMessageBytes && q.admits(lane, size); taken++ {
-		if taken > 0 && (lane != Small || taken%perClockReading == 0) && time.Since(c.batchedAt) >= maxFillTime {
-			break
+	for q.ready(lane, size) && (size == 0 || size < maxMessageBytes && time.Since(c.batchedAt) < maxFillTime) {
+		r := q.requests[0]
+		q.requests[0], q.requests = request{}, q.requests[1:]
+		size, c.batched = size+r.footprint(), c.batched+1
+		if r.Trim != nil {
+			c.sequencer.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
+		} else if err := r.prepare(); err == nil {
+			c.sequencer.Propose(r.prepared)
+		} else {
+			c.config.Logger.Error("dropped a proposal", "cause", err)
 		}
-		r := q.pop()
-		size += r.footprint()
-		c.resolve(&r)
 	}
-	if size > 0 {
-		q.creditBytes -= size
+	if q.bytes, q.creditBytes = q.bytes-size, q.creditBytes-size; size > 0 {
 		q.backlog.add(backlogged{last: c.sequencer.Revision(), at: c.uptime(), bytes: size})
-	}
-}
-
-func (c *core) resolve(r *request) {
-	switch {
-	case r.Trim != nil:
-		c.sequencer.Trim(r.Trim.ID, r.Trim.Through, r.Trim.Placement)
-	case r.prepared != nil:
-		c.sequencer.Propose(r.prepared)
-	default:
-		p, _ := c.decoder.Decode(r.Proposal) // It was decoded to be weighed.
-		c.prepared.Reset(p)
-		c.prepared.SizeBytes = len(r.Proposal)
-		c.sequencer.Propose(&c.prepared)
 	}
 }
 
@@ -172,12 +177,6 @@ func newCluster() (cluster ident.Cluster) {
 		rand.Read(field)
 	}
 	return cluster
-}
-
-func newEpochID() token.EpochID {
-	var random [4]byte
-	rand.Read(random[:])
-	return max(token.EpochID(binary.BigEndian.Uint32(random[:])), 1)
 }
 
 // logTime returns the lower median of the voters' clocks, which one wrong clock among three or more cannot move.

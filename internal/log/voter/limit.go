@@ -18,8 +18,8 @@ const NoLimit = math.MaxInt32
 const (
 	// burstTime is how much of its limit a lane may save up.
 	burstTime = 250 * time.Millisecond
-	// Each lane but the small one has 1/heavyShare of the limit, whose floor is set so that ordinary writes are never cut.
-	heavyShare = 3
+	// A voter refuses a write that would wait for longer than maxQueueTime.
+	maxQueueTime = 2 * time.Second
 )
 
 // SetLimits tells the log the limits of the nodes that use this voter. It takes over the slice.
@@ -45,8 +45,7 @@ func (c *core) tickLimit() {
 			limits = append(limits, p.report.Limits...)
 		}
 	}
-	c.limit = NoLimit
-	if len(limits) > 0 {
+	if c.limit = NoLimit; len(limits) > 0 {
 		slices.Sort(limits)
 		c.limit = limits[min(1, len(limits)-1)]
 	}
@@ -57,15 +56,16 @@ func (c *core) bytesIn(d time.Duration) int { return int(math.Ceil(float64(c.lim
 // grantCredit gives the lanes what they may append for the time that has passed.
 func (c *core) grantCredit() {
 	now := c.uptime()
-	for lane := range Lanes {
-		q, share := &c.queues[lane], 1
-		if lane != Small {
-			share = heavyShare
-		}
-		q.creditBytes += (c.bytesIn(now-c.creditedAt) + share - 1) / share
-		if burst := max(c.bytesIn(burstTime)/share, 1); q.creditBytes > burst || c.limit == NoLimit {
-			q.creditBytes = burst
+	for lane := range c.queues {
+		q := &c.queues[lane]
+		if q.creditBytes += c.bytesIn(now - c.creditedAt); q.creditBytes > c.bytesIn(burstTime) || c.limit == NoLimit {
+			q.creditBytes = c.bytesIn(burstTime)
 		}
 	}
 	c.creditedAt = now
+}
+
+// overLimit reports whether a write would wait too long behind this voter's others.
+func (c *core) overLimit(r request) bool {
+	return c.outboxes[r.lane()].pendingBytes > c.bytesIn(maxQueueTime)
 }

@@ -1,22 +1,31 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
 )
 
 // offer has a voter propose 300 writes a second, each as it is due, and returns what became of them.
-func offer(g *group, h *host, seconds int) (committedBytes int64, longest time.Duration) {
+func offer(g *group, h *host, seconds int) (committedBytes, refused int64, longest time.Duration) {
 	var writers sync.WaitGroup
 	var mu sync.Mutex
+	var refusals atomic.Int64
 	for range 30 * seconds {
 		time.Sleep(time.Second / 30)
 		for n := range 10 {
 			writers.Go(func() {
 				p, began := touch(h, fmt.Sprint(time.Now().UnixMilli(), "-", n)), time.Now()
 				_, err := h.Propose(g.within(time.Minute), p)
+				if errors.Is(err, change.ErrBusy) {
+					refusals.Add(1)
+					return
+				}
 				g.must(err)
 				mu.Lock()
 				defer mu.Unlock()
@@ -25,7 +34,7 @@ func offer(g *group, h *host, seconds int) (committedBytes int64, longest time.D
 		}
 	}
 	writers.Wait()
-	return committedBytes, longest
+	return committedBytes, refusals.Load(), longest
 }
 
 func TestTheLogKeepsToTheNodesLimitUnlessOnlyOneAsks(t *testing.T) {
@@ -36,15 +45,15 @@ func TestTheLogKeepsToTheNodesLimitUnlessOnlyOneAsks(t *testing.T) {
 		leader.SetLimits([]int{NoLimit})
 		others[0].SetLimits([]int{NoLimit, limit, NoLimit})
 		time.Sleep(time.Second)
-		if _, longest := offer(g, others[1], seconds); longest > time.Second/2 {
-			g.Errorf("beside one slow node, a write took %v", longest)
+		if _, refused, longest := offer(g, others[1], seconds); refused > 0 || longest > time.Second/2 {
+			g.Errorf("beside one slow node, %d writes were refused and one took %v", refused, longest)
 		}
 		others[1].SetLimits([]int{limit})
 		time.Sleep(time.Second)
 		began := time.Now()
-		committed, _ := offer(g, others[1], seconds)
-		if rate := float64(committed) / time.Since(began).Seconds(); rate < 0.9*limit || rate > 1.1*limit {
-			g.Errorf("%.0f bytes were committed a second", rate)
+		committed, refused, longest := offer(g, others[1], seconds)
+		if rate := float64(committed) / time.Since(began).Seconds(); refused == 0 || longest > maxQueueTime+time.Second/2 || rate < 0.9*limit || rate > 1.1*limit {
+			g.Errorf("%.0f bytes were committed a second, %d writes were refused and one took %v", rate, refused, longest)
 		}
 	})
 }
@@ -58,25 +67,4 @@ func TestAFewSlowNodesAmongManyAreNotHeeded(t *testing.T) {
 	if v.SetLimits(limits); v.nodesLimits()[0] != NoLimit {
 		t.Errorf("the voter passes on %v", v.nodesLimits())
 	}
-}
-
-func TestLargerWritesGetAPartOfTheLimit(t *testing.T) {
-	withGroup(t, 1, func(g *group) {
-		time.Sleep(5 * time.Second)
-		leader, _ := g.split()
-		const limit = 300_000
-		leader.SetLimits([]int{limit})
-		time.Sleep(time.Second)
-		began, committed := time.Now(), 0
-		for n := range 40 {
-			p := touch(leader, fmt.Sprint(n))
-			p.Metadata = make([]byte, 20_000)
-			_, err := leader.Propose(g.within(time.Minute), p)
-			g.must(err)
-			committed += WeightBytes(&p)
-		}
-		if rate := float64(committed) / time.Since(began).Seconds(); rate < 0.8*limit/heavyShare || rate > 1.2*limit/heavyShare {
-			g.Errorf("%.0f bytes were committed a second", rate)
-		}
-	})
 }

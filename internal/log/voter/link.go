@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +22,6 @@ type link struct {
 	queue       chan *envelope
 	queuedBytes atomic.Int64
 	up          atomic.Bool
-	// lossy has a signal if requests were dropped. The stream then ends, since a new one has them sent again.
-	lossy chan struct{}
 	// filling is the envelope of the current round. Only the core uses it.
 	filling *envelope
 }
@@ -45,10 +42,6 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hel
 		greeting.Cluster = v.Checkpoint().Cluster.Name
 		stream, err := v.dial(ctx, addr, greeting)
 		if err == nil {
-			select {
-			case <-l.lossy:
-			default:
-			}
 			l.up.Store(true)
 			v.post(ctx, opened)
 			err = l.carry(ctx, stream)
@@ -80,12 +73,11 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	var packed mesh.Packed
-	var encoder envelopeEncoder
 	for {
 		select {
 		case e := <-l.queue:
 			l.queuedBytes.Add(-int64(e.bytes))
-			frame, err := encoder.encode(e)
+			frame, err := encodeEnvelope(e)
 			if err != nil {
 				return err
 			}
@@ -94,10 +86,8 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 				return err
 			}
 			if len(frame) > maxMessageBytes {
-				packed, encoder = mesh.Packed{}, envelopeEncoder{}
+				packed = mesh.Packed{}
 			}
-		case <-l.lossy:
-			return errors.New("its queue overflowed")
 		case <-stream.Context().Done():
 			return context.Cause(stream.Context())
 		}
@@ -125,11 +115,8 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	if err != nil || stream.Send([]byte{}) != nil {
 		return
 	}
-	for frame := []byte(nil); ; {
-		if cap(frame) > 2*maxMessageBytes {
-			frame = nil
-		}
-		frame, err = stream.RecvInto(frame)
+	for {
+		frame, err := stream.Recv()
 		if err != nil {
 			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return

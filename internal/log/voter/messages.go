@@ -8,8 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
-
-	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // maxPastRuns bounds the incarnations that are remembered of each peer.
@@ -149,13 +147,7 @@ func (c *core) flushLink(p *peer, l *link) {
 		return
 	}
 	l.filling, e.Runs = nil, c.runs
-	if l.send(e) {
-		return
-	}
-	if len(e.Requests) > 0 {
-		pause.Wake(l.lossy)
-	}
-	if l == p.bulk && c.raft != nil {
+	if !l.send(e) && l == p.bulk && c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}
 }
@@ -168,9 +160,8 @@ func (c *core) lostEntries(p *peer) {
 	c.lostRequests(p, p.bulk)
 }
 
-// lostRequests sends again the requests that a link may have lost.
 func (c *core) lostRequests(p *peer, broken *link) {
-	if p.id == c.sentTo.leader {
+	if p.id == c.leader {
 		c.resendRequests(func(sent *pending) bool { return p.linkFor(sent.request) == broken })
 	}
 }

@@ -88,8 +88,7 @@ func (v *Voter) load(self Member) (c *core, err error) {
 // replay rebuilds the state, and the window and the keys behind it, from the committed entries on disk.
 func (c *core) replay() error {
 	newest := c.log.MarkAtMost(math.MaxUint64)
-	c.markedIndex = newest.Index
-	if newest.Index == 0 {
+	if c.markedIndex = newest.Index; newest.Index == 0 {
 		c.restore(newest, &snapshot{})
 		return nil
 	}

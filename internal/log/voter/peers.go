@@ -147,7 +147,7 @@ func (c *core) connect(m Member) *peer {
 }
 
 func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
-	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes), lossy: make(chan struct{}, 1)}
+	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
 	if greeting := (hello{From: c.self, To: to.Name, Incarnation: c.incarnation}); c.config.Endpoint != nil {
 		c.workers.Go(func() { c.keepOpen(ctx, l, to.Addr, greeting, opened) })
 	}
@@ -178,7 +178,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
 		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
-		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), LargeInFlight: c.largeInFlight(),
+		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 		Format: c.config.Format.Reads(), Limits: c.nodesLimits(),
 	}
 }

@@ -36,9 +36,8 @@ type probe struct {
 }
 
 func (c *core) read(w waiter) {
-	switch err := c.refusal(); {
-	case err != nil:
-		w.answer(0, err)
+	switch {
+	case c.refuse(w):
 	case len(c.unsentReads) >= maxUnsentReads:
 		w.answer(0, fault.Unavailable("the log has too many reads waiting"))
 	default:

@@ -37,14 +37,10 @@ type recovering struct {
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
 	lossAccepted   bool
 	acceptedInTerm uint64
-	// warm is set if a sitting leader's batch has been applied since any voter last started. Otherwise all the disks
-	// that elect the next leader may be old copies, and it begins an epoch.
-	warm bool
 }
 
 func (c *core) suspect() {
-	c.standing = recovery.Suspect
-	if c.lastPosition().Index == 0 {
+	if c.standing = recovery.Suspect; c.lastPosition().Index == 0 {
 		c.standing = recovery.Lossy
 	}
 	c.adoptRoster(c.members)
@@ -185,12 +181,13 @@ func (c *core) override(acceptLoss bool) error {
 	return nil
 }
 
-// refusal turns callers away while this voter cannot serve, so that they try another.
-func (c *core) refusal() error {
+// refuse turns a caller away while this voter cannot serve, so that it tries another.
+func (c *core) refuse(w waiter) bool {
 	if _, seated := c.roster.seat(c.id); seated && c.standing == recovery.Sound {
-		return nil
+		return false
 	}
-	return fault.Unavailable("%s", c.problem())
+	w.answer(0, fault.Unavailable("%s", c.problem()))
+	return true
 }
 
 // admit gives Raft a peer's message, unless this voter's past, which it may have forgotten, forbids that.
@@ -226,7 +223,6 @@ func (c *core) admit(m *raftpb.Message) error {
 
 // discount withdraws whatever a voter promised before it restarted, as far as no quorum has rested on it yet.
 func (c *core) discount(id uint64) {
-	c.warm = false
 	s, seated := c.members.seat(id)
 	if c.raft == nil || !seated {
 		return

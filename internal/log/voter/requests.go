@@ -1,62 +1,58 @@
 package voter
 
 import (
-	"cmp"
+	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
-	// maxPendingBytes bounds the requests that a voter holds for its callers in one lane. Nodes send far less.
+	// maxPendingBytes bounds the requests that a voter holds for its callers in one lane.
 	maxPendingBytes = 128 << 20
-	// Every sweepTicks a voter gives up the unsent requests that nobody awaits, and any that is over maxPendingTicks old.
-	sweepTicks      = 10
-	maxPendingTicks = int(2 * time.Minute / tickInterval)
+	// forwardInterval is the least time between two frames of requests, so that a busy voter batches them.
+	forwardInterval = 4 * time.Millisecond
 )
 
-// ErrGivenUp is the outcome of a request that has had no other in time.
-var ErrGivenUp = fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: a majority of regions may be out of reach")
+// lostTicks is how long a request goes unanswered before it is taken for lost. A new leader or a broken link says so
+// at once, and little else loses one. Short of that the log is only slow, and a second copy would slow it more.
+var lostTicks = [Lanes]int{Small: int(8 * time.Second / tickInterval), Medium: int(time.Minute / 2 / tickInterval), Large: int(time.Minute / 2 / tickInterval)}
 
 // request is what a voter asks the leader to put in the log. One field is set.
 type request struct {
 	Proposal []byte `cbor:"1,keyasint,omitempty"`
 	Trim     *trim  `cbor:"2,keyasint,omitempty"`
 
-	weightBytes int
-	author      string
-	// prepared is set on the leader for a proposal that is not small, which would otherwise hold up the core.
 	prepared *sequence.Prepared
+	// result is the proposal's Result, on the voter that it was made at.
+	result uint32
+	// isWrite is set there too. No other kind is refused for the nodes' limit.
+	isWrite bool
+	// weightBytes is set once the proposal has been decoded.
+	weightBytes int
 }
 
-// weigh decodes the proposal, and sets the fields that do not travel.
-func (r *request) weigh(d *change.ProposalDecoder, leading bool) (*change.Proposal, error) {
-	p, err := d.Decode(r.Proposal)
-	if err != nil {
-		return nil, err
+// prepare decodes the proposal, unless that has been done. It is called before the request reaches the leader's
+// core wherever that is possible, since a large one would hold up the heartbeats.
+func (r *request) prepare() error {
+	if r.Trim != nil || r.prepared != nil {
+		return nil
 	}
-	r.weightBytes, r.author = WeightBytes(p), p.Author
-	if leading && r.lane() != Small {
-		r.prepared = sequence.Prepare(p.Clone())
-		r.prepared.SizeBytes = len(r.Proposal)
+	p, err := change.DecodeProposal(r.Proposal)
+	if err == nil {
+		r.prepareFrom(&p)
 	}
-	return p, nil
+	return err
 }
 
-var decoders = sync.Pool{New: func() any { return new(change.ProposalDecoder) }}
-
-func withDecoder(use func(*change.ProposalDecoder) error) error {
-	d := decoders.Get().(*change.ProposalDecoder)
-	defer decoders.Put(d)
-	return use(d)
+func (r *request) prepareFrom(decoded *change.Proposal) {
+	r.prepared = sequence.Prepare(decoded)
+	r.prepared.SizeBytes, r.weightBytes = len(r.Proposal), WeightBytes(decoded)
 }
 
 type trim struct {
@@ -64,23 +60,18 @@ type trim struct {
 	Through, Placement tuple.Revision
 }
 
-func (r *request) footprint() int { return max(r.weightBytes, 256) }
+func (r request) footprint() int { return max(r.weightBytes, 256) }
 
-func (r *request) lane() Lane { return LaneOf(r.weightBytes) }
+func (r request) empty() bool { return r.Proposal == nil && r.Trim == nil }
+
+func (r request) lane() Lane { return LaneOf(r.weightBytes) }
 
 // proposing holds the requests of this voter's callers until their outcome is committed.
-//
-// A request is sent again only if its leader or its link is gone, which its id makes safe. Nothing else loses one,
-// and a second copy of one that is merely slow would slow the log more.
+// They are resent whenever they may have been lost, which their ids make safe.
 type proposing struct {
 	pending     map[change.RequestID]*pending
-	submitted   int
 	outboxes    [Lanes]outbox
 	forwardedAt time.Duration
-	// sentTo is who has the requests that have been sent.
-	sentTo struct{ term, leader uint64 }
-	// answered lists the callers that have had outcomes in this round.
-	answered []*Caller
 	// limit is the cluster's. See limit.go.
 	limit int
 }
@@ -93,70 +84,50 @@ type outbox struct {
 }
 
 type pending struct {
-	request
-	id     change.RequestID
-	caller *Caller
-	number uint64
-	expiry time.Time
-	// copy is a later request with the same id, which shares this one's outcome.
-	copy *pending
-	// invalid, if set, is why the log cannot take the proposal. The next two are the proposal's.
-	invalid error
-	result  uint32
-	level   format.Level
-
-	sent, settled bool
-	// since is the tick at which it was submitted, and place how many were before it.
-	since, place int
+	request request
+	waiters []waiter
+	// resendAt is the tick at which to send the request again, or zero while it is in unsent.
+	resendAt int
 }
 
-func (p *pending) awaited() bool {
-	return p != nil && (p.caller.ctx.Err() == nil && (p.expiry.IsZero() || time.Now().Before(p.expiry)) || p.copy.awaited())
-}
-
-// admitRequest submits a request unless there is a reason against it, such as the given refusal.
-func (c *core) admitRequest(p *pending, refusal error) {
-	if err := cmp.Or(p.invalid, refusal, c.checkFormat(p.level)); err != nil {
-		c.answer(p, change.Receipt{}, err)
-	} else {
-		c.submit(p)
-	}
-}
-
-func (c *core) submit(p *pending) {
-	switch first, o := c.pending[p.id], &c.outboxes[p.lane()]; {
-	case first != nil:
-		p.copy, first.copy = first.copy, p
-	case o.pendingBytes+p.footprint() > maxPendingBytes:
-		c.answer(p, change.Receipt{}, change.ErrBusy)
+func (c *core) submit(id change.RequestID, r request, w waiter) {
+	switch p, o := c.pending[id], &c.outboxes[r.lane()]; {
+	case c.refuse(w):
+	case p != nil:
+		p.waiters = append(p.waiters, w)
+	case o.pendingBytes+r.footprint() > maxPendingBytes, r.isWrite && c.overLimit(r):
+		w.answer(0, change.ErrBusy)
 	default:
-		p.since, p.place, c.pending[p.id] = c.ticks, c.submitted, p
-		c.submitted++
-		o.unsent, o.pendingBytes = append(o.unsent, p), o.pendingBytes+p.footprint()
+		p = &pending{request: r, waiters: []waiter{w}}
+		c.pending[id], o.unsent = p, append(o.unsent, p)
+		o.pendingBytes += r.footprint()
 	}
 }
 
-// settle ends a request, which may still be in its outbox.
-func (c *core) settle(p *pending, receipt change.Receipt, err error) {
-	for each := p; each != nil; each = each.copy {
-		c.answer(each, receipt, err)
+// settle ends a request, if it is this voter's.
+func (c *core) settle(id change.RequestID, outcome result) {
+	p := c.pending[id]
+	if p == nil {
+		return
 	}
-	o := &c.outboxes[p.lane()]
-	o.pendingBytes -= p.footprint()
-	if p.sent {
-		o.sentBytes -= p.footprint()
+	for _, w := range p.waiters {
+		w.results <- outcome
 	}
-	p.request, p.settled = request{}, true
-	delete(c.pending, p.id)
+	o := &c.outboxes[p.request.lane()]
+	if o.pendingBytes -= p.request.footprint(); p.resendAt != 0 {
+		o.sentBytes -= p.request.footprint()
+	}
+	*p = pending{} // It may still be in unsent.
+	delete(c.pending, id)
 }
 
 // sendRequests hands the leader as many unsent requests as the lanes admit, or returns how soon it will.
 func (c *core) sendRequests() time.Duration {
 	for lane := Large; lane >= Small; lane-- {
-		if len(c.outboxes[lane].unsent) == 0 || c.leader == raft.None {
+		if !c.outboxes[lane].ready(lane) || c.leader == raft.None {
 			continue
 		}
-		if wait := c.forwardedAt + c.cadence.get()/2 - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
+		if wait := c.forwardedAt + forwardInterval - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
 			return wait
 		}
 		c.sendLane(lane)
@@ -164,61 +135,40 @@ func (c *core) sendRequests() time.Duration {
 	return 0
 }
 
+// ready reports whether the next request may be sent.
+func (o *outbox) ready(lane Lane) bool {
+	for len(o.unsent) > 0 && o.unsent[0].request.empty() {
+		o.unsent = o.unsent[1:]
+	}
+	return len(o.unsent) > 0 && lane.admits(o.sentBytes, o.unsent[0].request.footprint())
+}
+
 func (c *core) sendLane(lane Lane) {
-	o, taken := &c.outboxes[lane], 0
-	for ; taken < len(o.unsent); taken++ {
-		p := o.unsent[taken]
-		if p.settled {
-			continue
-		}
-		if !lane.admits(o.sentBytes, p.footprint()) {
-			break
-		}
-		p.sent, o.sentBytes = true, o.sentBytes+p.footprint()
+	for o := &c.outboxes[lane]; o.ready(lane); o.unsent = o.unsent[1:] {
+		p := o.unsent[0]
+		p.resendAt, o.sentBytes = c.ticks+lostTicks[lane], o.sentBytes+p.request.footprint()
 		if c.leader == c.id {
 			c.enqueue(p.request)
 		} else {
 			c.sendRequest(c.leader, p.request)
 		}
 	}
-	if taken > 0 {
-		o.unsent, c.forwardedAt = slices.Delete(o.unsent, 0, taken), c.uptime()
-	}
+	c.forwardedAt = c.uptime()
 }
 
-// followLeader sends every request again if the leader is another than has them. One that was only silent for a while is not.
-func (c *core) followLeader() {
-	if c.leader != raft.None && c.term != c.sentTo.term {
-		c.sentTo.term, c.sentTo.leader = c.term, c.leader
-		c.resendRequests(everyRequest)
-	}
-}
-
-func everyRequest(*pending) bool { return true }
-
-// resendRequests sends again the requests that may have been lost, oldest first, unless nobody awaits them.
+// resendRequests sends again the requests that may have been lost, as all may if the leader has changed.
 func (c *core) resendRequests(lost func(*pending) bool) {
-	for _, p := range c.pending {
-		switch o := &c.outboxes[p.lane()]; {
-		case p.sent && !lost(p): // Even if nobody waits for it, the leader holds it, so it keeps its room.
-		case !p.awaited():
-			c.settle(p, change.Receipt{}, ErrGivenUp)
-		case p.sent:
-			p.sent, o.unsent, o.sentBytes = false, append(o.unsent, p), o.sentBytes-p.footprint()
+	for id, p := range c.pending {
+		switch o := &c.outboxes[p.request.lane()]; {
+		case p.resendAt != 0 && !lost(p): // Even if nobody waits for it, the leader holds it, so it keeps its room.
+		case !slices.ContainsFunc(p.waiters, func(w waiter) bool { return !w.abandoned() }):
+			c.settle(id, result{err: context.Canceled})
+		case p.resendAt != 0:
+			p.resendAt, o.unsent, o.sentBytes = 0, append(o.unsent, p), o.sentBytes-p.request.footprint()
 		}
-	}
-	for lane := range c.outboxes {
-		slices.SortFunc(c.outboxes[lane].unsent, func(a, b *pending) int { return cmp.Compare(a.place, b.place) })
 	}
 }
 
 func (c *core) tickRequests() {
-	if c.ticks%sweepTicks != 0 {
-		return
-	}
-	for _, p := range c.pending {
-		if !p.sent && !p.awaited() || c.ticks-p.since > maxPendingTicks {
-			c.settle(p, change.Receipt{}, ErrGivenUp)
-		}
-	}
+	c.resendRequests(func(p *pending) bool { return p.resendAt <= c.ticks })
 }

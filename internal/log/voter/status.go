@@ -34,10 +34,8 @@ type Status struct {
 	Time tuple.Time
 	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
 	HeadStart time.Duration
-	// Cadence is how long the log gathers writes for one entry, when they keep coming.
-	Cadence time.Duration
-	// LargeInFlight is set while a large record is on its way to the nodes, which makes everything behind it late.
-	LargeInFlight bool
+	// Hauling is set while a large record is on its way to the nodes, which makes everything behind it late.
+	Hauling bool
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
 }
@@ -64,9 +62,9 @@ func (v *Voter) Status() Status {
 func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
-		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), LargeInFlight: c.largeInFlight(),
+		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
 		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait, Testimony: c.ownReport(),
-		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Cadence: c.cadence.get(),
+		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
 	}
 	s.Serving = s.Problem == ""
 	for _, seat := range c.roster.Seats {

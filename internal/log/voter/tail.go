@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sort"
 	"sync"
 
@@ -52,10 +51,6 @@ func (r *run) extend(next run, maxBytes int) bool {
 		return true
 	}
 	rest := change.SkipRecords(next.records, int(r.last-next.after))
-	if len(r.records) == 0 && len(rest) <= maxBytes {
-		r.records, r.last = slices.Clip(rest), next.last
-		return true
-	}
 	if len(r.records)+len(rest) <= maxBytes {
 		r.records, r.last = append(r.records, rest...), next.last
 		return true
@@ -201,10 +196,6 @@ func (v *Voter) search(lastIndex uint64, late func(index uint64, next run) bool)
 }
 
 func (v *Voter) scanRuns(from, through uint64, visit func(run) bool) error {
-	return v.scanBatches(from, through, func(b *sequence.Batch) bool { return visit(runOf(b)) })
-}
-
-func (v *Voter) scanBatches(from, through uint64, visit func(*sequence.Batch) bool) error {
 	var decodeErr error
 	err := v.log.Scan(from, through+1, func(e *raftpb.Entry) bool {
 		if !isBatch(e) {
@@ -212,7 +203,7 @@ func (v *Voter) scanBatches(from, through uint64, visit func(*sequence.Batch) bo
 		}
 		var b *sequence.Batch
 		b, decodeErr = sequence.DecodeBatch(e.GetData())
-		return decodeErr == nil && visit(b)
+		return decodeErr == nil && visit(runOf(b))
 	})
 	return errors.Join(err, decodeErr)
 }

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/model/change"
@@ -131,19 +132,47 @@ func (v *Voter) Err() error {
 
 // Propose commits a proposal and returns its receipt, which for an id or a key that is already committed is the
 // first one. It waits through elections. A change.Refusal is a rejection; after any other error the proposal
-// may or may not be committed.
+// may or may not be committed. It keeps what the proposal refers to, which must not change.
 func (v *Voter) Propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	return v.ProposeEncoded(ctx, change.AppendProposal(nil, &p))
+	return v.propose(ctx, &p, change.AppendProposal(nil, &p))
 }
 
 // ProposeEncoded is Propose for a proposal that is encoded already, and has an id. It keeps the bytes.
 func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Receipt, error) {
-	caller := v.NewCaller(ctx)
-	caller.Propose([]Submission{{Encoded: encoded}})
-	return caller.onlyOutcome()
+	p, err := change.DecodeProposal(encoded)
+	if err != nil {
+		return change.Receipt{}, err
+	}
+	return v.propose(ctx, &p, encoded)
+}
+
+func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte) (change.Receipt, error) {
+	if len(encoded) > change.MaxProposalBytes {
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB",
+			change.MaxProposalBytes>>20, len(encoded)>>20)
+	}
+	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
+		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
+	}
+	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
+	r.isWrite = p.Kind == change.Write
+	if v.status.Load().Leader == v.config.Name {
+		r.prepareFrom(p)
+	}
+	return v.await(ctx, func(c *core, w waiter) {
+		err := c.checkFormat(level)
+		if keyed {
+			err = c.checkKey()
+		}
+		if err != nil {
+			w.answer(0, err)
+			return
+		}
+		c.submit(id, r, w)
+	})
 }
 
 // Trim discards the records through a revision, on every voter. It returns change.ErrConflict if the
@@ -151,18 +180,15 @@ func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Rece
 func (v *Voter) Trim(ctx context.Context, through, placementRevision tuple.Revision) error {
 	t := &trim{Through: through, Placement: placementRevision}
 	rand.Read(t.ID[:])
-	caller := v.NewCaller(ctx)
-	v.post(ctx, func(c *core) {
-		c.admitRequest(&pending{request: request{Trim: t}, id: t.ID, caller: caller}, c.refusal())
-	})
-	_, err := caller.onlyOutcome()
+	_, err := v.await(ctx, func(c *core, w waiter) { c.submit(t.ID, request{Trim: t}, w) })
 	return err
 }
 
 // ReadIndex returns a committed revision that is at least that of every write acknowledged before the call.
 // A majority confirms it, and this voter can serve it. It waits through elections.
 func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
-	return v.await(ctx, (*core).read)
+	confirmed, err := v.await(ctx, (*core).read)
+	return confirmed.Revision, err
 }
 
 // waiter is a caller that the core answers at most once.
@@ -172,12 +198,12 @@ type waiter struct {
 }
 
 type result struct {
-	revision tuple.Revision
-	err      error
+	change.Receipt
+	err error
 }
 
 func (w waiter) answer(revision tuple.Revision, err error) {
-	w.results <- result{revision, err}
+	w.results <- result{change.Receipt{Revision: revision}, err}
 }
 
 func (w waiter) abandoned() bool {
@@ -190,16 +216,16 @@ func (w waiter) abandoned() bool {
 }
 
 // await has the core run start, and waits for it to answer the waiter.
-func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (tuple.Revision, error) {
+func (v *Voter) await(ctx context.Context, start func(*core, waiter)) (change.Receipt, error) {
 	w := waiter{gone: ctx.Done(), results: make(chan result, 1)}
 	v.post(ctx, func(c *core) { start(c, w) })
 	select {
 	case r := <-w.results:
-		return r.revision, r.err
+		return r.Receipt, r.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return change.Receipt{}, ctx.Err()
 	case <-v.running.Done():
-		return 0, errStopped
+		return change.Receipt{}, errStopped
 	}
 }
 

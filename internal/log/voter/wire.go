@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -9,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -70,30 +68,21 @@ type report struct {
 	Followed tuple.Revision
 	// Limits stand for those of its nodes. See limit.go.
 	Limits []int
-	// LargeInFlight is set while a large record is on its way to the nodes. Only the leader's counts.
-	LargeInFlight bool `cbor:"Hauling"`
+	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
+	Hauling bool
 	// Format is the highest level that the voter reads.
 	Format format.Level
 }
 
-// envelopeEncoder reuses its memory, so each frame lasts until the next.
-type envelopeEncoder struct {
-	messages []byte
-	frame    bytes.Buffer
-}
-
-func (into *envelopeEncoder) encode(e *envelope) (_ []byte, err error) {
-	into.messages = into.messages[:0]
+func encodeEnvelope(e *envelope) ([]byte, error) {
 	for _, m := range e.messages {
-		start := len(into.messages)
-		if into.messages, err = (proto.MarshalOptions{}).MarshalAppend(into.messages, m); err != nil {
+		data, err := proto.Marshal(m)
+		if err != nil {
 			return nil, err
 		}
-		e.Raft = append(e.Raft, into.messages[start:])
+		e.Raft = append(e.Raft, data)
 	}
-	into.frame.Reset()
-	err = cbor.MarshalToBuffer(e, &into.frame)
-	return into.frame.Bytes(), err
+	return encode(e), nil
 }
 
 func decodeEnvelope(frame []byte) (*envelope, error) {
@@ -108,16 +97,12 @@ func decodeEnvelope(frame []byte) (*envelope, error) {
 		}
 		e.messages = append(e.messages, m)
 	}
-	return e, withDecoder(func(d *change.ProposalDecoder) error {
-		for i := range e.Requests {
-			if r := &e.Requests[i]; r.Trim == nil {
-				if _, err := r.weigh(d, true); err != nil {
-					return err
-				}
-			}
+	for i := range e.Requests {
+		if err := e.Requests[i].prepare(); err != nil {
+			return nil, err
 		}
-		return nil
-	})
+	}
+	return e, nil
 }
 
 func encode(value any) []byte {

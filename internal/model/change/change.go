@@ -2,8 +2,6 @@
 package change
 
 import (
-	"slices"
-
 	"github.com/dchest/siphash"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -57,12 +55,11 @@ type RequestID [16]byte
 type Proposal struct {
 	ID RequestID
 	// ReadAt is the snapshot that the proposal was prepared at. The log rejects it if a later record
-	// changed the schema, the format, the epoch or one of the things below, or if ReadAt is older than the window over which
+	// changed the schema, the format or one of the things below, or if ReadAt is older than the window over which
 	// the log remembers ids. A Placement body depends on the placement instead of the schema, and an
 	// Import body on both. A change of leader since ReadAt counts as a change to all the things below.
 	ReadAt tuple.Revision
-	// Reads conflict with any update that they match. One that names a single relationship also conflicts with a
-	// deletion whose filter matches that, though it found nothing.
+	// Reads conflict with any update that they match.
 	Reads []tuple.Filter
 	// Absent conflict only with updates that set a relationship that they match. Those of a Tick conflict
 	// with nothing. They ask the leader to hold such updates back, for a moment or until the next Import or
@@ -84,13 +81,6 @@ type Proposal struct {
 	Idempotency
 	Result uint32
 	Body
-}
-
-// Clone returns a copy that shares nothing with a ProposalDecoder.
-func (p *Proposal) Clone() *Proposal {
-	clone := *p
-	clone.Updates = slices.Clone(p.Updates)
-	return &clone
 }
 
 // Absent claims that no relationship matches a filter.

@@ -3,9 +3,7 @@ package change
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
-	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -32,8 +30,7 @@ const lengthBytes = 4
 // AppendRecord appends a record. Encoded records may be concatenated.
 func AppendRecord(b []byte, r *Record) []byte {
 	start := len(b)
-	b = append(b, 0, 0, 0, 0)
-	if r.Author == "" {
+	if b = append(b, 0, 0, 0, 0); r.Author == "" {
 		b = append(b, version)
 	} else {
 		b = appendAuthor(append(b, authoredVersion), &r.Body)
@@ -53,47 +50,18 @@ func SkipRecords(b []byte, n int) []byte {
 	return b
 }
 
-// DecodeRecords reads a run of records. Their strings are parts of b, which must never change, so whoever keeps
-// one for long should clone it.
+// DecodeRecords reads a run of records. Their strings share one copy of b, so whoever keeps one for long
+// should clone it.
 func DecodeRecords(b []byte) ([]Record, error) {
-	count, _, err := countRecords(b, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	return decodeRecords(b, make([]Record, count), nil)
-}
-
-// RecordDecoder reads a run of records a few at a time, into its own memory. The zero value is ready.
-type RecordDecoder struct {
-	records [128]Record
-	updates [512]tuple.Update
-}
-
-// Next is DecodeRecords for the first few, and also returns the rest of b. The records and their lists of updates
-// last until the next call.
-func (into *RecordDecoder) Next(b []byte) (_ []Record, rest []byte, _ error) {
-	count, rest, err := countRecords(b, len(into.records))
-	if err != nil {
-		return nil, nil, err
-	}
-	clear(into.records[:count])
-	records, err := decodeRecords(b[:len(b)-len(rest)], into.records[:count], into.updates[:])
-	return records, rest, err
-}
-
-func countRecords(b []byte, most int) (count int, rest []byte, _ error) {
-	for rest = b; len(rest) > 0 && count < most; rest = SkipRecords(rest, 1) {
+	count := 0
+	for rest := b; len(rest) > 0; rest = SkipRecords(rest, 1) {
 		if len(rest) <= lengthBytes || uint64(binary.BigEndian.Uint32(rest)) > uint64(len(rest)-lengthBytes) {
-			return 0, nil, fmt.Errorf("decode a record: %w", tuple.ErrCorrupt)
+			return nil, fmt.Errorf("decode a record: %w", tuple.ErrCorrupt)
 		}
 		count++
 	}
-	return count, rest, nil
-}
-
-func decodeRecords(b []byte, records []Record, room []tuple.Update) ([]Record, error) {
-	d := newDecoder(b)
-	d.spare = room
+	d := decoder{Decoder: tuple.NewDecoder(string(b))}
+	records := make([]Record, count)
 	for i := range records {
 		d.Fixed(lengthBytes)
 		v, err := d.version(authoredVersion)
@@ -128,18 +96,11 @@ func (p *Proposal) SizeBytes() int {
 
 // AppendProposal appends a proposal.
 func AppendProposal(b []byte, p *Proposal) []byte {
-	b, _ = AppendProposalWithID(b, p)
-	return b
-}
-
-// AppendProposalWithID also returns the id's place in the result, so that it can be chosen later.
-func AppendProposalWithID(b []byte, p *Proposal) (_ []byte, idAt int) {
 	b = slices.Grow(b, p.SizeBytes())
 	switch {
 	case p.Author != "" || p.Ticket != 0 || p.OldKey != IdempotencyKey{}:
 		b = binary.AppendUvarint(appendAuthor(append(b, fullVersion), &p.Body), p.Ticket)
-		b = appendOptionalKey(appendOptionalKey(b, p.OldKey), p.Key)
-		if p.Keyed() {
+		if b = appendOptionalKey(appendOptionalKey(b, p.OldKey), p.Key); p.Keyed() {
 			b = binary.AppendUvarint(append(b, p.Digest[:]...), uint64(p.Result))
 		}
 	case p.Keyed():
@@ -150,27 +111,20 @@ func AppendProposalWithID(b []byte, p *Proposal) (_ []byte, idAt int) {
 	default:
 		b = append(b, version)
 	}
-	idAt, b = len(b), append(b, p.ID[:]...)
+	b = append(b, p.ID[:]...)
 	b = binary.AppendUvarint(b, uint64(p.ReadAt))
 	b = appendList(b, p.Reads, tuple.AppendFilter)
 	b = appendList(b, p.Absent, appendAbsent)
 	b = appendList(b, p.Present, tuple.AppendKey)
 	b = binary.AppendUvarint(b, uint64(p.Until))
 	b = appendList(b, p.Creates, binary.BigEndian.AppendUint64)
-	return appendBody(b, &p.Body), idAt
+	return appendBody(b, &p.Body)
 }
 
-// ProposalDecoder reads proposals into its own memory, so that an ordinary one allocates nothing. The zero value is ready.
-type ProposalDecoder struct {
-	proposal Proposal
-	updates  [64]tuple.Update
-}
-
-// Decode reads a proposal that fills b. Its strings are parts of b, which must never change. The rest of it lasts
-// until the next call, unless it is cloned.
-func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
-	p, d := &into.proposal, newDecoder(b)
-	*p, d.spare = Proposal{}, into.updates[:]
+// DecodeProposal reads a proposal that fills b.
+func DecodeProposal(b []byte) (Proposal, error) {
+	var p Proposal
+	d := decoder{Decoder: tuple.NewDecoder(string(b))}
 	v, err := d.version(fullVersion)
 	if err != nil {
 		return p, err
@@ -182,8 +136,7 @@ func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
 		copy(p.OldKey[:], d.Text())
 		copy(p.Key[:], d.Text())
 	case keyedVersion:
-		copy(p.Key[:], d.Fixed(uint64(len(p.Key))))
-		if !p.Keyed() {
+		if copy(p.Key[:], d.Fixed(uint64(len(p.Key)))); !p.Keyed() {
 			return p, fmt.Errorf("decode a proposal's key: %w", tuple.ErrCorrupt)
 		}
 	}
@@ -205,8 +158,7 @@ func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
 }
 
 func appendAuthor(b []byte, body *Body) []byte {
-	b = tuple.AppendString(b, body.Author)
-	if body.Filter == nil {
+	if b = tuple.AppendString(b, body.Author); body.Filter == nil {
 		return append(b, 0)
 	}
 	return tuple.AppendFilter(append(b, 1), *body.Filter)
@@ -279,10 +231,6 @@ type decoder struct {
 	spare []tuple.Update
 }
 
-func newDecoder(b []byte) decoder {
-	return decoder{Decoder: tuple.NewDecoder(unsafe.String(unsafe.SliceData(b), len(b)))}
-}
-
 func (d *decoder) version(newest byte) (byte, error) {
 	v := d.Byte()
 	if (v < version || v > newest) && d.Err() == nil {
@@ -292,8 +240,7 @@ func (d *decoder) version(newest byte) (byte, error) {
 }
 
 func (d *decoder) author(body *Body) {
-	body.Author = d.Text()
-	if d.Byte() != 0 {
+	if body.Author = d.Text(); d.Byte() != 0 {
 		body.Filter = new(d.Filter())
 	}
 }
@@ -307,8 +254,7 @@ func (d *decoder) absent() Absent {
 }
 
 func (d *decoder) body(body *Body) error {
-	body.Kind = Kind(d.Byte())
-	switch body.Kind {
+	switch body.Kind = Kind(d.Byte()); body.Kind {
 	case Genesis:
 		body.Cluster = new(ident.Cluster)
 		for _, field := range [][]byte{body.Cluster.Name[:], body.Cluster.HashKey[:], body.Cluster.TokenKey[:]} {

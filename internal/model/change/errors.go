@@ -27,7 +27,7 @@ const (
 	ErrKeyReused
 	// ErrKeysFull rejects a proposal with a new idempotency key, for which the log has no room.
 	ErrKeysFull
-	// ErrBusy turns a proposal away because too many wait for the log. It says nothing of a copy that was sent earlier.
+	// ErrBusy turns a proposal away at a voter that has no room for it. A copy that was sent earlier may be committed.
 	ErrBusy
 )
 
@@ -55,15 +55,10 @@ func (r Refusal) describe() *fault.Error {
 	case ErrKeysFull:
 		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
 	case ErrBusy:
-		return fault.Unavailable("this try was not saved: writes are coming faster than the cluster can take them; send fewer, or try again later")
+		return fault.Unavailable("writes of this size are coming faster than the nodes can take them without delaying checks; send fewer, or try again later")
 	default:
 		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
 	}
-}
-
-// TooLarge returns the refusal of a proposal whose encoding is over MaxProposalBytes.
-func TooLarge(sizeBytes int) error {
-	return fault.New(codes.InvalidArgument, "", "a change may take at most %d MiB, but this one takes %d MiB", MaxProposalBytes>>20, sizeBytes>>20)
 }
 
 // Restore returns the Refusal of which err is a copy made by a call between processes, or else err itself.

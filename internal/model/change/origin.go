@@ -38,17 +38,13 @@ func (o Origin) Schema(text string) Body {
 
 // SplitSchema reads the Text of a Schema record.
 func SplitSchema(stored string) (o Origin, text string, _ error) {
-	o.Restoring = strings.HasPrefix(stored, restoringMark)
-	if !o.Restoring && !strings.HasPrefix(stored, restoredMark) {
+	if o.Restoring = strings.HasPrefix(stored, restoringMark); !o.Restoring && !strings.HasPrefix(stored, restoredMark) {
 		return o, stored, nil
 	}
 	lineage, text, _ := strings.Cut(stored[1:], "\n")
 	err := o.Lineage.UnmarshalText([]byte(lineage))
 	return o, text, err
 }
-
-// BeginsRestore reports whether the Text of a Schema record is that of an unfinished restore.
-func BeginsRestore(stored string) bool { return strings.HasPrefix(stored, restoringMark) }
 
 // EndOfRestore returns the body that ends the restore, if one is under way.
 func (c *Checkpoint) EndOfRestore() (_ Body, restoring bool) {

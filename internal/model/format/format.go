@@ -18,11 +18,9 @@ const (
 	Level1 Level = iota + 1
 	// Level2 is that of the third.
 	Level2
-	// Level3 is that of the fourth.
-	Level3
 
 	// Newest is the highest level that this program reads.
-	Newest = Level3
+	Newest = Level2
 )
 
 // Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.

@@ -41,10 +41,9 @@ func compile(s *schema.Schema, level format.Level) *Plan {
 			relations, sources = append(relations, r), append(sources, source)
 		}
 	}
-	taken := takenTags{}
 	for i, r := range relations {
 		for _, allowed := range sources[i].Allowed {
-			p.addKind(r, allowed, taken)
+			p.addKind(r, allowed)
 		}
 	}
 	for i, r := range relations {
@@ -56,33 +55,17 @@ func compile(s *schema.Schema, level format.Level) *Plan {
 	return p
 }
 
-// takenTags leads from each tag that is in use to a higher one, below which none is free.
-type takenTags map[Tag]Tag
-
-// take returns the first free tag from the given one on. Trying each in turn would be quadratic once the short ones run out.
-func (t takenTags) take(from Tag) Tag {
-	free := from
-	for t[free] != 0 {
-		free = t[free]
-	}
-	for from != free {
-		next := t[from]
-		t[from], from = free+1, next
-	}
-	t[free] = free + 1
-	return free
-}
-
-func (p *Plan) addKind(r *Relation, a schema.Allowed, taken takenTags) {
-	subject := p.types[a.Type]
-	k := &Kind{Index: uint32(len(p.Kinds)), Relation: r, Subject: subject, Userset: subject.Relation(a.Relation), Wildcard: a.Wildcard}
-	name := k.String()
-	if p.byName[name] != nil {
+func (p *Plan) addKind(r *Relation, a schema.Allowed) {
+	if r.Kind(a.Type, a.Relation, a.Wildcard) != nil {
 		return // The same subjects, with another condition.
 	}
+	subject := p.types[a.Type]
+	k := &Kind{Index: uint32(len(p.Kinds)), Relation: r, Subject: subject, Userset: subject.Relation(a.Relation), Wildcard: a.Wildcard}
 	k.Walked = k.Wildcard || k.Userset != nil
-	k.Tag = taken.take(leastTag + Tag(crc32.ChecksumIEEE([]byte(name))%(shortTags-leastTag)))
-	p.byName[name] = k
+	for k.Tag = leastTag + Tag(crc32.ChecksumIEEE([]byte(k.String()))%(shortTags-leastTag)); p.tags[k.Tag] != nil; {
+		k.Tag++
+	}
+	p.byName[k.String()] = k
 	p.Kinds, p.tags[k.Tag], p.quickTags[uint8(k.Tag)] = append(p.Kinds, k), k, k
 	if k.Userset != nil {
 		r.Usersets = append(r.Usersets, k)

@@ -42,7 +42,9 @@ func (s *Schema) DeadArrows() []DeadArrow {
 	return dead
 }
 
-func (s *Schema) checkArrows() error {
+// CheckArrows refuses a schema in which a dead arrow widens access. Compile does not, since
+// stored schemas may have one.
+func (s *Schema) CheckArrows() error {
 	for _, d := range s.DeadArrows() {
 		if d.Widening() {
 			return d.Err()

@@ -62,7 +62,7 @@ definition doc {
 		for _, d := range s.DeadArrows() {
 			got, widens = append(got, d.In.Name+":"+d.Widens.Name), widens || d.Widening()
 		}
-		if err := s.CheckNew(); strings.Join(got, " ") != c.want || (err != nil) != widens {
+		if err := s.CheckArrows(); strings.Join(got, " ") != c.want || (err != nil) != widens {
 			t.Errorf("%q and %q gave %q, %v; want %q", c.folder, c.doc, got, err, c.want)
 		}
 	}
@@ -81,7 +81,7 @@ func BenchmarkManyArrowsOverManyTypes(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		if err := s.CheckNew(); err != nil {
+		if err := s.CheckArrows(); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -13,8 +13,7 @@ import (
 )
 
 // Lineage lists the snapshots that a cluster was restored from, oldest first: its own backup's is the last. Each is
-// the revision and the cluster's name from its token. For most clusters it is empty. The end of
-// each epoch before a backup counts as such a snapshot.
+// the revision and the cluster's name from its token. For most clusters it is empty.
 //
 // Tokens go on counting from the last, so that whoever keeps the later of two tokens never prefers one from before
 // the restore. The same offset alters the cluster's name in them, so no token is ever read with the wrong offset.
@@ -29,22 +28,6 @@ func (l Lineage) Then(snapshot string) (Lineage, error) {
 		return "", err
 	}
 	return l + Lineage(raw[1:headerBytes]), nil
-}
-
-// Through returns the lineage with its last snapshot moved to another revision of the same epoch.
-func (l Lineage) Through(revision tuple.Revision) Lineage {
-	last := len(l) - ancestorBytes
-	return l[:last] + Lineage(binary.BigEndian.AppendUint64(nil, uint64(revision))) + l[last+8:]
-}
-
-// With returns the lineage of a backup, short of its own snapshot, given the epochs up to that.
-func (l Lineage) With(c *ident.Cluster, epochs Epochs) Lineage {
-	issuer, all := l.issuer(c), []byte(l)
-	for i := range epochs.count() {
-		end := Stamp{Revision: epochs.at(i).First - 1 + l.offset(), Epoch: epochs.at(i - 1).ID}
-		all = append(all, appendHeader(nil, tokenFormat, &issuer, end)[1:]...)
-	}
-	return Lineage(all)
 }
 
 // MarshalText returns the lineage in hexadecimal, as backups and the log store it.
@@ -74,8 +57,7 @@ func (l Lineage) issuer(c *ident.Cluster) ident.Cluster {
 	return issuer
 }
 
-// ErrBeforeRestore reports a token whose writes the cluster has from a backup.
-var ErrBeforeRestore error = fault.New(codes.OutOfRange, "",
+var errBeforeRestore error = fault.New(codes.OutOfRange, "",
 	"the token is from before this cluster was restored, and a backup holds no history; use it with at_least_as_fresh, or get a new token")
 
 // refusalOf says why a token names no snapshot here, if it is from before a restore. A backup holds no keys, so the
@@ -85,10 +67,10 @@ func (l Lineage) refusalOf(raw []byte) error {
 		switch revision := tuple.Revision(binary.BigEndian.Uint64(raw[1:])); {
 		case string(raw[nameAt:headerBytes]) != string(l[len(l)-8:]):
 		case revision <= l.offset():
-			return ErrBeforeRestore
+			return errBeforeRestore
 		default:
 			return fault.New(codes.InvalidArgument, "", "invalid token: it names writes that were lost, since it is of revision %d and "+
-				"this cluster was restored from a backup that reaches revision %d; make those writes again, and replace the token", revision, l.offset())
+				"this cluster was restored from a backup of revision %d; make those writes again, and replace the token", revision, l.offset())
 		}
 	}
 	return nil

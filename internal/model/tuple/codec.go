@@ -167,13 +167,7 @@ func (d *Decoder) Uint64() uint64 {
 }
 
 // Text reads what AppendString wrote.
-func (d *Decoder) Text() string {
-	if s := d.rest; s != "" && s[0] < 0x80 && int(s[0]) < len(s) { // Nearly all are this short.
-		d.rest = s[1+int(s[0]):]
-		return s[1 : 1+int(s[0])]
-	}
-	return d.Fixed(d.Uvarint())
-}
+func (d *Decoder) Text() string { return d.Fixed(d.Uvarint()) }
 
 // Key reads what AppendKey wrote.
 func (d *Decoder) Key() Key {

@@ -37,13 +37,12 @@ var classes = func() (table [256]class) {
 }()
 
 func allOf(c class, s string) bool {
-	for ; len(s) >= 4; s = s[4:] {
-		c &= classes[s[0]] & classes[s[1]] & classes[s[2]] & classes[s[3]]
-	}
 	for i := range len(s) {
-		c &= classes[s[i]]
+		if classes[s[i]]&c == 0 {
+			return false
+		}
 	}
-	return c != 0
+	return true
 }
 
 // ValidID reports whether s is an object id. The wildcard is not one.

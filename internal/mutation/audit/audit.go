@@ -1,24 +1,20 @@
-// Package audit lists past changes, undoes them, and carries them into a backup and out of it.
+// Package audit lists past changes, and undoes them.
 //
 // The trail is the log itself, which voters keep on disk for as long as the history. There is no index, so a
 // write pays only for its author's name, and a search reads every record in its range.
 package audit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"google.golang.org/grpc/codes"
 
-	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -29,8 +25,6 @@ const replayBytes = 6 << 20
 type Log interface {
 	Since(context.Context, tuple.Time) (after tuple.Revision, whole bool, _ error)
 	Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error
-	Keys(ctx context.Context, after, through tuple.Revision) ([]sequence.Keyed, error)
-	Commit(context.Context, change.Proposal) (change.Receipt, error)
 }
 
 // Trail reads and undoes the changes of one cluster.
@@ -42,12 +36,10 @@ type Trail struct {
 
 // Selection picks records, and updates within them. A zero field picks all, and each range includes its ends.
 type Selection struct {
-	First, Last tuple.Revision
-	// FirstInherited and LastInherited stand for them if they are from before a restore. They count as tokens do.
-	FirstInherited, LastInherited tuple.Revision
-	Since, Until                  tuple.Time
-	Author                        string
-	Filter                        tuple.Filter
+	First, Last  tuple.Revision
+	Since, Until tuple.Time
+	Author       string
+	Filter       tuple.Filter
 }
 
 func (s *Selection) picks(r *change.Record) bool {
@@ -55,32 +47,7 @@ func (s *Selection) picks(r *change.Record) bool {
 }
 
 func (s *Selection) endsBefore(r *change.Record) bool {
-	return s.LastInherited != 0 || s.Last != 0 && r.Revision > s.Last || s.Until != 0 && r.Time > s.Until
-}
-
-// within reports whether every relationship that one filter matches is matched by a selection's too.
-func within(f, selected tuple.Filter) bool {
-	return selected.Matches(exampleOf(f, tuple.Filter{})) && (f.HasSubjectRelation || !selected.HasSubjectRelation)
-}
-
-// concerns reports whether a deletion's filter is about what a selection's is, whatever it found: it lies within
-// that, or names the same object or subject and could have matched there.
-func concerns(f, selected tuple.Filter) bool {
-	both := exampleOf(f, selected)
-	sameID := f.ResourceID != "" && f.ResourceID == selected.ResourceID || f.SubjectID != "" && f.SubjectID == selected.SubjectID
-	return within(f, selected) || sameID && f.Matches(both) && selected.Matches(both)
-}
-
-// exampleOf returns a key with the fields that a filter sets, and otherwise with those of another.
-func exampleOf(f, other tuple.Filter) tuple.Key {
-	return tuple.Key{
-		Resource: tuple.Object{Type: cmp.Or(f.ResourceType, other.ResourceType), ID: cmp.Or(f.ResourceID, other.ResourceID)},
-		Relation: cmp.Or(f.Relation, other.Relation),
-		Subject: tuple.Subject{
-			Object:   tuple.Object{Type: cmp.Or(f.SubjectType, other.SubjectType), ID: cmp.Or(f.SubjectID, other.SubjectID)},
-			Relation: cmp.Or(f.SubjectRelation, other.SubjectRelation),
-		},
-	}
+	return s.Last != 0 && r.Revision > s.Last || s.Until != 0 && r.Time > s.Until
 }
 
 // Change is a record that a selection picks, or a part of one.
@@ -89,8 +56,6 @@ type Change struct {
 	change.Record
 	// Gap marks the oldest record that is kept, if the selection begins before it, or an import whose rows are gone.
 	Gap bool
-	// Inherited is set if the change is from before a restore. The record's revision is then not this log's.
-	Inherited *trail.Change
 }
 
 var errDone = errors.New("the selection ends here")
@@ -102,8 +67,6 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		return err
 	}
 	filtered := s.Filter != tuple.Filter{}
-	// inheriting is set while older changes may yet come, which is until the first that a client has made.
-	inherited, inheriting := heritage{selection: &s, visit: visit}, head.Lineage != "" && s.First == 0
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
 		if !whole {
 			whole = true
@@ -111,29 +74,21 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 				return err
 			}
 		}
-		if isInherited(r) {
-			return inherited.list(r)
-		}
-		inheriting = inheriting && r.Kind != change.Import && r.Kind != change.Write
 		switch {
-		case s.endsBefore(r) && !inheriting:
+		case s.endsBefore(r):
 			return errDone
-		case !s.picks(r), r.Kind == change.Schema && (filtered || change.BeginsRestore(r.Text)):
+		case !s.picks(r), r.Kind == change.Schema && filtered:
 			return nil
 		case r.Kind == change.Schema, !filtered && (r.Kind == change.Write || r.Kind == change.Import):
 			return visit(Change{Record: *r})
 		}
-		part := *r
-		part.Updates = nil
 		err := t.updates(ctx, r, s.Filter, func(updates []tuple.Update) error {
+			part := *r
 			part.Updates = updates
 			return visit(Change{Record: part})
 		})
-		switch {
-		case err != nil && fault.From(err).Code == codes.OutOfRange:
+		if err != nil && fault.From(err).Code == codes.OutOfRange {
 			return visit(Change{Record: *r, Gap: true})
-		case part.Updates == nil && r.Filter != nil && concerns(*r.Filter, s.Filter):
-			return visit(Change{Record: part})
 		}
 		return err
 	})
@@ -155,10 +110,8 @@ func (t *Trail) start(ctx context.Context, s Selection) (after tuple.Revision, w
 }
 
 func (t *Trail) replay(ctx context.Context, after, through tuple.Revision, visit func(*change.Record) error) error {
-	step := pace.Pacer(ctx)
 	err := t.Log.Replay(ctx, after, through, func(records []change.Record) (err error) {
 		for i := 0; err == nil && i < len(records); i++ {
-			step()
 			err = visit(&records[i])
 		}
 		return err
@@ -175,24 +128,20 @@ func errForgotten() error {
 
 // updates visits a record's updates that match a filter, in pages that are not empty. An import's are read from the nodes.
 func (t *Trail) updates(ctx context.Context, r *change.Record, f tuple.Filter, visit func([]tuple.Update) error) error {
-	visitPage := func(page []tuple.Update) error {
-		found := matching(page, f)
+	matching := func(page []tuple.Update) error {
+		var found []tuple.Update
+		for _, u := range page {
+			if f.Matches(u.Key) {
+				found = append(found, u)
+			}
+		}
 		if len(found) == 0 {
 			return nil
 		}
 		return visit(found)
 	}
 	if r.Kind == change.Import {
-		return t.Replica.EachImported(ctx, r.Revision, []tuple.Filter{f}, visitPage)
+		return t.Replica.EachImported(ctx, r.Revision, []tuple.Filter{f}, matching)
 	}
-	return visitPage(r.Updates)
-}
-
-func matching(updates []tuple.Update, f tuple.Filter) (found []tuple.Update) {
-	for _, u := range updates {
-		if f.Matches(u.Key) {
-			found = append(found, u)
-		}
-	}
-	return found
+	return matching(r.Updates)
 }

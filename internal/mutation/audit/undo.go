@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -12,7 +11,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -21,7 +19,7 @@ import (
 
 const (
 	// rowBytes is what an undo holds for each relationship beyond its text: as a row, in the indexes, and as an update.
-	rowBytes = 1000
+	rowBytes = 900
 	// getRows is how many relationships are looked up at once.
 	getRows = 4096
 )
@@ -36,37 +34,26 @@ type Undoing struct {
 // Skip is a relationship that an undo leaves as it is.
 type Skip struct {
 	tuple.Key
-	// Superseded is the revision that has decided about it since: about it alone or, if Sibling is set, about another
-	// relationship of the same object and relation. Unfit is any other reason.
+	// Superseded is the revision that has changed it since, if that is known and is the reason. Unfit is any other reason.
 	Superseded tuple.Revision
-	Sibling    bool
 	Unfit      error
 }
 
 // Undo puts each relationship that the selected writes changed back as it was before the first of them.
 //
 // It leaves one that any other write has named since, even if that changed nothing, and one that a later deletion's
-// filter matches: those are decisions too, and undoing a deletion must not undo a revocation. A relation that an arrow
-// follows says where an object is, so any later change to it on that object is a decision about all its relationships.
+// filter matches: those are decisions too, and undoing a deletion must not undo a revocation.
 type Undo struct {
 	*Trail
 	selection Selection
-	// First and Last are the revisions of the first and the last selected change, or zero if there is none.
-	First, Last tuple.Revision
 	// Schemas lists the selected changes of the schema, which stay.
 	Schemas []change.Record
 	// seen is the last revision that has been read.
 	seen tuple.Revision
-	// written lists the undo's own records.
-	written []tuple.Revision
 	// rows lists the relationships that may need a write. byID has them under their resource's id and their subject's.
 	rows  []*row
 	byKey map[tuple.Key]*row
 	byID  map[string][]*row
-	// listChanged has each row's list, with the last revision that changed it outside the selection, or zero.
-	listChanged map[list]tuple.Revision
-	// deletions holds the selected ones that may yet have another round.
-	deletions map[request]*deletion
 
 	held      budget.Part
 	sizeBytes int
@@ -77,18 +64,19 @@ type row struct {
 	// before is its state at revision base, and left what the selected writes made of it.
 	before, left replica.Found
 	base         tuple.Revision
-	// first is the first selected write that named it.
-	first tuple.Revision
 	// deletion is the one that removed it, if that had a filter.
 	deletion   *deletion
 	superseded tuple.Revision
 }
 
+// deletion is the same for all the rounds of a partial one.
+type deletion struct {
+	author string
+	filter tuple.Filter
+}
+
 // Prepare reads the selected writes, what they replaced, and what has happened up to a snapshot.
 func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection) (*Undo, error) {
-	if s.FirstInherited != 0 || s.LastInherited != 0 {
-		return nil, errInherited()
-	}
 	after, whole, err := t.start(ctx, s)
 	if err == nil && !whole {
 		err = errForgotten()
@@ -99,10 +87,7 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	if s.Last == 0 || s.Last > head.Revision {
 		s.Last = head.Revision
 	}
-	u := &Undo{
-		Trail: t, selection: s, seen: after, held: budget.Part{Grant: budget.FromContext(ctx)},
-		byKey: map[tuple.Key]*row{}, byID: map[string][]*row{}, listChanged: map[list]tuple.Revision{}, deletions: map[request]*deletion{},
-	}
+	u := &Undo{Trail: t, selection: s, seen: after, byKey: map[tuple.Key]*row{}, byID: map[string][]*row{}, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	if err := u.follow(ctx, head); err != nil {
 		return nil, err
 	}
@@ -121,6 +106,70 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 		return cmp.Or(strings.Compare(a.Resource.Type, b.Resource.Type), strings.Compare(a.Resource.ID, b.Resource.ID))
 	})
 	return u, nil
+}
+
+// follow reads the records up to a snapshot.
+func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
+	return u.replay(ctx, u.seen, to.Revision, func(r *change.Record) error {
+		switch u.seen = r.Revision; {
+		case !u.selection.picks(r):
+			u.supersede(r)
+		case r.Kind == change.Schema:
+			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
+		default:
+			return u.updates(ctx, r, u.selection.Filter, func(updates []tuple.Update) error { return u.note(ctx, r, updates) })
+		}
+		return nil
+	})
+}
+
+func (u *Undo) note(ctx context.Context, r *change.Record, updates []tuple.Update) error {
+	var by *deletion
+	if r.Filter != nil {
+		d := tuple.NewDecoder(string(tuple.AppendFilter(nil, *r.Filter)))
+		by = &deletion{strings.Clone(r.Author), d.Filter()}
+	}
+	for _, update := range updates {
+		d := tuple.NewDecoder(string(tuple.AppendUpdate(nil, update))) // A copy, which does not hold a whole read of the log.
+		update = d.Update()
+		noted := u.byKey[update.Key]
+		if noted == nil {
+			noted = &row{Key: update.Key, base: r.Revision - 1}
+			if len(u.rows) > 0 && u.selection.Author == "" {
+				noted.base = u.rows[0].base // Nothing in between has named it.
+			}
+			u.rows, u.byKey[noted.Key] = append(u.rows, noted), noted
+			for _, id := range []string{noted.Resource.ID, noted.Subject.ID} {
+				u.byID[id] = append(u.byID[id], noted)
+			}
+			u.sizeBytes += rowBytes + budget.Copies*(update.SizeBytes()+len(update.Context))
+		}
+		if noted.left, noted.deletion = (replica.Found{}), by; !update.Delete {
+			noted.left = replica.Found{Exists: true, Payload: update.Payload}
+		}
+	}
+	return u.held.Resize(ctx, u.sizeBytes)
+}
+
+// supersede marks the rows that another record names. An import lists none, so its rows show only as a change of state.
+func (u *Undo) supersede(r *change.Record) {
+	for i := range r.Updates {
+		if named := u.byKey[r.Updates[i].Key]; named != nil {
+			named.superseded = r.Revision
+		}
+	}
+	if r.Filter == nil {
+		return
+	}
+	candidates, later := u.rows, deletion{r.Author, *r.Filter}
+	if id := cmp.Or(r.Filter.ResourceID, r.Filter.SubjectID); id != "" {
+		candidates = u.byID[id]
+	}
+	for _, c := range candidates {
+		if (c.deletion == nil || *c.deletion != later) && r.Filter.Matches(c.Key) {
+			c.superseded = r.Revision
+		}
+	}
 }
 
 // recall reads what rows with the same base were.
@@ -167,7 +216,6 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 		return state
 	}
-	followed := followedIn(at.Schema)
 	err := u.states(ctx, at, rows, func(r *row, now replica.Found) {
 		wanted := unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
@@ -175,8 +223,6 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		case now == wanted:
 		case r.superseded != 0 || now != unexpired(r.left):
 			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Superseded: r.superseded})
-		case followed.has(r.Key) && u.listChanged[listOf(r.Key)] >= r.first:
-			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Superseded: u.listChanged[listOf(r.Key)], Sibling: true})
 		case unfit != nil:
 			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Unfit: unfit})
 		default:
@@ -184,40 +230,6 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 	})
 	return todo, err
-}
-
-// relations is a set of types and their relations.
-type relations map[[2]string]bool
-
-func (rs relations) has(k tuple.Key) bool { return rs[[2]string{k.Resource.Type, k.Relation}] }
-
-// followedIn returns the relations that an arrow follows.
-func followedIn(s *schema.Schema) relations {
-	followed := relations{}
-	if s == nil {
-		return followed
-	}
-	for _, d := range s.Definitions {
-		for _, r := range d.Relations {
-			r.Expr.Walk(func(e *schema.Expr) {
-				if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
-					followed[[2]string{d.Name, e.Name}] = true
-				}
-			})
-		}
-	}
-	return followed
-}
-
-// siblingsOf returns filters for the other relationships on which updates depend.
-func siblingsOf(updates []tuple.Update, s *schema.Schema) []tuple.Filter {
-	followed, lists := followedIn(s), map[list]bool{}
-	for i := range updates {
-		if followed.has(updates[i].Key) {
-			lists[listOf(updates[i].Key)] = true
-		}
-	}
-	return covering(slices.Collect(maps.Keys(lists)))
 }
 
 // Preview returns what the undo would do at the snapshot that it was prepared at.
@@ -258,17 +270,17 @@ func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, meta
 	}
 	for _, part := range parts {
 		var done Undoing
-		revision, err := u.Writer.Replace(ctx, metadata, func(at *replica.Snapshot) (_ []tuple.Update, _ []tuple.Filter, err error) {
+		revision, err := u.Writer.Replace(ctx, metadata, func(at *replica.Snapshot) (_ []tuple.Update, err error) {
 			if done, err = u.decide(ctx, at, part); err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			switch {
 			case len(done.Skipped) > 0 && !allowed.Skips:
-				return nil, nil, errSkips
+				return nil, errSkips
 			case len(done.Updates) == 0:
-				return nil, nil, errNothingLeft
+				return nil, errNothingLeft
 			}
-			return done.Updates, siblingsOf(done.Updates, at.Schema), nil
+			return done.Updates, nil
 		})
 		if errors.Is(err, errSkips) {
 			return refuse(done.Skipped)
@@ -276,7 +288,7 @@ func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, meta
 		if err != nil && !errors.Is(err, errNothingLeft) {
 			return err
 		}
-		done.Revision, u.written = revision, append(u.written, revision)
+		done.Revision = revision
 		if err := visit(done); err != nil {
 			return err
 		}

@@ -21,8 +21,6 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		switch {
 		case err != nil:
 			return err
-		case snap.Restoring && snap.Lineage == backup:
-			return nil
 		case snap.Restoring:
 		case snap.HasSchema():
 			if finished = snap.Lineage == backup; finished {

@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 
@@ -10,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -48,15 +46,8 @@ type Deleted struct {
 	Partial bool
 }
 
-// Flags join the count in the result that the log keeps of a deletion.
-const (
-	partialFlag = 1 << 31
-	// expiringFlag says that some of the relationships might have expired between the read and the commit. It needs format.Level3.
-	expiringFlag = 1 << 30
-)
-
-// Portable returns a deletion's result as another cluster can answer with it, which lacks the record to count again.
-func Portable(result uint32) uint32 { return result &^ expiringFlag }
+// partialFlag joins the count in the result that the log keeps of a deletion.
+const partialFlag = 1 << 31
 
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
@@ -70,10 +61,6 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
 			return err
-		}
-		if d.Filter == (tuple.Filter{SubjectType: d.Filter.SubjectType, SubjectRelation: d.Filter.SubjectRelation, HasSubjectRelation: d.Filter.HasSubjectRelation}) {
-			return withFilter(fault.New(codes.InvalidArgument, "INVALID_FILTER", "nothing was deleted: the filter has no subject id, so it matches "+
-				"every subject of type %q; if that is meant, name a resource type too", d.Filter.SubjectType), "filter_", d.Filter)
 		}
 		if err := w.require(ctx, a, d.Preconditions); err != nil {
 			return err
@@ -90,8 +77,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 				len(m.found), d.Filter), "filter_", d.Filter).
 				With("limit", strconv.Itoa(len(m.found))).With("filter_resource_type", d.Filter.ResourceType)
 		default:
-			// A partial deletion promises only that it removed these, and left one, so new matches are no conflict.
-			a.restOn(m.next)
+			// A partial deletion promises only that it removed these, so new matches are no conflict.
 			for _, t := range m.found {
 				a.proposal.Present = append(a.proposal.Present, t.Key)
 			}
@@ -101,88 +87,30 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		a.proposal.Result = uint32(len(m.found))
-		if m.more {
+		if a.proposal.Result = uint32(len(m.found)); m.more {
 			a.proposal.Result |= partialFlag
-		}
-		if a.snap.Format >= format.Level3 && slices.ContainsFunc(m.found, func(t tuple.Tuple) bool { return t.Expires != 0 }) {
-			a.proposal.Result |= expiringFlag
 		}
 		return nil
 	})
 	if err != nil {
 		return Deleted{}, err
 	}
-	deleted := Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ (partialFlag | expiringFlag)), Partial: receipt.Result&partialFlag != 0}
-	if receipt.Result&expiringFlag == 0 {
-		return deleted, nil
-	}
-	switch count, err := w.recount(ctx, receipt.Revision); {
-	case err == nil:
-		deleted.Count = count
-	case fault.From(err).Code != codes.OutOfRange: // A repeat may outlast the history.
-		return Deleted{}, fault.Unavailable("the deletion was saved, but what it removed could not be counted: %v", err)
-	}
-	return deleted, nil
-}
-
-// recount returns how many of a deletion's relationships had not expired when it was committed.
-//
-// Rejecting the deletion instead would starve one whose matches expire all the time.
-func (w *Writer) recount(ctx context.Context, revision tuple.Revision) (count int, _ error) {
-	record, err := w.recordAt(ctx, revision)
-	if err != nil {
-		return 0, err
-	}
-	defer w.graph.Pin(revision - 1)()
-	before, err := w.graph.At(ctx, revision-1)
-	if err != nil {
-		return 0, err
-	}
-	for page := range slices.Chunk(record.Updates, pageRows) {
-		keys := make([]tuple.Key, len(page))
-		for i := range page {
-			keys[i] = page[i].Key
-		}
-		states, err := w.graph.Get(ctx, before, keys)
-		if err != nil {
-			return 0, err
-		}
-		for _, state := range states {
-			if state.Exists && !state.Payload.ExpiredAt(record.Time) {
-				count++
-			}
-		}
-	}
-	return count, nil
-}
-
-func (w *Writer) recordAt(ctx context.Context, revision tuple.Revision) (record change.Record, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	first := func(records []change.Record) error {
-		record = records[0]
-		return errStop
-	}
-	err := w.log.Follow(ctx, revision-1, first)
-	if errors.Is(err, change.ErrTrimmed) {
-		err = w.log.Replay(ctx, revision-1, revision, first)
-	}
-	if errors.Is(err, errStop) {
-		return record, nil
-	}
-	return record, err
+	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 
 // endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.
 //
 // A cursor names the deletion and not the place, because the answer to a repeat must be made from its receipt alone.
-func (w *Writer) endOf(ctx context.Context, revision tuple.Revision, f tuple.Filter) replica.Cursor {
-	record, err := w.recordAt(ctx, revision)
-	if err != nil || len(record.Updates) == 0 {
-		return ""
-	}
-	return w.graph.CursorAfter(f, record.Updates[len(record.Updates)-1].Key)
+func (w *Writer) endOf(ctx context.Context, revision tuple.Revision, f tuple.Filter) (end replica.Cursor) {
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_ = w.log.Follow(ctx, revision-1, func(records []change.Record) error {
+		if updates := records[0].Updates; len(updates) > 0 {
+			end = w.graph.CursorAfter(f, updates[len(updates)-1].Key)
+		}
+		return errStop
+	})
+	return end
 }
 
 // A match takes matchBytes beyond its names, as a row, an update and a key. They are charged chargeRows at a time.
@@ -198,9 +126,8 @@ type matches struct {
 
 	found     []tuple.Tuple
 	sizeBytes int
-	// more says that a further match did not fit, and next is that one.
+	// more says that a further match did not fit.
 	more bool
-	next tuple.Tuple
 	// allAt is the snapshot at which found was every match, or nil.
 	allAt *replica.Snapshot
 }
@@ -266,8 +193,7 @@ func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot)
 
 func (m *matches) add(t tuple.Tuple) error {
 	m.sizeBytes += t.SizeBytes()
-	if len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes {
-		m.more, m.next = true, t
+	if m.more = len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes; m.more {
 		return errStop
 	}
 	t.Context = "" // It may be large, and is not needed.

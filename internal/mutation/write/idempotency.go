@@ -30,8 +30,7 @@ func (k IdempotencyKey) of(describe func(*digest)) (named change.Idempotency) {
 	if k.Key == "" {
 		return named
 	}
-	named.Key = k.hash(k.Key)
-	if k.Quoted != "" {
+	if named.Key = k.hash(k.Key); k.Quoted != "" {
 		named.OldKey = k.hash(k.Quoted)
 	}
 	d := digest{hash: sha256.New()}
@@ -108,8 +107,7 @@ func (k IdempotencyKey) OfImport(sum []byte) change.Idempotency {
 // refuses it now may be its own effect, or any change since. It also ends the request's reservation.
 func (w *Writer) refuse(ctx context.Context, a *attempt, reserved uint64, refusal error) (change.Receipt, error) {
 	inquiry := change.Inquiry(a.proposal.Idempotency, a.snap.Revision)
-	inquiry.Ticket = reserved
-	if !inquiry.IsInquiry() {
+	if inquiry.Ticket = reserved; !inquiry.IsInquiry() {
 		return change.Receipt{}, refusal
 	}
 	receipt, err := w.propose(ctx, inquiry)

@@ -53,18 +53,13 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		case witness == nil:
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: p.Filter})
 		default:
-			a.restOn(*witness)
+			a.proposal.Present = append(a.proposal.Present, witness.Key)
+			if witness.Expires != 0 && (a.proposal.Until == 0 || witness.Expires < a.proposal.Until) {
+				a.proposal.Until = witness.Expires
+			}
 		}
 	}
 	return nil
-}
-
-// restOn has the attempt rejected unless a relationship still exists when it is committed.
-func (a *attempt) restOn(witness tuple.Tuple) {
-	a.proposal.Present = append(a.proposal.Present, witness.Key)
-	if witness.Expires != 0 && (a.proposal.Until == 0 || witness.Expires < a.proposal.Until) {
-		a.proposal.Until = witness.Expires
-	}
 }
 
 func (p Precondition) failure() error {

@@ -2,13 +2,11 @@ package write
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -30,8 +28,10 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 		return 0, err
 	}
 	receipt, err := w.commit(ctx, req.IdempotencyKey.of(req.describe), func(a *attempt) error {
-		if err := checkUpdates(a.snap, req.Updates); err != nil {
-			return err
+		for _, u := range req.Updates {
+			if err := a.snap.Schema.CheckUpdate(u); err != nil {
+				return err
+			}
 		}
 		if err := w.require(ctx, a, req.Preconditions); err != nil {
 			return err
@@ -42,41 +42,11 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 	return receipt.Revision, err
 }
 
-// Start makes the first attempt at a request that depends only on the schema, as most do, and does not wait for it.
-// It reports false, and does nothing, if the request needs Write. So does a waiter that hears an Outdated error.
-func (w *Writer) Start(req *Request, author string, deadline time.Time, waiter change.Waiter) (started bool) {
-	snap := w.graph.Head()
-	if len(req.Creates)+len(req.Preconditions) > 0 || snap.Usable() != nil || distinct(req.Updates) != nil || checkUpdates(snap, req.Updates) != nil {
-		return false
-	}
-	p := change.Proposal{ReadAt: snap.Revision, Body: change.Body{Kind: change.Write, Updates: req.Updates, Metadata: req.Metadata}}
-	if req.IdempotencyKey.Key != "" {
-		p.Idempotency = req.IdempotencyKey.of(req.describe).In(snap.Format)
-	}
-	if snap.Format >= format.Level2 {
-		p.Author = author
-	}
-	if err := w.log.Submit(p, deadline, waiter); err != nil {
-		waiter.Settle(change.Receipt{}, err)
-	}
-	return true
-}
-
-func checkUpdates(snap *replica.Snapshot, updates []tuple.Update) error {
-	for i := range updates {
-		if err := snap.Schema.CheckUpdate(updates[i]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Replace writes the updates that plan returns for a snapshot, provided that no later record has named the same
-// relationships, or any that match its filters. Otherwise it calls plan again, with a newer one.
-func (w *Writer) Replace(ctx context.Context, metadata []byte, plan func(*replica.Snapshot) ([]tuple.Update, []tuple.Filter, error)) (tuple.Revision, error) {
+// relationships. Otherwise it calls plan again, with a newer one.
+func (w *Writer) Replace(ctx context.Context, metadata []byte, plan func(*replica.Snapshot) ([]tuple.Update, error)) (tuple.Revision, error) {
 	receipt, err := w.commit(ctx, change.Idempotency{}, func(a *attempt) error {
-		updates, filters, err := plan(a.snap)
-		a.proposal.Reads = filters
+		updates, err := plan(a.snap)
 		for _, u := range updates {
 			a.proposal.Reads = append(a.proposal.Reads, u.Filter())
 		}
@@ -87,33 +57,15 @@ func (w *Writer) Replace(ctx context.Context, metadata []byte, plan func(*replic
 }
 
 func distinct(updates []tuple.Update) error {
-	u := repeated(updates)
-	if u == nil {
-		return nil
-	}
-	return fault.New(codes.InvalidArgument, "UPDATES_ON_SAME_RELATIONSHIP",
-		"the request has more than one update of the relationship %s; send only one", u.Key).
-		With("definition_name", u.Resource.Type).With("relationship", u.Tuple.String())
-}
-
-// repeated returns the first update whose relationship an earlier one has, or nil.
-func repeated(updates []tuple.Update) *tuple.Update {
-	const few = 16 // Comparing every pair of these is quicker than hashing each.
-	if len(updates) <= few {
-		for i := range updates {
-			for j := range i {
-				if updates[i].Key == updates[j].Key {
-					return &updates[i]
-				}
-			}
-		}
+	if len(updates) < 2 {
 		return nil
 	}
 	seen := make(map[tuple.Key]struct{}, len(updates))
-	for i := range updates {
-		seen[updates[i].Key] = struct{}{}
-		if len(seen) <= i {
-			return &updates[i]
+	for i, u := range updates {
+		if seen[u.Key] = struct{}{}; len(seen) <= i {
+			return fault.New(codes.InvalidArgument, "UPDATES_ON_SAME_RELATIONSHIP",
+				"the request has more than one update of the relationship %s; send only one", u.Key).
+				With("definition_name", u.Resource.Type).With("relationship", u.Tuple.String())
 		}
 	}
 	return nil

@@ -34,8 +34,7 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 				return err
 			}
 		}
-		after = next
-		if after == "" {
+		if after = next; after == "" {
 			return nil
 		}
 	}
@@ -66,8 +65,7 @@ func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, visit f
 					return errStop
 				}
 			}
-			complete = record.Revision == to.Revision
-			if complete {
+			if complete = record.Revision == to.Revision; complete {
 				return errStop
 			}
 		}

@@ -2,12 +2,10 @@ package write
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/reference"
@@ -121,12 +119,6 @@ func (n *node) count(counter *int) {
 
 func (n *node) Head() *replica.Snapshot { return n.stale }
 
-func (n *node) At(_ context.Context, revision tuple.Revision) (*replica.Snapshot, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return &replica.Snapshot{Revision: revision, Time: n.records[revision-1].Time}, nil
-}
-
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
@@ -137,11 +129,7 @@ func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 func (n *node) Get(_ context.Context, snap *replica.Snapshot, keys []tuple.Key) (found []replica.Found, _ error) {
 	n.count(&n.reads)
 	for _, key := range keys {
-		var state replica.Found
-		for _, t := range n.matching(snap, key.Filter()) {
-			state = replica.Found{Exists: true, Payload: t.Payload}
-		}
-		found = append(found, state)
+		found = append(found, replica.Found{Exists: len(n.matching(snap, key.Filter())) > 0})
 	}
 	return found, nil
 }
@@ -163,7 +151,6 @@ func (n *node) CursorAfter(_ tuple.Filter, key tuple.Key) replica.Cursor {
 func (n *node) Commit(_ context.Context, p change.Proposal) (change.Receipt, error) {
 	n.count(&n.proposals)
 	n.meanwhile()
-	rand.Read(p.ID[:])
 	batch := n.step(func() { n.sequencer.Propose(sequence.Prepare(&p)) })
 	if len(batch.Verdicts) > 0 {
 		return batch.Verdicts[0].Receipt, batch.Verdicts[0].Err()
@@ -171,19 +158,9 @@ func (n *node) Commit(_ context.Context, p change.Proposal) (change.Receipt, err
 	return change.Receipt{Revision: batch.Last(), Result: p.Result}, n.failure
 }
 
-func (n *node) Submit(p change.Proposal, _ time.Time, waiter change.Waiter) error {
-	waiter.Settle(n.Commit(context.Background(), p))
-	return nil
-}
-
 func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]change.Record) error) error {
 	n.mu.Lock()
 	records := n.records[after:]
 	n.mu.Unlock()
 	return apply(records)
-}
-
-// Replay is Follow, since this log is never trimmed.
-func (n *node) Replay(ctx context.Context, after, _ tuple.Revision, apply func([]change.Record) error) error {
-	return n.Follow(ctx, after, apply)
 }

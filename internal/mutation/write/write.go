@@ -14,6 +14,7 @@ package write
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -42,7 +43,6 @@ const (
 type Graph interface {
 	Head() *replica.Snapshot
 	Sync(context.Context) (*replica.Snapshot, error)
-	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
 	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
@@ -53,11 +53,7 @@ type Graph interface {
 type Log interface {
 	// Commit returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
 	Commit(context.Context, change.Proposal) (change.Receipt, error)
-	// Submit is Commit, with a waiter in place of a goroutine.
-	Submit(p change.Proposal, deadline time.Time, waiter change.Waiter) error
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
-	// Replay also reaches the records that the log has trimmed.
-	Replay(ctx context.Context, after, through tuple.Revision, apply func([]change.Record) error) error
 }
 
 // Writer makes changes. It is safe for concurrent use.
@@ -98,7 +94,7 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
 			receipt, err := w.propose(ctx, a.proposal)
-			if !Outdated(err) {
+			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
 				return receipt, err
 			}
 		} else if try > 0 {
@@ -112,12 +108,8 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 		"%s: in each of %d attempts, another write changed what this one depends on; try again", named.Unwritten(), maxAttempts)
 }
 
-// Outdated reports whether the log has rejected a proposal that it might accept from a newer snapshot.
-func Outdated(err error) bool {
-	return errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld)
-}
-
 func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
+	_, _ = cryptorand.Read(p.ID[:]) // It never fails.
 	receipt, err := w.log.Commit(ctx, p)
 	if !p.Keyed() {
 		receipt.Result = p.Result // The log carries it only for a key.

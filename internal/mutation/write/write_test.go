@@ -15,7 +15,6 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -221,38 +220,6 @@ func TestDeletionTakesWhatArrivesMeanwhile(t *testing.T) {
 			t.Errorf("of %d: %+v after %d reads, leaving %d", size, deleted, n.reads, len(left))
 		}
 	}
-}
-
-func TestDeletionCountsNothingThatExpiresBeforeItsCommit(t *testing.T) {
-	w := newWorld(t, testSchema, ana+expires, ana+"2")
-	w.head.Format = format.Newest
-	n := w.node()
-	n.meanwhile = func() { w.now = 1_000_000 }
-	for range 2 {
-		if got := must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: "once"}})); got.Count != 1 {
-			t.Errorf("got %+v", got)
-		}
-	}
-}
-
-func TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit(t *testing.T) {
-	for name, meanwhile := range map[string]func(*world){
-		"deleted": func(w *world) { w.write("-" + ana + "2") },
-		"expired": func(w *world) { w.now = 1_000_000; w.step(w.sequencer.Tick) },
-	} {
-		w := newWorld(t, testSchema, ana+"1", ana+"2"+expires)
-		n := w.node()
-		n.meanwhile = sync.OnceFunc(func() { meanwhile(w) })
-		if got := must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, Limit: 1, AllowPartial: true})); got.Count != 1 || got.Partial {
-			t.Errorf("with the rest %s, got %+v", name, got)
-		}
-	}
-}
-
-func TestDeletionBySubjectNeedsAnID(t *testing.T) {
-	w := newWorld(t, testSchema, ana, bob)
-	_, err := w.node().writer.Delete(t.Context(), Deletion{Filter: tuple.Filter{SubjectType: "user"}, AllowPartial: true})
-	wantCode(t, err, codes.InvalidArgument)
 }
 
 func TestDeletionLimit(t *testing.T) {

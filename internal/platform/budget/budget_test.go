@@ -73,7 +73,7 @@ func TestLargeCallsTakeTurns(t *testing.T) {
 		synctest.Wait()
 		time.AfterFunc(time.Second, first.Close)
 		began := time.Now()
-		if err := third.Await(t.Context(), leastBytes); status.Code(err) != codes.Unavailable || time.Since(began) != Writes.longestWait() {
+		if err := third.Await(t.Context(), leastBytes); status.Code(err) != codes.Unavailable || time.Since(began) != Writes.patience() {
 			t.Errorf("after %v, got %v", time.Since(began), err)
 		}
 		waiting.Wait()

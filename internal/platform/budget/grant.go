@@ -10,8 +10,8 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// longestWait is the longest that Await waits. An import takes seconds, and has sent much by the time that it waits.
-func (k Kind) longestWait() time.Duration {
+// patience is the longest that Await waits. An import takes seconds, and has sent much by the time that it waits.
+func (k Kind) patience() time.Duration {
 	if k == Imports {
 		return 20 * time.Second
 	}
@@ -96,7 +96,7 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	select {
 	case <-w.settled:
 	case <-ctx.Done():
-	case <-time.After(a.kind.longestWait()):
+	case <-time.After(a.kind.patience()):
 	}
 	b.mu.Lock()
 	select {

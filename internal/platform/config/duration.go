@@ -26,16 +26,3 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // MarshalText writes the duration as Go does.
 func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
-
-// Set makes a Duration the value of a flag, with String and Type.
-func (d *Duration) Set(text string) error { return d.UnmarshalText([]byte(text)) }
-
-func (d Duration) String() string {
-	if d == 0 {
-		return "0" // Which a flag's help takes for no default.
-	}
-	return time.Duration(d).String()
-}
-
-// Type names the kind of value in a flag's help.
-func (Duration) Type() string { return "duration" }

@@ -38,23 +38,18 @@ func lowerOf(machine, cgroup memlimit.Provider) (MemoryLimit, error) {
 	}
 }
 
-// Resident is what the collector keeps the process under. The rest is for the kernel and the page cache: a tenth of
-// the first gibibyte, and a twentieth of any more.
-func (l MemoryLimit) Resident() Bytes { return Bytes(l) - Bytes(l)/20 - min(Bytes(l), 1<<30)/20 }
-
-// collectorReserve is the room that garbage has when all else is full. Without it the collector would run all the
-// time just when the node is busiest. Heavy writes leave some 40 MB a second.
-func (l MemoryLimit) collectorReserve() Bytes { return min(Bytes(l)/24, 256<<20) }
+// Resident is what the collector keeps the process under. The rest is for the kernel and the page cache.
+func (l MemoryLimit) Resident() Bytes { return Bytes(l) / 10 * 9 }
 
 // Half is the share of a voter that is a process of its own, and of a node's caches unless they are given a size.
 func (l MemoryLimit) Half() Bytes { return max(LeastMemory, Bytes(l)/2>>20<<20) }
 
 // MostCaches returns the largest caches that fit beside the rest of a node, and a voter of the given size.
-// The delta may outgrow its share by a sixteenth of them, and one key may take half of the memory for requests.
+// Edits may take twice their share of an eighth, and one key half of the memory for requests.
 func (l MemoryLimit) MostCaches(voter Bytes) Bytes {
-	room := l.Resident() - fixedMemory - l.collectorReserve() - voter
+	room := l.Resident() - fixedMemory - voter
 	caches := room >> 20 << 20
-	for caches > LeastMemory && caches+caches/16+Bytes(budget.LimitFor(int64(caches)))/2 > room {
+	for caches > LeastMemory && caches+caches/8+Bytes(budget.LimitFor(int64(caches)))/2 > room {
 		caches = (caches - caches/100) >> 20 << 20
 	}
 	return max(caches, LeastMemory)

@@ -16,12 +16,13 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	if err := ctx.Err(); err != nil {
 		return reply, err
 	}
-	body, err := encodeBody(request)
+	m, err := messageOf(request)
 	if err != nil {
 		return reply, fmt.Errorf("encode a request for %s: %w", method, err)
 	}
+	m.Method = method
 	_, bulkyReply := any(request).(BulkyReply)
-	body, err = e.callerOf(route{addr, bulkyReply || len(body) > bulkyBytes}).call(ctx, &message{Method: method, Body: body})
+	body, err := e.callerOf(route{addr, bulkyReply || len(m.Body) > bulkyBytes}).call(ctx, m)
 	if err != nil {
 		return reply, err
 	}

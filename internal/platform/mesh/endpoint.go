@@ -23,12 +23,9 @@ const (
 	// maxGreeting bounds the connections that have yet to show credentials.
 	maxGreeting = 1024
 	acceptPause = 50 * time.Millisecond
-	// protocol is offered in the TLS handshake. The third release compresses frames and rests streams only if it is.
+	// protocol is offered in the TLS handshake. A peer of the first release names none.
 	protocol = "pemba.2"
 )
-
-// ErrNotServed is the failure to open a stream to a peer that does not have the service, or not yet.
-var ErrNotServed = errors.New("refused")
 
 // Credentials prove that a process belongs to the cluster.
 type Credentials interface {
@@ -127,8 +124,9 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	}
 	if len(refusal) > 0 {
 		s.Close()
-		return nil, fmt.Errorf("%s %w: %s", addr, ErrNotServed, refusal)
+		return nil, fmt.Errorf("%s refused: %s", addr, refusal)
 	}
+	s.noteProtocol()
 	return s, nil
 }
 
@@ -145,7 +143,6 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 		}
 	}
 	s := newStream(e.ctx, raw, conn, opener)
-	s.compresses = e.credentials != nil
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.streams[s] = struct{}{}
@@ -191,6 +188,7 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	if err != nil {
 		return nil
 	}
+	s.noteProtocol()
 	e.mu.Lock()
 	handler := e.services[string(service)]
 	e.mu.Unlock()
@@ -202,6 +200,12 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 		return nil
 	}
 	return handler
+}
+
+// noteProtocol is called after the handshake. Without one, both ends are in this process.
+func (s *Stream) noteProtocol() {
+	secured, ok := s.conn.(*tls.Conn)
+	s.current.Store(!ok || secured.ConnectionState().NegotiatedProtocol == protocol)
 }
 
 // beat tends all streams together, so that an idle process wakes once for them.

@@ -11,14 +11,14 @@ import (
 // maxCallsInProgress bounds the calls that one peer has running here.
 const maxCallsInProgress = 16384
 
-type method func(ctx context.Context, request []byte) (reply []byte, err error)
+type method func(ctx context.Context, request []byte) (reply *message, err error)
 
 // Handle runs handler, on a goroutine of its own, for each Call of the named method. Its context has
 // the caller's deadline, and ends if the caller gives up or goes away.
 func Handle[Request, Reply any](e *Endpoint, name string, handler func(context.Context, Request) (Reply, error)) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.methods[name] = func(ctx context.Context, body []byte) ([]byte, error) {
+	e.methods[name] = func(ctx context.Context, body []byte) (*message, error) {
 		var request Request
 		if err := decoding.Unmarshal(body, &request); err != nil {
 			return nil, fmt.Errorf("decode a request for %s: %w", name, err)
@@ -27,7 +27,7 @@ func Handle[Request, Reply any](e *Endpoint, name string, handler func(context.C
 		if err != nil {
 			return nil, err
 		}
-		return encodeBody(reply)
+		return messageOf(reply)
 	}
 }
 
@@ -91,7 +91,8 @@ func (e *Endpoint) answer(ctx context.Context, request *message) *message {
 	reply, err := run(ctx, request.Body)
 	switch {
 	case err == nil:
-		return &message{ID: request.ID, Body: reply}
+		reply.ID = request.ID
+		return reply
 	case e.ctx.Err() != nil: // The handler was cancelled by Close, and not by its caller.
 		return &message{ID: request.ID, Err: fault.Unavailable("%s is stopping", e.Addr())}
 	default:

@@ -29,6 +29,24 @@ type message struct {
 	Timeout time.Duration
 	Body    []byte
 	Err     *fault.Error
+
+	linger time.Duration
+}
+
+// Lingerer is a request or a reply that may wait for others to share its frame, and so its packet.
+type Lingerer interface {
+	// Linger returns how long it waits if it is the first in its frame.
+	Linger() time.Duration
+}
+
+// messageOf returns a message whose body is the value.
+func messageOf(value any) (*message, error) {
+	body, err := encodeBody(value)
+	m := &message{Body: body}
+	if l, ok := value.(Lingerer); ok {
+		m.linger = l.Linger()
+	}
+	return m, err
 }
 
 // The options are constants, which the tests show to be valid.
@@ -69,19 +87,25 @@ func (o outbox) drain(s *Stream) {
 			s.Close()
 			return
 		}
-		frame.Reset()
-		if frame.Cap() > 2*batchBytes {
+		if frame.Reset(); frame.Cap() > 2*batchBytes {
 			frame = bytes.Buffer{}
 		}
 	}
 }
 
-// gather fills a frame with the messages that are waiting, once there is one. It reports false if the context ends first.
+// gather fills a frame with the messages that are waiting and, while all of them linger, with those that come.
+// It reports false if the context ends first.
 func (o outbox) gather(ctx context.Context, frame *bytes.Buffer) bool {
-	for frame.Len() == 0 || frame.Len() < batchBytes && len(o) > 0 {
+	var lingered <-chan time.Time
+	for hurried := false; frame.Len() < batchBytes && (!hurried || len(o) > 0); {
 		select {
 		case m := <-o:
 			_ = encoding.MarshalToBuffer(m, frame) // Every field can be encoded.
+			if hurried = hurried || m.linger == 0; !hurried && lingered == nil {
+				lingered = time.After(m.linger)
+			}
+		case <-lingered:
+			hurried = true
 		case <-ctx.Done():
 			return false
 		}

@@ -17,14 +17,14 @@ type pipe struct {
 	link                        *link
 	changed                     sync.Cond
 	segments                    []segment
-	queued                      bytes.Buffer // the segments' bytes
+	queuedBytes                 int
 	readDeadline, writeDeadline time.Time
 	readerGone, writerGone      bool
 }
 
-// segment is bytes in flight or, with none, the end of the pipe.
+// segment is bytes in flight or, with no data, the end of the pipe.
 type segment struct {
-	bytes   int
+	data    []byte
 	arrives time.Time
 }
 
@@ -36,8 +36,8 @@ func newPipe(mu *sync.Mutex, l *link) *pipe {
 }
 
 func (p *pipe) push(data []byte) {
-	p.segments = append(p.segments, segment{len(data), time.Now().Add(p.link.delay)})
-	p.queued.Write(data)
+	p.segments = append(p.segments, segment{data, time.Now().Add(p.link.delay)})
+	p.queuedBytes += len(data)
 	p.changed.Broadcast()
 }
 
@@ -86,17 +86,14 @@ func (c *memoryConn) Read(into []byte) (int, error) {
 
 func (p *pipe) take(into []byte) (int, error) {
 	first := &p.segments[0]
-	if first.bytes == 0 {
+	if first.data == nil {
 		return 0, io.EOF
 	}
-	n := copy(into, p.queued.Next(min(len(into), first.bytes)))
-	first.bytes -= n
-	if first.bytes == 0 {
-		p.segments = p.segments[1:]
+	n := copy(into, first.data)
+	if first.data = first.data[n:]; len(first.data) == 0 {
+		first.data, p.segments = nil, p.segments[1:]
 	}
-	if p.queued.Len() == 0 && p.queued.Cap() > pipeBytes/4 {
-		p.queued = bytes.Buffer{}
-	}
+	p.queuedBytes -= n
 	p.changed.Broadcast()
 	return n, nil
 }
@@ -115,9 +112,9 @@ func (c *memoryConn) Write(data []byte) (int, error) {
 			return written, os.ErrDeadlineExceeded
 		case p.readerGone && !c.in.link.cut:
 			return written, io.ErrClosedPipe
-		case p.queued.Len() < pipeBytes:
+		case p.queuedBytes < pipeBytes:
 			n := min(len(data)-written, pipeBytes)
-			p.push(data[written : written+n])
+			p.push(bytes.Clone(data[written : written+n]))
 			written += n
 		default:
 			p.wait(p.writeDeadline)

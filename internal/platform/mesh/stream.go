@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -17,7 +18,7 @@ import (
 const MaxFrameBytes = 64 << 20
 
 // A frame is a big-endian length and that many bytes. Three lengths are signals, and have no bytes.
-// A length with packedFlag is that of a compressed frame.
+// Only a peer that has agreed on the protocol is sent rest, or a length with packedFlag.
 const (
 	headerBytes = 4
 	heartbeat   = math.MaxUint32
@@ -48,8 +49,8 @@ type Stream struct {
 	raw    net.Conn
 	conn   net.Conn // raw, or TLS on top of it
 	opener bool
-	// compresses is set unless the peer is in this process.
-	compresses bool
+	// current is set once the peer is known to speak this release's protocol.
+	current atomic.Bool
 
 	// sending and receiving are locks. They are channels because they are held across network waits.
 	sending, receiving chan struct{}

@@ -11,12 +11,10 @@ import (
 type Load struct {
 	ChecksPerSecond float64 `json:"checks_per_second"`
 	WritesPerSecond float64 `json:"writes_per_second"`
-	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE. A deadline is the client's own choice, and is no refusal.
+	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE or ran out of time.
 	RefusalsPerSecond float64 `json:"refusals_per_second"`
 	// P99Millis is of calls that check, as timed inside the node. It is rounded down, by a fifth at most.
 	P99Millis float64 `json:"p99_ms"`
-	// BackupAgeSeconds is the meter's BackupAge, or zero if that is unknown.
-	BackupAgeSeconds float64 `json:"backup_age_seconds,omitempty"`
 }
 
 // Load returns the load between the last two samples, or zero before there are two.
@@ -31,10 +29,7 @@ func (m *Meter) Load() Load {
 func (m *Meter) Sample() {
 	totals, now := m.Totals(), time.Now()
 	if !m.sampledAt.IsZero() {
-		load := loadBetween(m.sampled, totals, now.Sub(m.sampledAt))
-		age, _ := m.BackupAge()
-		load.BackupAgeSeconds = age.Seconds()
-		m.load.Store(&load)
+		m.load.Store(new(loadBetween(m.sampled, totals, now.Sub(m.sampledAt))))
 	}
 	m.sampled, m.sampledAt = totals, now
 }
@@ -48,7 +43,9 @@ func loadBetween(before, after Totals, elapsed time.Duration) Load {
 	var checkCalls [len(Bounds)*parts + 1]uint64
 	for name, to := range after.Methods {
 		from := before.Methods[name]
-		l.RefusalsPerSecond += rate(from.ByCode[codes.Unavailable], to.ByCode[codes.Unavailable])
+		for _, code := range []codes.Code{codes.Unavailable, codes.DeadlineExceeded} {
+			l.RefusalsPerSecond += rate(from.ByCode[code], to.ByCode[code])
+		}
 		switch {
 		case strings.Contains(name, "/Write"), strings.Contains(name, "/Delete"):
 			l.WritesPerSecond += rate(from.ByCode[codes.OK], to.ByCode[codes.OK])

@@ -36,9 +36,8 @@ func lowerBound(bucket int) time.Duration {
 
 // Meter holds one node's counts. The zero value is ready to use.
 type Meter struct {
-	byRounds   [ManyRounds + 1]atomic.Uint64
-	load       atomic.Pointer[Load]
-	backedUpTo atomic.Pointer[time.Time]
+	byRounds [ManyRounds + 1]atomic.Uint64
+	load     atomic.Pointer[Load]
 	// Only Sample uses these.
 	sampled   Totals
 	sampledAt time.Time
@@ -84,9 +83,6 @@ func (m *Method) Observe(code codes.Code, took time.Duration) {
 	m.byPart[part].Add(1)
 	m.nanos.Add(int64(took))
 }
-
-// Refused counts calls that never began, and so have no latency.
-func (m *Method) Refused(code codes.Code, calls int) { m.byCode[code].Add(uint64(calls)) }
 
 // Checked counts n answered checks, single or in bulk, that each took the given number of network rounds.
 func (m *Meter) Checked(rounds, n int) { m.byRounds[min(rounds, ManyRounds)].Add(uint64(n)) }

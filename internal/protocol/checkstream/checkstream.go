@@ -2,17 +2,15 @@
 //
 // Both ways, each message is a google.protobuf.BytesValue. The client's hold any number of queries, and
 // one with none asks for a sign of life. The node's hold either a Directory, as the first one does, or any
-// number of replies, in any order. Headers settle the Terms: what each end may add to that.
+// number of replies, in any order. A later version of this form will be another service.
 package checkstream
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 
 	"google.golang.org/grpc/codes"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -52,12 +50,11 @@ type Query struct {
 	WantsSlot bool
 }
 
-// The flags of a query, and those that a reply may add to its outcome.
+// The flags of a query, and the one that a reply may add to its outcome.
 const (
 	fullyConsistent = 1 << iota
 	wantsSlot
-	hasMetadata = 0x40
-	hasSlot     = 0x80
+	hasSlot = 0x80
 )
 
 func flag(set bool, value byte) byte {
@@ -74,20 +71,19 @@ func AppendQuery(b []byte, q *Query) []byte {
 	return tuple.AppendString(tuple.AppendString(b, q.Token), q.Context)
 }
 
-// ReadQueries appends the queries of a client's message, as far as it parses.
-func ReadQueries(queries []Query, message string) ([]Query, error) {
-	for d := tuple.NewDecoder(message); d.Len() > 0; {
-		id, flags := d.Uvarint(), d.Byte()
-		q := Query{
-			ID: id, FullyConsistent: flags&fullyConsistent != 0, WantsSlot: flags&wantsSlot != 0,
-			Key: d.Key(), Token: d.Text(), Context: d.Text(),
-		}
+// ReadQueries visits the queries of a client's message, as far as it parses. They are valid during the visit.
+func ReadQueries(message []byte, visit func(*Query)) error {
+	var q Query
+	for d := tuple.NewDecoder(string(message)); d.Len() > 0; visit(&q) {
+		q.ID = d.Uvarint()
+		flags := d.Byte()
+		q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
+		q.Key, q.Token, q.Context = d.Key(), d.Text(), d.Text()
 		if d.Err() != nil || flags&^(fullyConsistent|wantsSlot) != 0 {
-			return queries, ErrMalformed
+			return ErrMalformed
 		}
-		queries = append(queries, q)
 	}
-	return queries, nil
+	return nil
 }
 
 // Outcome says which fields of a Reply are set.
@@ -95,7 +91,7 @@ type Outcome uint8
 
 // The outcomes of a query.
 const (
-	// Failed sets Failure.
+	// Failed sets Code, Reason and Message.
 	Failed Outcome = iota
 	// Denied and Allowed set Token.
 	Denied
@@ -114,19 +110,19 @@ type Reply struct {
 	// Token names the snapshot that answered. A node may leave it empty to repeat the message's last one.
 	Token   string
 	Missing []string
-	// Failure may have metadata only under Terms.Level2.
-	Failure *fault.Error
+
+	Code            codes.Code
+	Reason, Message string
 }
 
-// AppendReply appends a reply to a node's message, which Terms.BeginReplies has begun.
+// AppendReply appends a reply to a node's message, which begins with RepliesFollow.
 func AppendReply(b []byte, r *Reply) []byte {
-	detailed := r.Outcome == Failed && len(r.Failure.Metadata) > 0
-	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot)|flag(detailed, hasMetadata))
+	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot))
 	if r.HasSlot {
 		b = binary.AppendUvarint(b, uint64(r.Slot))
 	}
 	if r.Outcome == Failed {
-		return appendFailure(b, r.Failure)
+		return tuple.AppendString(tuple.AppendString(append(b, byte(r.Code)), r.Reason), r.Message)
 	}
 	b = tuple.AppendString(b, r.Token)
 	if r.Outcome == Conditional {
@@ -138,49 +134,28 @@ func AppendReply(b []byte, r *Reply) []byte {
 	return b
 }
 
-func appendFailure(b []byte, f *fault.Error) []byte {
-	b = tuple.AppendString(tuple.AppendString(append(b, byte(f.Code)), f.Reason), f.Message)
-	if len(f.Metadata) > 0 {
-		b = binary.AppendUvarint(b, uint64(len(f.Metadata)))
-	}
-	for name, value := range f.Metadata {
-		b = tuple.AppendString(tuple.AppendString(b, name), value)
-	}
-	return b
-}
-
-func readFailure(d *tuple.Decoder, detailed bool) *fault.Error {
-	f := &fault.Error{Code: codes.Code(d.Byte()), Reason: d.Text(), Message: d.Text()}
-	if detailed {
-		for range d.Count() {
-			f = f.With(d.Text(), d.Text())
-		}
-	}
-	return f
-}
-
-// ReadReplies visits the replies of a message, as far as they parse. They are valid during the visit.
+// ReadReplies visits the replies after a message's first byte, as far as they parse. They are valid during the visit.
 func ReadReplies(body []byte, visit func(*Reply)) error {
 	var r Reply
 	var token string
 	for d := tuple.NewDecoder(string(body)); d.Len() > 0; visit(&r) {
-		id, flags := d.Uvarint(), d.Byte()
-		r = Reply{ID: id, Outcome: Outcome(flags &^ (hasSlot | hasMetadata)), HasSlot: flags&hasSlot != 0}
-		if r.HasSlot {
+		id, outcome := d.Uvarint(), d.Byte()
+		if r = (Reply{ID: id, Outcome: Outcome(outcome &^ hasSlot), HasSlot: outcome&hasSlot != 0}); r.HasSlot {
 			r.Slot = ident.Slot(d.Uvarint() % ident.Slots)
 		}
 		if r.Outcome == Failed {
-			r.Failure = readFailure(&d, flags&hasMetadata != 0)
-		} else {
-			token = cmp.Or(d.Text(), token)
+			r.Code, r.Reason, r.Message = codes.Code(d.Byte()), d.Text(), d.Text()
+		} else if r.Token = d.Text(); r.Token == "" {
 			r.Token = token
+		} else {
+			token = r.Token
 		}
 		if r.Outcome == Conditional {
 			for range d.Count() {
 				r.Missing = append(r.Missing, d.Text())
 			}
 		}
-		if d.Err() != nil || r.Outcome > Conditional || r.Outcome == Failed && r.Failure.Code == codes.OK {
+		if d.Err() != nil || r.Outcome > Conditional || (r.Outcome == Failed) == (r.Code == codes.OK) {
 			return ErrMalformed
 		}
 	}

@@ -1,15 +1,11 @@
-// Package trail is the protocol by which pemba audit lists past changes, pemba undo reverses them, and a backup follows them.
+// Package trail is the protocol by which pemba audit lists past changes, and pemba undo reverses them.
 //
 // Like package loading, it is a gRPC service whose messages are JSON in a google.protobuf.BytesValue.
 package trail
 
 import (
 	"encoding/json"
-	"fmt"
-	"strings"
 	"time"
-
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // The service and its methods. Each takes a Request, and streams Entries.
@@ -32,32 +28,11 @@ type Request struct {
 	// Key is the name of a client key.
 	Key string `json:"key,omitempty"`
 
-	// Apply makes an undo more than a preview. It needs First and Last and no times, so that it selects what a preview did.
-	// InParts lets it take several writes, if it does not fit one.
+	// Apply makes an undo more than a preview. InParts lets it take several writes, if it does not fit one.
 	// AllowSkips lets it go ahead although it must leave some relationships.
 	Apply      bool `json:"apply,omitempty"`
 	InParts    bool `json:"in_parts,omitempty"`
 	AllowSkips bool `json:"allow_skips,omitempty"`
-}
-
-// FilterOf reads an object and a subject as a Request has them. It refuses an empty part, such as an unset variable
-// leaves, which would select more than was meant.
-func FilterOf(object, subject string) (f tuple.Filter, _ error) {
-	f.ResourceType, f.ResourceID, f.Relation = splitPattern(object)
-	f.SubjectType, f.SubjectID, f.SubjectRelation = splitPattern(subject)
-	f.HasSubjectRelation = f.SubjectRelation != ""
-	for _, text := range []string{object, subject} {
-		if strings.HasSuffix(text, ":") || strings.HasSuffix(text, "#") || strings.Contains(text, ":#") {
-			return f, fmt.Errorf("%.200q has an empty part; expected TYPE, TYPE:ID, or either with #RELATION", text)
-		}
-	}
-	return f, f.Validate()
-}
-
-func splitPattern(text string) (objectType, id, relation string) {
-	object, relation, _ := strings.Cut(text, "#")
-	objectType, id, _ = strings.Cut(object, ":")
-	return objectType, id, relation
 }
 
 // Kind says what an entry stands for.
@@ -75,8 +50,6 @@ const (
 	Gap Kind = "gap"
 	// Undo is what an undo has written at its token or, without one, what it would write or has left.
 	Undo Kind = "undo"
-	// Selected ends a preview. It has the tokens of the first and the last change that was selected.
-	Selected Kind = "selected"
 )
 
 // Entry is one change, or a part of a large one.
@@ -84,7 +57,6 @@ type Entry struct {
 	Kind  Kind      `json:"kind"`
 	Time  time.Time `json:"time,omitzero"`
 	Token string    `json:"token,omitempty"`
-	Last  string    `json:"last,omitempty"`
 	Key   string    `json:"key,omitempty"`
 	// Filter is that of a deletion.
 	Filter   string          `json:"filter,omitempty"`
@@ -93,9 +65,6 @@ type Entry struct {
 	Touched []string `json:"touched,omitempty"`
 	Deleted []string `json:"deleted,omitempty"`
 	Skipped []Skip   `json:"skipped,omitempty"`
-	// Removed and Added hold the declarations that a change of the schema replaced, for a key that may read the schema.
-	Removed []string `json:"removed,omitempty"`
-	Added   []string `json:"added,omitempty"`
 }
 
 // Skip is a relationship that an undo leaves as it is.

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
 // The index is split into shards so that growing one is a short pause. Each is probed linearly.
@@ -81,7 +80,7 @@ func (t *Table) evict(key ident.ID, cells []atomic.Uint64, index uint64) {
 }
 
 func (t *Table) resize(s *shard, cells []atomic.Uint64, count int) []atomic.Uint64 {
-	resized := t.cells.Cut(&t.supply, count, min(t.maxBytes/64, hugepage.BlockBytes))
+	resized := t.pages.cells(count)
 	for i := range cells {
 		if word := cells[i].Load(); word != 0 {
 			settle(resized, word)

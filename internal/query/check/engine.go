@@ -16,12 +16,9 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/fetch"
-	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/resident"
-	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -35,7 +32,9 @@ type Config struct {
 	// MemoryBytes bounds the skeleton and the lists in memory. Copies get what the skeleton and the store's own lists leave.
 	MemoryBytes int
 	// Budget pays for the checks that wait.
-	Budget     *budget.Budget
+	Budget *budget.Budget
+	// Busy reports whether the node is answering many checks.
+	Busy       func() bool
 	Logger     *slog.Logger
 	Thresholds Thresholds
 }
@@ -48,12 +47,8 @@ type Thresholds struct {
 	QuickSteps int
 	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
 	AlwaysAsk bool
-	// NoSubjects keeps subjects out of the skeleton, as where they do not fit.
-	NoSubjects bool
 	// SkeletonBytes bounds the skeleton. By default it comes before all the store's own lists.
 	SkeletonBytes int
-	// HaloBytes bounds the halo, and ResultBytes the lists that the result of a subproblem follows from.
-	HaloBytes, ResultBytes int
 }
 
 // Engine answers checks on one node.
@@ -62,10 +57,6 @@ type Engine struct {
 	cache    *resident.Cache
 	fetcher  *fetch.Fetcher
 	skeleton *skeleton.Keeper
-	halo     *halo.Halo
-	solver   *subproblem.Solver
-	reserved reservation
-	wide     wideLists
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -74,12 +65,15 @@ type Engine struct {
 	// warmed is set once the node has been warm.
 	warmed atomic.Bool
 
-	started                                time.Time
-	seed                                   maphash.Seed
-	lanes                                  [lanes]lane
-	tasks, passes                          sync.Pool
-	batched, meetings                      atomic.Uint64
-	cachedResults, localResults, readAhead atomic.Uint64
+	// longPasses counts those of all lanes that are on one of the cores.
+	longPasses atomic.Int32
+	cores      int
+
+	started                    time.Time
+	seed                       maphash.Seed
+	lanes                      [lanes]lane
+	tasks, passes, prefetchers sync.Pool
+	meetings                   atomic.Uint64
 }
 
 // New starts an engine, and has it observe the replica.
@@ -90,25 +84,25 @@ func New(cfg Config) *Engine {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
+	e.cores = runtime.GOMAXPROCS(0)
 	for i := range e.lanes {
 		e.lanes[i].grant = cfg.Budget.Open("lane "+strconv.Itoa(i), budget.Checks)
 		e.lanes[i].held.Use(e.lanes[i].grant)
-		e.lanes[i].begun = make(chan struct{}, runtime.GOMAXPROCS(0)*passesPerCore)
+		share := max(1, e.cores/2)
+		e.lanes[i].running, e.lanes[i].begun = make(chan struct{}, share), make(chan struct{}, share*passesPerCore)
 	}
 	e.tasks.New = func() any { return &task{engine: e} }
 	e.passes.New = func() any { return new(pass) }
+	e.prefetchers.New = func() any { return new(prefetcher) }
 	e.cache.AdmitsNothing = t.AlwaysAsk
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
-		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
-		SubjectRoom: e.subjectRoom,
+		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: cfg.Replica.Store().Reserve, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
 	})
 	cfg.Replica.Observe(e.skeleton)
-	e.cache.Skeleton = e.skeleton
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
-	e.keeping.Go(e.keepSparing)
-	e.startSolving()
+	e.fetcher = fetch.New(cfg.Replica, cfg.Endpoint, e.cache, e.runAll)
 	return e
 }
 
@@ -124,7 +118,7 @@ func (e *Engine) Close() {
 // before the import, as long as that is recent enough for their tokens and for the promise of freshness.
 func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica.Snapshot {
 	s := e.skeleton.Newest()
-	if s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Replica.Store().Governor().Busy() && e.Replica.IsFresh(s) {
+	if s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Busy() && e.Replica.IsFresh(s) {
 		return s
 	}
 	return head
@@ -152,9 +146,6 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 				batch.Start(snapshot, &requests[started], all, started)
 			}
 			batch.Flush()
-			if started < len(requests) {
-				pace.Step(ctx)
-			}
 		}
 		select {
 		case <-all.done:
@@ -189,14 +180,9 @@ type Stats struct {
 	Own      store.Memory
 	Copies   arena.Usage
 	Skeleton skeleton.State
-	// Batched counts the checks that were decided together, and Meetings the searches that went from both ends.
-	Batched, Meetings uint64
+	// Meetings counts the searches that went from both ends.
+	Meetings uint64
 	fetch.Counts
-	Halo halo.State
-	// CachedResults and LocalResults count the subproblems that the node answered for itself, from its cache and from its halo.
-	CachedResults, LocalResults uint64
-	// ReadAhead counts the lists that were asked for before a pass wanted them.
-	ReadAhead uint64
 	// Warming is set while the node is reading its lists or its skeleton into memory.
 	Warming bool
 }
@@ -204,8 +190,7 @@ type Stats struct {
 // warming reports whether the node's lists, or a skeleton that checks can use, are on their way.
 func (e *Engine) warming() bool {
 	state, newest := e.skeleton.State(), e.skeleton.Newest()
-	return !e.Replica.Store().IsLoaded() || state.Filling || state.Omitted > 0 && e.halo.State().Filling ||
-		state.Behind && newest != nil && !e.Replica.IsFresh(newest)
+	return !e.Replica.Store().IsLoaded() || state.Filling || state.Behind && newest != nil && !e.Replica.IsFresh(newest)
 }
 
 // Cold returns the slots that the node has on disk, while it is warming.
@@ -231,8 +216,7 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	return Stats{
-		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
+		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Meetings: e.meetings.Load(),
 		Counts: e.fetcher.Counts(), Warming: e.warming(),
-		Halo: e.halo.State(), CachedResults: e.cachedResults.Load(), LocalResults: e.localResults.Load(), ReadAhead: e.readAhead.Load(),
 	}
 }

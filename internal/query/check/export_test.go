@@ -4,11 +4,3 @@ import "quillhouse.example/pemba/internal/model/plan"
 
 // Plan returns the plan at the node's head.
 func (e *Engine) Plan() *plan.Plan { return e.cache.View(e.Replica.Head()).Plan }
-
-// OccupyLongPasses leaves a client no room for another.
-func (e *Engine) OccupyLongPasses(client string) {
-	begun := e.laneOf(client).begun
-	for range cap(begun) {
-		begun <- struct{}{}
-	}
-}

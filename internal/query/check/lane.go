@@ -13,11 +13,9 @@ const (
 	// Clients are hashed to lanes, each with its own bounds.
 	lanes = 64
 	// A lane takes no more than crowd checks that wait, for lists or for a long pass, while none of them
-	// has ended within promptTime: a longer queue would only be slower. Otherwise the budget bounds them.
-	crowd      = 1 << 10
-	promptTime = 100 * time.Millisecond
-	// A quick pass in a stalled lane has this fraction of its steps, which is enough for a plain check.
-	stalledShare = 16
+	// has ended within patience: a longer queue would only be slower. Otherwise the budget bounds them.
+	crowd    = 1 << 10
+	patience = 100 * time.Millisecond
 )
 
 // lane counts one client's checks that could not be answered at once.
@@ -26,10 +24,10 @@ type lane struct {
 	// held counts their memory against grant.
 	held  budget.Tally
 	grant *budget.Grant
-	// prompt is when one of them last ended within promptTime, by the engine's clock.
+	// prompt is when one of them last ended within patience, by the engine's clock.
 	prompt atomic.Int64
-	// begun has room for the long passes that take turns.
-	begun chan struct{}
+	// running has room for the long passes that may be on a core at once, and begun for those that take turns there.
+	running, begun chan struct{}
 }
 
 func (e *Engine) laneOf(client string) *lane { return &e.lanes[maphash.String(e.seed, client)%lanes] }
@@ -43,34 +41,19 @@ func (e *Engine) Crowded(client string) bool { return e.laneOf(client).waiting.L
 // enter counts a check in, and reports whether it must be refused. It must leave in either case.
 func (l *lane) enter(now time.Duration, paced bool) error {
 	waiting := l.waiting.Add(1)
-	if waiting <= crowd/2 && now-time.Duration(l.prompt.Load()) > promptTime/2 {
+	if waiting <= crowd/2 && now-time.Duration(l.prompt.Load()) > patience/2 {
 		l.prompt.Store(int64(now)) // A burst on an idle lane gets its chance.
 	}
-	if !paced && l.stalled(waiting, now) {
-		return ErrOverloaded
+	if waiting > crowd && !paced && now-time.Duration(l.prompt.Load()) > patience {
+		return errOverloaded
 	}
 	return nil
 }
 
-func (l *lane) stalled(waiting int32, now time.Duration) bool {
-	return waiting > crowd && now-time.Duration(l.prompt.Load()) > promptTime
-}
-
-// quickSteps bounds a check's quick pass. While its lane would refuse it a long one, little is spent on finding that out.
-func (t *task) quickSteps() int {
-	e := t.engine
-	l := e.laneOf(t.request.Client)
-	if waiting := l.waiting.Load(); t.lane == nil && waiting >= crowd && l.stalled(waiting+1, e.clock()) {
-		return e.Thresholds.QuickSteps / stalledShare
-	}
-	return e.Thresholds.QuickSteps
-}
-
-// ErrOverloaded refuses a check that would wait behind too many of its client's.
-var ErrOverloaded error = fault.Unavailable("this node is overloaded: too many checks from this client are waiting; try another")
+var errOverloaded error = fault.Unavailable("this node is overloaded: too many checks from this client are waiting; try another")
 
 func (l *lane) leave(entered, now time.Duration, answered bool) {
-	if l.waiting.Add(-1) > crowd/2 && answered && now-entered < promptTime {
+	if l.waiting.Add(-1) > crowd/2 && answered && now-entered < patience {
 		l.prompt.Store(int64(now))
 	}
 }

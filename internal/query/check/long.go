@@ -2,32 +2,33 @@ package check
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const (
-	// passesPerCore bounds one client's long passes that have begun, since each holds memory.
-	passesPerCore = 2
+	// A long pass gives up its core after each slice, so that a short one need not wait for the longest.
+	slice = 2 * time.Millisecond
+	// passesPerCore bounds the passes that take turns on a core, since each holds memory.
+	passesPerCore = 4
+	// Go looks for ready sockets only when a processor is idle, or every 10 ms. So while long passes
+	// have every core, each sleeps between its slices.
+	rest = 500 * time.Microsecond
+	// A pass that is long for want of a skeleton waits so long for one that is reading an import. Walks of deep groups would overload the node.
+	skeletonPatience = time.Second
 )
 
-// Owner returns whom a client's long passes and bulk calls are charged to. They do not wait behind its scans or watches.
-func Owner(client string) pace.Owner { return pace.Owner("checks of " + client) }
-
-// runLong makes a pass of any length, in the time that other checks leave, for as long as the caller wants it.
+// runLong makes a pass of any length, on its client's share of the cores, for as long as the caller wants it.
 func (t *task) runLong() {
 	e, l, ctx := t.engine, t.lane, t.context()
-	if t.skeleton == (skeleton.View{}) { // It may be reading an import, from which walks of deep groups would take the time.
-		waiting, cancel := context.WithTimeout(ctx, skeleton.ImportWait)
+	if t.skeleton == (skeleton.View{}) {
+		waiting, cancel := context.WithTimeout(ctx, skeletonPatience)
 		t.skeleton = e.skeleton.Await(waiting, t.view.Snapshot)
 		cancel()
-		if t.skeleton != (skeleton.View{}) && t.passAgain() {
-			return
-		}
 	}
 	select {
 	case l.begun <- struct{}{}:
@@ -39,25 +40,31 @@ func (t *task) runLong() {
 		t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
 		return
 	}
-	owner := Owner(t.request.Client)
-	if t.request.Client == "" { // It is a lookup's.
-		owner = pace.OwnerOf(ctx)
-	}
-	paced := e.Replica.Store().Governor().Context(ctx, owner)
-	pace.Yield(paced)
-	step := pace.Pacer(paced)
-	turn := e.beginTurn()
-	defer turn.end()
+	since := e.takeCore(l)
+	defer e.leaveCore(l)
+	defer e.fetcher.Flush()
 	t.pass(eval.Effort{Steps: MaxSteps, Pause: func() error {
-		step()
-		return t.overdue(e.clock())
-	}}, turn)
+		now := e.clock()
+		if now-since > slice {
+			if int(e.longPasses.Load()) >= e.cores {
+				time.Sleep(rest)
+				runtime.Gosched() // A sleeper wakes ahead of all that became ready meanwhile.
+			}
+			e.leaveCore(l)
+			since = e.takeCore(l)
+		}
+		return t.overdue(now)
+	}})
 }
 
-// passAgain makes another quick pass, and reports whether that was enough. Most checks that have waited for the skeleton
-// need no more. Queued for long passes, they could outlast its memory of their snapshot, and would then have to walk.
-func (t *task) passAgain() bool {
-	turn := t.engine.beginTurn()
-	defer turn.end()
-	return t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: &turn.spare}, turn)
+// takeCore waits behind the lane's other passes, and returns the time.
+func (e *Engine) takeCore(l *lane) time.Duration {
+	l.running <- struct{}{}
+	e.longPasses.Add(1)
+	return e.clock()
+}
+
+func (e *Engine) leaveCore(l *lane) {
+	e.longPasses.Add(-1)
+	<-l.running
 }

@@ -1,31 +1,45 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const (
 	// MaxSteps bounds the sets and relationships that one check may visit.
 	MaxSteps = 4_000_000
+	// maxWants bounds the lists that one round fetches.
+	maxWants = 1 << 13
 	maxTime  = 30 * time.Second
+	// spareWork is what the conditions of a batch's quick passes share: under half a millisecond.
+	spareWork condition.Work = 4096
 )
 
-// task is one check. It has no goroutine: whichever one brings the last answer of its round runs the next pass.
+// task is one check. It has no goroutine: whichever one brings its last missing list runs the next pass.
 type task struct {
 	engine *Engine
 	job
 	fetched eval.Fetched
-	round   round
+
+	// mu guards fetched and the rest while a round is under way.
+	mu       sync.Mutex
+	awaited  int
+	remote   bool
+	roundErr error
 }
 
 // job is the part of a task that is new for each check.
@@ -36,14 +50,7 @@ type job struct {
 	skeleton skeleton.View
 	receiver Receiver
 	tag      int
-	// rounds counts those that took a trip, and doublings those that reached their bound.
-	rounds, doublings int
-	solved            []Solved
-	// costly is set once its reads must give way to those of other checks, and fansOut once a pass has had many wants.
-	costly, fansOut bool
-	ahead           readAhead
-	// awaitsLists is set if its batch left it undecided only for want of its two lists.
-	awaitsLists bool
+	rounds   int
 	// ctx is the receiver's, once the check has taken long enough to ask for it.
 	ctx context.Context
 	// lane and since are set once the check has had to wait.
@@ -55,6 +62,23 @@ type job struct {
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
 
+func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) {
+	view := e.cache.View(snapshot)
+	permission, subjectType := view.Plan.Type(r.Resource.Type).Relation(r.Permission), view.Plan.Type(r.Subject.Type)
+	if permission == nil || subjectType == nil || r.Subject.Relation != "" && subjectType.Relation(r.Subject.Relation) == nil {
+		return nil, snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)
+	}
+	cluster := e.Replica.Cluster()
+	t := e.tasks.Get().(*task)
+	t.job = job{request: *r, view: view, skeleton: e.skeleton.View(snapshot), query: eval.Query{
+		Resource: cluster.Of(r.Resource), Permission: permission,
+		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
+		SubjectRelation: subjectType.Relation(r.Subject.Relation),
+		Context:         r.Context,
+	}}
+	return t, nil
+}
+
 // pass is the working memory of one pass.
 type pass struct {
 	eval.Pass
@@ -62,49 +86,45 @@ type pass struct {
 }
 
 // run makes a quick pass, and hands the check on to a long one if that is not enough.
-func (t *task) run(u *turn) {
-	if t.fansOut && t.goAhead(u) {
+func (t *task) run(spare *condition.Work) {
+	if t.roundErr != nil {
+		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if !t.pass(eval.Effort{Steps: t.quickSteps(), Spare: &u.spare}, u) {
-		t.goLong()
+	if t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
+		return
 	}
-}
-
-func (t *task) goLong() {
 	if err := t.mayWait(); err != nil {
 		t.finish(Outcome{Err: err})
 		return
 	}
-	t.costly = true
 	go t.runLong()
 }
 
-// pass evaluates the check, and ends it or begins a round. If it is not long, it may return false instead.
-func (t *task) pass(effort eval.Effort, u *turn) bool {
+// pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
+func (t *task) pass(effort eval.Effort) bool {
 	p := t.engine.passes.Get().(*pass)
-	defer t.engine.passes.Put(p)
-	for t.round.err == nil {
-		out := t.evaluate(p, effort)
-		tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
-		switch {
-		case effort.Pause == nil && (tooLong || out.Visits != nil):
-			return false
-		case tooLong:
-			t.round.err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
-				"the answer depends on more than %d sets and relationships", MaxSteps)
-		case out.Visits != nil:
-			t.round.err = t.cycleError(&out)
-		case len(out.Wants) == 0:
-			t.finish(Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds, Solved: t.solved}, Err: out.Err})
+	out := t.evaluate(p, effort)
+	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
+	switch {
+	case effort.Pause == nil && (tooLong || out.Visits != nil):
+		t.engine.passes.Put(p)
+		return false
+	case tooLong:
+		out.Err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
+			"the answer depends on more than %d sets and relationships", MaxSteps)
+	case len(out.Wants) > 0:
+		if out.Err = t.mayWait(); out.Err == nil {
+			t.fetch(p, out, effort.Spare)
 			return true
-		default:
-			if t.round.err = t.mayWait(); t.round.err == nil && t.gather(u, out.Wants) {
-				return true
-			}
 		}
 	}
-	t.finish(Outcome{Err: t.round.err})
+	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err}
+	if out.Visits != nil {
+		outcome.Err = t.cycleError(&out)
+	}
+	t.engine.passes.Put(p)
+	t.finish(outcome)
 	return true
 }
 
@@ -122,7 +142,7 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	p.lists.Reset(v)
 	defer p.Release()
 	before := p.Searches().Meetings
-	out = p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time, Shapes: t.engine.shapes(v.Snapshot)}, &t.fetched, effort)
+	out = p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}, &t.fetched, effort)
 	if meetings := p.Searches().Meetings - before; meetings > 0 {
 		t.engine.meetings.Add(uint64(meetings))
 	}
@@ -152,7 +172,7 @@ func (t *task) overdue(now time.Duration) error {
 		return errStopping()
 	case waited > maxTime:
 		return fault.Unavailable("the check did not end within %v", maxTime)
-	case t.ctx == nil && waited < promptTime:
+	case t.ctx == nil && waited < patience:
 		return nil
 	}
 	return t.context().Err()
@@ -165,6 +185,47 @@ func (t *task) context() context.Context {
 	return t.ctx
 }
 
+// fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
+func (t *task) fetch(p *pass, out eval.Outcome, spare *condition.Work) {
+	wants := out.Wants[:min(len(out.Wants), maxWants)]
+	t.awaited, t.remote = len(wants)+1, false
+	for i := range wants {
+		t.engine.fetcher.Fetch(&wants[i], t)
+	}
+	t.engine.passes.Put(p)
+	t.mu.Lock()
+	if t.countDown() {
+		t.run(cmp.Or(spare, new(spareWork)))
+	}
+}
+
+func (t *task) View() *resident.View { return &t.view }
+
+func (t *task) Arrived(a *fetch.Arrival) bool {
+	t.mu.Lock()
+	if t.remote = t.remote || a.Remote; a.Err != nil {
+		t.roundErr = a.Err
+	}
+	// A list that came too late to be brought up to date is simply wanted again.
+	if t.roundErr == nil {
+		if r, err := t.view.Advance(a.Reading); err == nil {
+			if t.roundErr = t.charge.add(t.lane, len(r.List)); t.roundErr == nil {
+				t.fetched.Add(r.Key, r.List)
+			}
+		}
+	}
+	return t.countDown()
+}
+
+// countDown releases t.mu, and reports whether the round is over.
+func (t *task) countDown() bool {
+	defer t.mu.Unlock()
+	if t.awaited--; t.awaited == 0 && t.remote {
+		t.rounds++
+	}
+	return t.awaited == 0
+}
+
 func (t *task) finish(o Outcome) {
 	if o.Err != nil {
 		o.Result = Result{}
@@ -173,8 +234,8 @@ func (t *task) finish(o Outcome) {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.charge.end(t.lane)
 		t.fetched.Clear()
+		t.roundErr = nil
 	}
-	t.round.err, t.ahead = nil, readAhead{}
 	receiver, tag := t.receiver, t.tag
 	t.view, t.skeleton, t.receiver = resident.View{}, skeleton.View{}, nil // A pooled task must not keep those alive.
 	t.engine.tasks.Put(t)

@@ -10,8 +10,8 @@ import (
 const (
 	// conditionSteps is what evaluating one condition counts for.
 	conditionSteps = 16
-	// stepsPerPause is up to about 200 µs, in a walk that misses the processor's cache at every step.
-	stepsPerPause = 256
+	// stepsPerPause is about 100 µs.
+	stepsPerPause = 2048
 	// ownWork is enough for a few plain conditions, however much of Effort.Spare other passes have taken.
 	ownWork condition.Work = 128
 )
@@ -45,9 +45,6 @@ func (s *spending) begin(effort Effort) {
 	*s = spending{effort: effort, checkpoint: min(effort.Steps, stepsPerPause), own: ownWork}
 }
 
-// end has the pass unwind.
-func (s *spending) end(cause error) { s.ended, s.checkpoint = cause, -1 }
-
 func (s *spending) exhausted() bool { return s.steps > s.checkpoint && !s.proceed() }
 
 func (s *spending) proceed() bool {
@@ -76,9 +73,6 @@ func (s *spending) pause() error {
 // condition evaluates a relationship's condition. One that is put off does not end the pass, since
 // other relationships may settle the answer.
 func (p *Pass) condition(payload tuple.Payload) value {
-	if p.query.Lenient {
-		return yes
-	}
 	if p.putOff {
 		return wanted
 	}

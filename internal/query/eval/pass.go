@@ -2,12 +2,11 @@
 //
 // What a pass cannot decide (a list that is not in memory, a condition that lacks context, a cycle)
 // becomes a gate of a small circuit, so it can never be mistaken for "no". Most passes make no gate.
-// If the answer is open for want of lists or the results of subproblems, the pass names them all, and the
-// caller gets them in one round and runs another pass.
+// If the answer is open for want of lists, the pass names them all, and the caller fetches them in
+// one round and runs another pass.
 package eval
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,7 +17,6 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -48,8 +46,6 @@ type Graph struct {
 	Skeleton skeleton.View
 	Schema   *schema.Schema
 	Time     tuple.Time
-	// Shapes is nil if the pass may want only plain lists and probes.
-	Shapes *subproblem.Shapes
 }
 
 // Query is a check, with its names resolved.
@@ -64,8 +60,6 @@ type Query struct {
 	SubjectName     string
 
 	Context map[string]any
-	// Lenient passes over exclusions and conditions.
-	Lenient bool
 }
 
 // Verdict is what is known of whether the subject is in a set.
@@ -82,7 +76,7 @@ const (
 type Outcome struct {
 	Verdict Verdict
 	// An Open verdict has one of these causes, which are given in order of precedence.
-	Wants []Want
+	Wants []list.Name
 	Err   error
 	// Missing names the context that conditions lacked.
 	Missing []string
@@ -91,12 +85,6 @@ type Outcome struct {
 
 	// Visits is set if there is a Cycle. The first is the query's own.
 	Visits []Visit
-}
-
-// Want is a list that a pass lacks. If it has a Relation, the result of that subproblem will do instead.
-type Want struct {
-	list.Name
-	Relation *plan.Relation
 }
 
 // Visit is the evaluation of one relation of one object.
@@ -119,12 +107,8 @@ type Pass struct {
 	circuit
 	spending
 	memo  memo
-	wants []Want
-	// probes counts those that stood in for a run of the subject's list.
-	probes int
-	// held is the subject's list. It is not needed if the subject is numbered.
-	held            lazyList
-	subjectNumbered bool
+	wants []list.Name
+	held  lazyList
 
 	postponed []postponed
 	searching
@@ -136,23 +120,18 @@ type Pass struct {
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
-	if len(out.Cycle) > 0 && (p.sought || fetched.unions > 0) { // Searches and unions keep no record of the steps that they pass.
-		plain := view
-		plain.Shapes = nil
-		out = p.run(q, plain, fetched, effort, false)
+	if len(out.Cycle) > 0 && p.sought { // A search keeps no record of the steps that it passes.
+		out = p.run(q, view, fetched, effort, false)
 	}
-	for !view.Skeleton.Exact() { // The check has taken so long that the skeleton has moved on.
-		view.Skeleton = view.Skeleton.Remaining()
+	if !view.Skeleton.Exact() { // The check has taken so long that the skeleton has moved on.
+		view.Skeleton = skeleton.View{}
 		out = p.run(q, view, fetched, effort, q.SubjectRelation == nil)
 	}
 	return out
 }
 
 // Release lets go of the last pass's graph.
-func (p *Pass) Release() {
-	p.view = Graph{}
-	p.reader.Release()
-}
+func (p *Pass) Release() { p.view, p.reader.View = Graph{}, skeleton.View{} }
 
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
@@ -160,11 +139,9 @@ func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySearch bool) Outcome {
 	p.query, p.view, p.fetched = q, view, fetched
 	p.begin(effort)
-	p.depth, p.current, p.probes = 0, -1, 0
-	p.held = lazyList{list: fetched.subject, looked: fetched.widening > 0, found: fetched.widening > 0}
+	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	p.subjectNumbered = q.SubjectRelation == nil && view.Skeleton.HasSubjects(q.SubjectType, q.Permission) && p.reader.SeekNumbered(q.SubjectType, q.Subject)
 	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
 	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
 	p.reset()
@@ -177,9 +154,6 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySea
 		p.visit(&object{id: p.memo.visits[next.visit].ID}, next.visit)
 	}
 	switch {
-	case p.exhausted() && errors.Is(p.ended, errNarrowList):
-		wider := list.Name{Side: list.Subject, Type: q.SubjectType, ID: q.Subject, Widening: fetched.widening + 1}
-		return Outcome{Verdict: Open, Wants: append(p.wants[:0], Want{Name: wider})}
 	case p.exhausted():
 		return Outcome{Verdict: Open, Err: p.ended}
 	case root <= yes:
@@ -194,7 +168,7 @@ func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySea
 
 // wanting also asks for the subject's list if it may be needed, which saves a round later.
 func (p *Pass) wanting() Outcome {
-	if p.query.SubjectType.Holds && p.query.SubjectRelation == nil && !p.subjectNumbered {
+	if p.query.SubjectType.Holds && p.query.SubjectRelation == nil {
 		p.subjectList()
 	}
 	return Outcome{Verdict: Open, Wants: p.wants}

@@ -1,8 +1,6 @@
 package eval
 
 import (
-	"errors"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -19,8 +17,6 @@ type lazyList struct {
 // object is an object under evaluation. Its relations share one lookup of its list.
 type object struct {
 	id ident.ID
-	// entry is the relation that the walk came to it for.
-	entry *plan.Relation
 	lazyList
 	// tags has a bit for each run in the list, since most that are sought are absent.
 	tags uint64
@@ -42,7 +38,7 @@ func (p *Pass) lookUp(ref list.Ref) lazyList {
 func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 	if !o.looked {
 		if o.lazyList = p.lookUp(list.RefOf(list.Resource, kind.Relation.Type, o.id)); !o.found {
-			p.wantObject(o, kind.Relation.Type)
+			p.wants = append(p.wants, list.Name{Side: list.Resource, Type: kind.Relation.Type, ID: o.id})
 		}
 		for rest := o.list; len(rest) > 0; {
 			var run list.Run
@@ -59,7 +55,7 @@ func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 func (p *Pass) subjectList() (list.List, bool) {
 	if !p.held.looked {
 		if p.held = p.lookUp(list.RefOf(list.Subject, p.query.SubjectType, p.query.Subject)); !p.held.found {
-			p.wants = append(p.wants, Want{Name: list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject}})
+			p.wants = append(p.wants, list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject})
 		}
 	}
 	return p.held.list, p.held.found
@@ -97,13 +93,11 @@ func (p *Pass) visit(o *object, index int32) value {
 	p.current = index
 	p.nesting++
 	var v value
-	switch union, solved := p.enter(o, r); {
+	switch {
 	case p.isSubject(o, r):
 		v = yes
 	case p.searches(r) && !p.reader.Excludes(r):
 		v = p.searchObject(o, r)
-	case solved:
-		v = p.union(union)
 	case r.Expr != nil:
 		v = p.expression(o, r.Expr)
 	default:
@@ -153,11 +147,9 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 		}
 		return v
 	case schema.OpExclude:
-		v := p.expression(o, e.Args[0])
-		if v == no || p.query.Lenient {
-			return v
+		if v := p.expression(o, e.Args[0]); v != no {
+			return p.and(v, p.not(p.expression(o, e.Args[1])))
 		}
-		return p.and(v, p.not(p.expression(o, e.Args[1])))
 	case schema.OpArrow:
 		v := no
 		for i := 0; i < len(e.Steps) && v != yes; i++ {
@@ -178,27 +170,22 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 	ps, ok := p.peersOf(o, kind)
-	if !ok {
-		return wanted
-	}
-	return p.anyOf(&ps, target)
-}
-
-func (p *Pass) anyOf(ps *peers, target *plan.Relation) value {
 	if ps.len() > 1 {
-		p.narrow(ps, target)
+		p.narrow(&ps, target)
 	}
 	switch {
+	case !ok:
+		return wanted
 	case ps.len() == 0:
 		return no
 	case p.searches(target):
-		return p.searchPeers(ps, target)
-	case !p.mayHold(ps, target):
+		return p.searchPeers(&ps, target)
+	case !p.mayHold(&ps, target):
 		return no
 	}
-	v, first := no, p.firstPeer(ps)
+	v, first := no, p.firstPeer(&ps)
 	for i := 0; i < ps.len() && v != yes && !p.exhausted(); i++ {
-		v = p.or(v, p.follow(ps, (first+i)%ps.len(), target))
+		v = p.or(v, p.follow(&ps, (first+i)%ps.len(), target))
 	}
 	return v
 }
@@ -266,8 +253,6 @@ func (p *Pass) names(o *object, kind *plan.Kind) value {
 	switch {
 	case kind.Wildcard:
 		ps, ok = p.peersOf(o, kind)
-	case kind.Held && p.subjectNumbered:
-		return p.membership(o, kind)
 	case kind.Held:
 		var held list.List
 		held, ok = p.subjectList()
@@ -296,33 +281,7 @@ func (p *Pass) names(o *object, kind *plan.Kind) value {
 	return no
 }
 
-// membership is names, for a subject that is numbered.
-func (p *Pass) membership(o *object, kind *plan.Kind) value {
-	if o.vertex == 0 {
-		o.vertex = p.reader.Find(o.id)
-	}
-	switch payload, found := p.reader.Membership(o.vertex, kind); {
-	case !found || payload.ExpiredAt(p.view.Time):
-		return no
-	case payload.Caveat != "":
-		return p.condition(payload)
-	}
-	return yes
-}
-
-// A pass that needs more than maxProbes wants its subject's list with wider limits instead. Each widening makes that
-// list four times as costly, and so takes four times the probes.
-const maxProbes = 64
-
-var errNarrowList = errors.New("the subject's list must be widened")
-
 func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
-	if w := p.fetched.widening; kind.Held && w < list.MostWidening && p.view.Shapes != nil {
-		p.probes++
-		if p.probes > w.Of(maxProbes) && p.ended == nil {
-			p.end(errNarrowList)
-		}
-	}
 	name := list.Name{
 		Side: list.Probe, Type: kind.Relation.Type, ID: o.id,
 		Kind: kind, SubjectID: p.query.Subject, SubjectName: p.query.SubjectName,
@@ -332,7 +291,7 @@ func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
 	}
 	l, ok := p.view.Probe(name)
 	if !ok {
-		p.wants = append(p.wants, Want{Name: name})
+		p.wants = append(p.wants, name)
 	}
 	return l.Find(kind.Tag), ok
 }

@@ -48,11 +48,7 @@ type Step struct {
 	// Skipped counts the steps that are left out between this one and its parts.
 	Skipped int
 	Parts   []*Step
-	// Solved holds the subproblem that the check had for this set. The root also has those of the sets that are not shown.
-	Solved []check.Solved
 
-	// barred is that of the way that led here.
-	barred bool
 	// reach is the length of the longest chain from here to a grant, a ban or a condition, or zero if there is none.
 	reach int
 }
@@ -64,8 +60,8 @@ type Graph struct {
 	Snapshot *replica.Snapshot
 }
 
-// A denial has no one path, so it is searched in breadth for bans and conditions that fail. The sets that those alone close
-// have a budget of their own. Sets that the schema makes only of unions can hold neither, and just the nearest are shown.
+// A denial has no one path, so it is searched in breadth for bans and conditions that fail. Sets that the schema
+// makes only of unions can hold neither, and just the nearest are shown.
 const (
 	maxSets      = 2000
 	maxPlainSets = 32
@@ -97,22 +93,7 @@ func (g Graph) Explain(ctx context.Context, request *check.Request, result check
 		return nil, e.err
 	}
 	shape(root)
-	root.Solved = append(root.Solved, e.place(root, slices.Clone(result.Solved))...)
 	return root, nil
-}
-
-// place gives each subproblem to the first step of its set, and returns those that have none.
-func (e *explainer) place(step *Step, solved []check.Solved) []check.Solved {
-	id := e.Replica.Cluster().Of(step.Set.Object)
-	i := slices.IndexFunc(solved, func(s check.Solved) bool { return s.ID == id && s.Relation.Name == step.Set.Relation })
-	if i >= 0 && step.Relationship == nil && !step.Repeat {
-		step.Solved = append(step.Solved, solved[i])
-		solved = slices.Delete(solved, i, i+1)
-	}
-	for _, part := range step.Parts {
-		solved = e.place(part, solved)
-	}
-	return solved
 }
 
 func outcomeOf(r check.Result) Outcome {
@@ -121,7 +102,7 @@ func outcomeOf(r check.Result) Outcome {
 
 // grow gives each set its parts where it is nearest to the root.
 func (e *explainer) grow(root *Step) {
-	seen, sets, barredSets, plainSets := map[tuple.Subject]bool{}, 0, 0, 0
+	seen, sets, plainSets := map[tuple.Subject]bool{}, 0, 0
 	for queue := []*Step{root}; len(queue) > 0; queue = queue[1:] {
 		step := queue[0]
 		member := memberOf(step.Set)
@@ -135,9 +116,6 @@ func (e *explainer) grow(root *Step) {
 		case denied && e.isPlain(member):
 			plainSets++
 			seen[step.Set] = e.expand(step, plainSets <= maxPlainSets)
-		case step.barred:
-			barredSets++
-			seen[step.Set] = e.expand(step, barredSets <= maxSets)
 		case denied:
 			sets++
 			seen[step.Set] = e.expand(step, sets <= maxSets)
@@ -165,7 +143,7 @@ func (e *explainer) expand(step *Step, affordable bool) bool {
 }
 
 func (w *way) step() *Step {
-	set := &Step{Set: w.to, Outcome: w.beyond, barred: w.barred}
+	set := &Step{Set: w.to, Outcome: w.beyond}
 	if w.relationship == nil || w.leads() && w.relationship.Payload == (tuple.Payload{}) {
 		return set
 	}

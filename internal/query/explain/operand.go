@@ -30,16 +30,6 @@ type way struct {
 	to           tuple.Subject
 	// Each is Yes if the way has no condition, or leads to no set.
 	condition, beyond Outcome
-	// barred is set if the subject is not in the set that it leads to, but would be without bans and conditions.
-	barred bool
-}
-
-// nearness is greater for a way that comes nearer to holding.
-func (w *way) nearness() int {
-	if w.barred {
-		return 1
-	}
-	return 2 * int(w.beyond.Verdict)
 }
 
 func (w *way) leads() bool      { return w.to.Relation != "" }
@@ -71,12 +61,12 @@ type operandKey struct {
 	leaf *schema.Expr
 }
 
-// add keeps the ways that come nearest to holding, so that one that only a ban or a condition closes is not lost.
+// add keeps the ways that come nearest to holding, so that one that only its condition closes is not lost.
 func (o *operand) add(w *way) {
 	v := w.verdict()
 	ways := append(o.ways[v], w)
 	if len(ways) > keptWays {
-		slices.SortStableFunc(ways, func(a, b *way) int { return cmp.Compare(b.nearness(), a.nearness()) })
+		slices.SortStableFunc(ways, func(a, b *way) int { return cmp.Compare(b.beyond.Verdict, a.beyond.Verdict) })
 		ways, o.partial[v] = ways[:keptWays], true
 	}
 	o.ways[v] = ways
@@ -173,60 +163,33 @@ func (e *explainer) follow(o *operand, filter tuple.Filter, target *plan.Relatio
 
 // judge checks the sets that some ways lead to, and adds the ways.
 func (e *explainer) judge(o *operand, ways []way) error {
-	leading := pointersTo(ways, (*way).leads)
-	outcomes, err := e.checkAll(leading, false)
-	for i, outcome := range outcomes {
-		leading[i].beyond = outcome
+	var requests []check.Request
+	for _, w := range ways {
+		if w.leads() {
+			r := *e.request
+			r.Resource, r.Permission = w.to.Object, w.to.Relation
+			requests = append(requests, r)
+		}
 	}
-	denied := pointersTo(ways, func(w *way) bool { return w.leads() && w.beyond.Verdict == No && !e.isPlain(memberOf(w.to)) })
-	if err == nil {
-		outcomes, err = e.checkAll(denied, true)
-	}
+	outcomes, err := e.Checker.CheckAll(e.ctx, e.Snapshot, requests)
 	if err != nil {
 		return err
 	}
-	for i, outcome := range outcomes {
-		denied[i].barred = outcome.Verdict == Yes
-	}
 	for _, w := range ways {
+		if w.leads() {
+			switch err := outcomes[0].Err; status.Code(err) {
+			case codes.OK:
+				w.beyond = outcomeOf(outcomes[0].Result)
+			case codes.FailedPrecondition, codes.InvalidArgument:
+				w.beyond.Verdict = Undecided
+			default:
+				return err
+			}
+			outcomes = outcomes[1:]
+		}
 		o.add(&w)
 	}
 	return nil
-}
-
-func pointersTo(ways []way, wanted func(*way) bool) (some []*way) {
-	for i := range ways {
-		if wanted(&ways[i]) {
-			some = append(some, &ways[i])
-		}
-	}
-	return some
-}
-
-// checkAll checks the sets that some ways lead to.
-func (e *explainer) checkAll(ways []*way, lenient bool) ([]Outcome, error) {
-	requests := make([]check.Request, len(ways))
-	for i, w := range ways {
-		r := &requests[i]
-		*r = *e.request
-		r.Resource, r.Permission, r.Lenient, r.Traced = w.to.Object, w.to.Relation, lenient, false
-	}
-	checked, err := e.Checker.CheckAll(e.ctx, e.Snapshot, requests)
-	if err != nil {
-		return nil, err
-	}
-	outcomes := make([]Outcome, len(ways))
-	for i, c := range checked {
-		switch status.Code(c.Err) {
-		case codes.OK:
-			outcomes[i] = outcomeOf(c.Result)
-		case codes.FailedPrecondition, codes.InvalidArgument:
-			outcomes[i].Verdict = Undecided
-		default:
-			return nil, c.Err
-		}
-	}
-	return outcomes, nil
 }
 
 func (e *explainer) condition(p tuple.Payload) Outcome {

@@ -3,15 +3,13 @@ package fetch
 import (
 	"context"
 	"sync"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/resident"
-	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -23,27 +21,21 @@ const (
 	maxListBytes   = mesh.MaxFrameBytes - 2*fullFrameBytes
 	// maxLate bounds the answers from disk that wait for a peer that is not reading.
 	maxLate = 2 * maxPending
-	// A frame waits for up to lingerTime for its answers from disk, which saves a packet where those are quick.
-	// Once that has been in vain, none does for lingerPause.
-	lingerTime, lingerPause = time.Millisecond, 100 * time.Millisecond
 )
 
-// session answers one peer. Answers go back in the frame that acknowledges the request, but those that the disk is slow to give follow.
+// session answers one peer. Lists in memory go back in the frame that acknowledges the request;
+// those from disk follow.
 type session struct {
 	fetcher *Fetcher
 	stream  *mesh.Stream
-	// wake is for the writer of late answers, and collected for a frame that lingers.
-	wake, collected chan struct{}
+	wake    chan struct{}
 
-	mu   sync.Mutex // Guards the rest.
+	mu   sync.Mutex // Guards late.
 	late []response
-	// reading counts the plain requests that are on their way to late. While lingering is set, they do not wake the writer.
-	reading   int
-	lingering bool
 }
 
 func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
-	s := &session{fetcher: f, stream: stream, wake: make(chan struct{}, 1), collected: make(chan struct{}, 1)}
+	s := &session{fetcher: f, stream: stream, wake: make(chan struct{}, 1)}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stream.Close()
@@ -57,7 +49,7 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return
 		}
-		if f.Replica.Store().IsLoaded() {
+		if f.replica.Store().IsLoaded() {
 			out.frame.begin(acknowledges)
 		} else {
 			out.frame.begin(acknowledgesCold)
@@ -74,7 +66,6 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 			}
 			out.answerAll(asked)
 		}
-		out.linger()
 		out.flush()
 	}
 }
@@ -84,67 +75,22 @@ type responder struct {
 	*session
 	frame responseFrame
 	// at is the snapshot of the last request, or the head if that is older.
-	at   *replica.Snapshot
-	refs []list.Ref
-
-	scratch store.Scratch
-	solving subproblem.Scratch
-
-	// lingers is set once the frame is to wait for the disk, and lingerAfter is when one may again.
-	lingers     bool
-	lingerAfter time.Time
-	timer       *time.Timer
-	spare       []response
-}
-
-// linger adds to the frame what the disk gives in time.
-func (out *responder) linger() {
-	if !out.lingers {
-		return
-	}
-	if out.timer == nil {
-		out.timer = time.NewTimer(lingerTime)
-	}
-	out.timer.Reset(lingerTime)
-	for waits := true; waits && out.isReading(); {
-		select {
-		case <-out.collected:
-		case <-out.timer.C:
-			waits, out.lingerAfter = false, time.Now().Add(lingerPause)
-		}
-	}
-	out.timer.Stop()
-	out.addLate()
-}
-
-func (s *session) isReading() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.reading > 0
-}
-
-// addLate adds the answers that have come from the disk, and ends any lingering of this frame.
-func (out *responder) addLate() {
-	out.mu.Lock()
-	answers := out.late
-	out.late, out.lingering = out.spare, out.lingering && !out.lingers
-	out.mu.Unlock()
-	for _, answer := range answers {
-		out.add(answer)
-	}
-	out.spare, out.lingers = emptied(answers), false
+	at         *replica.Snapshot
+	refs       []list.Ref
+	prefetcher arena.Prefetcher
+	scratch    store.Scratch
 }
 
 func (out *responder) answerAll(asked []asking) {
-	head := out.fetcher.Replica.Head()
+	head := out.fetcher.replica.Head()
 	out.refs = out.refs[:0]
 	for i := range asked {
 		if a := &asked[i]; a.form < byte(list.Probe) && a.index < uint64(len(head.Plan.Types)) {
 			out.refs = append(out.refs, list.RefOf(list.Side(a.form), head.Plan.Types[a.index], a.object))
 		}
 	}
-	newest := out.fetcher.Cache.View(head)
-	newest.Prefetch(out.refs)
+	newest := out.fetcher.cache.View(head)
+	newest.Prefetch(&out.prefetcher, out.refs)
 	for i := range asked {
 		out.give(&asked[i], head)
 	}
@@ -163,82 +109,45 @@ func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View,
 	if out.at == nil || *out.at != at {
 		out.at = new(at)
 	}
-	view := out.fetcher.Cache.View(out.at)
+	view := out.fetcher.cache.View(out.at)
 	return view, view.Plan.Fingerprint == a.fingerprint
 }
 
-// give answers from memory, or leaves the request to the disk, or refuses it.
+// give answers with a list from memory, or leaves the request to the disk, or refuses it.
 func (out *responder) give(a *asking, head *replica.Snapshot) {
 	f := out.fetcher
-	view, current := out.viewFor(a, head)
-	if current && a.form != wideForm {
-		if name, ok := f.resolve(a, view.Plan); ok && (out.giveResult(a, &view) || out.giveList(a, &name, &view)) {
-			return
+	if view, ok := out.viewFor(a, head); ok {
+		if name, ok := f.resolve(a, view.Plan); ok {
+			out.scratch.Reset()
+			if r, ok := view.Find(&name, &out.scratch); ok {
+				out.add(a.answer(r))
+				return
+			}
 		}
 	}
-	if head.SchemaRevision < a.schemaRevision || !f.Replica.Routes().Serves(a.object.Slot()) {
+	if head.SchemaRevision < a.schemaRevision || !f.replica.Routes().Serves(a.object.Slot()) || !f.queueDisk(diskJob{session: out.session, asking: new(*a)}) {
 		out.add(response{number: a.number})
-		return
 	}
-	job := &peerRead{session: out.session, asking: *a}
-	if current {
-		job.view = view
-	}
-	if !a.costly {
-		out.lingers = out.lingers || time.Now().After(out.lingerAfter)
-		out.mu.Lock()
-		out.reading, out.lingering = out.reading+1, out.lingers
-		out.mu.Unlock()
-	}
-	if !f.queueDisk(job, a.costly) {
-		job.reply(response{number: a.number})
-	}
-}
-
-func (out *responder) giveResult(a *asking, view *resident.View) bool {
-	if a.form != subproblemForm {
-		return false
-	}
-	r, ok := out.fetcher.Solver.Solve(subproblem.Set{ID: a.object, Relation: view.Plan.Relations[a.index]}, view, &out.solving)
-	if ok {
-		out.fetcher.solved.Add(1)
-		out.add(a.answer(solved, r.Body, r.From, r.Through))
-	}
-	return ok
-}
-
-func (out *responder) giveList(a *asking, name *list.Name, view *resident.View) bool {
-	out.scratch.Reset()
-	r, ok := out.fetcher.Solver.Find(name, view, &out.scratch)
-	if ok {
-		out.add(a.answer(given, r.List, r.From, r.Through))
-	}
-	return ok
 }
 
 // resolve names the list that a request asks for, under the plan of the request's schema.
 func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
 	name := list.Name{Side: list.Side(a.form), ID: a.object}
 	switch {
-	case a.form == subproblemForm && a.index < uint64(len(p.Relations)) && p.Relations[a.index].Type.Inner:
+	case a.form == questionForm && a.index < uint64(len(p.Relations)):
 		name.Side, name.Type = list.Resource, p.Relations[a.index].Type
-	case a.form == wideForm && a.index < uint64(len(p.Types)):
-		name.Side, name.Type, name.Widening = list.Subject, p.Types[a.index], a.widening
 	case name.Side < list.Probe && a.index < uint64(len(p.Types)):
 		name.Type = p.Types[a.index]
 	case name.Side == list.Probe && a.index < uint64(len(p.Kinds)):
 		name.Kind, name.SubjectName = p.Kinds[a.index], a.subjectName
-		name.Type, name.SubjectID = name.Kind.Relation.Type, ident.Of(f.Replica.Cluster(), name.Kind.Subject.Name, a.subjectName)
+		name.Type, name.SubjectID = name.Kind.Relation.Type, ident.Of(f.replica.Cluster(), name.Kind.Subject.Name, a.subjectName)
 	}
 	return name, name.Type != nil
 }
 
 // answer refuses only a list that no frame can hold.
-func (a *asking) answer(form byte, body []byte, from, through tuple.Revision) response {
-	if len(body) > maxListBytes {
-		return response{number: a.number}
-	}
-	return response{number: a.number, form: form, body: body, lag: a.revision - through, age: through - from}
+func (a *asking) answer(r resident.Reading) response {
+	return response{number: a.number, given: len(r.List) <= maxListBytes, list: r.List, lag: a.revision - r.Through, age: r.Through - r.From}
 }
 
 func (out *responder) add(r response) {
@@ -253,69 +162,48 @@ func (out *responder) flush() {
 	out.frame.begin(follows)
 }
 
-// peerRead is a peer's request for what is not in memory.
-type peerRead struct {
-	*session
-	asking
-	// view is zero unless the request is under the head's schema.
-	view resident.View
-}
-
-func (p *peerRead) run(d *diskReader) {
-	answer := response{number: p.number}
-	if r, ok := p.read(d); ok {
-		answer = p.answer(given, r.List, r.From, r.Through)
+// answerFromDisk runs on a disk reader.
+func (s *session) answerFromDisk(d *diskReader, a *asking) {
+	f, answer := s.fetcher, response{number: a.number}
+	at, err := f.replica.Head(), error(nil)
+	if at.Revision > a.revision {
+		at, err = f.replica.At(f.ctx, a.revision)
 	}
-	p.reply(answer)
-}
-
-func (p *peerRead) read(d *diskReader) (r resident.Reading, ok bool) {
-	f := p.fetcher
-	if p.view.Snapshot == nil {
-		at, err := f.Replica.At(f.ctx, min(p.revision, f.Replica.Head().Revision))
-		if err != nil || at.SchemaRevision != p.schemaRevision || at.Plan.Fingerprint != p.fingerprint {
-			return r, false
+	if err == nil && at.SchemaRevision == a.schemaRevision {
+		view := f.cache.View(at)
+		if name, ok := f.resolve(a, view.Plan); ok && view.Plan.Fingerprint == a.fingerprint {
+			if r, err := d.read(&view, &name); err == nil {
+				if answer = a.answer(r); f.cache.Admits(&name) {
+					view.Adopt(r)
+				}
+			}
 		}
-		p.view = f.Cache.View(at)
 	}
-	name, ok := f.resolve(&p.asking, p.view.Plan)
-	if !ok {
-		return r, false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.late = append(s.late, answer); len(s.late) > maxLate {
+		s.stream.Close()
 	}
-	r, err := d.read(&p.view, &name)
-	if err == nil && name.Widening == 0 && f.Cache.Admits(&name) {
-		p.view.Adopt(r)
-	}
-	return r, err == nil
-}
-
-func (p *peerRead) reply(answer response) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.late = append(p.late, answer)
-	if !p.costly {
-		p.reading--
-	}
-	switch {
-	case len(p.late) > maxLate:
-		p.stream.Close()
-	case !p.lingering:
-		pause.Wake(p.wake)
-	case p.reading == 0:
-		pause.Wake(p.collected)
-	}
+	pause.Wake(s.wake)
 }
 
 func (s *session) writeLate(ctx context.Context) {
 	out := responder{session: s}
 	out.frame.begin(follows)
+	var answers []response
 	for {
 		select {
 		case <-s.wake:
 		case <-ctx.Done():
 			return
 		}
-		out.addLate()
+		s.mu.Lock()
+		answers, s.late = s.late, answers[:0]
+		s.mu.Unlock()
+		for _, answer := range answers {
+			out.add(answer)
+		}
+		clear(answers)
 		out.flush()
 		pause.For(ctx, gatherTime) // Reads end one by one, and a packet for each would cost more than they did.
 	}

@@ -4,34 +4,29 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // The service's name carries the version of its frames. Bytes between two machines are scarce, so
 // whatever the other end can work out is left out. A request frame is any number of
 //
-//	plan:       form u8 | schema revision | fingerprint u64      for the requests that follow it
-//	snapshot:   form u8 | revision | time                        likewise
-//	list:       side u8 | index of type | ID
-//	probe:      side u8 | index of kind | ID | subject's name
-//
-// From format.Level3 it may also have
-//
-//	costly:     form u8                                          those that follow are costly, or no longer
-//	subproblem: form u8 | index of relation | ID
-//	wide list:  form u8 | index of type | ID | widening u8
+//	plan:     form u8 | schema revision | fingerprint u64      for the requests that follow it
+//	snapshot: form u8 | revision | time                        likewise
+//	list:     side u8 | index of type | ID
+//	probe:    side u8 | index of kind | ID | subject's name
 //
 // A response frame is one byte, which says whether it acknowledges a request frame, and any number of
 //
 //	request's number less the last one in the frame, signed | form u8
-//	and for a list:   1 u8 | wanted revision less through | through less from | list
-//	or for a result:  wanted revision less through | through less from | body
+//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list
 //
-// Names, lists and bodies follow their length. Numbers without a size are varints.
+// Programs of format.Level1 add to a request, or to its list, what this one passes over: see questionForm and response.
+//
+// Names and lists follow their length. Numbers without a size are varints.
 const service = "lists/3"
 
 // The first byte of a response frame.
@@ -44,18 +39,16 @@ const (
 
 // The forms of a request, after those that are a list.Side.
 const (
-	snapshotForm = byte(list.Probe) + 2 + iota
+	// questionForm asks for a resource's list by one of its relations. A subject's type, ID and list follow.
+	questionForm = byte(list.Probe) + 1 + iota
+	snapshotForm
 	planForm
-	subproblemForm
-	wideForm
-	costlyForm
 )
 
 // The forms of a response.
 const (
 	refused byte = iota
 	given
-	solved
 )
 
 var (
@@ -74,21 +67,18 @@ type moment struct {
 type asking struct {
 	number uint64
 	moment
-	costly bool
 	form   byte
 	index  uint64
 	object ident.ID
 	// subjectName is a probe's.
 	subjectName string
-	widening    list.Widening
 }
 
 // requestFrame is a frame of requests that is being built. The zero value is empty.
 type requestFrame struct {
-	bytes  []byte
-	count  int
-	at     moment
-	costly bool
+	bytes []byte
+	count int
+	at    moment
 }
 
 func appendID(b []byte, id ident.ID) []byte { return le.AppendUint64(le.AppendUint64(b, id.Hi), id.Lo) }
@@ -97,31 +87,22 @@ func appendSized[T ~string | ~[]byte](b []byte, value T) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(value))), value...)
 }
 
-func (f *requestFrame) add(q *question) {
-	b, at := f.bytes, moment{q.at.Revision, q.at.SchemaRevision, q.at.Time, q.at.Plan.Fingerprint}
+func (f *requestFrame) add(name *list.Name, view *resident.View) {
+	b, at := f.bytes, moment{view.Revision, view.SchemaRevision, view.Time, view.Plan.Fingerprint}
 	if at.schemaRevision != f.at.schemaRevision || at.fingerprint != f.at.fingerprint {
 		b = le.AppendUint64(binary.AppendUvarint(append(b, planForm), uint64(at.schemaRevision)), at.fingerprint)
 	}
 	if at.revision != f.at.revision || at.time != f.at.time {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, snapshotForm), uint64(at.revision)), uint64(at.time))
 	}
-	costly := q.costly && q.at.Format >= format.Level3
-	if costly != f.costly {
-		b = append(b, costlyForm)
-	}
-	f.at, f.costly = at, costly
+	f.at = at
 	begin := func(form byte, index uint32) []byte {
-		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), q.ID)
+		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), name.ID)
 	}
-	switch {
-	case q.relation != nil:
-		b = begin(subproblemForm, q.relation.Index)
-	case q.Widening > 0:
-		b = append(begin(wideForm, q.Type.Index), byte(q.Widening))
-	case q.Side == list.Probe:
-		b = appendSized(begin(byte(list.Probe), q.Kind.Index), q.SubjectName)
-	default:
-		b = begin(byte(q.Side), q.Type.Index)
+	if name.Side == list.Probe {
+		b = appendSized(begin(byte(list.Probe), name.Kind.Index), name.SubjectName)
+	} else {
+		b = begin(byte(name.Side), name.Type.Index)
 	}
 	f.bytes = b
 	f.count++
@@ -130,15 +111,10 @@ func (f *requestFrame) add(q *question) {
 // response answers one request.
 type response struct {
 	number uint64
-	form   byte
-	// The body is a list or a result's. It was read through a revision that is lag below the wanted one, and has been exact for age revisions.
-	body     []byte
+	given  bool
+	// The list was read through a revision that is lag below the wanted one, and has been exact for age revisions.
+	list     list.List
 	lag, age tuple.Revision
-}
-
-// span returns the revisions at which the answer to a request for one is exact, or false if there is no answer.
-func (r *response) span(wanted tuple.Revision) (from, through tuple.Revision, ok bool) {
-	return wanted - r.lag - r.age, wanted - r.lag, r.form != refused && r.lag <= wanted && r.age <= wanted-r.lag
 }
 
 // responseFrame is a frame of responses that is being built.
@@ -150,12 +126,11 @@ type responseFrame struct {
 func (f *responseFrame) begin(first byte) { f.bytes, f.last = append(reusable(f.bytes), first), 0 }
 
 func (f *responseFrame) add(r *response) {
-	b := append(binary.AppendVarint(f.bytes, int64(r.number-f.last)), r.form)
-	if r.form == given {
-		b = append(b, 1)
-	}
-	if r.form != refused {
-		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.lag)), uint64(r.age)), r.body)
+	b := binary.AppendVarint(f.bytes, int64(r.number-f.last))
+	if r.given {
+		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, given, 1), uint64(r.lag)), uint64(r.age)), r.list)
+	} else {
+		b = append(b, refused)
 	}
 	f.bytes, f.last = b, r.number
 }
@@ -192,40 +167,43 @@ func (r *reader) varint() uint64 {
 	return value
 }
 
+func (r *reader) list() list.List {
+	l := list.List(r.sized())
+	r.failed = r.failed || !l.WellFormed()
+	return l
+}
+
 // request overwrites the last request with the next, which keeps its moment unless the frame gives another.
 func (r *reader) request(a *asking) {
-	*a = asking{moment: a.moment, costly: a.costly, form: r.byte()}
+	*a = asking{moment: a.moment, form: r.byte()}
 	if a.form == planForm {
 		a.schemaRevision, a.fingerprint, a.form = r.revision(), r.uint64(), r.byte()
 	}
 	if a.form == snapshotForm {
 		a.revision, a.time, a.form = r.revision(), tuple.Time(r.varint()), r.byte()
 	}
-	if a.form == costlyForm {
-		a.costly, a.form = !a.costly, r.byte()
-	}
 	switch a.index, a.object = r.varint(), r.id(); a.form {
-	case byte(list.Resource), byte(list.Subject), subproblemForm:
+	case byte(list.Resource), byte(list.Subject):
 	case byte(list.Probe):
 		a.subjectName = string(r.sized())
-	case wideForm:
-		a.widening = list.Widening(r.byte())
-		r.failed = r.failed || a.widening == 0 || a.widening > list.MostWidening
+	case questionForm:
+		_, _, _ = r.varint(), r.id(), r.sized()
 	default:
 		r.failed = true
 	}
 }
 
-// response reads the response that follows an earlier one. Its body shares the frame's memory.
+// response reads the response that follows an earlier one. Its list shares the frame's memory.
 func (r *reader) response(into *response) {
 	zigzag := r.varint()
-	*into = response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), form: r.byte()}
-	if into.form == refused {
+	if *into = (response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: r.byte() == given}); !into.given {
 		return
 	}
-	known := into.form == solved || into.form == given && r.byte() == 1
-	into.lag, into.age, into.body = r.revision(), r.revision(), r.sized()
-	r.failed = r.failed || !known || into.form == given && !list.List(into.body).WellFormed()
+	count := r.byte()
+	into.lag, into.age, into.list = r.revision(), r.revision(), r.list()
+	for r.failed = r.failed || count == 0; count > 1; count-- {
+		_, _, _ = r.varint(), r.varint(), r.sized()
+	}
 }
 
 // reusable returns the memory of a frame, unless it is too large to hold on to.

@@ -4,8 +4,9 @@ import (
 	"reflect"
 	"testing"
 
-	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -13,7 +14,7 @@ import (
 // Whatever is read without failing is read the same after it has been written again.
 func FuzzFrames(f *testing.F) {
 	one := list.Apply(nil, nil, []list.Edit{{Entry: list.Entry{Tag: 1, Limit: 1}}})
-	for _, r := range []*response{{number: 7, form: given, lag: 2, age: 1, body: one}, {number: 1, form: solved, body: []byte{0, 0}}, {number: 300}} {
+	for _, r := range []*response{{number: 7, given: true, lag: 2, age: 1, list: one}, {number: 300}} {
 		var frame responseFrame
 		frame.add(r)
 		f.Add(frame.bytes)
@@ -32,7 +33,7 @@ func FuzzFrames(f *testing.F) {
 		}
 		var asked, askedAgain asking
 		in = reader{rest: frame}
-		if in.request(&asked); !in.failed && asked.index < 1<<32 {
+		if in.request(&asked); !in.failed && asked.index < 1<<32 && asked.form != questionForm {
 			in = reader{rest: encode(&asked)}
 			if in.request(&askedAgain); in.failed || !reflect.DeepEqual(asked, askedAgain) {
 				t.Errorf("the request %+v became %+v", asked, askedAgain)
@@ -45,13 +46,26 @@ func encode(a *asking) []byte {
 	index := uint32(a.index)
 	name := list.Name{Side: list.Side(a.form), Type: &plan.Type{Index: index}, Kind: &plan.Kind{Index: index}, ID: a.object, SubjectName: a.subjectName}
 	var frame requestFrame
-	snapshot := &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time, Format: format.Newest}
+	snapshot := &replica.Snapshot{Revision: a.revision, SchemaRevision: a.schemaRevision, Time: a.time}
 	snapshot.Plan = &plan.Plan{Fingerprint: a.fingerprint}
-	q := question{Name: name, at: snapshot, costly: a.costly}
-	q.Widening = a.widening
-	if a.form == subproblemForm {
-		q.relation = &plan.Relation{Index: index}
-	}
-	frame.add(&q)
+	frame.add(&name, &resident.View{Snapshot: snapshot})
 	return frame.bytes
+}
+
+func TestWhatTheFirstFormatAddsIsPassedOver(t *testing.T) {
+	object := ident.ID{Hi: 1, Lo: 2}
+	question := appendSized(appendID(append(appendID([]byte{questionForm, 5}, object), 0), ident.ID{}), "a subject's list")
+	in := reader{rest: append(question, encode(&asking{form: byte(list.Subject), index: 3})...)}
+	var first, second asking
+	in.request(&first)
+	if in.request(&second); in.failed || first.index != 5 || first.object != object || second.index != 3 {
+		t.Errorf("a question and a request were read as %+v and %+v", first, second)
+	}
+
+	bundle := appendSized([]byte{2, given, 2, 4, 6, 0, 1, 0}, "a parent's list")
+	in = reader{rest: append(bundle, 2, refused)}
+	var r response
+	if in.response(&r); in.failed || !r.given || r.lag != 4 || r.age != 6 || len(in.rest) != 2 {
+		t.Errorf("a list with another was read as %+v, and left %x", r, in.rest)
+	}
 }

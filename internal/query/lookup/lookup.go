@@ -3,12 +3,13 @@
 //
 // A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
 // of the answer. A candidate found by way of unions and unconditional relationships alone is in the
-// answer. For any other, a resource's remainder or a subject's bounds give a sure yes, a sure no, or nothing, and what
-// they leave is put to the check engine. So only that judges conditions, and cycles through exclusions.
+// answer, and so is one whose other operands plainly hold for everyone; any other is put to the check engine. So lookups agree with checks by construction, on
+// cycles, exclusions and conditions alike.
 package lookup
 
 import (
 	"context"
+	"runtime"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
@@ -30,11 +31,17 @@ type Checker interface {
 	CheckAll(context.Context, *replica.Snapshot, []check.Request) ([]check.Outcome, error)
 }
 
+// Pace runs one page of a long read's work when it is that read's turn.
+type Pace func(ctx context.Context, work func() error) error
+
 // Engine answers lookups. It is safe for concurrent use, and runs nothing between calls.
 type Engine struct {
 	graph   Graph
 	checker Checker
+	pace    Pace
 	busy    func() bool
+	// brief bounds how many lookups in their free pages read this node's disk at once.
+	brief   chan struct{}
 	sizes   sizes
 	parking parking
 }
@@ -51,9 +58,9 @@ type sizes struct {
 }
 
 // New returns an engine. busy reports whether the node has checks to leave its cores to.
-func New(graph Graph, checker Checker, busy func() bool) *Engine {
+func New(graph Graph, checker Checker, pace Pace, busy func() bool) *Engine {
 	return &Engine{
-		graph: graph, checker: checker, busy: busy,
+		graph: graph, checker: checker, pace: pace, busy: busy, brief: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)),
 		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
 	}
 }

@@ -61,7 +61,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
 		err := c.page(ctx, func() error {
-			results, err := c.confirm(ctx, at, a, candidates)
+			results, err := c.confirm(ctx, at, q, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
 					encoded, emitted = binary.AppendUvarint(append(encoded[:0], byte(a.plan.order)), a.position), emitted+1
@@ -79,8 +79,8 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 }
 
 // confirm returns the candidates' results at a snapshot.
-func (c *call) confirm(ctx context.Context, at *replica.Snapshot, a *ascent, candidates []candidate) ([]check.Result, error) {
-	q, results := a.query, make([]check.Result, len(candidates))
+func (c *call) confirm(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
+	results := make([]check.Result, len(candidates))
 	for i, candidate := range candidates {
 		if candidate.role&sufficient != 0 && at.Revision == c.snapshot.Revision {
 			results[i].Answer = check.Yes
@@ -91,20 +91,15 @@ func (c *call) confirm(ctx context.Context, at *replica.Snapshot, a *ascent, can
 			return nil, err
 		}
 	}
-	var questions []question
+	var requests []check.Request
 	var doubtful []*check.Result
 	for i, candidate := range candidates {
-		if results[i].Answer == check.Yes {
-			continue
+		if results[i].Answer != check.Yes {
+			doubtful = append(doubtful, &results[i])
+			requests = append(requests, q.request(tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}))
 		}
-		asked := question{set: tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}}
-		if at.Revision == c.snapshot.Revision {
-			asked.held = candidate.held
-		}
-		questions, doubtful = append(questions, asked), append(doubtful, &results[i])
 	}
-	outcomes, err := a.answer(ctx, c, at, questions)
-	return results, storeResults(outcomes, err, doubtful)
+	return results, c.checkAll(ctx, at, requests, doubtful)
 }
 
 // retrace allows, at a later snapshot, the candidates that are still in a folder that the subject is still in. That takes one

@@ -34,9 +34,10 @@ type generation struct {
 	applied tuple.Revision
 	recent  recent
 	// touched holds the lists that the record being applied edits.
-	touched []list.Key
-	edits   []list.Edit
-	scratch list.List
+	touched    []list.Key
+	edits      []list.Edit
+	scratch    list.List
+	prefetcher arena.Prefetcher
 }
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
@@ -96,11 +97,9 @@ func (g *generation) unchanged(r *Reading) bool {
 func (g *generation) end() {
 	defer g.mu.Unlock()
 	for _, key := range g.touched {
-		g.copies.PrefetchCell(key)
+		g.prefetcher.Add(g.copies, key)
 	}
-	for _, key := range g.touched {
-		g.copies.PrefetchValue(key)
-	}
+	g.prefetcher.Flush()
 	for _, key := range g.touched {
 		switch v, found := g.copies.Newest(key); {
 		case !found || v.Stale:

@@ -15,7 +15,6 @@ type View struct {
 	// Layers is nil for a snapshot from before the current schema.
 	Layers *store.Layers
 
-	cache *Cache
 	state *state // Nil for a snapshot from before the current generation.
 }
 
@@ -29,7 +28,7 @@ type Reading struct {
 // View returns the cache at a snapshot that the node has applied.
 func (c *Cache) View(snapshot *replica.Snapshot) View {
 	s := c.state.Load()
-	v := View{Snapshot: snapshot, cache: c}
+	v := View{Snapshot: snapshot}
 	if snapshot.Revision >= s.since {
 		v.state = s
 	}
@@ -48,12 +47,17 @@ func (v *View) Find(name *list.Name, scratch *store.Scratch) (r Reading, ok bool
 	if !ok && v.state != nil {
 		r.List, r.From, ok = v.state.copies.Get(r.Key, v.Revision)
 	}
-	if !ok && name.Side == list.Subject && v.Owns(name.ID) && v.cache.Skeleton != nil {
-		graph := v.cache.Skeleton.View(v.Snapshot)
-		r.From = v.Revision
-		r.List, ok = graph.SubjectList(name.Type, name.ID, v.cache.limits)
-	}
 	return r, ok
+}
+
+// Hint returns a list, or what it was lately, if that is quick to find.
+func (v *View) Hint(ref list.Ref) (l list.List) {
+	if v.Owns(ref.ID) {
+		l, _ = v.Layers.Hint(ref)
+	} else if v.state != nil {
+		l, _, _ = v.state.copies.Get(ref.Key(), v.Revision)
+	}
+	return l
 }
 
 // Outdated returns a long copy as it was before the log last left it behind, if Advance can bring it up to date.
@@ -65,22 +69,20 @@ func (v *View) Outdated(key list.Key) (r Reading, ok bool) {
 }
 
 // Prefetch makes Get of each of the lists quicker, if it follows soon.
-func (v *View) Prefetch(refs []list.Ref) {
+func (v *View) Prefetch(p *arena.Prefetcher, refs []list.Ref) {
 	if len(refs) < 2 {
 		return
 	}
-	if v.state != nil {
-		for _, ref := range refs {
-			v.state.copies.PrefetchCell(ref.Key())
-		}
-	}
 	if v.Layers != nil {
-		v.Layers.Prefetch(refs)
+		p.Sink(v.Layers.Prefetch(refs))
 	}
 	if v.state != nil {
 		for _, ref := range refs {
-			v.state.copies.PrefetchValue(ref.Key())
+			if !v.Owns(ref.ID) {
+				p.Add(v.state.copies, ref.Key())
+			}
 		}
+		p.Flush()
 	}
 }
 

@@ -4,19 +4,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"path"
+	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -39,10 +37,7 @@ func auditService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
 		ServiceName: trail.Service,
 		HandlerType: (*any)(nil),
-		Streams: []grpc.StreamDesc{
-			method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo),
-			{StreamName: path.Base(trail.FollowMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).follow(stream) }},
-		},
+		Streams:     []grpc.StreamDesc{method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo)},
 	}
 }
 
@@ -61,8 +56,11 @@ func (c *auditCall) open() (err error) {
 	}
 	r, s := &c.request, &c.selection
 	s.Author, s.Since, s.Until = r.Key, timeOf(r.Since), timeOf(r.Until)
-	s.Filter, err = trail.FilterOf(r.Object, r.Subject)
-	if err := cmp.Or(c.permitted(), invalid(err)); err != nil {
+	f := &s.Filter
+	f.ResourceType, f.ResourceID, f.Relation = splitPattern(r.Object)
+	f.SubjectType, f.SubjectID, f.SubjectRelation = splitPattern(r.Subject)
+	f.HasSubjectRelation = f.SubjectRelation != ""
+	if err := cmp.Or(c.permitted(), invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
 		return err
 	}
 	if c.head, err = c.latest(c.ctx); err != nil {
@@ -71,28 +69,15 @@ func (c *auditCall) open() (err error) {
 	if c.head.Format < format.Level2 {
 		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
 	}
-	if s.First, s.FirstInherited, err = c.place(r.First); err != nil {
-		return err
+	for revision, text := range map[*tuple.Revision]string{&s.First: r.First, &s.Last: r.Last} {
+		if text != "" && err == nil {
+			*revision, err = c.revisionOf(&v1.ZedToken{Token: text})
+		}
 	}
-	if s.Last, s.LastInherited, err = c.place(r.Last); err != nil {
-		return err
-	}
-	if r.Last != "" && token.RevisionOf(r.Last) < token.RevisionOf(r.First) || s.Until != 0 && s.Until < s.Since {
+	if err == nil && (s.Last != 0 && s.Last < s.First || s.Until != 0 && s.Until < s.Since) {
 		return invalidf("the range ends before it begins")
 	}
-	return nil
-}
-
-// place returns the revision of a token, if there is one: in this cluster's log, or else in what it has inherited.
-func (c *auditCall) place(text string) (own, inherited tuple.Revision, _ error) {
-	if text == "" {
-		return 0, 0, nil
-	}
-	own, err := c.revisionOf(c.ctx, &v1.ZedToken{Token: text})
-	if errors.Is(err, token.ErrBeforeRestore) {
-		return 0, token.RevisionOf(text), nil
-	}
-	return own, 0, err
+	return err
 }
 
 func timeOf(t time.Time) tuple.Time {
@@ -100,6 +85,20 @@ func timeOf(t time.Time) tuple.Time {
 		return 0
 	}
 	return tuple.Expiry(t)
+}
+
+func splitPattern(text string) (objectType, id, relation string) {
+	object, relation, _ := strings.Cut(text, "#")
+	objectType, id, _ = strings.Cut(object, ":")
+	return objectType, id, relation
+}
+
+// checkPattern refuses an empty part, such as an unset variable leaves, which would select more than was meant.
+func checkPattern(text string) error {
+	if strings.HasSuffix(text, ":") || strings.HasSuffix(text, "#") || strings.Contains(text, ":#") {
+		return invalidf("%.200q has an empty part; expected TYPE, TYPE:ID, or either with #RELATION", text)
+	}
+	return nil
 }
 
 // permitted is asked again for each entry, since the key may change.
@@ -117,31 +116,14 @@ func (c *auditCall) permitted() error {
 func (c *auditCall) list() error {
 	return c.trail.List(c.ctx, c.head, c.selection, func(found audit.Change) error {
 		entry, err := c.entryOf(&found.Record)
-		if found.Inherited != nil {
-			entry.Token = found.Inherited.Token
-		}
 		if found.Gap {
 			entry.Kind = trail.Gap
-		}
-		if err == nil && entry.Kind == trail.Schema {
-			entry.Removed, entry.Added, err = c.changedBy(&found)
 		}
 		if err != nil {
 			return err
 		}
 		return c.send(entry, found.Updates, nil)
 	})
-}
-
-// changedBy returns what a change of the schema removed and added, if the key may read that.
-func (c *auditCall) changedBy(found *audit.Change) (removed, added []string, _ error) {
-	switch key, err := c.authorize(c.ctx, trail.ListMethod); {
-	case err != nil || !key.May(auth.ReadSchema):
-		return nil, nil, err
-	case found.Inherited != nil:
-		return found.Inherited.Removed, found.Inherited.Added, nil
-	}
-	return c.trail.ChangedAt(c.ctx, found.Revision)
 }
 
 func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
@@ -168,7 +150,7 @@ func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
 }
 
 func (c *auditCall) undo() error {
-	if c.request.First == "" && c.selection.Since == 0 {
+	if c.selection.First == 0 && c.selection.Since == 0 {
 		return invalidf("an undo needs the token of a write, or a time to begin at")
 	}
 	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection)
@@ -185,15 +167,8 @@ func (c *auditCall) undo() error {
 	if err != nil {
 		return err
 	}
-	if s := c.selection; !c.request.Apply || s.First == 0 || s.Last == 0 || s.Since != 0 || s.Until != 0 {
-		return c.preview(undo, preview)
-	}
-	key, err := c.authorize(c.ctx, trail.UndoMethod)
-	if err == nil {
-		err = key.RequireDeletes(deletesIn(preview.Updates))
-	}
-	if err != nil {
-		return err
+	if !c.request.Apply {
+		return c.sendUndoing(preview)
 	}
 	selected := c.request
 	selected.Apply, selected.InParts, selected.AllowSkips = false, false, false
@@ -209,28 +184,6 @@ func (c *auditCall) undo() error {
 	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, metadata, c.sendUndoing)
 }
 
-func deletesIn(updates []tuple.Update) (count int) {
-	for i := range updates {
-		if updates[i].Delete {
-			count++
-		}
-	}
-	return count
-}
-
-// preview also answers an undo whose selection depends on when it is made, and so may hold changes that nobody was shown.
-func (c *auditCall) preview(undo *audit.Undo, planned audit.Undoing) error {
-	if err := c.sendUndoing(planned); err != nil || undo.First == 0 {
-		return err
-	}
-	selected := trail.Entry{Kind: trail.Selected, Token: c.Replica.Token(undo.First), Last: c.Replica.Token(undo.Last)}
-	if err := c.send(selected, nil, nil); err != nil || !c.request.Apply {
-		return err
-	}
-	return fault.New(codes.FailedPrecondition, "", "nothing was undone: a period may take in changes that were made after its preview; "+
-		"to apply what is shown, select it by the tokens %s %s, without --since or --until", selected.Token, selected.Last)
-}
-
 func (c *auditCall) sendUndoing(u audit.Undoing) error {
 	entry := trail.Entry{Kind: trail.Undo}
 	if u.Revision != 0 {
@@ -242,19 +195,10 @@ func (c *auditCall) sendUndoing(u audit.Undoing) error {
 	return c.send(entry, u.Updates, u.Skipped)
 }
 
-// send sends an entry, in as many messages as it needs.
+// send sends an entry, in as many messages as its relationships need.
 func (c *auditCall) send(head trail.Entry, updates []tuple.Update, skipped []audit.Skip) error {
-	for first := true; first || len(updates)+len(skipped)+len(head.Removed)+len(head.Added) > 0; first = false {
+	for first := true; first || len(updates)+len(skipped) > 0; first = false {
 		entry, sizeBytes := head, 0
-		fitting := func(lines []string) (taken, rest []string) {
-			n := 0
-			for ; n < len(lines) && sizeBytes < importMessageBytes; n++ {
-				sizeBytes += len(lines[n])
-			}
-			return lines[:n], lines[n:]
-		}
-		entry.Removed, head.Removed = fitting(head.Removed)
-		entry.Added, head.Added = fitting(head.Added)
 		for ; len(updates) > 0 && sizeBytes < importMessageBytes; updates = updates[1:] {
 			if sizeBytes += replyBytes(updates[0].Tuple); updates[0].Delete {
 				entry.Deleted = append(entry.Deleted, updates[0].Key.String())
@@ -281,11 +225,9 @@ func (c *auditCall) reasonFor(skip audit.Skip) string {
 	switch {
 	case skip.Unfit != nil:
 		return skip.Unfit.Error()
-	case skip.Sibling:
-		return "its object's " + skip.Relation + " was changed by " + c.token(skip.Superseded).GetToken()
 	case skip.Superseded != 0:
 		return "superseded by " + c.token(skip.Superseded).GetToken()
 	default:
-		return "changed since"
+		return "superseded by an import"
 	}
 }

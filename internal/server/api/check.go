@@ -47,7 +47,7 @@ func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionReq
 func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
 	items := req.GetItems()
 	if len(items) > maxBulkChecks {
-		return nil, exceeds("TOO_MANY_CHECKS_IN_REQUEST", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
+		return nil, exceeds("UNSPECIFIED", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
 	}
 	requests := make([]check.Request, len(items))
 	for i, item := range items {
@@ -94,7 +94,7 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 		return nil, nil, err
 	}
 	for i := range requests {
-		requests[i].Client, requests[i].Traced = client, call.GetWithTracing()
+		requests[i].Client = client
 	}
 	outcomes, err = s.Checker.CheckAll(ctx, snap, requests)
 	for i := range outcomes {

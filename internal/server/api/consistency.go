@@ -15,8 +15,8 @@ import (
 // consistency is what a request asks of its snapshot.
 type consistency struct {
 	mode token.Mode
-	// Stamp is that of the request's token, or zero.
-	token.Stamp
+	// revision is that of the request's token, or zero.
+	revision tuple.Revision
 }
 
 func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
@@ -27,14 +27,14 @@ func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
 		}
 		return consistency{mode: token.FullyConsistent}, nil
 	case *v1.Consistency_AtExactSnapshot:
-		at, err := s.stampOf(r.AtExactSnapshot)
-		return consistency{token.AtExactSnapshot, at}, err
+		rev, err := s.revisionOf(r.AtExactSnapshot)
+		return consistency{token.AtExactSnapshot, rev}, err
 	case *v1.Consistency_AtLeastAsFresh:
-		at, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
+		rev, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
 		if errors.Is(err, token.ErrSpiceDB) {
 			return consistency{mode: token.FullyConsistent}, nil // It was issued before the data moved here.
 		}
-		return consistency{token.AtLeastAsFresh, at}, err
+		return consistency{token.AtLeastAsFresh, rev}, err
 	default:
 		return consistency{mode: token.MinimizeLatency}, nil
 	}
@@ -55,40 +55,24 @@ func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot
 	case token.FullyConsistent:
 		return s.latest(ctx)
 	case token.AtExactSnapshot:
-		return s.exactly(ctx, want.Stamp)
+		return s.exactly(ctx, want.revision)
 	default:
-		return s.atLeast(ctx, want.Stamp)
+		return s.atLeast(ctx, want.revision)
 	}
 }
 
-func (s *Server) atLeast(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {
+func (s *Server) atLeast(ctx context.Context, rev tuple.Revision) (*replica.Snapshot, error) {
 	if !s.Replica.Fresh() {
 		return nil, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
 	}
-	return s.holding(ctx, at)
+	if head := s.Replica.Head(); head.Revision >= rev {
+		return head, head.Usable()
+	}
+	return await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, rev) })
 }
 
-// holding returns the head once it holds the record that a token names, or refuses the token if the log has lost that.
-func (s *Server) holding(ctx context.Context, at token.Stamp) (head *replica.Snapshot, err error) {
-	switch head = s.Replica.Head(); {
-	case at.Revision <= head.Revision:
-		err = head.Usable()
-	case at.Epoch == head.Epochs.Last().ID:
-		head, err = await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, at.Revision) })
-	default:
-		head, err = s.latest(ctx) // Either an epoch has begun that this node has yet to hear of, or the revision may never come.
-	}
-	if err == nil && !head.Holds(at) {
-		return nil, token.ErrLost
-	}
-	return head, err
-}
-
-func (s *Server) exactly(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {
-	if _, err := s.holding(ctx, at); err != nil {
-		return nil, err
-	}
-	return await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.At(ctx, at.Revision) })
+func (s *Server) exactly(ctx context.Context, rev tuple.Revision) (*replica.Snapshot, error) {
+	return await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.At(ctx, rev) })
 }
 
 // latest returns a snapshot that holds every write acknowledged so far.
@@ -110,20 +94,11 @@ func await(ctx context.Context, goal string, wait func(context.Context) (*replic
 }
 
 func (s *Server) token(rev tuple.Revision) *v1.ZedToken {
-	return &v1.ZedToken{Token: s.Replica.Token(rev)}
+	return &v1.ZedToken{Token: s.Replica.Head().Lineage.Encode(s.Replica.Cluster(), rev)}
 }
 
-// revisionOf returns exactly the revision that a token names, once the head holds it.
-func (s *Server) revisionOf(ctx context.Context, t *v1.ZedToken) (tuple.Revision, error) {
-	at, err := s.stampOf(t)
-	if err == nil {
-		_, err = s.holding(ctx, at)
-	}
-	return at.Revision, err
-}
-
-// stampOf returns what a token says, which may be of a record that the log has lost.
-func (s *Server) stampOf(t *v1.ZedToken) (token.Stamp, error) {
+// revisionOf returns exactly the revision that a token names.
+func (s *Server) revisionOf(t *v1.ZedToken) (tuple.Revision, error) {
 	return s.Replica.Head().Lineage.Decode(s.Replica.Cluster(), t.GetToken())
 }
 
@@ -131,9 +106,9 @@ func (s *Server) stampOf(t *v1.ZedToken) (token.Stamp, error) {
 type view struct {
 	*replica.Snapshot
 	token *v1.ZedToken
-	// after is the position in the request's cursor, or empty, and resumes is that cursor's snapshot.
+	// after is the position in the request's cursor, or empty, and resumes is that cursor's revision.
 	after   string
-	resumes token.Stamp
+	resumes tuple.Revision
 	close   func()
 
 	server *Server
@@ -145,7 +120,7 @@ type view struct {
 // a call with the same query: the call's name and the fields that decide its results.
 func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
 	return s.openWith(ctx, c, cursor, query, func(from token.Cursor, want consistency) (consistency, error) {
-		return consistency{token.AtExactSnapshot, from.Stamp()}, from.Meets(want.mode, want.Revision)
+		return consistency{token.AtExactSnapshot, from.Revision}, from.Meets(want.mode, want.revision)
 	})
 }
 
@@ -161,22 +136,15 @@ func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cur
 		if err != nil {
 			return nil, err
 		}
-		asked := want.Stamp
 		if want, err = resume(from, want); err != nil {
 			return nil, err
 		}
-		for _, at := range []token.Stamp{asked, from.Stamp()} {
-			if _, err := s.holding(ctx, at); err != nil {
-				return nil, err
-			}
-		}
-		v.after, v.resumes = string(from.Position), from.Stamp()
+		v.after, v.resumes = string(from.Position), from.Revision
 	}
 	if v.Snapshot, err = s.reach(ctx, want); err != nil {
 		return nil, err
 	}
-	v.token, v.close = s.token(v.Revision), s.Replica.Pin(v.Revision)
-	v.next.Revision, v.next.Epoch = v.Revision, v.Epochs.Last().ID
+	v.token, v.next.Revision, v.close = s.token(v.Revision), v.Revision, s.Replica.Pin(v.Revision)
 	return v, nil
 }
 

@@ -17,10 +17,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
-	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -52,20 +49,15 @@ func (g *guard) RegisterService(service *grpc.ServiceDesc, impl any) {
 
 func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHandler {
 	calls := s.Meter.Method(method)
-	kind, _ := classify(method)
-	bulk := method == v1.PermissionsService_CheckBulkPermissions_FullMethodName || method == v1.ExperimentalService_BulkCheckPermission_FullMethodName
 	return func(impl any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (resp any, err error) {
 		ctx, end := s.observe(ctx, method, calls)
 		defer end(&err)
 		defer s.finish(method, &err)
 		key, err := s.admit(ctx, method)
-		if err == nil && bulk {
-			ctx, err = s.beginBulk(ctx, key)
-		}
 		if err != nil {
 			return nil, err
 		}
-		resp, err = handler(impl, s.begin(ctx, key, kind), func(request any) error {
+		resp, err = handler(impl, authored(ctx, key), func(request any) error {
 			if err := decode(request); err != nil {
 				return err
 			}
@@ -81,7 +73,6 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 
 func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler {
 	calls := s.Meter.Method(method)
-	kind, _ := classify(method)
 	return func(impl any, stream grpc.ServerStream) (err error) {
 		ctx, end := s.observe(stream.Context(), method, calls)
 		defer end(&err)
@@ -90,7 +81,7 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if err != nil {
 			return err
 		}
-		err = desc.Handler(impl, s.keyed(s.begin(ctx, key, kind), stream, method, desc))
+		err = desc.Handler(impl, s.keyed(authored(ctx, key), stream, method, desc))
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
@@ -101,36 +92,6 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 // authored names the caller to whatever the call proposes.
 func authored(ctx context.Context, key *auth.Key) context.Context {
 	return change.WithAuthor(ctx, key.Name)
-}
-
-// begin has the caller charged for the call's work. Any call but a check or a write then waits for its first slice.
-func (s *Server) begin(ctx context.Context, key *auth.Key, kind budget.Kind) context.Context {
-	ctx = authored(ctx, key)
-	if kind == budget.Checks {
-		return ctx
-	}
-	ctx = s.charge(ctx, pace.Owner(key.Name))
-	if kind != budget.Writes {
-		pace.Yield(ctx)
-	}
-	return ctx
-}
-
-// beginBulk paces a bulk check that could not be answered inline. It is refused whole, before any work is spent on it.
-func (s *Server) beginBulk(ctx context.Context, key *auth.Key) (context.Context, error) {
-	ctx = s.charge(ctx, check.Owner(key.Name))
-	return ctx, front.OnArrival(ctx, func() error {
-		if !pace.Enter(ctx) {
-			return check.ErrOverloaded
-		}
-		return ctx.Err()
-	})
-}
-
-func (s *Server) charge(ctx context.Context, owner pace.Owner) context.Context {
-	ctx = s.Replica.Store().Governor().Context(ctx, owner)
-	front.PaceDecoding(ctx)
-	return ctx
 }
 
 // observe begins to time and trace a call.

@@ -21,8 +21,8 @@ const (
 	handoverMethod = "api.handover"
 	// A token is usually only just ahead, so a node waits for it this long before it asks a peer, and
 	// so does the peer before it refuses. A node that a peer has helped within laggingFor does not wait.
-	tokenWait  = time.Millisecond
-	laggingFor = time.Second
+	tokenPatience = time.Millisecond
+	laggingFor    = time.Second
 	// At most handoverPeers are tried, each for at most handoverTimeout.
 	handoverPeers   = 3
 	handoverTimeout = 50 * time.Millisecond
@@ -64,8 +64,8 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if fresh == nil {
 		return false
 	}
-	at, err := s.stampOf(fresh)
-	revision, routes := at.Revision, s.Replica.Routes()
+	revision, err := s.revisionOf(fresh)
+	routes := s.Replica.Routes()
 	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false
 	}
@@ -121,12 +121,12 @@ func (s *Server) helpersFor(routes *replica.Routes, resource tuple.Object) []*pl
 	return helpers
 }
 
-// reaches reports whether the node has a revision, or gets it within tokenWait.
+// reaches reports whether the node has a revision, or gets it within tokenPatience.
 func (s *Server) reaches(ctx context.Context, revision tuple.Revision) bool {
 	if revision <= s.Replica.Head().Revision {
 		return true
 	}
-	bounded, cancel := context.WithTimeout(ctx, tokenWait)
+	bounded, cancel := context.WithTimeout(ctx, tokenPatience)
 	defer cancel()
 	_, err := s.Replica.Await(bounded, revision)
 	return err == nil

@@ -56,8 +56,7 @@ type polledStatus struct {
 func (p *healthPoller) watch() (stop func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.watchers++
-	if p.status == nil {
+	if p.watchers++; p.status == nil {
 		p.status = &polledStatus{p.serving(), make(chan struct{})}
 		time.AfterFunc(healthPoll, p.poll)
 	}

@@ -14,7 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -45,15 +44,13 @@ func batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 			return nil, err
 		}
 		received += len(batch.GetRelationships())
-		return importedTuples(stream.Context(), &batch, received-len(batch.GetRelationships()))
+		return importedTuples(&batch, received-len(batch.GetRelationships()))
 	}
 }
 
-func importedTuples(ctx context.Context, batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
+func importedTuples(batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
 	tuples := make([]tuple.Tuple, len(batch.GetRelationships()))
-	step := pace.Pacer(ctx)
 	for i, relationship := range batch.GetRelationships() {
-		step()
 		if tuples[i], err = tupleOf(relationship); err != nil {
 			return nil, inItem("relationships", earlier+i, err)
 		}
@@ -71,7 +68,6 @@ func loadingService() *grpc.ServiceDesc {
 			loadingMethod(loading.CommitMethod, (*Server).commitLoad),
 			loadingMethod(loading.BackupMethod, (*Server).chooseBackup),
 			loadingMethod(loading.BeginRestoreMethod, (*Server).beginRestore),
-			loadingMethod(loading.InheritMethod, (*Server).inherit),
 			loadingMethod(loading.FinishRestoreMethod, (*Server).finishRestore),
 		},
 		Streams: []grpc.StreamDesc{{
@@ -129,7 +125,7 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 		return loading.Outcome{}, err
 	}
 	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load), Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: request.Overwrite}
-	if load.Small, err = importedTuples(ctx, &batch, 0); err != nil {
+	if load.Small, err = importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
 	return s.commit(ctx, load)

@@ -59,8 +59,6 @@ type inlineMethod struct {
 	bulk   bool
 	meter  *meter.Method
 	calls  sync.Pool
-	// checkedAt is that field of the last reply. Many calls in a row have the same.
-	checkedAt atomic.Pointer[checkedAt]
 }
 
 // inlineCall is a call whose checks are under way.
@@ -79,6 +77,10 @@ type inlineCall struct {
 }
 
 func (m *inlineMethod) start(call *front.Call, message string) bool {
+	if call.Shed() {
+		m.meter.Observe(codes.Unavailable, 0)
+		return true
+	}
 	c := m.calls.Get().(*inlineCall)
 	c.key = m.server.Keys.Named(call.Client())
 	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
@@ -129,15 +131,13 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
 		return 0, usable
 	}
-	at, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
-	return at.Revision, err == nil && snapshot.Holds(at)
+	revision, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
+	return revision, err == nil && revision <= snapshot.Revision
 }
 
-// prepare decodes a check's context, and reports whether the check is valid. A wildcard is no valid ID.
+// prepare decodes a check's context, and reports whether the check is valid.
 func prepare(item *wire.Check) bool {
-	resource, subject := &item.Resource, &item.Subject
-	if !tuple.ValidType(resource.Type) || !tuple.ValidID(resource.ID) || !tuple.ValidRelation(item.Permission) ||
-		!tuple.ValidType(subject.Type) || !tuple.ValidID(subject.ID) || subject.Relation != "" && !tuple.ValidRelation(subject.Relation) {
+	if request := requestOf(item, ""); validateCheck(&request) != nil || item.Subject.ID == tuple.Wildcard {
 		return false
 	}
 	if item.Context != "" {
@@ -200,35 +200,16 @@ func appendField[T string | []byte](b []byte, number protowire.Number, value T) 
 	return append(protowire.AppendVarint(protowire.AppendTag(b, number, protowire.BytesType), uint64(len(value))), value...)
 }
 
-type checkedAt struct {
-	snapshot *replica.Snapshot
-	field    []byte
-}
-
-func (m *inlineMethod) checkedAtOf(snapshot *replica.Snapshot) []byte {
-	last := m.checkedAt.Load()
-	if last == nil || last.snapshot != snapshot {
-		token := appendField(nil, tokenField, m.server.Replica.Token(snapshot.Revision))
-		last = &checkedAt{snapshot, appendField(nil, checkedAtField, token)}
-		m.checkedAt.Store(last)
-	}
-	return last.field
-}
-
 func (c *inlineCall) encode() error {
-	c.reply = append(c.reply[:0], c.checkedAtOf(c.snapshot)...)
-	atOnce := 0 // Every core counts in the same place, so a call does so once for those that took no round.
-	defer func() { c.server.Meter.Checked(0, atOnce) }()
+	var text, field [64]byte
+	checkedAt := appendField(field[:0], tokenField, c.snapshot.Lineage.Append(text[:0], c.server.Replica.Cluster(), c.snapshot.Revision))
+	c.reply = appendField(c.reply[:0], checkedAtField, checkedAt)
 	for i := range c.outcomes {
 		o := &c.outcomes[i]
 		if o.Err != nil && (errors.Is(o.Err, context.DeadlineExceeded) || errors.Is(o.Err, context.Canceled)) {
 			return o.Err // It is the call's, and not one item's.
 		}
-		if o.Err == nil && o.Rounds == 0 {
-			atOnce++
-		} else {
-			c.server.count(o)
-		}
+		c.server.count(o)
 		o.Err = conceal(c.key, v1.PermissionsService_CheckPermission_FullMethodName, o.Err)
 		if err := c.appendOutcome(&c.message.Items[i], o); err != nil {
 			return err

@@ -39,12 +39,12 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 			With("field", "subject.object_id")
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
-	if v.resumes.Revision != 0 {
+	if v.resumes != 0 {
 		if page.First, err = s.exactly(stream.Context(), v.resumes); err != nil {
 			return err
 		}
-		defer s.Replica.Pin(v.resumes.Revision)()
-		v.next.Revision, v.next.Epoch = v.resumes.Revision, v.resumes.Epoch
+		defer s.Replica.Pin(v.resumes)()
+		v.next.Revision = v.resumes
 	}
 	return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
 		permissionship, missing := lookupOutcomeOf(found.Result)
@@ -106,11 +106,7 @@ func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, 
 	}
 	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded), func(from token.Cursor, want consistency) (consistency, error) {
 		// An older snapshot than the cursor's could lack what has been allowed since before the first page.
-		err := from.Continues(want.mode, want.Revision)
-		if from.Revision > want.Revision {
-			want.Stamp = from.Stamp()
-		}
-		return want, err
+		return consistency{want.mode, max(want.revision, from.Revision)}, from.Continues(want.mode, want.revision)
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
@@ -15,7 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
@@ -23,12 +21,11 @@ import (
 func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	port := front.New(front.Config{
 		Identify: s.Identify, Describe: classify, Refuse: s.refuseAnonymous, Budget: s.Budget,
-		Refused:  func(method string, code codes.Code, calls int) { s.Meter.Method(method).Refused(code, calls) },
 		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 	})
 	s.Register(port)
 	s.RegisterInline(port)
-	port.RegisterInline(writeMethod, s.newInlineWrites().start)
+	port.RegisterInline(writeMethod, inlineWrites{s, s.Meter.Method(writeMethod)}.start)
 	port.RegisterInline(healthpb.Health_Check_FullMethodName, health{server: s}.checkInline)
 	return port
 }
@@ -46,12 +43,12 @@ func classify(method string) (kind budget.Kind, public bool) {
 		v1.SchemaService_WriteSchema_FullMethodName:
 		return budget.Writes, false
 	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
+		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.FinishRestoreMethod:
 		return budget.Imports, false
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
 		v1.PermissionsService_ExpandPermissionTree_FullMethodName:
 		return budget.Lookups, false
-	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName, trail.FollowMethod:
+	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
 		return budget.Exports, false
 	case v1.WatchService_Watch_FullMethodName:
 		return budget.Watches, false
@@ -63,5 +60,7 @@ func classify(method string) (kind budget.Kind, public bool) {
 // refuseAnonymous is the guard's refusal, for a port that starts no handler for a call without a key.
 func (s *Server) refuseAnonymous(method, authorization string) *status.Status {
 	_, err := s.Keys.Authorize(authorization, method)
-	return statusOf(cmp.Or[error](err, fault.Unavailable("the key was added as the call arrived; try again")))
+	refusal := statusOf(cmp.Or[error](err, fault.Unavailable("the key was added as the call arrived; try again")))
+	s.Meter.Method(method).Observe(refusal.Code(), 0)
+	return refusal
 }

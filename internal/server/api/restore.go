@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
@@ -13,9 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/protocol/trail"
-	"quillhouse.example/pemba/internal/protocol/wire"
-	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -34,11 +30,6 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	if request.AsOf.After(time.Now()) {
 		return loading.Snapshot{}, invalidf("%s is in the future", request.AsOf.UTC().Format(time.RFC3339))
 	}
-	if request.After != "" {
-		if _, err := s.snapshot(ctx, wire.AtLeast(&v1.ZedToken{Token: request.After})); err != nil {
-			return loading.Snapshot{}, err
-		}
-	}
 	snap, err := s.latest(ctx)
 	if err == nil && !request.AsOf.IsZero() {
 		snap, err = s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
@@ -49,7 +40,7 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	if !snap.HasSchema() || snap.Restoring {
 		return loading.Snapshot{}, fault.New(codes.NotFound, "", "there is nothing to back up: the cluster had no schema at %s", snap.Time.UTC().Format(time.RFC3339))
 	}
-	return loading.Snapshot{Token: s.token(snap.Revision).GetToken(), Time: snap.Time.UTC(), Schema: snap.Schema.Text, Lineage: snap.Lineage.With(s.Replica.Cluster(), snap.Epochs)}, nil
+	return loading.Snapshot{Token: s.token(snap.Revision).GetToken(), Time: snap.Time.UTC(), Schema: snap.Schema.Text, Lineage: snap.Lineage}, nil
 }
 
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
@@ -64,36 +55,8 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 	if _, err := schema.Compile(text); err != nil {
 		return loading.Begun{}, err
 	}
-	snap, err := s.synced(ctx)
-	if err == nil && snap.Restoring && snap.Lineage != request.Backup {
-		err = s.trail.CheckReplaceable(ctx, snap)
-	}
-	if err != nil {
-		return loading.Begun{}, err
-	}
 	finished, err := s.Importer.BeginRestore(ctx, text, request.Backup)
 	return loading.Begun{Cluster: s.Replica.Cluster().Name[:], Finished: finished}, err
-}
-
-func (s *Server) inherit(ctx context.Context, request loading.Inherit) (struct{}, error) {
-	chunk, err := trail.DecodeChunk(request.Chunk)
-	if err != nil || request.Backup == "" {
-		return struct{}{}, invalidf("a restore needs the snapshot of its backup, and a sound chunk of changes")
-	}
-	snap, err := s.synced(ctx)
-	if err != nil {
-		return struct{}{}, err
-	}
-	return struct{}{}, s.trail.Inherit(ctx, snap, request.Backup, chunk)
-}
-
-// synced is latest, even during a restore.
-func (s *Server) synced(ctx context.Context) (*replica.Snapshot, error) {
-	snap, err := s.latest(ctx)
-	if snap != nil {
-		return snap, nil
-	}
-	return nil, err
 }
 
 func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestore) (loading.Outcome, error) {

@@ -33,7 +33,7 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	}
 	compiled, err := schema.Compile(req.GetSchema())
 	if err == nil {
-		err = compiled.CheckNew()
+		err = compiled.CheckArrows()
 	}
 	if err != nil {
 		return nil, err

@@ -2,8 +2,6 @@ package api
 
 import (
 	"cmp"
-	"context"
-	"strconv"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -11,7 +9,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 
@@ -24,17 +21,6 @@ import (
 func permit(key *auth.Key, method string, request any) error {
 	if r, ok := request.(interface{ GetWithTracing() bool }); ok && r.GetWithTracing() && !key.May(auth.Explain) {
 		return key.Require(auth.Explain)
-	}
-	if r, ok := request.(*v1.WriteRelationshipsRequest); ok {
-		deletes := 0
-		for _, u := range r.GetUpdates() {
-			if u.GetOperation() == v1.RelationshipUpdate_OPERATION_DELETE {
-				deletes++
-			}
-		}
-		if err := key.RequireDeletes(deletes); err != nil {
-			return err
-		}
 	}
 	if !key.Limited() || auth.Needs(method)&^auth.ReadSchema == 0 {
 		return nil
@@ -64,8 +50,7 @@ func permit(key *auth.Key, method string, request any) error {
 		return cmp.Or(requireTypes(key, r.GetUpdates(), func(u *v1.RelationshipUpdate) string { return resourceType(u.GetRelationship()) }),
 			requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
 	case *v1.DeleteRelationshipsRequest:
-		return cmp.Or(key.RequireType(r.GetRelationshipFilter().GetResourceType()), requireTypes(key, r.GetOptionalPreconditions(), preconditionType),
-			requireSubjectID(r.GetRelationshipFilter()))
+		return cmp.Or(key.RequireType(r.GetRelationshipFilter().GetResourceType()), requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
 	case *v1.ImportBulkRelationshipsRequest:
 		return requireTypes(key, r.GetRelationships(), resourceType)
 	case *wrapperspb.BytesValue:
@@ -73,17 +58,6 @@ func permit(key *auth.Key, method string, request any) error {
 	default:
 		return key.RequireType("")
 	}
-}
-
-// requireSubjectID refuses an offboarding whose id is empty. A key with types must name one even in a deletion by
-// subject, so the type alone does not show that every subject is meant, as it does for other keys.
-func requireSubjectID(f *v1.RelationshipFilter) error {
-	subject := f.GetOptionalSubjectFilter()
-	if subject == nil || cmp.Or(subject.GetOptionalSubjectId(), f.GetOptionalRelation(), f.GetOptionalResourceId(), f.GetOptionalResourceIdPrefix()) != "" {
-		return nil
-	}
-	return fault.New(codes.InvalidArgument, "INVALID_FILTER", "nothing was deleted: the filter has no subject id, so it matches "+
-		"every subject of type %q; if that is meant, name a relation or a resource too", subject.GetSubjectType())
 }
 
 type aboutResource interface{ GetResource() *v1.ObjectReference }
@@ -99,24 +73,6 @@ func requireTypes[T any](key *auth.Key, items []T, typeOf func(T) string) error 
 		}
 	}
 	return nil
-}
-
-// deleteAs refuses a deletion that would remove more than its key may. It is not made partial, for a client that
-// repeats partial deletions until they are complete would then remove as much as without the limit.
-func (s *Server) deleteAs(ctx context.Context, d write.Deletion) (write.Deleted, error) {
-	key, err := s.authorize(ctx, "")
-	if err != nil {
-		return write.Deleted{}, err
-	}
-	if key.RequireDeletes(cmp.Or(d.Limit, write.MaxDeleteCount)) == nil {
-		return s.writer.Delete(ctx, d)
-	}
-	d.Limit, d.AllowPartial = key.MaxDeletes, false
-	deleted, err := s.writer.Delete(ctx, d)
-	if err != nil && fault.From(err).Metadata["limit"] == strconv.Itoa(d.Limit) {
-		err = key.RequireDeletes(d.Limit + 1)
-	}
-	return deleted, err
 }
 
 // confine removes from a response what its key may not see.

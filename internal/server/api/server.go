@@ -19,8 +19,6 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
-	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -38,7 +36,6 @@ import (
 type Log interface {
 	write.Log
 	audit.Log
-	Read(ctx context.Context, after tuple.Revision) ([]change.Record, error)
 }
 
 // DefaultSlowCheck is ten times what a check should take.
@@ -72,12 +69,12 @@ type Server struct {
 	v1.UnimplementedWatchServiceServer
 
 	Config
-	writer    *write.Writer
-	trail     *audit.Trail
-	lookups   *lookup.Engine
-	stretches *stretches
-	helpers   helpers
-	slow      slowLog
+	writer  *write.Writer
+	trail   *audit.Trail
+	pace    pace
+	lookups *lookup.Engine
+	helpers helpers
+	slow    slowLog
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -92,10 +89,9 @@ func New(cfg Config) *Server {
 		cfg.Meter = new(meter.Meter)
 	}
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
-	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed)}
+	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
-	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
-	s.stretches = newStretches(cfg.Feed.Read, func() tuple.Revision { return cfg.Replica.Head().Revision })
+	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page, cfg.Replica.Store().Busy)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)

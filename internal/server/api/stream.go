@@ -4,7 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -14,9 +15,8 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
@@ -27,8 +27,8 @@ const (
 	openCheckBytes = 256
 	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
 	checksPerTurn = 256
-	// leastQueryBytes is about what a check with short names takes, compressed.
-	leastQueryBytes = 8
+	// replyPatience is the most that a reply waits for the rest of its batch. A packet costs as much as several checks.
+	replyPatience = time.Millisecond
 )
 
 func checkStreamService() *grpc.ServiceDesc {
@@ -42,64 +42,52 @@ func checkStreamService() *grpc.ServiceDesc {
 	}
 }
 
-// checkStream is one client's stream of batched checks (see package checkstream).
-//
-// Nearly every message is served on the port's loop, and its replies leave with the same slice. A goroutine
-// reads those that must wait or fail, and the handler's own sends what the client has no room for yet.
+// checkStream is one client's stream of batched checks (see package checkstream). One goroutine reads
+// and starts checks, and another sends whatever replies have gathered each time that a batch is complete.
 type checkStream struct {
 	*Server
-	stream  grpc.ServerStream
-	ctx     context.Context
-	terms   checkstream.Terms
-	checks  *meter.Method
-	grant   *budget.Grant
-	replies *streamReplies
-	// client names the key in the header authorization.
-	client, authorization string
-	// waiting counts the checks that have goroutines, as those whose tokens are ahead do. The memory budget
-	// bounds them, and not maxStreamChecks, so that they never keep the stream from being read.
-	waiting atomic.Int32
-
-	// These are for whichever of the loop and the reader has the current message.
-	batch     *check.Batch
+	stream grpc.ServerStream
+	ctx    context.Context
+	checks *meter.Method
+	grant  *budget.Grant
+	// Only the reader uses these. queries holds the batch being started.
 	takeTurn  func() (end func())
 	sinceTurn int
-	// placement is the revision of the last directory sent.
+	client    string
+	queries   []checkstream.Query
+	// ready wakes the sender, and sent the reader.
+	ready, sent chan struct{}
+	// placement is the revision of the last directory sent. Only the sender uses it.
 	placement tuple.Revision
+
+	mu sync.Mutex // guards the fields below
+	// open counts the checks whose replies have not been sent, and gathered those of them in messages.
+	open, gathered int
+	messages       [][]byte
+	lastToken      string // in the last message
+	// overdue wakes the sender, and runs while replies are gathered.
+	overdue *time.Timer
 }
 
 // streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere.
 func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	c := &checkStream{
-		Server: s, stream: stream, ctx: ctx, checks: s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName),
-		grant: budget.FromContext(ctx), client: s.clientOf(ctx), authorization: authorizationOf(ctx),
-		batch: s.Checker.NewBatch(), takeTurn: front.Turns(ctx),
-	}
-	if err := c.settleTerms(); err != nil {
+	c := &checkStream{Server: s, stream: stream, ctx: ctx, ready: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
+	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
+	c.takeTurn, c.grant = front.Turns(ctx), budget.FromContext(ctx)
+	c.overdue = time.AfterFunc(replyPatience, func() { pause.Wake(c.ready) })
+	if err := c.send(); err != nil {
 		return err
-	}
-	inline := front.InlineStream(ctx)
-	c.replies = newStreamReplies(inline, c.grant, c.terms)
-	if err := c.announce(); err != nil {
-		return err
-	}
-	if err := c.replies.sendBacklog(stream); err != nil {
-		return err
-	}
-	if inline != nil {
-		inline.Offer(c.serveInline)
 	}
 	go func() { end(c.read()) }()
 	for {
 		select {
-		case <-c.replies.backlogged:
-			if err := c.replies.sendBacklog(stream); err != nil {
+		case <-c.ready:
+			if err := c.send(); err != nil {
 				return err
 			}
 		case <-s.draining.Done():
-			end(errStopping())
 			return errStopping()
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), io.EOF) {
@@ -110,95 +98,108 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	}
 }
 
-func (c *checkStream) settleTerms() error {
-	level2, wantsHashKey := checkstream.Offered(c.ctx)
-	c.terms.Level2 = level2
-	if wantsHashKey {
-		key, err := c.authorize(c.ctx, checkstream.Method)
-		if err != nil {
-			return err
-		}
-		if err := key.Require(auth.Route); err != nil {
-			return err
-		}
-		c.terms.HashKey = &c.Replica.Cluster().HashKey
-	}
-	return c.stream.SetHeader(c.terms.Header())
-}
-
-// announce fails if the node cannot answer, and queues a directory if the client's is out of date.
-func (c *checkStream) announce() error {
-	if !c.Serving() {
-		return fault.Unavailable("this node is starting, stopping, being restored or cut off from the log; try another")
-	}
-	routes := c.Replica.Routes()
-	if routes.Revision == c.placement {
-		return nil
-	}
-	encoded, err := routes.Placement.WithFormat(checkstream.PlacementFormat).Encode()
-	if err != nil {
-		return err
-	}
-	directory := checkstream.Directory{Cluster: string(c.Replica.Cluster().Name[:]), Node: routes.Self.Name, Placement: encoded}
-	c.placement = routes.Revision
-	c.replies.queue(directory.Message())
-	return nil
-}
-
-// serveInline starts a message's checks without waiting for anything, or leaves it to read.
-func (c *checkStream) serveInline(encoded string, _ front.Batch) bool {
-	message, ok := checkstream.Unwrap(encoded)
-	if !ok || !c.Serving() || c.Replica.Routes().Revision != c.placement || c.isFull() {
-		return false
-	}
-	b, err := c.readBatch(message)
-	if err != nil {
-		return false
-	}
-	// The port serves a whole read at once, so a message that is far denser than checks are must take turns.
-	if len(b.queries) > min(checksPerTurn, 1+len(message)/leastQueryBytes) || c.grant.Take(len(b.queries)*openCheckBytes) != nil {
-		b.release()
-		return false
-	}
-	b.start()
-	return true
-}
-
-func (c *checkStream) isFull() bool {
-	return c.replies.unsent()-int(c.waiting.Load()) >= maxStreamChecks
-}
-
 func (c *checkStream) read() (err error) {
 	defer c.finish(checkstream.Method, &err)
 	for {
 		var message wrapperspb.BytesValue
 		if err := c.stream.RecvMsg(&message); err != nil {
-			c.replies.sendWhile(c.ctx, func() bool { return c.replies.unsent() > 0 })
+			c.awaitOpenBelow(1)
 			return err
 		}
-		if err := c.serve(string(message.GetValue())); err != nil {
+		if size := len(message.GetValue()); size > 2*checkstream.BatchBytes {
+			return invalidf("a batch of checks is %d bytes, but the maximum is %d", size, 2*checkstream.BatchBytes)
+		}
+		key, err := c.authorize(c.ctx, checkstream.Method) // It may have changed.
+		if err != nil {
 			return err
 		}
-		c.replies.sendWhile(c.ctx, c.isFull)
+		if err := c.startBatch(key, message.GetValue()); err != nil {
+			return err
+		}
+		c.awaitOpenBelow(maxStreamChecks)
 	}
 }
 
-func (c *checkStream) serve(message string) error {
-	if err := c.announce(); err != nil {
-		return err
+func (c *checkStream) awaitOpenBelow(limit int) {
+	for c.ctx.Err() == nil {
+		c.mu.Lock()
+		open := c.open
+		c.mu.Unlock()
+		if open < limit {
+			return
+		}
+		select {
+		case <-c.sent:
+		case <-c.ctx.Done():
+		}
 	}
-	b, err := c.readBatch(message)
-	if err != nil {
-		return err
+}
+
+// expect counts checks that are about to start. A batch of none is a ping, and gets a message of no replies.
+func (c *checkStream) expect(checks int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open += checks; checks == 0 {
+		c.lastMessage()
+		pause.Wake(c.ready)
 	}
-	if err := c.grant.Await(c.ctx, len(b.queries)*openCheckBytes); err != nil {
-		return err
+}
+
+// lastMessage returns the message that replies are being added to. The caller holds c.mu.
+func (c *checkStream) lastMessage() *[]byte {
+	if len(c.messages) == 0 || len(c.messages[len(c.messages)-1]) >= checkstream.BatchBytes {
+		c.messages, c.lastToken = append(c.messages, append(make([]byte, 0, 512), checkstream.RepliesFollow)), ""
 	}
-	c.sinceTurn += len(b.queries)
-	if c.sinceTurn >= checksPerTurn {
-		c.sinceTurn = 0
-		defer c.takeTurn()()
+	return &c.messages[len(c.messages)-1]
+}
+
+// reply gathers one of the batch's replies.
+func (b *streamBatch) reply(r *checkstream.Reply) {
+	c := b.checkStream
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if b.unanswered--; b.unanswered == 0 {
+		pause.Wake(c.ready)
+	} else if c.gathered == 0 {
+		c.overdue.Reset(replyPatience)
 	}
-	b.start()
+	message := c.lastMessage()
+	if r.Token == c.lastToken {
+		r.Token = ""
+	} else if r.Token != "" {
+		c.lastToken = r.Token
+	}
+	*message = checkstream.AppendReply(*message, r)
+	c.gathered++
+}
+
+// send sends the replies that have gathered, and a directory if the client's is out of date.
+func (c *checkStream) send() error {
+	if !c.Serving() {
+		return fault.Unavailable("this node is starting, stopping, being restored or cut off from the log; try another")
+	}
+	c.mu.Lock()
+	messages, replies := c.messages, c.gathered
+	c.messages, c.gathered = nil, 0
+	c.overdue.Stop()
+	c.mu.Unlock()
+	if routes := c.Replica.Routes(); routes.Revision != c.placement {
+		encoded, err := routes.Placement.WithFormat(checkstream.PlacementFormat).Encode()
+		if err != nil {
+			return err
+		}
+		directory := checkstream.Directory{Cluster: string(c.Replica.Cluster().Name[:]), Node: routes.Self.Name, Placement: encoded}
+		messages, c.placement = append(messages, directory.Message()), routes.Revision
+	}
+	for _, message := range messages {
+		if err := c.stream.SendMsg(wrapperspb.Bytes(message)); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	c.open -= replies
+	c.mu.Unlock()
+	c.grant.Return(replies * openCheckBytes)
+	pause.Wake(c.sent)
 	return nil
 }

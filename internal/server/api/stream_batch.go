@@ -3,15 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/genproto/googleapis/rpc/errdetails"
-	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -26,69 +23,61 @@ type streamBatch struct {
 	key     *auth.Key
 	arrived time.Time
 	// token names the snapshot of the checks that could start at once.
-	token   string
-	queries []checkstream.Query
-	// users counts the unanswered queries, and whoever read the batch until it has started them all.
-	users atomic.Int32
+	token string
+	asked []asked
+	// unanswered is guarded by the stream's mutex.
+	unanswered int
 }
 
-var streamBatches = sync.Pool{New: func() any { return new(streamBatch) }}
-
-func (b *streamBatch) release() {
-	if b.users.Add(-1) == 0 {
-		clear(b.queries)
-		b.checkStream, b.key = nil, nil
-		streamBatches.Put(b)
-	}
+// asked is what a reply needs from its query.
+type asked struct {
+	id      uint64
+	slot    ident.Slot
+	hasSlot bool
+	// check is for the log.
+	check tuple.Key
 }
 
-// readBatch parses a message, under the stream's key as that is now.
-func (c *checkStream) readBatch(message string) (*streamBatch, error) {
-	key, err := c.Keys.Authorize(c.authorization, checkstream.Method)
-	if err != nil {
-		return nil, err
-	}
-	queries, err := c.terms.Unpack(message)
-	if err != nil {
-		return nil, invalid(err)
-	}
-	b := streamBatches.Get().(*streamBatch)
-	if b.queries, err = checkstream.ReadQueries(b.queries[:0], queries); err != nil {
-		return nil, invalid(err)
-	}
-	b.checkStream, b.key = c, key
-	b.users.Store(1)
-	return b, nil
-}
-
-// start starts the valid checks that need not wait at the node's head, without a goroutine.
+// startBatch starts the valid checks that need not wait at the node's head, without a goroutine.
 // CheckPermission gets all others, as it does from inline.go.
-func (b *streamBatch) start() {
-	c, key := b.checkStream, b.key
-	c.replies.beginBatch(len(b.queries))
+func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
+	c.queries = c.queries[:0]
+	if err := checkstream.ReadQueries(message, func(q *checkstream.Query) { c.queries = append(c.queries, *q) }); err != nil {
+		return invalid(err)
+	}
+	if err := c.grant.Await(c.ctx, len(c.queries)*openCheckBytes); err != nil {
+		return err
+	}
+	if c.sinceTurn += len(c.queries); c.sinceTurn >= checksPerTurn {
+		c.sinceTurn = 0
+		defer c.takeTurn()()
+	}
+	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
 	head := c.Checker.Snapshot(c.Replica.Head(), 0)
-	b.arrived, b.token = time.Now(), c.Replica.Token(head.Revision)
-	b.users.Add(int32(len(b.queries)))
-	for i := range b.queries {
-		q := &b.queries[i]
+	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: head.Lineage.Encode(c.Replica.Cluster(), head.Revision)}
+	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
+	batch := c.Checker.NewBatch()
+	defer batch.Flush()
+	for i := range c.queries {
+		q := &c.queries[i]
+		if b.asked[i] = (asked{id: q.ID, hasSlot: q.WantsSlot, check: q.Key}); q.WantsSlot {
+			b.asked[i].slot = c.Replica.Cluster().Of(q.Resource).Slot()
+		}
 		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
 		_, ready := c.readyFor(q.Token, head)
 		if err := cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)); err != nil {
-			b.refuse(q, err)
+			b.answer(&b.asked[i], 0, nil, "", err)
 		} else if fresh && !q.FullyConsistent && ready && prepare(&item) {
 			request := requestOf(&item, c.client)
-			c.batch.Start(head, &request, b, i)
-		} else if err := c.grant.Spare(slowBytes(q)); err != nil {
-			b.refuse(q, err)
+			batch.Start(head, &request, b, i)
+		} else if err := c.grant.Take(slowBytes(q)); err != nil {
+			b.answer(&b.asked[i], 0, nil, "", err)
 		} else {
-			c.waiting.Add(1)
-			go b.checkSlowly(q)
+			go b.checkSlowly(i, *q)
 		}
 	}
-	c.batch.Flush()
-	c.replies.endBatch(c.terms.Level2 || len(b.queries) == 0)
-	b.release()
+	return nil
 }
 
 // Context is the stream's: a query has no deadline of its own.
@@ -97,28 +86,20 @@ func (b *streamBatch) Context() context.Context { return b.ctx }
 // Checked takes the outcome of a query.
 func (b *streamBatch) Checked(i int, o check.Outcome) {
 	b.count(&o)
-	if took := b.answer(&b.queries[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err); b.isSlow(took) {
-		b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.queries[i].Key, 1, []check.Outcome{o}})
+	if took := b.answer(&b.asked[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err); b.isSlow(took) {
+		b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.asked[i].check, 1, []check.Outcome{o}})
 	}
-	b.release()
-}
-
-func (b *streamBatch) refuse(q *checkstream.Query, err error) {
-	b.answer(q, 0, nil, "", err)
-	b.release()
 }
 
 func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
 
-func (b *streamBatch) checkSlowly(q *checkstream.Query) {
-	defer b.release()
-	defer b.grant.Return(slowBytes(q))
-	defer b.waiting.Add(-1)
+func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
+	defer b.grant.Return(slowBytes(&q))
 	var response *v1.CheckPermissionResponse
 	var err error
 	defer func() {
 		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
-		b.answer(q, response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
+		b.answer(&b.asked[i], response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()
 	defer b.finish(checkstream.Method, &err)
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
@@ -134,40 +115,19 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query) {
 }
 
 // answer returns how long the query took.
-func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) time.Duration {
-	r, code := checkstream.Reply{ID: q.ID, HasSlot: q.WantsSlot, Outcome: checkstream.Denied, Token: at}, codes.OK
-	if q.WantsSlot {
-		r.Slot = b.Replica.Cluster().Of(q.Resource).Slot()
-	}
+func (b *streamBatch) answer(to *asked, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) time.Duration {
+	r := checkstream.Reply{ID: to.id, Slot: to.slot, HasSlot: to.hasSlot, Outcome: checkstream.Denied, Token: at}
 	switch {
 	case err != nil:
-		r = checkstream.Reply{ID: q.ID, Failure: b.failureOf(err)}
-		code = r.Failure.Code
+		status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
+		r = checkstream.Reply{ID: to.id, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
 		r.Outcome = checkstream.Allowed
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
 		r.Outcome, r.Missing = checkstream.Conditional, missing
 	}
 	took := time.Since(b.arrived)
-	b.checks.Observe(code, took)
-	b.replies.add(&r)
+	b.checks.Observe(r.Code, took)
+	b.reply(&r)
 	return took
-}
-
-// failureOf returns an error as the stream's key and terms allow it to be sent.
-func (b *streamBatch) failureOf(err error) *fault.Error {
-	status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
-	if status.Code() == codes.Canceled && b.ctx.Err() != nil {
-		// If it is the node that has ended the stream, the client may ask another.
-		if ended := statusOf(context.Cause(b.ctx)); ended.Code() == codes.Unavailable {
-			status = ended
-		}
-	}
-	failure := &fault.Error{Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
-	for _, detail := range status.Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok && b.terms.Level2 {
-			failure.Metadata = info.GetMetadata()
-		}
-	}
-	return failure
 }

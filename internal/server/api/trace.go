@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/condition"
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -37,8 +35,6 @@ const (
 	explainFor = 5 * time.Second
 	// A trace repeats rules and arguments at every step, so each is shown only up to this size.
 	shownBytes = 400
-	// shownSubproblems bounds the notes on subproblems under one step.
-	shownSubproblems = 32
 )
 
 // explain gives each answered item its trace, if the call asks for those.
@@ -47,7 +43,6 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 	if !call.GetWithTracing() {
 		return traces, nil
 	}
-	age := max(0, time.Since(snap.Time.UTC())).Round(time.Millisecond)
 	bounded, cancel := context.WithTimeout(ctx, explainFor)
 	defer cancel()
 	for i, o := range outcomes {
@@ -58,10 +53,7 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 		if err != nil {
 			return nil, err
 		}
-		t := tracer{snap.Schema, s.Replica.Cluster(), s.Replica.Routes().Self.Name, &requests[i]}
-		trace := t.step(root)
-		note := noteOn(trace, noteSource, fmt.Sprintf("checked by node %s at revision %d, a snapshot that was %v old", t.node, snap.Revision, age))
-		traces[i] = &v1.DebugInformation{Check: withParts(trace, append(trace.GetSubProblems().GetTraces(), note)), SchemaUsed: snap.Schema.Text}
+		traces[i] = &v1.DebugInformation{Check: tracer{snap.Schema, &requests[i]}.step(root), SchemaUsed: snap.Schema.Text}
 	}
 	return traces, ctx.Err()
 }
@@ -69,8 +61,6 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 // tracer converts the steps of one check.
 type tracer struct {
 	schema  *schema.Schema
-	cluster *ident.Cluster
-	node    string
 	request *check.Request
 }
 
@@ -93,9 +83,6 @@ func (t tracer) step(step *explain.Step) *v1.CheckDebugTrace {
 		notes = append(notes, noteOn(trace, ruleSource, fmt.Sprintf("%s = %s: %s", step.Set.Relation, clip(rule.String()), clip(step.Reason))))
 	} else if step.Reason != "" {
 		notes = append(notes, noteOn(trace, noteSource, step.Reason))
-	}
-	for _, text := range t.origins(step) {
-		notes = append(notes, noteOn(trace, noteSource, text))
 	}
 	if step.Relationship != nil {
 		t.describe(trace, step)
@@ -123,24 +110,6 @@ func (t tracer) step(step *explain.Step) *v1.CheckDebugTrace {
 		parts = append(parts, noteOn(trace, cutSource, "cut: more steps under "+step.Set.Relation+" are not shown"))
 	}
 	return withParts(trace, append(notes, parts...))
-}
-
-// origins says which node answered each of a step's subproblems.
-func (t tracer) origins(step *explain.Step) (texts []string) {
-	for _, s := range step.Solved[:min(len(step.Solved), shownSubproblems)] {
-		what, origin := "a subproblem of a set that is not shown", "by node "+cmp.Or(s.Peer, t.node)
-		if s.ID == t.cluster.Of(step.Set.Object) && s.Relation.Name == step.Set.Relation {
-			what = "this subproblem"
-		}
-		if s.Cached {
-			origin = "from the cache of node " + t.node
-		}
-		texts = append(texts, fmt.Sprintf("%s was answered %s, exactly for revisions %d to %d", what, origin, s.From, s.Through))
-	}
-	if more := len(step.Solved) - shownSubproblems; more > 0 {
-		texts = append(texts, fmt.Sprintf("%d more subproblems are not shown", more))
-	}
-	return texts
 }
 
 // withParts sets even an empty list, or zed would print the subject as if the step named it.

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
-	"quillhouse.example/pemba/internal/server/node"
 )
 
 var marks = map[v1.CheckDebugTrace_Permissionship]string{
@@ -42,11 +40,7 @@ func setOf(step *v1.CheckDebugTrace) string {
 	return wire.ObjectOf(step.Resource).String() + "#" + step.Permission
 }
 
-// outline leaves out the note on the snapshot, which differs from run to run.
 func outline(step *v1.CheckDebugTrace, indent string) string {
-	if strings.HasPrefix(step.Permission, "checked by node") {
-		return ""
-	}
 	text := marks[step.Result] + " " + setOf(step)
 	if isNote(step) {
 		text = step.Permission
@@ -167,55 +161,6 @@ func TestACutTraceSaysSoAndKeepsTheDecidingStep(t *testing.T) {
 			trace := traceOf(t, c, check, nil)
 			if got := outline(trace, ""); !strings.Contains(got, want.step) || strings.Contains(got, "cut: ") != want.cut || len(stepsOf(trace)) > 200 {
 				t.Errorf("%s should show %+v, and gave%s", check, want, got)
-			}
-		}
-	})
-}
-
-func TestATraceFindsTheBanOrConditionAmongManySiblings(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		c.MustWriteSchema(tracedSchema)
-		must.Get(importAll(t, c, slices.Concat(
-			numbered("folder:shared#parent@folder:p%d", 2500), numbered("folder:shared#viewer@group:g%d#member", 2500),
-			[]string{"folder:p999#parent@folder:top", "folder:top#viewer@user:bob", "folder:top#banned@user:bob", `group:g999#member@user:ana[near:{"km":9,"limit":5}]`},
-		)...))
-		for user, want := range map[string]string{"bob": "yes folder:top#banned@user:bob", "ana": "no group:g999#member@user:ana [near"} {
-			if got := outline(traceOf(t, c, "folder:shared#view@user:"+user, nil), ""); !strings.Contains(got, want) {
-				t.Errorf("the trace of %s should show %q, and gave%s", user, want, got)
-			}
-		}
-	})
-}
-
-func TestATraceNamesItsSnapshotAndTheNodeOfEachSubproblem(t *testing.T) {
-	small := func(c *node.Config) {
-		c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes, c.Thresholds.AlwaysAsk = 1, 1, true
-	}
-	simulate(t, testcluster.Options{Nodes: 3, Configure: small}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
-		asker := cluster.Nodes[0]
-		c, routes := asker.Client(), asker.Node.Replica.Routes()
-		c.MustWriteSchema(tracedSchema)
-		owners := map[string]string{}
-		for i := 0; len(owners) < 2; i++ {
-			id := fmt.Sprint("f", i)
-			if owner := routes.Owners(asker.Node.Replica.Cluster().Of(tuple.Object{Type: "folder", ID: id}).Slot())[0]; owner.Name != asker.Name {
-				owners[owner.Name] = "folder:" + id
-			}
-		}
-		first, second := cluster.Nodes[1].Name, cluster.Nodes[2].Name
-		c.MustWrite(testcluster.Touch(owners[first]+"#parent@"+owners[second], owners[second]+"#viewer@user:ana"))
-		time.Sleep(time.Second)
-		for _, origins := range [][]string{{"by node " + first, "by node " + second}, {"from the cache of node " + asker.Name, "from the cache of node " + asker.Name}} {
-			trace := traceOf(t, c, owners[first]+"#view@user:ana", nil)
-			for i, folder := range []string{owners[first], owners[second]} {
-				want := `yes ` + folder + `#view\n.*\n *this subproblem was answered ` + origins[i] + `, exactly for revisions \d+ to \d+`
-				if got := outline(trace, ""); !regexp.MustCompile(want).MatchString(got) {
-					t.Errorf("the trace should match %q, and is%s", want, got)
-				}
-			}
-			steps := stepsOf(trace)
-			if last := steps[len(steps)-1].Permission; !regexp.MustCompile(`^checked by node ` + asker.Name + ` at revision \d+, a snapshot that was [0-9.]+m?s old$`).MatchString(last) {
-				t.Errorf("the last note is %q", last)
 			}
 		}
 	})

@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -24,13 +23,6 @@ import (
 // watchSilence is how long a watch waits for a record before it takes the node to be cut off from the
 // log, which has a record every second even when nothing is written.
 const watchSilence = 10 * time.Second
-
-// quietTime is how long a watch goes without a message. One with no changes keeps balancers from closing the stream, and
-// the client's cursor within the log's tail.
-const quietTime = 30 * time.Second
-
-// updatesPerStep is about 5 µs of matching.
-const updatesPerStep = 64
 
 // importMessageBytes is where an import's messages are cut. It would seldom fit one, so they are kept cheap to hold.
 const importMessageBytes = 256 << 10
@@ -58,7 +50,7 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	})
 	defer silence.Stop()
 
-	err = s.stretches.follow(ctx, s.clientOf(ctx), after, func(records []change.Record) error {
+	err = s.Feed.Follow(ctx, after, func(records []change.Record) error {
 		silence.Stop()
 		defer silence.Reset(watchSilence)
 		return w.deliver(ctx, records)
@@ -82,18 +74,10 @@ type watcher struct {
 	stream grpc.ServerStreamingServer[v1.WatchResponse]
 	// An update is sent if it matches any of the filters, or if there are none.
 	filters []tuple.Filter
-	index   tuple.FilterSet
 	// checked holds the filters that must fit the schema. An object type need not exist yet.
 	checked     []tuple.Filter
 	schemas     bool
 	checkpoints bool
-
-	// held pays for the message that is being sent.
-	held   budget.Part
-	sentAt time.Time
-	// seen counts updates, so that a step is taken after every updatesPerStep.
-	seen int
-	step func()
 }
 
 func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) (*watcher, error) {
@@ -105,7 +89,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 		return nil, invalidf("the watch has %d filters, but the maximum is %d", n, maxWatchFilters)
 	}
 	w := &watcher{
-		server: s, stream: stream, held: budget.Part{Grant: budget.FromContext(stream.Context())}, sentAt: time.Now(),
+		server: s, stream: stream,
 		schemas:     slices.Contains(kinds, v1.WatchKind_WATCH_KIND_INCLUDE_SCHEMA_UPDATES),
 		checkpoints: slices.Contains(kinds, v1.WatchKind_WATCH_KIND_INCLUDE_CHECKPOINTS),
 	}
@@ -123,14 +107,13 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 		w.filters = append(w.filters, filter)
 		w.checked = w.filters
 	}
-	w.index = tuple.NewFilterSet(w.filters)
 	return w, nil
 }
 
 // start returns the revision to watch from, once the filters are known to fit the schema.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
 	if cursor.GetToken() != "" {
-		if after, err = w.server.revisionOf(ctx, cursor); err != nil {
+		if after, err = w.server.revisionOf(cursor); err != nil {
 			return 0, err
 		}
 		if w.fits(w.server.Replica.Head()) == nil {
@@ -156,7 +139,9 @@ func (w *watcher) fits(snap *replica.Snapshot) error {
 	return nil
 }
 
-func (w *watcher) wants(k *tuple.Key) bool { return len(w.filters) == 0 || w.index.Matches(k) }
+func (w *watcher) wants(k tuple.Key) bool {
+	return len(w.filters) == 0 || slices.ContainsFunc(w.filters, func(f tuple.Filter) bool { return f.Matches(k) })
+}
 
 // authorize is repeated because a watch may outlive the key that began it.
 func (w *watcher) authorize() error {
@@ -168,49 +153,43 @@ func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
 	if err := w.authorize(); err != nil {
 		return err
 	}
-	w.step = pace.Pacer(ctx)
-	w.step()
-	defer w.held.Release()
+	// Each watcher decodes the records for itself, and holds them while its client stalls.
+	sizeBytes := 0
+	for i := range records {
+		sizeBytes += heldBytes(records[i].Updates)
+	}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	if err := held.Resize(ctx, sizeBytes); err != nil {
+		return err
+	}
+	defer held.Release()
 	for i := range records {
 		var err error
 		switch record := &records[i]; {
 		case record.Kind == change.Write:
 			err = w.sendWrite(record)
 		case record.Kind == change.Schema && w.schemas:
-			err = w.reply(&v1.WatchResponse{SchemaUpdated: true}, record.Revision)
+			err = w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(record.Revision), SchemaUpdated: true})
 		case record.Kind == change.Import:
 			err = w.sendImport(ctx, record)
-		case record.Kind == change.Placement:
-			// It may begin an epoch, which tokens can name only once the node's head has it.
-			_, err = w.server.Replica.Await(ctx, record.Revision)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if !w.checkpoints && time.Since(w.sentAt) < quietTime {
+	if !w.checkpoints || len(records) == 0 {
 		return nil
 	}
-	return w.reply(&v1.WatchResponse{IsCheckpoint: w.checkpoints}, records[len(records)-1].Revision)
+	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(records[len(records)-1].Revision), IsCheckpoint: true})
 }
 
-func (w *watcher) reply(response *v1.WatchResponse, through tuple.Revision) error {
-	response.ChangesThrough, w.sentAt = w.server.token(through), time.Now()
-	defer w.step()
-	return w.stream.Send(response)
-}
-
-// heldBytes estimates the memory of some updates, and of the message that is made of them.
+// heldBytes estimates the memory of a write's updates, and of the message that is made of some of them.
 func heldBytes(updates []tuple.Update) int {
-	text := textBytes(updates)
-	return len(updates)*rowBytes + text + min(text, maxReplyBytes)
-}
-
-func textBytes(updates []tuple.Update) (sizeBytes int) {
+	textBytes := 0
 	for i := range updates {
-		sizeBytes += replyBytes(updates[i].Tuple)
+		textBytes += replyBytes(updates[i].Tuple)
 	}
-	return sizeBytes
+	return len(updates)*rowBytes + textBytes + min(textBytes, maxReplyBytes)
 }
 
 // commit sends the updates of one revision, as one message if they fit. Of several, only the last names the
@@ -226,13 +205,8 @@ type commit struct {
 }
 
 func (c *commit) add(updates []tuple.Update) error {
-	for i := range updates {
-		u := &updates[i]
-		c.seen++
-		if c.seen%updatesPerStep == 0 {
-			c.step()
-		}
-		if !c.wants(&u.Key) {
+	for _, u := range updates {
+		if !c.wants(u.Key) {
 			continue
 		}
 		if c.sizeBytes >= c.maxBytes {
@@ -241,7 +215,7 @@ func (c *commit) add(updates []tuple.Update) error {
 			}
 			c.updates, c.sizeBytes = nil, 0
 		}
-		c.updates, c.sizeBytes = append(c.updates, *u), c.sizeBytes+replyBytes(u.Tuple)
+		c.updates, c.sizeBytes = append(c.updates, u), c.sizeBytes+replyBytes(u.Tuple)
 	}
 	return nil
 }
@@ -289,14 +263,11 @@ func (w *watcher) sendImport(ctx context.Context, record *change.Record) error {
 }
 
 func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {
-	if err := w.held.Resize(w.stream.Context(), heldBytes(updates)); err != nil {
-		return err
-	}
 	messages, err := wire.Updates(updates)
 	if err != nil {
 		return err
 	}
-	response := &v1.WatchResponse{Updates: messages}
+	response := &v1.WatchResponse{Updates: messages, ChangesThrough: w.server.token(through)}
 	if len(metadata) > 0 {
 		fields, err := tuple.DecodeContext(string(metadata))
 		if err != nil {
@@ -304,5 +275,5 @@ func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata 
 		}
 		response.OptionalTransactionMetadata, response.FullRevisionMetadata = fields, []*structpb.Struct{fields}
 	}
-	return w.reply(response, through)
+	return w.stream.Send(response)
 }

@@ -3,7 +3,6 @@ package api_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -55,28 +54,5 @@ func TestWatchIsOrderedFilteredAndResumable(t *testing.T) {
 		cluster.Nodes[2].Node.API.Drain()
 		_, err := watch.Recv()
 		wantError(t, err, codes.Unavailable, "", "stopping")
-	})
-}
-
-func TestAQuietWatchIsToldHowFarItHasGot(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		req := &v1.WatchRequest{OptionalRelationshipFilters: []*v1.RelationshipFilter{{ResourceType: "doc", OptionalResourceId: "quiet"}}}
-		watch := must.Get(c.Watch(t.Context(), req))
-		must.Get(watch.Header())
-		for range 2 {
-			unwatched, began := c.MustWrite(testcluster.Touch(anaViews)), time.Now()
-			message := must.Get(watch.Recv())
-			if len(message.Updates) > 0 || message.IsCheckpoint || testcluster.Revision(message.ChangesThrough) < testcluster.Revision(unwatched) {
-				t.Errorf("a quiet watch got %v", message)
-			}
-			if silence := time.Since(began); silence < 20*time.Second || silence > 40*time.Second {
-				t.Errorf("it was silent for %v", silence)
-			}
-			req.OptionalStartCursor = message.ChangesThrough
-		}
-		written := c.MustWrite(testcluster.Touch("doc:quiet#viewer@user:ana"))
-		if message := must.Get(must.Get(c.Watch(t.Context(), req)).Recv()); len(message.Updates) != 1 || message.ChangesThrough.Token != written.Token {
-			t.Errorf("resumed from there, it got %v", message)
-		}
 	})
 }

@@ -88,7 +88,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 		}
 		deletion.After = from.Revision
 	}
-	deleted, err := s.deleteAs(ctx, deletion)
+	deleted, err := s.writer.Delete(ctx, deletion)
 	if err != nil {
 		return nil, err
 	}

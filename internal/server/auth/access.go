@@ -2,8 +2,6 @@ package auth
 
 import (
 	"errors"
-	"slices"
-	"strconv"
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -36,8 +34,6 @@ const (
 	WriteSchema
 	// Administer is whatever no other kind covers. Only a read-write key for all types has it.
 	Administer
-	// Route lets a proxy know the cluster's hash key. Only a key that names it has it.
-	Route
 
 	readOnly  = Write - 1
 	readWrite = Administer<<1 - 1
@@ -48,7 +44,6 @@ const (
 var callNames = map[string]Calls{
 	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "audit": Audit,
 	"read-schema": ReadSchema, "status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
-	"route": Route,
 }
 
 // String returns the name of one kind, as a key file has it.
@@ -76,7 +71,7 @@ func Needs(method string) Calls {
 	case v1.PermissionsService_ReadRelationships_FullMethodName, v1.PermissionsService_ExpandPermissionTree_FullMethodName,
 		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName:
 		return Read
-	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName, trail.FollowMethod:
+	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
 		return Export
 	case v1.WatchService_Watch_FullMethodName:
 		return Watch
@@ -107,22 +102,15 @@ type access struct {
 	calls Calls
 	// types and prefixes name the resource types that the key is limited to. If both are empty it has all.
 	types, prefixes []string
-	// MaxDeletes is the most relationships that one call may remove, or zero for no limit.
-	MaxDeletes int
 }
 
-// parseAccess reads "CALL,..." or "CALL,...:TYPE,...", where a type that ends in * is a prefix, and max-delete=N may stand for a call.
+// parseAccess reads "CALL,..." or "CALL,...:TYPE,...", where a type that ends in * is a prefix.
 // Its errors quote nothing, since a misplaced word may be a secret.
 func parseAccess(text string) (a access, _ error) {
 	calls, types, limited := strings.Cut(text, ":")
 	var implied Calls
 	for name := range strings.SplitSeq(calls, ",") {
-		most, limitsDeletes := strings.CutPrefix(name, "max-delete=")
 		switch kind := callNames[name]; {
-		case limitsDeletes:
-			if a.MaxDeletes, _ = strconv.Atoi(most); a.MaxDeletes < 1 {
-				return a, errors.New("expected a number above 0 after max-delete=")
-			}
 		case name == "read-only":
 			implied |= readOnly
 		case name == "read-write":
@@ -152,13 +140,7 @@ func parseAccess(text string) (a access, _ error) {
 			return a, errors.New("expected types or prefixes, such as doc,billing/*, after the colon")
 		}
 	}
-	slices.Sort(a.types)
-	slices.Sort(a.prefixes)
 	return a, nil
-}
-
-func (a *access) equal(other access) bool {
-	return a.calls == other.calls && a.MaxDeletes == other.MaxDeletes && slices.Equal(a.types, other.types) && slices.Equal(a.prefixes, other.prefixes)
 }
 
 // May reports whether the key has all of the calls.

@@ -11,16 +11,12 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// Key is one of a name's secrets. All of them have the same access, and nothing but this package tells them apart.
-// It is immutable, and is replaced when the key file changes.
+// Key is one client credential. It is immutable, and is replaced when the key file changes.
 type Key struct {
 	// Name identifies the key in logs and metrics.
 	Name string
 	access
 	secret string
-	// line is where the key file gives it, or zero.
-	line int
-	use  *use
 }
 
 // String returns the name, so that printing a key never shows its secret.
@@ -31,15 +27,15 @@ func (k *Key) String() string { return k.Name }
 type table struct {
 	seed  maphash.Seed
 	keys  map[uint64]*Key
-	named map[string][]*Key
+	named map[string]*Key
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string][]*Key{}}
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string]*Key{}}
 }
 
 func (t *table) add(key *Key) {
-	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, append(t.named[key.Name], key)
+	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, key
 }
 
 func (t *table) find(secret string) *Key {
@@ -61,7 +57,6 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 	if key == nil {
 		return nil, fault.New(codes.PermissionDenied, "", "invalid key: it is not one of this server's keys")
 	}
-	key.use.note()
 	if err := key.Require(Needs(method)); err != nil {
 		return nil, err
 	}
@@ -69,12 +64,7 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 }
 
 // Named returns the key that has a name now, or nil.
-func (r *Keyring) Named(name string) *Key {
-	if keys := r.table.Load().named[name]; len(keys) > 0 {
-		return keys[0]
-	}
-	return nil
-}
+func (r *Keyring) Named(name string) *Key { return r.table.Load().named[name] }
 
 // Require refuses a kind of call that the key does not have.
 func (k *Key) Require(kind Calls) error {
@@ -86,14 +76,6 @@ func (k *Key) Require(kind Calls) error {
 	default:
 		return fault.New(codes.PermissionDenied, "", "the key %q lacks the %s access that this call needs", k.Name, kind)
 	}
-}
-
-// RequireDeletes refuses a call that would remove more relationships than the key may.
-func (k *Key) RequireDeletes(count int) error {
-	if k.MaxDeletes == 0 || count <= k.MaxDeletes {
-		return nil
-	}
-	return fault.New(codes.PermissionDenied, "", "nothing was deleted: the key %q may remove at most %d relationships in one call, and this one would remove more", k.Name, k.MaxDeletes)
 }
 
 // RequireType refuses a resource type that the key does not have. The empty one stands for all.

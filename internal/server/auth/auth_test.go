@@ -56,7 +56,7 @@ func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 	for text, cause := range map[string]string{
 		"hunter2":                                   "line 1: expected",
 		"\nweb hunter2 read-only":                   "line 2: expected",
-		"a read-only hunter2\na read-write x\n":     "same name",
+		"a read-only hunter2\na read-only x\n":      "same name",
 		"a read-only hunter2\nb read-write hunter2": "same secret",
 		"a read-write s":                            "cut short",
 		"a check: hunter2\n":                        "expected types",

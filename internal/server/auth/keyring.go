@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,8 +27,8 @@ type Keyring struct {
 	path   string
 	// first is the file at the start; Run tracks it from there.
 	first keyFile
-	// secrets holds the secrets that each name had when the file last gave it any. Only load uses it.
-	secrets map[string][]*Key
+	// secrets holds the last secret that the file gave each name. Only load uses it.
+	secrets map[string]string
 	table   atomic.Pointer[table]
 	errors  atomic.Pointer[FileErrors]
 }
@@ -57,10 +55,9 @@ func (e *FileErrors) add(description string) {
 // NewKeyring accepts secret as a read-write key, and the keys in the file at path. One may be empty.
 // It fails on any error in the file.
 //
-// Each line of the file is "NAME ACCESS SECRET". A name may have several. Blank lines and lines that start with # are ignored.
+// Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
 func NewKeyring(secret, path string) (*Keyring, error) {
-	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string][]*Key{}}
-	r.table.Store(newTable())
+	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]string{}}
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -92,7 +89,6 @@ func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 			return
 		case <-ticker.C:
 		}
-		r.table.Load().sampleUse()
 		file := previous.reread(r.path)
 		if file.equal(previous) && !file.equal(applied) {
 			applied = file
@@ -110,25 +106,24 @@ func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	next := newTable()
 	if r.secret != "" {
-		next.add(&Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret, use: r.useOf(r.secret)})
+		next.add(&Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret})
 	}
 	if file.failure != "" {
 		bad.add(file.failure)
 	}
 	lines := file.lines()
 	for i, line := range lines {
-		if err := r.addLine(next, line, i+1, i == len(lines)-1); err != nil {
+		if err := r.addLine(next, line, i == len(lines)-1); err != nil {
 			bad.add(fmt.Sprintf("key file %s, line %d: %v", r.path, i+1, err))
 		}
 	}
-	maps.Copy(r.secrets, next.named)
 	r.table.Store(next)
 	r.errors.Store(&bad)
 	return len(next.keys), bad
 }
 
 // addLine adds a line's key. The secret comes last, so that a cut anywhere else leaves no key at all.
-func (r *Keyring) addLine(to *table, line string, number int, unended bool) (err error) {
+func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
 	fields := strings.Fields(line)
 	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 		return nil
@@ -136,26 +131,24 @@ func (r *Keyring) addLine(to *table, line string, number int, unended bool) (err
 	if len(fields) != 3 {
 		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc`)
 	}
-	key := &Key{Name: fields[0], secret: fields[2], line: number, use: r.useOf(fields[2])}
+	key := &Key{Name: fields[0], secret: fields[2]}
 	switch key.access, err = parseAccess(fields[1]); {
 	case err != nil:
 		return err
 	case unended && strings.HasSuffix(line, key.secret) && r.looksCut(key):
 		return errors.New("the file seems to be cut short inside this secret; if the secret is whole, end the line")
-	case to.named[key.Name] != nil && !to.named[key.Name][0].equal(key.access):
-		return errors.New("an earlier secret with the same name has other access; give all of a name's secrets the same")
+	case to.named[key.Name] != nil:
+		return errors.New("another key has the same name")
 	case to.find(key.secret) != nil:
 		return errors.New("another key has the same secret")
 	}
 	to.add(key)
+	r.secrets[key.Name] = key.secret
 	return nil
 }
 
-// looksCut judges a secret at the very end of the file: it is short enough to guess, or a part of one that the key had.
+// looksCut judges a secret at the very end of the file: it is short enough to guess, or a part of the last that the key had.
 func (r *Keyring) looksCut(key *Key) bool {
-	had := r.secrets[key.Name]
-	if slices.ContainsFunc(had, func(old *Key) bool { return old.secret == key.secret }) {
-		return false
-	}
-	return len(key.secret) < minUnendedSecretBytes || slices.ContainsFunc(had, func(old *Key) bool { return strings.HasPrefix(old.secret, key.secret) })
+	rest, isPart := strings.CutPrefix(r.secrets[key.Name], key.secret)
+	return isPart && rest != "" || !isPart && len(key.secret) < minUnendedSecretBytes
 }

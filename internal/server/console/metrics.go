@@ -56,9 +56,6 @@ func (c collector) collectNode(out samples) {
 		prometheus.Labels{"name": routes.Self.Name, "region": routes.Self.Region, "version": c.Version})
 	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
 	out.gauge("key_file_errors", "Bad lines in the key file, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
-	if age, known := c.Meter.BackupAge(); known {
-		out.gauge("backup_age_seconds", "How far behind a continuous backup is, if it has not called another node since this one.", age.Seconds())
-	}
 	out.gauge("head_revision", "The newest revision that the node has applied.", float64(head.Revision))
 	out.gauge("disk_revision", "The newest revision that the node has written to its disk.", float64(c.Replica.DiskRevision()))
 	out.gauge("slots", "Slots that the node serves.", float64(routes.Served().Len()))
@@ -82,9 +79,8 @@ func (c collector) collectLists(out samples) {
 	stats := c.Engine.Stats()
 	out.gauge("warming", "1 while the node is reading its relationships into memory.", oneIf(stats.Warming))
 	own := arena.Usage{Bytes: stats.Own.ResidentBytes, Weight: stats.Own.ResidentEntries}
-	skeleton := arena.Usage{Bytes: stats.Skeleton.Bytes, Weight: stats.Skeleton.Relationships + stats.Skeleton.Memberships}
-	halo := arena.Usage{Bytes: stats.Halo.Bytes, Weight: stats.Halo.Relationships}
-	for kind, usage := range map[string]arena.Usage{"owned": own, "copies": stats.Copies, "skeleton": skeleton, "halo": halo} {
+	skeleton := arena.Usage{Bytes: stats.Skeleton.Bytes, Weight: stats.Skeleton.Relationships}
+	for kind, usage := range map[string]arena.Usage{"owned": own, "copies": stats.Copies, "skeleton": skeleton} {
 		labels := prometheus.Labels{"kind": kind}
 		out.add(prometheus.GaugeValue, "resident_bytes", "Memory that lists take.", float64(usage.Bytes), labels)
 		out.add(prometheus.GaugeValue, "resident_relationships", "Relationships in the lists in memory.", float64(usage.Weight), labels)
@@ -96,13 +92,6 @@ func (c collector) collectLists(out samples) {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
 			float64(n), prometheus.Labels{"source": source})
 	}
-	for how, n := range map[string]uint64{"asked": stats.Asked, "shared": stats.Shared, "cached": stats.CachedResults, "local": stats.LocalResults} {
-		out.add(prometheus.CounterValue, "subproblems_total", "Subproblems of this node's checks, by how they were answered.",
-			float64(n), prometheus.Labels{"how": how})
-	}
-	out.add(prometheus.CounterValue, "subproblems_solved_total", "Subproblems that the node has solved for its peers.", float64(stats.Solved), nil)
-	out.add(prometheus.CounterValue, "subproblems_stale_total", "Results from peers that a write had overtaken.", float64(stats.Stale), nil)
-	out.gauge("skeleton_subjects", "1 while the skeleton has every subject.", oneIf(stats.Skeleton.Subjects))
 	out.gauge("skeleton_omitted_types", "Types that do not fit in the skeleton.", float64(stats.Skeleton.Omitted))
 }
 

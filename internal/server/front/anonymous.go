@@ -126,8 +126,7 @@ func (s *anonymousSockets) displaced() (oldest *visit) {
 
 func (v *visit) join(key groupKey) {
 	s := v.all
-	v.group = s.groups[key]
-	if v.group == nil {
+	if v.group = s.groups[key]; v.group == nil {
 		v.group = &group{key: key, reading: make(chan struct{}, 1), handshaking: make(chan struct{}, 1)}
 		s.groups[key] = v.group
 	}
@@ -141,8 +140,7 @@ func (v *visit) leave() bool {
 	if v.place == nil {
 		return false
 	}
-	v.group.visits.Remove(v.place)
-	if v.group.visits.Len() == 0 {
+	if v.group.visits.Remove(v.place); v.group.visits.Len() == 0 {
 		delete(v.all.groups, v.group.key)
 	}
 	v.place = nil
@@ -206,11 +204,9 @@ func (v *visit) read(p []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	n, err := v.socket.Conn.Read(p[:min(len(p), anonymousReadBytes)])
-	v.owedBytes = n + readCostBytes
-	if v.owesHandshake && n > 0 {
+	if v.owedBytes = n + readCostBytes; v.owesHandshake && n > 0 {
 		v.owesHandshake = false
-		v.await(v.currentGroup().handshaking, v.all.handshakes, 1)
-		if v.dismissed() {
+		if v.await(v.currentGroup().handshaking, v.all.handshakes, 1); v.dismissed() {
 			return 0, net.ErrClosed
 		}
 	}

@@ -1,21 +1,17 @@
 package front
 
 import (
-	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"google.golang.org/grpc/codes"
 )
 
 // drive plays two seconds of reads, a millisecond and 100 calls each, in which a ping waits behind
 // queued calls. It reports whether any read of the second second was late.
-func drive(b *backlog, now *time.Time, queued, limit int) (late bool) {
+func drive(b *backlog, now *time.Time, queued int) (late bool) {
 	ahead := 0
 	for i := range 2000 {
 		*now = now.Add(time.Millisecond)
-		if b.read(*now, true, limit) {
+		if b.read(*now, true) {
 			ahead = queued
 		}
 		late, b.calls = i > 1000 && (late || b.late), b.calls+100
@@ -30,13 +26,10 @@ func TestOnlyAFloodIsRefused(t *testing.T) {
 	var b backlog
 	now := time.Unix(1, 0)
 	for _, step := range []struct {
-		queued, limit int
-		refused       bool
-	}{
-		{0, maxStreams, false}, {2000, maxStreams, false}, {maxStreams, maxStreams, true}, {2000, maxStreams, false},
-		{maxStreams, wideStreams, false}, {wideStreams, wideStreams, true},
-	} {
-		if drive(&b, &now, step.queued, step.limit) != step.refused {
+		queued  int
+		refused bool
+	}{{0, false}, {2000, false}, {maxStreams, true}, {2000, false}} {
+		if drive(&b, &now, step.queued) != step.refused {
 			t.Errorf("with %d calls queued, want refused to be %v", step.queued, step.refused)
 		}
 	}
@@ -58,46 +51,4 @@ func TestOnlyAConnectionBusyWithChecksMayHaveMoreCallsOpen(t *testing.T) {
 			t.Errorf("step %d: got %d, want %d", i, got, step.want)
 		}
 	}
-}
-
-func TestAFloodOverManyConnectionsIsShedAndSparesAnotherKey(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const conns, callsEach, checkTime = 32, 400, 50 * time.Microsecond
-		server, answered, shed := newEchoServerFor(8*conns), 0, 0
-		server.loop.maxWorkers = 1
-		server.config.Refused = func(_ string, _ codes.Code, calls int) { shed += calls }
-		server.RegisterInline(echoMethod, func(call *Call, _ string) bool {
-			time.Sleep(checkTime)
-			answered++
-			call.Reply(nil)
-			return true
-		})
-		connect := servePeers(t, server)
-		other := connect()
-		call := func(stream uint32) {
-			other.open(stream, echoMethod, "authorization", "other")
-			other.say(stream, "", true)
-			other.expect(70*time.Millisecond, "grpc-status: 0") // A round of all connections takes 250.
-		}
-		call(1)
-		var flood sync.WaitGroup
-		for range conns {
-			p := connect()
-			flood.Go(func() {
-				for i := range uint32(callsEach) {
-					p.open(2*i+1, echoMethod)
-					p.say(2*i+1, "", true)
-				}
-			})
-		}
-		for stream := uint32(3); stream < 15; stream += 2 {
-			call(stream)
-		}
-		flood.Wait()
-		time.Sleep(time.Second)
-		synctest.Wait()
-		if shed == 0 || answered < overdueCalls || answered+shed < conns*callsEach {
-			t.Errorf("%d calls were answered and %d shed", answered, shed)
-		}
-	})
 }

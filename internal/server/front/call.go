@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
@@ -42,7 +41,6 @@ type Call struct {
 	conn   *conn
 	id     uint32
 	method *method
-	path   string
 	request
 	client     string
 	identified bool
@@ -52,8 +50,6 @@ type Call struct {
 	stage    stage
 	window   int
 	received []byte
-	// expectedBytes is what is left of a stated content-length, or -1.
-	expectedBytes int64
 	// unsent is the rest of the message that is being sent.
 	unsent []byte
 	// heldBytes is the call's share of the connection's tally.
@@ -65,7 +61,6 @@ type Call struct {
 	stalled   time.Duration
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
 	requestEnded, closed bool
-	cancelled            bool // It is counted in the connection's.
 	context              inlineContext
 	stream               *stream       // Set in the ordinary stage.
 	queued               *list.Element // Set in the replying stage.
@@ -77,17 +72,7 @@ func (call *Call) Client() string { return call.client }
 // ReadAt returns when the call was read from its socket.
 func (call *Call) ReadAt() time.Time { return call.readAt }
 
-// Authorization returns the header that Identify was given.
-func (call *Call) Authorization() string { return call.authorization }
-
-// Cancelled reports whether the client has given up on the call, or has gone.
-func (call *Call) Cancelled() bool {
-	call.conn.mu.Lock()
-	defer call.conn.mu.Unlock()
-	return call.closed || call.conn.failed
-}
-
-// Batch returns the worker's batch, for use until the inline handler returns.
+// Batch returns the connection's batch, for use until the inline handler returns.
 func (call *Call) Batch() Batch { return call.conn.batch }
 
 // Header returns the first value of a header of the application's own, or nothing.
@@ -118,9 +103,9 @@ func (call *Call) end(block []byte) {
 			c.headers(call.id, block, true)
 		}
 		if !call.requestEnded {
-			c.resetStream(call.id, http2.ErrCodeNo)
+			_ = c.framer.WriteRSTStream(call.id, http2.ErrCodeNo)
 		}
-		c.flushSoon()
+		c.wakeWriter()
 	}
 	call.closed = true
 }
@@ -130,9 +115,6 @@ func (call *Call) end(block []byte) {
 func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
-	if call.cancelled {
-		c.cancelled--
-	}
 	call.leaveInline()
 	c.held.Return(call.heldBytes)
 	if call.queued != nil {
@@ -156,17 +138,14 @@ func (call *Call) hold(sizeBytes int) error {
 
 func (call *Call) leaveInline() {
 	if call.stage == inlined {
+		call.conn.inlined--
 		call.context.end()
 	}
 }
 
 // cancel notes that the client has given up.
 func (call *Call) cancel() {
-	if call.cancelled {
-		return
-	}
-	call.closed, call.cancelled = true, true
-	call.conn.cancelled++
+	call.closed = true
 	switch call.stage {
 	case awaitingRequest, replying:
 		call.release()
@@ -181,28 +160,18 @@ func (call *Call) cancel() {
 // reset ends a call that cannot be given a status.
 func (call *Call) reset(code http2.ErrCode) {
 	if c := call.conn; !call.closed {
-		c.resetStream(call.id, code)
-		c.flushSoon()
+		_ = c.framer.WriteRSTStream(call.id, code)
+		c.wakeWriter()
 		call.cancel()
 	}
 }
 
 // refuse ends a call that has had no response yet.
 func (call *Call) refuse(s *status.Status) {
-	call.conn.server.refused(call.method, s.Code(), 1)
-	switch {
-	case !call.method.web:
-		call.refuseWith(statusBlock(s))
-	case call.identified:
+	if call.method.web {
 		call.refuseWith(appendField(nil, ":status", strconv.Itoa(http.StatusServiceUnavailable)))
-	default: // It has more requests open than a client without a key may.
-		call.reset(http2.ErrCodeRefusedStream)
-	}
-}
-
-func (s *Server) refused(m *method, code codes.Code, calls int) {
-	if s.config.Refused != nil && m.name != "" {
-		s.config.Refused(m.name, code, calls)
+	} else {
+		call.refuseWith(statusBlock(s))
 	}
 }
 
@@ -211,51 +180,29 @@ func (call *Call) refuseWith(block []byte) {
 	call.release()
 }
 
-// receiver returns the call that a frame of data is for. If the frame breaks the protocol, it resets the stream instead.
-func (c *conn) receiver(id uint32, sizeBytes int, ended bool) *Call {
-	switch call, size := c.calls[id], int64(sizeBytes); {
-	case call == nil || call.closed:
-		if id > c.lastReset { // Otherwise the client may have sent it before it heard of our reset.
-			c.resetStream(id, http2.ErrCodeStreamClosed)
-		}
-	case call.requestEnded:
-		call.reset(http2.ErrCodeStreamClosed)
-	case call.expectedBytes < 0:
-		return call
-	case size > call.expectedBytes || ended && size < call.expectedBytes:
-		call.reset(http2.ErrCodeProtocol)
-	default:
-		call.expectedBytes -= size
-		return call
-	}
-	return nil
-}
-
 // receive takes a frame of data, which counts for length bytes with its padding.
 func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	c.mu.Lock()
-	c.unacked += length
-	if c.unacked >= connWindow/4 {
+	if c.unacked += length; c.unacked >= connWindow/4 {
 		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacked))
 		c.unacked = 0
 	}
-	call := c.receiver(id, len(data), ended)
-	if call == nil {
+	call := c.calls[id]
+	if call == nil || call.closed || call.requestEnded {
 		c.mu.Unlock()
 		return
 	}
 	if padding := length - len(data); padding > 0 {
 		_ = c.framer.WriteWindowUpdate(id, uint32(padding))
 	}
-	if len(data) > 0 {
+	if call.requestEnded = ended; len(data) > 0 {
 		call.stalled = 0
 	}
 	if call.stage == ordinary {
-		call.stream.receive(data, ended)
+		call.stream.receive(data)
 		c.mu.Unlock()
 		return
 	}
-	call.requestEnded = ended
 	// An inline handler holds the message, and what it has made of it.
 	if err := call.hold(2 * len(data)); err != nil {
 		call.refuse(status.Convert(err))
@@ -271,6 +218,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	if whole {
 		call.stage = inlined
 		c.inlined++
+		c.limit.inlined++
 		c.mu.Unlock()
 		if call.method.inline(call, string(data[prefixBytes:])) {
 			return

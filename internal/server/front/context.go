@@ -33,14 +33,13 @@ func (call *Call) Context() context.Context {
 }
 
 func (call *Call) newContext() (context.Context, context.CancelFunc) {
-	if deadline, ok := call.Deadline(); ok {
+	if deadline, ok := call.deadline(); ok {
 		return context.WithDeadline(call.conn.ctx, deadline)
 	}
 	return context.WithCancel(call.conn.ctx)
 }
 
-// Deadline returns when the caller will give up, if it has said.
-func (call *Call) Deadline() (_ time.Time, ok bool) {
+func (call *Call) deadline() (_ time.Time, ok bool) {
 	timeout, _ := parseTimeout(call.timeout) // An ordinary handler refuses a malformed one.
 	return call.readAt.Add(timeout), timeout > 0
 }

@@ -56,9 +56,7 @@ type echoServer struct {
 	failure atomic.Pointer[status.Status]
 }
 
-func newEchoServer() *echoServer { return newEchoServerFor(maxFiles) }
-
-func newEchoServerFor(files int) *echoServer {
+func newEchoServer() *echoServer {
 	s := &echoServer{entered: make(chan struct{}, 1), release: make(chan struct{}), Server: New(Config{
 		Identify:        func(authorization string) (string, bool) { return authorization, authorization != "" },
 		Describe:        func(method string) (budget.Kind, bool) { return budget.Checks, method == publicMethod },
@@ -66,7 +64,7 @@ func newEchoServerFor(files int) *echoServer {
 		Budget:          budget.New(1 << 30),
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
-		MaxFiles:        files,
+		MaxFiles:        maxFiles,
 		HTTP:            http.HandlerFunc(echoPage),
 	})}
 	s.RegisterService(&grpc.ServiceDesc{
@@ -132,19 +130,13 @@ func (s *echoServer) stopNow() {
 
 func start(t *testing.T) (*echoServer, *grpc.ClientConn, context.Context) {
 	s := newEchoServer()
-	client, ctx := s.listen(t)
-	return s, client, ctx
-}
-
-// listen serves on loopback, and returns a client with a context that has a key.
-func (s *echoServer) listen(t *testing.T) (*grpc.ClientConn, context.Context) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	go func() { _ = s.Serve(listener) }()
 	t.Cleanup(s.stopNow)
-	return dial(t, listener.Addr().String()), metadata.AppendToOutgoingContext(t.Context(), "authorization", "key")
+	return s, dial(t, listener.Addr().String()), metadata.AppendToOutgoingContext(t.Context(), "authorization", "key")
 }
 
 func dial(t *testing.T, address string) *grpc.ClientConn {
@@ -283,7 +275,7 @@ func FuzzConnection(f *testing.F) {
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
 	for i, method := range []string{echoMethod, chatMethod} {
 		block.Reset()
-		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
+		for _, field := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		id := uint32(2*i + 1)
@@ -292,7 +284,7 @@ func FuzzConnection(f *testing.F) {
 		_ = framer.WriteWindowUpdate(id, 100)
 	}
 	_ = framer.WriteRSTStream(3, http2.ErrCodeCancel)
-	page := appendField(appendField(appendField(appendField(nil, ":scheme", "http"), ":method", "PUT"), ":path", "/"), "authorization", "key")
+	page := appendField(appendField(appendField(nil, ":method", "PUT"), ":path", "/"), "authorization", "key")
 	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: page, EndHeaders: true})
 	_ = framer.WriteData(5, true, []byte("abandon"))
 	f.Add(seed.Bytes())

@@ -23,7 +23,7 @@ func IsRequestID(id string) bool {
 	return id != "" && len(id) <= maxRequestIDBytes && httpguts.ValidHeaderFieldValue(id)
 }
 
-// echo completes a header block of a response. SpiceDB's clients look in the trailers, and others in the headers.
+// echo completes the first header block of a response.
 func (r *request) echo(block []byte) []byte {
 	if !IsRequestID(r.requestID) {
 		return block
@@ -38,19 +38,10 @@ type opening struct {
 	// parts gathers a block that comes in several frames. Each frame counts a byte more, so that empty ones end too.
 	parts  []byte
 	frames int
-	// continues is set until the last of them.
-	continues bool
 	// bytes measures the decoded headers.
 	bytes int
 
-	// pseudo has a bit for the role of each pseudo-header seen, and regular is set once any other has been.
-	pseudo    uint
-	regular   bool
-	malformed bool
-
 	method, authority, path, contentType string
-	// contentLength is -1 if none was stated.
-	contentLength int64
 	request
 }
 
@@ -70,7 +61,7 @@ type request struct {
 }
 
 func (o *opening) begin(stream uint32, ended bool) {
-	*o = opening{stream: stream, ended: ended, contentLength: -1, request: request{extra: o.extra[:0]}}
+	*o = opening{stream: stream, ended: ended, request: request{extra: o.extra[:0]}}
 }
 
 // role is what a header means to the port.
@@ -79,68 +70,30 @@ type role uint8
 const (
 	ownHeader role = iota
 	ignoredHeader
-	forbiddenHeader
-	teHeader
-	contentLengthHeader
+	methodHeader
+	authorityHeader
+	pathHeader
 	contentTypeHeader
 	authorizationHeader
 	timeoutHeader
 	encodingHeader
 	requestIDHeader
-	// The pseudo-headers come last.
-	methodHeader
-	schemeHeader
-	authorityHeader
-	pathHeader
 )
 
 var roles = map[string]role{
-	":method": methodHeader, ":scheme": schemeHeader, ":authority": authorityHeader, ":path": pathHeader,
-	"connection": forbiddenHeader, "keep-alive": forbiddenHeader, "proxy-connection": forbiddenHeader,
-	"transfer-encoding": forbiddenHeader, "upgrade": forbiddenHeader,
-	"user-agent": ignoredHeader, "grpc-accept-encoding": ignoredHeader,
-	"te": teHeader, "content-length": contentLengthHeader, "content-type": contentTypeHeader,
+	":scheme": ignoredHeader, "te": ignoredHeader, "user-agent": ignoredHeader, "grpc-accept-encoding": ignoredHeader,
+	":method": methodHeader, ":authority": authorityHeader, ":path": pathHeader, "content-type": contentTypeHeader,
 	"authorization": authorizationHeader, "grpc-timeout": timeoutHeader, "grpc-encoding": encodingHeader, RequestID: requestIDHeader,
 }
 
-func roleOf(name string) role {
-	r, known := roles[name]
-	if !known && (!httpguts.ValidHeaderFieldName(name) || strings.ToLower(name) != name) {
-		return forbiddenHeader
-	}
-	return r
-}
-
-// allows reports whether HTTP/2 lets a request have such a header with that value.
-func (r role) allows(value string) bool {
-	return r != forbiddenHeader && (r != teHeader || value == "trailers") && httpguts.ValidHeaderFieldValue(value)
-}
-
-// wellFormed reports whether the block is a request as RFC 9113 defines one.
-func (o *opening) wellFormed() bool {
-	const required = 1<<methodHeader | 1<<schemeHeader | 1<<pathHeader
-	return !o.malformed && o.pseudo&required == required && o.method != "" && o.path != "" && (!o.ended || o.contentLength <= 0)
-}
+func roleOf(name string) role { return roles[name] }
 
 func (o *opening) add(f *field) {
-	o.bytes += f.size()
-	if o.bytes > maxHeaderBytes {
+	if o.bytes += f.size(); o.bytes > maxHeaderBytes {
 		return
 	}
-	if f.role < methodHeader {
-		o.regular = true
-	} else {
-		o.malformed = o.malformed || o.regular || o.pseudo&(1<<f.role) != 0
-		o.pseudo |= 1 << f.role
-	}
-	o.malformed = o.malformed || !f.allowed
 	switch f.role {
-	case ignoredHeader, forbiddenHeader, teHeader, schemeHeader:
-		return
-	case contentLengthHeader:
-		length, err := strconv.ParseUint(f.value, 10, 63)
-		o.malformed = o.malformed || err != nil || o.contentLength >= 0 && o.contentLength != int64(length)
-		o.contentLength = int64(length)
+	case ignoredHeader:
 		return
 	case methodHeader:
 		o.method = f.value
@@ -217,8 +170,7 @@ func appendField(block []byte, name, value string) []byte {
 	block = append(block, 0)
 	for _, text := range [...]string{name, value} {
 		const longLength = 127
-		block = append(block, byte(min(len(text), longLength)))
-		if len(text) >= longLength {
+		if block = append(block, byte(min(len(text), longLength))); len(text) >= longLength {
 			block = binary.AppendUvarint(block, uint64(len(text)-longLength))
 		}
 		block = append(block, text...)

@@ -16,12 +16,6 @@ var errCompression = errors.New("a malformed block of headers")
 type field struct {
 	name, value string
 	role        role
-	allowed     bool
-}
-
-func newField(name, value string) field {
-	r := roleOf(name)
-	return field{name, value, r, r.allows(value)}
 }
 
 func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
@@ -30,7 +24,7 @@ func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
 var staticTable = func() (table [62]field) {
 	for i := 1; i < len(table); i++ {
 		f, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{0x80 | byte(i)}) // These indexes always exist.
-		table[i] = newField(f[0].Name, f[0].Value)
+		table[i] = field{f[0].Name, f[0].Value, roleOf(f[0].Name)}
 	}
 	return table
 }()
@@ -92,8 +86,7 @@ func (d *decoder) decode(block []byte, o *opening) error {
 			if !ok {
 				return errCompression
 			}
-			o.add(&f)
-			if first&added != 0 && d.evict(f.size()) {
+			if o.add(&f); first&added != 0 && d.evict(f.size()) {
 				d.newest, d.count, d.usedBytes = d.newest+1, d.count+1, d.usedBytes+f.size()
 				d.ring[d.newest%uint(len(d.ring))] = f
 			}
@@ -112,7 +105,6 @@ func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
 		return f, false
 	}
 	f.value = r.text()
-	f.allowed = f.role.allows(f.value)
 	return f, !r.failed
 }
 
@@ -147,8 +139,7 @@ func (r *blockReader) text() string {
 		return ""
 	}
 	encoded := r.rest[:length]
-	r.rest = r.rest[length:]
-	if !huffman {
+	if r.rest = r.rest[length:]; !huffman {
 		return string(encoded)
 	}
 	text, err := hpack.HuffmanDecodeToString(encoded)

@@ -20,23 +20,6 @@ type streamLimit struct {
 	inlined int
 	since   time.Time
 	wide    bool
-	// widened stays set, since a client may have opened its calls before it heard of a lower limit.
-	widened bool
-}
-
-func (l *streamLimit) current() int {
-	if l.wide {
-		return wideStreams
-	}
-	return maxStreams
-}
-
-// most returns how many calls a client that obeys may have open.
-func (l *streamLimit) most() int {
-	if l.widened {
-		return wideStreams
-	}
-	return maxStreams
 }
 
 // update returns a new limit to announce, or zero.
@@ -46,9 +29,13 @@ func (l *streamLimit) update(now time.Time) uint32 {
 		return 0
 	}
 	was := l.wide
-	*l = streamLimit{since: now, wide: busy, widened: l.widened || busy}
-	if busy == was {
+	*l = streamLimit{since: now, wide: busy}
+	switch {
+	case busy == was:
 		return 0
+	case busy:
+		return wideStreams
+	default:
+		return maxStreams
 	}
-	return uint32(l.current())
 }

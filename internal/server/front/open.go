@@ -14,17 +14,16 @@ import (
 // Headers that are too long must still be decoded, or the connection's table would be lost. This is where that stops.
 const maxDecodedHeaderBytes = 16 * maxHeaderBytes
 
+var unknownMethod = new(method)
+
 // readHeaders takes a part of a header block, and opens a call with the last.
 func (c *conn) readHeaders(block []byte, last bool) error {
 	o := &c.opening
-	o.continues = !last
-	o.frames++
-	if len(o.parts)+len(block)+o.frames > maxDecodedHeaderBytes {
+	if o.frames++; len(o.parts)+len(block)+o.frames > maxDecodedHeaderBytes {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	if !last || o.parts != nil {
-		o.parts = append(o.parts, block...)
-		if !last {
+		if o.parts = append(o.parts, block...); !last {
 			return nil
 		}
 		block, o.parts = o.parts, nil
@@ -33,7 +32,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	switch old := o.stream <= c.lastStream; {
-	case o.stream%2 == 0 || old && (!o.ended || o.pseudo != 0 || o.malformed):
+	case o.stream%2 == 0 || old && (!o.ended || o.path != ""):
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case old: // Trailers say only that the request has ended.
 		c.receive(o.stream, nil, 0, true)
@@ -43,11 +42,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if !o.isGRPC() {
 		authorization = bearer(authorization)
 	} else if m = c.server.methods[o.path]; m == nil {
-		m = c.server.otherMethod
-	}
-	c.backlog.calls++
-	if (c.backlog.late || c.overdue) && m.inline != nil && m.kind == budget.Checks && c.keyed && c.shed(o, m) {
-		return nil
+		m = unknownMethod
 	}
 	client, identified := c.server.config.Identify(authorization)
 	c.client = client
@@ -55,26 +50,16 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if identified && !c.keyed {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
 	}
+	c.backlog.calls++
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keyed = c.keyed || identified
-	c.lastStream = o.stream
-	switch {
-	case o.stream > c.finalStream:
-		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
-		return nil
-	case o.bytes <= maxHeaderBytes && !o.wellFormed():
-		c.resetStream(o.stream, http2.ErrCodeProtocol)
-		return nil
-	case len(c.calls)-c.cancelled >= c.limit.most() || len(c.calls) >= 2*wideStreams:
-		c.server.refused(m, codes.Unavailable, 1)
-		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
-		return nil
+	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
+		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
 	}
 	call := c.open(o, m)
-	call.client, call.identified = client, identified
-	if crowded != nil {
+	if call.client, call.identified = client, identified; crowded != nil {
 		call.refuse(crowded)
 	} else {
 		call.begin(o)
@@ -94,8 +79,8 @@ func (c *conn) open(o *opening, m *method) *Call {
 	}
 	extra := append(call.extra[:0], o.extra...)
 	*call = Call{
-		conn: c, id: o.stream, method: m, path: o.path, request: o.request, readAt: c.readAt,
-		window: c.newWindow, received: call.received[:0], requestEnded: o.ended, expectedBytes: o.contentLength,
+		conn: c, id: o.stream, method: m, request: o.request, readAt: c.readAt,
+		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
 	}
 	call.extra, c.calls[call.id] = extra, call
 	return call
@@ -112,14 +97,14 @@ func (call *Call) begin(o *opening) {
 	case o.bytes > maxHeaderBytes:
 		call.refuse(errLongHeaders)
 	case m.web:
-		if r := o.webRequest(); r == nil {
+		if r := o.webRequest(); r == nil || r.Method == "" {
 			call.reset(http2.ErrCodeProtocol)
 		} else {
 			call.startHandler(func(s *stream) error { return s.serveWeb(r) })
 		}
 	case o.method != http.MethodPost:
 		refuse(http.StatusMethodNotAllowed, status.Newf(codes.Internal, "a gRPC call is a POST, and this is %.16q", o.method))
-	case m.other && m.stream == nil:
+	case m == unknownMethod:
 		call.refuse(status.Newf(codes.Unimplemented, "unknown method %q", o.path))
 	case !call.identified && !m.public:
 		call.refuse(c.server.config.Refuse(o.path, o.authorization))

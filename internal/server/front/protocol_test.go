@@ -29,29 +29,18 @@ type peer struct {
 }
 
 func connectPeer(t *testing.T, settings ...http2.Setting) *peer {
-	return servePeers(t, newEchoServer())(settings...)
-}
-
-// servePeers serves in memory, and returns the way to connect.
-func servePeers(t *testing.T, server *echoServer) func(...http2.Setting) *peer {
-	network := mesh.NewMemory()
+	network, server := mesh.NewMemory(), newEchoServer()
 	listener, err := network.Host("server").Listen("server")
 	if err != nil {
 		t.Fatal(err)
 	}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.stopNow)
-	return func(settings ...http2.Setting) *peer {
-		conn, err := network.Host("client").Dial(t.Context(), "server")
-		if err != nil {
-			t.Fatal(err)
-		}
-		return newPeer(t, conn, settings)
+	conn, err := network.Host("client").Dial(t.Context(), "server")
+	if err != nil {
+		t.Fatal(err)
 	}
-}
-
-func newPeer(t *testing.T, conn io.ReadWriter, settings []http2.Setting) *peer {
-	p := &peer{Framer: http2.NewFramer(conn, conn), t: t, heard: make(chan string, 1<<13)}
+	p := &peer{Framer: http2.NewFramer(conn, conn), t: t, heard: make(chan string, 1000)}
 	p.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	go func() {
 		for frame, err := p.ReadFrame(); err == nil; frame, err = p.ReadFrame() {
@@ -64,10 +53,6 @@ func newPeer(t *testing.T, conn io.ReadWriter, settings []http2.Setting) *peer {
 				p.heard <- fmt.Sprintf("%d bytes", f.Length)
 			case *http2.RSTStreamFrame:
 				p.heard <- "reset: " + f.ErrCode.String()
-			case *http2.PingFrame:
-				if f.IsAck() {
-					p.heard <- fmt.Sprint("pong ", f.Data[0])
-				}
 			case *http2.GoAwayFrame:
 				p.heard <- "go away: " + f.ErrCode.String()
 			}
@@ -78,15 +63,11 @@ func newPeer(t *testing.T, conn io.ReadWriter, settings []http2.Setting) *peer {
 	return p
 }
 
-// open begins a call, with some more fields.
+// open begins a call. Later fields replace earlier ones.
 func (p *peer) open(stream uint32, method string, fields ...string) {
-	p.request(stream, append([]string{":method", "POST", ":scheme", "http", ":path", method, "content-type", "application/grpc", "authorization", "key"}, fields...))
-}
-
-func (p *peer) request(stream uint32, fields []string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for f := range slices.Chunk(fields, 2) {
+	for f := range slices.Chunk(append([]string{":method", "POST", ":path", method, "content-type", "application/grpc", "authorization", "key"}, fields...), 2) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
 	}
 	first := block.Next(maxFrameBytes)
@@ -117,16 +98,7 @@ func (p *peer) expect(after time.Duration, want ...string) {
 		}
 	}
 	if len(missing) > 0 || len(want) == 0 && len(heard) > 0 {
-		p.t.Errorf("heard %.100q, want %q", heard[:min(len(heard), 20)], want[:min(len(want), 20)])
-	}
-}
-
-// await returns once this has been heard.
-func (p *peer) await(want string) {
-	for line := range p.heard {
-		if line == want {
-			return
-		}
+		p.t.Errorf("heard %.100q, want %q", heard, want)
 	}
 }
 
@@ -142,63 +114,9 @@ func TestProtocol(t *testing.T) {
 			_ = p.WriteSettings(window(1), window(100))
 			p.expect(0, "9 bytes", ok)
 		},
-		"a bandwidth ping is answered once much has been sent, and any other at once": func(t *testing.T) {
-			p := connectPeer(t)
-			_ = p.WritePing(false, bandwidthPing)
-			p.expect(time.Second)
-			_ = p.WritePing(false, [8]byte{1})
-			p.expect(0, "pong 1")
-			word := "now" + strings.Repeat("x", 118)
-			for i := range probedBytes / 128 {
-				p.open(uint32(2*i+1), echoMethod)
-				p.say(uint32(2*i+1), word, true)
-			}
-			p.expect(time.Second, ok, "pong 2")
-		},
-		"a malformed request costs only its stream": func(t *testing.T) {
-			p, stream := connectPeer(t), uint32(1)
-			for _, fields := range []string{
-				":method POST :scheme http :path /a :path /b", ":method POST :path /", ":scheme http :path /", ":method POST :scheme http",
-				":method POST :scheme http a b :path /", ":method POST :scheme http :path / :status 200", ":method POST :scheme http :path / A b",
-				":method POST :scheme http :path / connection close", ":method POST :scheme http :path / te gzip",
-				":method POST :scheme http :path / a b\x00c", ":method POST :scheme http :path / content-length -1",
-				":method POST :scheme http :path / content-length 1 content-length 2",
-			} {
-				p.request(stream, strings.Fields(fields))
-				p.expect(0, "reset: PROTOCOL_ERROR")
-				p.say(stream, "now", true)
-				p.expect(0)
-				stream += 2
-			}
-			for length, want := range map[string]string{"9": "reset: PROTOCOL_ERROR", "10": ok, "11": "reset: PROTOCOL_ERROR"} {
-				p.open(stream, echoMethod, "content-length", length)
-				p.say(stream, "now", true)
-				p.expect(0, want)
-				stream += 2
-			}
-		},
-		"data after a request's end is an error": func(t *testing.T) {
-			p := connectPeer(t)
-			for i, word := range []string{"now", "wait"} {
-				p.open(uint32(2*i+1), echoMethod)
-				p.say(uint32(2*i+1), word, true)
-				synctest.Wait()
-				p.say(uint32(2*i+1), word, true)
-				p.expect(0, "reset: STREAM_CLOSED")
-			}
-		},
-		"calls past the limit are refused": func(t *testing.T) {
-			p := connectPeer(t)
-			for i := range uint32(maxStreams) {
-				p.open(2*i+1, echoMethod)
-			}
-			p.expect(0)
-			p.open(2*maxStreams+1, echoMethod)
-			p.expect(0, "reset: REFUSED_STREAM")
-		},
 		"only a POST is a call": func(t *testing.T) {
 			p := connectPeer(t)
-			p.request(1, []string{":method", "GET", ":scheme", "http", ":path", echoMethod, "content-type", "application/grpc", "authorization", "key"})
+			p.open(1, echoMethod, ":method", "GET")
 			p.say(1, "plain", true)
 			p.expect(0, ":status: 405", "grpc-status: 13")
 		},
@@ -252,16 +170,12 @@ func TestProtocol(t *testing.T) {
 			p.open(1, "/doc#owner,100%")
 			p.expect(0, `grpc-message: unknown method "/doc#owner,100%25"`)
 		},
-		"a response's headers and trailers repeat the request's id": func(t *testing.T) {
+		"every response repeats the request's id": func(t *testing.T) {
 			p := connectPeer(t)
 			for i, word := range []string{"now", "later", "fail", "plain", "\xff"} {
 				p.open(uint32(2*i+1), echoMethod, RequestID, fmt.Sprint(i))
 				p.say(uint32(2*i+1), word, true)
-				if id := fmt.Sprint(RequestID, ": ", i); word == "fail" || word == "\xff" {
-					p.expect(0, id) // One block is both.
-				} else {
-					p.expect(0, id, ok, id)
-				}
+				p.expect(0, fmt.Sprint(RequestID, ": ", i))
 			}
 		},
 		"an old connection is asked to go, and its streams go on": func(t *testing.T) {

@@ -24,13 +24,8 @@ const (
 )
 
 // receive queues data for the handler. The caller holds the connection's lock.
-func (s *stream) receive(data []byte, ended bool) {
+func (s *stream) receive(data []byte) {
 	call := s.call
-	data = s.offerMessages(data)
-	if len(data) == 0 && !ended || call.closed {
-		return
-	}
-	call.requestEnded = ended
 	switch size := len(call.received) + len(data); {
 	case s.failure != nil:
 	case !call.identified && size > anonymousBytes:
@@ -39,8 +34,7 @@ func (s *stream) receive(data []byte, ended bool) {
 		call.reset(http2.ErrCodeFlowControl)
 	default:
 		more := max(0, budget.Excess(size)-s.bufferBytes)
-		s.failure = s.grant.Take(more)
-		if s.failure == nil {
+		if s.failure = s.grant.Take(more); s.failure == nil {
 			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
 		}
 	}
@@ -70,25 +64,16 @@ func (s *stream) Read(p []byte) (int, error) {
 		return 0, cmp.Or(s.failure, io.EOF)
 	}
 	n := copy(p, call.received)
-	s.betweenMessages = false
-	call.received = call.received[n:]
-	if len(call.received) == 0 && !s.reserved {
+	if call.received = call.received[n:]; len(call.received) == 0 && !s.reserved {
 		s.grant.Return(s.bufferBytes)
 		call.received, s.bufferBytes = nil, 0
 	}
-	s.taken(n)
-	return n, nil
-}
-
-// taken lets the client send as much again as the handler has taken.
-func (s *stream) taken(sizeBytes int) {
-	call, c := s.call, s.call.conn
-	s.unacked += sizeBytes
-	if s.unacked >= streamWindow/4 && !call.requestEnded && !call.closed {
+	if s.unacked += n; s.unacked >= streamWindow/4 && !call.requestEnded && !call.closed {
 		_ = c.framer.WriteWindowUpdate(call.id, uint32(s.unacked))
 		s.unacked = 0
-		c.flushSoon()
+		c.wakeWriter()
 	}
+	return n, nil
 }
 
 func (s *stream) RecvMsg(m any) error {
@@ -97,9 +82,6 @@ func (s *stream) RecvMsg(m any) error {
 		limit = anonymousBytes
 	}
 	s.request.Release()
-	s.call.conn.mu.Lock()
-	s.betweenMessages = true
-	s.call.conn.mu.Unlock()
 	prefix, message := make([]byte, prefixBytes), []byte(nil)
 	begun, err := io.ReadFull(s, prefix)
 	if err == nil {
@@ -122,7 +104,14 @@ func (s *stream) RecvMsg(m any) error {
 			return err
 		}
 	}
-	return s.decode(message, m.(proto.Message))
+	into := m.(proto.Message)
+	if err := s.request.Resize(s.ctx, budget.Copies*len(message)+budget.ValueBytes(message, into.ProtoReflect().Descriptor())); err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(message, into); err != nil {
+		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
+	}
+	return nil
 }
 
 // makeRoom waits for the memory of a message that has begun to arrive, while flow control holds the rest of it

@@ -5,62 +5,42 @@ import (
 	"slices"
 
 	"golang.org/x/net/http2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
 
 // smallReplyBytes is about what a refusal takes, so there is no gain in holding such a reply back.
 const smallReplyBytes = 256
 
-// These have no room to spare, so that appending to one copies it.
-var okBlock, okEnd = slices.Clip([]byte(okHeaders)), slices.Clip([]byte(okTrailers))
+// okBlock has no room to spare, so that appending to it copies it.
+var okBlock = slices.Clip([]byte(okHeaders))
 
 // Reply ends the call with a message, which it does not keep. It does not block.
 func (call *Call) Reply(message []byte) {
-	c := call.conn
+	c, size := call.conn, prefixBytes+len(message)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case call.closed || c.failed:
-	case !call.fits(message):
+	case size > min(c.window, call.window, maxFrameBytes) || size > smallReplyBytes && len(c.pending) > maxPendingBytes:
 		call.replyInParts(message)
 		return
 	default:
 		c.headers(call.id, call.echo(okBlock), false)
-		call.sendWhole(message)
-		c.headers(call.id, call.echo(okEnd), true)
+		c.header(http2.FrameData, 0, call.id, size)
+		c.pending = append(appendPrefix(c.pending, len(message)), message...)
+		c.window -= size
+		c.headers(call.id, []byte(okTrailers), true)
 	}
 	call.release()
-	c.flushSoon()
-}
-
-// fits reports whether a message can be sent now, in one frame.
-func (call *Call) fits(message []byte) bool {
-	c, size := call.conn, prefixBytes+len(message)
-	return size <= min(c.window, call.window, maxFrameBytes) && (size <= smallReplyBytes || len(c.pending) <= maxPendingBytes)
-}
-
-func (call *Call) sendWhole(message []byte) {
-	c, size := call.conn, prefixBytes+len(message)
-	call.beginData(size)
-	c.pending = append(appendPrefix(c.pending, len(message)), message...)
-}
-
-// beginData begins a frame of data, and counts it.
-func (call *Call) beginData(size int) {
-	c := call.conn
-	c.header(http2.FrameData, 0, call.id, size)
-	c.window -= size
-	c.bandwidth.sentBytes += size
-	call.window -= size
-	call.sentBytes += size
-	call.stalled = 0
+	c.wakeWriterSoon(call.readAt)
 }
 
 // replyInParts sends what there is room for, and leaves the rest in the queue of replies.
 func (call *Call) replyInParts(message []byte) {
 	c := call.conn
 	if err := call.hold(len(message)); err != nil {
-		call.refuseWith(statusBlock(status.Convert(err)))
+		call.refuse(status.Convert(err))
 		return
 	}
 	call.leaveInline()
@@ -69,7 +49,7 @@ func (call *Call) replyInParts(message []byte) {
 	if !call.resumeReply() {
 		call.queued = c.replies.PushBack(call)
 	}
-	c.flushSoon()
+	c.wakeWriter()
 }
 
 // resumeReply reports whether it ended the call.
@@ -79,7 +59,7 @@ func (call *Call) resumeReply() bool {
 			return false
 		}
 	}
-	call.end(call.echo(okEnd))
+	call.end([]byte(okTrailers))
 	call.release()
 	return true
 }
@@ -104,12 +84,27 @@ func (call *Call) sendData() bool {
 		return false
 	}
 	n := min(len(call.unsent), maxFrameBytes, c.window, call.window)
-	call.beginData(n)
+	c.header(http2.FrameData, 0, call.id, n)
 	c.pending = append(c.pending, call.unsent[:n]...)
-	call.unsent = call.unsent[n:]
-	if len(call.unsent) == 0 {
+	c.window, call.window, call.sentBytes, call.stalled = c.window-n, call.window-n, call.sentBytes+n, 0
+	if call.unsent = call.unsent[n:]; len(call.unsent) == 0 {
 		call.unsent = nil
 	}
+	return true
+}
+
+var floodRefusal = statusBlock(status.New(codes.Unavailable, "this node is overloaded; try another"))
+
+// Shed refuses the call with UNAVAILABLE if it has waited behind a flood, and reports whether it did.
+// Only the inline handler may call it, before it returns.
+func (call *Call) Shed() bool {
+	c := call.conn
+	if !c.backlog.late {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.refuseWith(floodRefusal)
 	return true
 }
 

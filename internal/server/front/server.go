@@ -1,8 +1,8 @@
 // Package front is the client port: gRPC and other requests over HTTP/2, with HTTP/1.1 beside it.
 //
 // It exists because a general gRPC server spends more on a small call than a check costs. Here a
-// method may have an inline handler, which runs on an event loop with the raw message. The calls of all ready
-// connections make one batch, and a connection's replies leave in one write. Other methods, and calls that an
+// method may have an inline handler, which runs on the connection's own goroutine with the raw
+// message, and all the replies to one read leave in one write. Other methods, and calls that an
 // inline handler declines, run the ordinary generated handlers, each on a goroutine.
 package front
 
@@ -17,12 +17,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -45,25 +43,21 @@ type Config struct {
 	Describe func(method string) (kind budget.Kind, public bool)
 	// Refuse returns the answer to an anonymous call of any other method, for which no handler runs.
 	Refuse func(method, authorization string) *status.Status
-	// Refused, if set, hears of the calls to a registered method that the port itself ends before any handler has them.
-	Refused func(method string, code codes.Code, calls int)
 	// Budget pays for the calls of clients with keys.
 	Budget *budget.Budget
 	// MaxFiles bounds the descriptors that connections take. Zero means half of the process's.
 	MaxFiles int
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
-	// NewBatch returns what inline handlers may gather their work in. There is one for each of the loop's workers.
+	// NewBatch returns what a connection's inline handlers may gather their work in.
 	NewBatch func() Batch
 	// MaxMessageBytes is the size of the largest request message.
 	MaxMessageBytes int
-	// Other, if set, serves every gRPC method that is not registered. grpc.Method names the method.
-	Other grpc.StreamHandler
 	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
 }
 
-// Batch holds work that inline handlers have put off. It mixes connections and clients, and is flushed before their replies are written.
+// Batch holds work that inline handlers have put off. It is flushed before its connection waits.
 type Batch interface{ Flush() }
 
 // InlineHandler starts a unary call, or returns false to leave it to the ordinary handler. It must
@@ -75,9 +69,7 @@ type method struct {
 	kind   budget.Kind
 	public bool
 	// web marks the method that stands for every request that is not gRPC.
-	web bool
-	// other marks the one that stands for every method that is not registered.
-	other   bool
+	web     bool
 	service any
 	unary   grpc.MethodHandler
 	stream  grpc.StreamHandler
@@ -89,38 +81,30 @@ type Server struct {
 	config    Config
 	methods   map[string]*method
 	webMethod *method
-	// otherMethod has no handler unless Config.Other is set.
-	otherMethod *method
-	web         *http.Server
-	webGate     *gate
-	turns       *turns
-	loop        *loop
-	anonymous   *anonymousSockets
-	keyed       keyedSockets
+	web       *http.Server
+	webGate   *gate
+	turns     *turns
+	anonymous *anonymousSockets
+	keyed     keyedSockets
 	// files has an element for each socket that is open, or about to be accepted.
 	files   chan struct{}
 	running sync.WaitGroup
-	// redirects counts the calls of Redirect.
-	redirects atomic.Int64
 
 	mu       sync.Mutex // Guards the rest.
 	listener net.Listener
 	// conns holds every open connection but those of HTTP/1.1. One that is still greeting has no state.
-	conns map[*socket]*conn
-	// emptying is set once no more connections of HTTP/2 are served, and stopping once none are accepted.
-	emptying, stopping bool
+	conns    map[*socket]*conn
+	stopping bool
 }
 
 // New returns a server with no methods.
 func New(c Config) *Server {
 	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), turns: newTurns()}
-	s.loop = newLoop(c.NewBatch, s.turns)
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
 	s.keyed.limit = files - 2*s.anonymous.limit
 	s.webMethod = &method{web: true, kind: budget.Reads}
-	s.otherMethod = &method{other: true, kind: budget.Reads, stream: c.Other}
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
@@ -136,7 +120,7 @@ type greetedKey struct{}
 // serveHTTP serves a request of HTTP/1.1.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	socket := r.Context().Value(greetedKey{}).(*greeted).socket
-	if time.Now().After(socket.retireAt) || socket.redirects < s.redirects.Load() {
+	if time.Now().After(socket.retireAt) {
 		w.Header().Set("Connection", "close")
 	}
 	if id := r.Header.Get(RequestID); IsRequestID(id) {
@@ -177,7 +161,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	}
 }
 
-// RegisterInline gives a registered unary method an inline handler. If its kind is budget.Checks, the port sheds a flood of it.
+// RegisterInline gives a registered unary method an inline handler.
 func (s *Server) RegisterInline(fullName string, handler InlineHandler) {
 	s.methods[fullName].inline = handler
 }
@@ -185,8 +169,7 @@ func (s *Server) RegisterInline(fullName string, handler InlineHandler) {
 // Serve accepts connections until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
 	s.mu.Lock()
-	s.listener = listener
-	if s.stopping {
+	if s.listener = listener; s.stopping {
 		s.mu.Unlock()
 		return listener.Close()
 	}
@@ -219,7 +202,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // arrive serves a new connection, which has its element of files. The caller holds the server's lock.
 func (s *Server) arrive(accepted net.Conn) {
-	socket := &socket{Conn: accepted, retireAt: time.Now().Add(maxAge - rand.N(maxAge/2)), redirects: s.redirects.Load()}
+	socket := &socket{Conn: accepted, retireAt: time.Now().Add(maxAge - rand.N(maxAge/2))}
 	socket.closed = sync.OnceFunc(func() {
 		socket.visit.end()
 		s.keyed.remove(socket)
@@ -253,72 +236,25 @@ func (s *Server) greet(socket *socket) {
 		return
 	}
 	if string(first) != http2.ClientPreface {
-		if secure, ok := wire.(*tls.Conn); ok && secure.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
-			_ = socket.Close()
-			return
-		}
 		g := &greeted{Conn: wire, socket: socket, first: first[:n]}
 		socket.closeIfIdle = g.closeIfIdle
 		s.webGate.admit(g)
 		return
 	}
-	s.mu.Lock()
-	if s.emptying {
-		s.mu.Unlock()
-		socket.abort()
-		return
-	}
 	c := newConn(s, socket, wire)
-	s.conns[socket] = c
-	if s.stopping {
+	s.mu.Lock()
+	if s.conns[socket] = c; s.stopping {
 		c.drain()
 	}
 	s.mu.Unlock()
 	c.serve()
 }
 
-// established returns the connections of HTTP/2.
-func (s *Server) established() []*conn {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.conns)), func(c *conn) bool { return c == nil })
-}
-
-// Redirect asks the clients that have shown a key to make their next calls on new connections, which a balancer
-// then gives to another node. Open calls go on. A client that comes back and makes no call is left alone.
-func (s *Server) Redirect() {
-	s.redirects.Add(1)
-	for _, c := range s.established() {
-		if c.socket.visit.known.Load() {
-			c.drain()
-		}
-	}
-}
-
-// Empty ends the connections of HTTP/2 as Stop does, and turns new ones away, but goes on answering probes over
-// HTTP/1.1. A balancer takes a closed port for a dead node, and would cut off the calls that are finishing.
-func (s *Server) Empty(ctx context.Context) {
-	s.mu.Lock()
-	s.emptying = true
-	s.mu.Unlock()
-	conns := s.established()
-	for _, c := range conns {
-		c.drain()
-	}
-	for _, c := range conns {
-		select {
-		case <-c.ctx.Done():
-		case <-ctx.Done():
-		}
-	}
-}
-
 // Stop tells clients to go elsewhere, and lets their calls finish until the context ends. Then it
 // closes what is left, and waits for the handlers to return.
 func (s *Server) Stop(ctx context.Context) {
 	s.mu.Lock()
-	s.stopping = true
-	if s.listener != nil {
+	if s.stopping = true; s.listener != nil {
 		_ = s.listener.Close()
 	}
 	for socket, c := range s.conns {
@@ -342,6 +278,5 @@ func (s *Server) Stop(ctx context.Context) {
 	}
 	_ = s.webGate.Close()
 	s.running.Wait()
-	s.loop.close()
 	s.turns.close()
 }

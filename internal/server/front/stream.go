@@ -28,9 +28,6 @@ type stream struct {
 	grant *budget.Grant
 	// request is the last message that the handler received. Only RecvMsg uses it.
 	request budget.Part
-	// paced, if set, is the context that decoding is charged to, and onArrival comes before that.
-	paced     context.Context
-	onArrival func() error
 
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD
@@ -39,9 +36,6 @@ type stream struct {
 	answered bool
 	// reading is set while the handler waits for more of the request.
 	reading bool
-	// betweenMessages is set while it has taken nothing of the message that it asked for, and offer by InlineStream.
-	betweenMessages bool
-	offer           func(message string, batch Batch) bool
 	// finished is set once the handler has returned, though another of its goroutines may still be sending.
 	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
@@ -75,24 +69,30 @@ func (call *Call) startHandler(handle func(*stream) error) {
 func (call *Call) Go(handle func(context.Context) ([]byte, *status.Status)) (refusal *status.Status) {
 	c := call.conn
 	grant := c.server.config.Budget.Open(call.client, call.method.kind)
-	refusal = status.Convert(grant.Take(budget.CallBytes))
-	if refusal != nil {
+	if refusal = status.Convert(grant.Take(budget.CallBytes)); refusal != nil {
 		grant.Close()
 		call.Fail(refusal)
 		return refusal
 	}
 	ctx := call.Context()
+	call.countInline(-1) // No reply should linger for this one.
 	c.handlers.Go(func() {
 		growStack()
 		defer grant.Close()
 		reply, failure := handle(ctx)
-		if failure != nil {
+		if call.countInline(1); failure != nil {
 			call.Fail(failure)
 		} else {
 			call.Reply(reply)
 		}
 	})
 	return nil
+}
+
+func (call *Call) countInline(change int) {
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	call.conn.inlined += change
 }
 
 // Values returns all those of a header of the application's own.
@@ -157,8 +157,7 @@ func (s *stream) finish(err error) {
 	call, c := s.call, s.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.finished = true
-	if len(call.unsent) > 0 {
+	if s.finished = true; len(call.unsent) > 0 {
 		// The sender is let go now, but a client reads the status only after a whole message.
 		s.cancel()
 		c.changed.Broadcast()
@@ -169,12 +168,11 @@ func (s *stream) finish(err error) {
 		call.end(nil)
 	case s.headerSent || len(s.header) > 0:
 		s.sendHeader()
-		call.end(appendMetadata(call.echo(appendStatus(nil, st)), s.trailer))
+		call.end(appendMetadata(appendStatus(nil, st), s.trailer))
 	default:
 		call.end(appendMetadata(call.echo(statusBlock(st)), s.trailer))
 	}
-	call.release()
-	if s.answered {
+	if call.release(); s.answered {
 		c.socket.visit.watches.Add(-1)
 	}
 	s.cancel()
@@ -236,9 +234,8 @@ func (s *stream) send(data []byte, wake bool) error {
 	if ended() || !s.sendRest(ended) {
 		return cmp.Or(s.failure, status.FromContextError(cmp.Or(s.ctx.Err(), context.Canceled)).Err())
 	}
-	// A large write is the sender's to make, so that checks do not wait for it.
-	if wake && (len(c.pending) < maxFrameBytes || !c.flush()) {
-		c.flushSoon()
+	if wake {
+		c.wakeWriter()
 	}
 	return nil
 }
@@ -252,7 +249,8 @@ func (s *stream) sendRest(giveUp func() bool) bool {
 			return true
 		case call.closed || c.failed:
 			return false
-		case !call.sendData() && !c.flush():
+		case !call.sendData():
+			c.wakeWriter()
 			c.changed.Wait()
 		}
 	}
@@ -298,7 +296,7 @@ func (s *stream) SetTrailer(md metadata.MD) {
 // transport is the stream as grpc.SetHeader and its kin see it.
 type transport struct{ *stream }
 
-func (t transport) Method() string { return t.call.path }
+func (t transport) Method() string { return t.call.method.name }
 
 func (t transport) SetTrailer(md metadata.MD) error {
 	t.stream.SetTrailer(md)

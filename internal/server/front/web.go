@@ -14,7 +14,6 @@ import (
 // webRequest returns a request that is not gRPC as net/http would, or nil if it is malformed.
 func (o *opening) webRequest() *http.Request {
 	r := &http.Request{Method: o.method, Proto: "HTTP/2.0", ProtoMajor: 2, Host: o.authority, RequestURI: o.path, Header: http.Header{}}
-	r.ContentLength = o.contentLength
 	for name, value := range map[string]string{"Authorization": o.authorization, "Content-Type": o.contentType} {
 		if value != "" {
 			r.Header.Set(name, value)
@@ -24,6 +23,9 @@ func (o *opening) webRequest() *http.Request {
 		r.Header.Add(f.name, f.value)
 	}
 	var err error
+	if r.ContentLength, err = strconv.ParseInt(r.Header.Get("Content-Length"), 10, 64); err != nil {
+		r.ContentLength = -1
+	}
 	if r.URL, err = url.ParseRequestURI(o.path); err != nil {
 		return nil
 	}
@@ -86,8 +88,7 @@ func (w *webResponse) Write(p []byte) (int, error) {
 	if _, set := w.header["Content-Type"]; !set {
 		w.header.Set("Content-Type", http.DetectContentType(p))
 	}
-	w.WriteHeader(http.StatusOK)
-	if w.bodiless {
+	if w.WriteHeader(http.StatusOK); w.bodiless {
 		return len(p), nil
 	}
 	if err := w.stream.send(p, true); err != nil {

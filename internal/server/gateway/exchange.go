@@ -102,8 +102,7 @@ func (x *exchange) Read(p []byte) (int, error) {
 }
 
 func (x *exchange) Write(p []byte) (int, error) {
-	x.unwritten = append(x.unwritten, p...)
-	if len(x.unwritten) < writeBytes {
+	if x.unwritten = append(x.unwritten, p...); len(x.unwritten) < writeBytes {
 		return len(p), nil
 	}
 	return len(p), x.drain()
@@ -131,8 +130,7 @@ func (x *exchange) drain() error {
 		x.sentBytes += n
 		return err
 	})
-	x.unwritten = x.unwritten[:0]
-	if cap(x.unwritten) > 2*writeBytes {
+	if x.unwritten = x.unwritten[:0]; cap(x.unwritten) > 2*writeBytes {
 		x.unwritten = nil // Only the message that needed it was charged for it.
 	}
 	return err

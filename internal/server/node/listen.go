@@ -46,8 +46,7 @@ func listenTLS(address string, c *certificate) (net.Listener, error) {
 	}
 	return tlsListener{listener, c, &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
-		DynamicRecordSizingDisabled: true, // Small records help a browser paint, and here would cost a packet each.
-		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil },
 	}}, nil
 }
 
@@ -56,12 +55,6 @@ type tlsListener struct {
 	net.Listener
 	certificate *certificate
 	config      *tls.Config
-}
-
-// TLSOf returns what the client port must secure a listener of Listen's with, or nil for plaintext.
-func TLSOf(listener net.Listener) *tls.Config {
-	l, _ := listener.(tlsListener)
-	return l.config
 }
 
 // Expires returns when the certificate in use stops being valid.

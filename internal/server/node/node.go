@@ -6,12 +6,12 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -25,7 +25,6 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/api"
@@ -52,17 +51,12 @@ type Config struct {
 	ColumnBlocks bool
 	MergeRows    int
 	Thresholds   check.Thresholds
-	// Processors tells the governor when checks leave time for other work. Nil means always.
-	Processors pace.Processors
 	// SlowCheck and Tracer are as in api.
 	SlowCheck time.Duration
 	Tracer    trace.Tracer
 	Version   string
 	// History, LogTail and DeadAfter are as in replica and controller. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
-
-	// besideVoter says that the log's only voter is in this process.
-	besideVoter bool
 }
 
 // Node is a running node.
@@ -80,8 +74,6 @@ type Node struct {
 	HTTP http.Handler
 
 	server *front.Server
-	// noticeGiven says that balancers have had time to stop choosing this node.
-	noticeGiven atomic.Bool
 }
 
 // Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
@@ -105,7 +97,7 @@ func (n *Node) assemble(c Config) error {
 		return err
 	}
 	n.Feed = feed.Connect(feed.Config{
-		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), BesideVoter: c.besideVoter, Logger: c.Logger,
+		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
 
@@ -113,11 +105,9 @@ func (n *Node) assemble(c Config) error {
 	n.Meter.Sample()
 	n.Budget = budget.New(c.MemoryBytes)
 	sizes, listBytes := c.divideMemory()
-	sizes.Governor = pace.New(c.Processors)
-	n.run(sizes.Governor.Run)
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, Format: c.Format, FS: c.FS, Dir: c.Dir, Store: sizes,
-		History: c.History, Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
+		History: c.History, Endpoint: endpoint, Log: n.Feed, Busy: n.isBusy, Logger: c.Logger,
 	})
 	if err != nil {
 		return err
@@ -128,7 +118,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
-		Budget: n.Budget, Logger: c.Logger,
+		Budget: n.Budget, Busy: n.isBusy, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
@@ -141,7 +131,7 @@ func (n *Node) assemble(c Config) error {
 	})
 	n.Controller = controller.New(controller.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
-		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary }, Secrets: c.Keys.Rotations,
+		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters})
@@ -149,7 +139,6 @@ func (n *Node) assemble(c Config) error {
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
 	})
-	n.server = n.API.Port(n.HTTP, TLSOf(c.Listener))
 	n.run(n.Replica.Run)
 	n.run(n.Controller.Run)
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
@@ -161,26 +150,25 @@ func (n *Node) assemble(c Config) error {
 // divideMemory returns the store's sizes, and what its lists and the engine's copies share.
 func (c Config) divideMemory() (_ store.Config, listBytes int) {
 	sizes := store.Config{Limits: c.Thresholds.Limits, ColumnBlocks: c.ColumnBlocks, MergeRows: c.MergeRows}
-	sizes.DeltaBytes = int(c.MemoryBytes/16 + min(c.MemoryBytes/16, 48<<20))
-	listBytes = int(c.MemoryBytes) - sizes.DeltaBytes
+	sizes.CacheBytes = int(min(c.MemoryBytes/16, 128<<20))
+	sizes.DeltaBytes = int(c.MemoryBytes/16) + sizes.CacheBytes
+	listBytes = int(c.MemoryBytes) - sizes.CacheBytes - sizes.DeltaBytes
 	sizes.ListBytes = listBytes - listBytes/8
 	return sizes, listBytes
 }
 
-// busyChecksPerSecond tells a node that has clients from one that is only probed. It sets no pace.
+// busyChecksPerSecond is the load above which compactions and copies of slots give way to checks.
 const busyChecksPerSecond = 50
+
+func (n *Node) isBusy() bool { return n.Meter.Load().ChecksPerSecond > busyChecksPerSecond }
 
 // tend does what the node does once a second, on one timer, since waking costs more than the work.
 // Freshness lapses without any event, so it polls.
 func (n *Node) tend(log *slog.Logger) {
 	for was := false; pause.For(n.ctx, time.Second); {
 		n.Meter.Sample()
-		n.Replica.Store().Governor().SetBusy(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
-		is := n.Replica.Ready()
-		if !is {
-			n.server.Redirect() // Again each second, since a slow balancer sends clients back.
-		}
-		switch {
+		n.Replica.Store().GiveWay(n.isBusy())
+		switch is := n.Replica.Ready(); {
 		case is && !was:
 			was = true
 			log.Info("serving", "revision", n.Replica.Head().Revision)
@@ -205,23 +193,18 @@ func (c Config) expiries() console.Expiries {
 }
 
 func (n *Node) serve(listener net.Listener) {
+	var secure *tls.Config
+	if l, ok := listener.(tlsListener); ok {
+		secure = l.config
+	}
+	n.server = n.API.Port(n.HTTP, secure)
 	n.run(func(context.Context) error { return n.server.Serve(listener) })
 	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
-}
-
-// GiveNotice fails health checks for a time, while the node still answers.
-func (n *Node) GiveNotice(notice time.Duration) {
-	n.API.Drain()
-	time.Sleep(notice)
-	n.noticeGiven.Store(true)
 }
 
 // Drain turns new clients away, and waits until the calls in progress are answered or ctx ends.
 func (n *Node) Drain(ctx context.Context) {
 	n.API.Drain()
-	if n.noticeGiven.Load() {
-		n.server.Empty(ctx)
-	}
 	n.server.Stop(ctx)
 }
 

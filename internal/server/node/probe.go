@@ -30,16 +30,13 @@ func (v *Voter) ServeProbes(listener net.Listener) {
 			http.Error(w, "not voting", http.StatusServiceUnavailable)
 		}
 	})
-	v.run(func(ctx context.Context) error { return ServeProbes(ctx, listener, mux) })
-}
-
-// ServeProbes serves a port that needs no key, until ctx ends.
-func ServeProbes(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}
+	server := &http.Server{Handler: mux, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}
 	server.SetKeepAlivesEnabled(false)
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(netutil.LimitListener(listener, maxProbes)); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	v.closeAtEnd(func() { _ = server.Close() })
+	v.run(func(context.Context) error {
+		if err := server.Serve(netutil.LimitListener(listener, maxProbes)); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
 }

@@ -27,10 +27,13 @@ func StartSingle(c Config) (*Node, error) {
 	}
 	c.Host = host("node")
 	c.Self = placement.Member{Name: "node", Region: region, Addr: "node", API: c.Listener.Addr().String()}
-	c.Initial, c.besideVoter = []placement.Member{c.Self}, true
+	c.Initial = []placement.Member{c.Self}
 
 	n := &Node{process: newProcess()}
 	n.own(v.Close)
 	n.failWith(v.Done(), v.Err)
-	return n.start(c, singleStart)
+	if n, err = n.start(c, singleStart); err == nil {
+		n.Feed.ProposeTo(v.Log)
+	}
+	return n, err
 }

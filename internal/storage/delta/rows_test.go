@@ -21,13 +21,12 @@ const testFileBytes = 8 << 10
 // rig is rows with their files, and a plain list of what they should hold.
 type rig struct {
 	testing.TB
-	fs          *vfs.MemFS
-	files       *Files
-	rows        *Rows
-	extents     []Extent
-	merged      map[ident.Slot]tuple.Revision
-	all         []Row
-	memoryBytes int
+	fs      *vfs.MemFS
+	files   *Files
+	rows    *Rows
+	extents []Extent
+	merged  map[ident.Slot]tuple.Revision
+	all     []Row
 }
 
 func newRig(t testing.TB) *rig {
@@ -43,7 +42,7 @@ func (r *rig) check(err error) {
 }
 
 func (r *rig) open() (err error) {
-	r.files, r.rows, err = Open(r.fs, "delta", testFileBytes, r.memoryBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
+	r.files, r.rows, err = Open(r.fs, "delta", testFileBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
 	return err
 }
 
@@ -110,10 +109,6 @@ func TestRowsEqualAPlainListThroughMergesDropsAndCrashes(t *testing.T) {
 				sel.From = anyPosition(slot)
 			}
 			want := expected(r.all, sel)
-			preload := random.IntN(3)
-			if preload == 1 {
-				r.check(reader.Preload(ident.AllSlots(), func() {}))
-			}
 			switch n := random.IntN(20); {
 			case n < 10:
 				for head++; random.IntN(60) != 0; {
@@ -133,12 +128,8 @@ func TestRowsEqualAPlainListThroughMergesDropsAndCrashes(t *testing.T) {
 				r.check(r.files.Write(r.rows, head, func() {}))
 				r.fs = r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
 				r.files.Close()
-				r.memoryBytes = []int{0, 2000, 1 << 30}[random.IntN(3)]
 				r.check(r.open())
 				head, r.all = durable, slices.DeleteFunc(r.all, func(each Row) bool { return each.Revision > durable })
-			}
-			if preload == 2 {
-				r.check(reader.Preload(slots, func() {}))
 			}
 			got, err := read(&reader, sel)
 			if reader.Close(); err != nil || !slices.Equal(got, want) {

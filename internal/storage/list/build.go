@@ -133,7 +133,7 @@ type Edit struct {
 }
 
 // Apply appends to dst the list as the edits, in their order, leave it. It copies the list once
-// however many they are, and rearranges them. A run that has overflowed stays so, and one that is already past its limit never does.
+// however many they are, and rearranges them. A run that has overflowed stays so.
 func Apply(dst, l List, edits []Edit) List {
 	if len(edits) > 1 {
 		slices.Reverse(edits) // The last edit of an entry is the one to keep.
@@ -187,8 +187,8 @@ func appendRun(dst List, old Run, edits []Edit) List {
 		}
 		limit, withPayloads = min(limit, e.Limit), withPayloads || e.Payload != tuple.Payload{}
 	}
-	switch widened := 0 < limit && limit < old.Len(); {
-	case old.Overflowed() || count > limit && !widened:
+	switch {
+	case old.Overflowed() || count > limit:
 		return appendHeader(dst, edits[0].Tag, overflowFlag)
 	case count == 0:
 		return dst

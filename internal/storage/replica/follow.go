@@ -15,8 +15,7 @@ import (
 )
 
 // Observer hears of every record, whoever owns it. Calls never overlap, and each comes before its head is
-// published. They must be quick, and must neither modify nor keep the records, their updates or their changes.
-// They may keep the strings in those.
+// published. They must be quick, and must not modify the records.
 type Observer interface {
 	// Apply gives the next records in order. A Schema, Import or Placement record is always the last of its call,
 	// so all its changes were resolved under the plan of the head before.
@@ -156,7 +155,7 @@ func (f *follower) startOver(ctx context.Context) error {
 
 // jump moves to a checkpoint without the records that led to it.
 func (f *follower) jump(to change.Checkpoint) error {
-	at := Snapshot{Revision: to.Revision, Time: to.Time, Format: to.Format(), Epochs: to.Epochs()}
+	at := Snapshot{Revision: to.Revision, Time: to.Time, Format: to.Format()}
 	if err := f.schemas.set(&at, to.SchemaRevision, to.SchemaText); err != nil {
 		return err
 	}
@@ -166,7 +165,8 @@ func (f *follower) jump(to change.Checkpoint) error {
 		}
 	}
 	f.at = at
-	return f.publish(nil)
+	f.publish(nil)
+	return nil
 }
 
 func (f *follower) take(ctx context.Context, records []change.Record) error {
@@ -183,7 +183,6 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 			err = f.schemas.set(&f.at, record.Revision, record.Text)
 		case change.Placement:
 			f.at.Format = record.Format()
-			f.at.Epochs, _ = change.SplitPlacement(record.Data)
 			first := f.Routes().Placement == nil
 			if err = f.place(record.Revision, record.Data); err == nil && first {
 				err = f.disk.begin(ctx, f.Routes().Placement.Slots(f.config.Self.Name))
@@ -206,9 +205,7 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		if err != nil {
 			return err
 		}
-		if err := f.publish(resolved); err != nil {
-			return err
-		}
+		f.publish(resolved)
 		if err := f.disk.enqueue(ctx, batch); err != nil {
 			return err
 		}
@@ -247,14 +244,11 @@ func (f *follower) place(revision tuple.Revision, encoded []byte) error {
 }
 
 // publish tells the observers of the records that led to f.at, or of a gap if there are none, and makes it the head.
-func (f *follower) publish(records []list.Resolved) error {
+func (f *follower) publish(records []list.Resolved) {
 	if f.Routes().Placement == nil {
-		return nil
+		return
 	}
 	head := new(f.at)
-	if err := f.epochs.admit(head); err != nil {
-		return err
-	}
 	f.observers.mu.Lock()
 	defer f.observers.mu.Unlock()
 	if f.Cluster() == nil {
@@ -270,7 +264,6 @@ func (f *follower) publish(records []list.Resolved) error {
 	}
 	f.head.Store(head)
 	f.newHead.notify()
-	return nil
 }
 
 // persist repeats a call to the log until it succeeds or the context ends.

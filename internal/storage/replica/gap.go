@@ -19,11 +19,13 @@ const gapService = "replica.gap"
 
 type gapRequest struct {
 	store.Gap
-	recipient
+	// GentleRate and Busy are as in exportRequest.
+	GentleRate int
+	Busy       bool
 }
 
 // fetchGap fills the gap for as many of its slots as the peer serves, and returns those.
-func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap) (offered ident.SlotSet, _ error) {
+func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap, gentleRate int) (offered ident.SlotSet, _ error) {
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, gapService)
@@ -34,7 +36,7 @@ func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap stor
 	defer context.AfterFunc(ctx, stream.Close)()
 	stalled := time.AfterFunc(stallTimeout, stream.Close)
 	defer stalled.Stop()
-	if err := cmp.Or(stream.SendValue(gapRequest{gap, r.asRecipient()}), stream.RecvValue(&offered)); err != nil {
+	if err := cmp.Or(stream.SendValue(gapRequest{gap, gentleRate, r.config.Busy()}), stream.RecvValue(&offered)); err != nil {
 		return offered, err
 	}
 	if gap.Slots = gap.Slots.Intersect(offered); gap.Slots.Empty() {
@@ -59,8 +61,16 @@ func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
 	if request.Slots = request.Slots.Intersect(routes.served); stream.SendValue(request.Slots) != nil {
 		return
 	}
-	ctx = r.upkeep(ctx)
-	err := r.store.ExportGap(ctx, request.Gap, r.frameSender(ctx, stream, request.recipient, routes, request.Slots))
+	pace := r.exportLimits.forTransfer(exportRequest{GentleRate: request.GentleRate, Busy: request.Busy}, r.config.Busy)
+	var packed mesh.Packed
+	err := r.store.ExportGap(ctx, request.Gap, func(frame []byte) error {
+		if !r.router.keptAll(routes, request.Slots) {
+			return ErrNotServed
+		}
+		packed.Set(frame)
+		sentBytes, err := stream.SendPacked(&packed)
+		return cmp.Or(err, pace(ctx, sentBytes))
+	})
 	if errors.Is(err, store.ErrCompacted) {
 		_ = stream.Send(nil) // If that fails, the other end has gone.
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ const (
 	notice = time.Minute
 	// holdLapse is how long word of a read on another node is believed without being repeated.
 	holdLapse = 10 * time.Minute
-	// sweepSpacing is the least time between two sweeps, each of which has a few files of the history written again.
+	// sweepSpacing is the least time between two sweeps, each of which reads the whole history.
 	sweepSpacing = 5 * time.Minute
 )
 
@@ -100,7 +101,7 @@ func (h *history) horizon() tuple.Revision {
 }
 
 // collect removes the snapshots that nobody may read any more, if enough have gathered to be worth a sweep.
-func (r *Replica) collect() error {
+func (r *Replica) collect(ctx context.Context, routes *Routes) error {
 	h, now := &r.history, r.Head().Time
 	oldestTime, err := r.store.TimeAt(max(1, r.store.Oldest()))
 	if err != nil && !errors.Is(err, store.ErrCompacted) {
@@ -128,7 +129,7 @@ func (r *Replica) collect() error {
 		return nil
 	}
 	h.swept = time.Now()
-	return r.store.CollectGarbage(below)
+	return r.sweep(ctx, routes, below)
 }
 
 // relieveDisk gives notice of halving the history, if the disk is short of space and the last cut has been made.
@@ -149,5 +150,21 @@ func (r *Replica) relieveDisk(now tuple.Time) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.cut, h.cutAt = cut, time.Now()
+	return nil
+}
+
+// sweep collects garbage, but gives way as soon as there may be slots to copy.
+func (r *Replica) sweep(ctx context.Context, routes *Routes, below tuple.Revision) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watching.Go(func() {
+		defer cancel()
+		_, _ = r.AwaitRoutes(ctx, routes) // Either way the sweep is over.
+	})
+	if err := r.store.CollectGarbage(ctx, below); ctx.Err() == nil {
+		return err
+	}
 	return nil
 }

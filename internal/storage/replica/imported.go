@@ -32,9 +32,8 @@ func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, fil
 	}
 	ranges := r.rangesOf(filters)
 	for i, scanned := range ranges {
-		earlier := tuple.NewFilterSet(ranges[:i])
 		visitNew := func(page []tuple.Update) error {
-			return visit(slices.DeleteFunc(page, func(u tuple.Update) bool { return earlier.Matches(&u.Key) }))
+			return visit(slices.DeleteFunc(page, func(u tuple.Update) bool { return matchesAny(ranges[:i], u.Key) }))
 		}
 		for _, slots := range r.slotsByOwner(scanned) {
 			if err := r.readImported(ctx, importedRequest{Revision: revision, Range: scanned, Filters: filters, Slots: slots}, visitNew); err != nil {
@@ -43,6 +42,10 @@ func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, fil
 		}
 	}
 	return nil
+}
+
+func matchesAny(filters []tuple.Filter, k tuple.Key) bool {
+	return slices.ContainsFunc(filters, func(f tuple.Filter) bool { return f.Matches(k) })
 }
 
 // rangesOf returns filters that cover the given ones, such that no table is read through twice.
@@ -102,10 +105,9 @@ func updatesIn(rows []byte, slots *ident.SlotSet) (updates []tuple.Update, _ err
 }
 
 func (r *Replica) importedLocal(ctx context.Context, request importedRequest) (page rowsPage, _ error) {
-	filters := tuple.NewFilterSet(request.Filters)
 	err := r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
 		page.Next, err = r.store.ScanImport(ctx, request.Range, request.Slots, request.Revision, request.After, func(slot ident.Slot, u *tuple.Update) bool {
-			if len(request.Filters) == 0 || filters.Matches(&u.Key) {
+			if len(request.Filters) == 0 || matchesAny(request.Filters, u.Key) {
 				page.Rows = tuple.AppendUpdate(binary.AppendUvarint(page.Rows, uint64(slot)), *u)
 			}
 			return len(page.Rows) < rowsPageBytes

@@ -133,7 +133,7 @@ func (r *Replica) fillGap(ctx context.Context, routes *Routes, gap store.Gap) er
 			if peer == routes.Self {
 				continue
 			}
-			offered, err := r.fetchGap(ctx, peer, store.Gap{Slots: *slots, Revisions: gap.Revisions, Held: gap.Held})
+			offered, err := r.fetchGap(ctx, peer, store.Gap{Slots: *slots, Revisions: gap.Revisions, Held: gap.Held}, gentleRate(1, nodesOnMachine(routes)))
 			switch {
 			case errors.Is(err, errCannotGive):
 				refused = refused.Union(offered)

@@ -85,7 +85,7 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	if err := cmp.Or(mendErr, err); err != nil {
 		return err
 	}
-	return errors.Join(timelineErr, r.collect())
+	return errors.Join(timelineErr, r.collect(ctx, routes))
 }
 
 // fill copies slots from the nearest nodes that serve them. It returns early if the placement changes.
@@ -132,6 +132,7 @@ func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
 
 // copyFrom copies from several machines at once, and from one node at a time on each.
 func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
+	gentle := gentleRate(min(len(sources), maxSources), nodesOnMachine(f.routes))
 	// One transfer keeps about one thread busy at each end, so a node that has few sources takes several from each.
 	lanes := max(1, min(runtime.GOMAXPROCS(0), maxSources)/len(sources))
 	var machines errgroup.Group
@@ -141,7 +142,7 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 			for _, s := range onMachine {
 				var copying sync.WaitGroup
 				for slots := range slices.Chunk(slices.Collect(s.slots.All()), (s.slots.Len()+lanes-1)/lanes) {
-					copying.Go(func() { f.copyShare(ctx, s.peer, slots) })
+					copying.Go(func() { f.copyShare(ctx, s.peer, slots, gentle/lanes) })
 				}
 				copying.Wait()
 			}
@@ -151,14 +152,14 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	_ = machines.Wait() // Failures are in firstErr.
 }
 
-func (f *filling) copyShare(ctx context.Context, peer *placement.Member, slots []ident.Slot) {
+func (f *filling) copyShare(ctx context.Context, peer *placement.Member, slots []ident.Slot, gentle int) {
 	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
 		batch, started := slots[:min(size, len(slots))], time.Now()
-		var request exportRequest
+		request := exportRequest{GentleRate: gentle, Busy: f.config.Busy()}
 		for _, slot := range batch {
 			request.Slots.Add(slot)
 		}
-		copied, err := f.fillFrom(f.upkeep(ctx), peer, request)
+		copied, err := f.fillFrom(ctx, peer, request)
 		f.mu.Lock()
 		if err == nil {
 			f.missing, f.tried[peer] = f.missing.Minus(copied), f.tried[peer].Union(request.Slots)

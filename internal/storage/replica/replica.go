@@ -24,7 +24,6 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -41,7 +40,6 @@ type Log interface {
 	Probe(ctx context.Context) (tuple.Revision, error)
 	Fresh(applied tuple.Revision) bool
 	SetRelays(self string, region map[string]string)
-	SetEpochCheck(func(token.Epoch) error)
 }
 
 // Config is what a replica is made from.
@@ -59,7 +57,9 @@ type Config struct {
 	History  time.Duration
 	Endpoint *mesh.Endpoint
 	Log      Log
-	Logger   *slog.Logger
+	// Busy reports whether the node is answering checks, which copying must not disturb. Nil means never.
+	Busy   func() bool
+	Logger *slog.Logger
 }
 
 // Replica is one node's copy.
@@ -75,23 +75,25 @@ type Replica struct {
 	newHead signal
 	router  router
 
-	observers observers
-	epochs    epochGuard
-	schemas   schemaCache
-	disk      *disk
-	history   history
-	suspects  suspects
-	links     links
+	observers    observers
+	schemas      schemaCache
+	disk         *disk
+	history      history
+	suspects     suspects
+	exportLimits exportLimits
 }
 
 // Open opens the node's disk and starts to answer other nodes. Nothing can be read until Run has reached the log.
 func Open(config Config) (*Replica, error) {
 	config.History = cmp.Or(config.History, DefaultHistory)
+	if config.Busy == nil {
+		config.Busy = func() bool { return false }
+	}
 	r := &Replica{
-		config: config,
-		log:    config.Log,
-		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		epochs: epochGuard{failed: make(chan struct{})},
+		config:       config,
+		log:          config.Log,
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		exportLimits: newExportLimits(),
 	}
 	r.head.Store(&Snapshot{Plan: noPlan})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))
@@ -102,8 +104,6 @@ func Open(config Config) (*Replica, error) {
 	if r.disk, err = newDisk(r.store, &r.router, r.logger); err != nil {
 		return nil, cmp.Or(err, r.store.Close())
 	}
-	r.log.SetEpochCheck(r.epochs.check)
-	mesh.Handle(config.Endpoint, echoMethod, serveEcho)
 	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.importedLocal)
@@ -117,7 +117,7 @@ func Open(config Config) (*Replica, error) {
 // the node to stop, such as a failed disk.
 func (r *Replica) Run(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{r.follow, r.epochs.run, r.disk.run, r.disk.keepSyncing, r.store.Run, r.maintain, r.proposeInitial} {
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.store.Run, r.maintain, r.proposeInitial} {
 		group.Go(func() error { return loop(running) })
 	}
 	err := group.Wait()

@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -35,8 +34,6 @@ type Snapshot struct {
 	Format format.Level
 	// Origin changes only with SchemaRevision.
 	change.Origin
-	// Epochs lists those that had begun.
-	Epochs token.Epochs
 }
 
 // HasSchema reports whether the schema defines anything.
@@ -114,7 +111,6 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 		return nil, err
 	}
 	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format, Origin: head.Origin}
-	snapshot.Epochs = head.Epochs.Through(revision)
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
 		var text string

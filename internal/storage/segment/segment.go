@@ -1,10 +1,11 @@
 // Package segment reads and writes the immutable files that hold a node's relationships.
 //
-// A segment has a table for each side and type of anchor, in order of the anchors' IDs. A table is a series of
-// checksummed blocks of rows, which have the names and the revision of each relationship.
+// A segment has a table for each side and type of anchor, in order of the anchors' IDs. A table holds the
+// same relationships in two forms, each a series of checksummed blocks:
 //
-// Lists are what checks read. They follow from the rows and from the plan that the table was laid out by, so the file
-// has only their size. They are made from the rows, one at a time (lists.go) or all at once (resident.go).
+//   - Rows have the names, and the revision of each row. They serve reads, lookups and merges.
+//   - Lists are what checks read, in the form in which checks read them. They follow from the rows and a
+//     plan. A table whose lists are in memory is read in place.
 //
 // The file ends with each table's indexes and filter, a footer in CBOR, and the footer's extent and the format.
 //
@@ -13,7 +14,6 @@
 package segment
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -29,17 +29,14 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
-	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// The versions of the file's layout. The earlier ones hold the lists too, in blocks that are written for the releases that need
-// them, and never read. In the old one a file has no ID, every block starts a page, and no id is base64Text or apart.
+// The versions of the file's layout. The old one is a part of the new: a file has no ID, every block starts a page, and no
+// id is base64Text or apart.
 const (
-	oldFormat    = 1
-	listedFormat = 2
-	Format       = 3
+	oldFormat = 1
+	Format    = 2
 )
 
 // trailerBytes is the size of what ends the file: the footer's page u32 | its size u32 | the format u32.
@@ -58,10 +55,7 @@ type Segment struct {
 	SizeBytes int64
 	// ID names the content: no other file has it, and no block of another file passes for one of this. It is not zero.
 	ID uint64
-	// History is set if a HistoryWriter wrote it.
-	History bool
 
-	format, maxListBytes int
 	// salt is in each block's checksum. The old format has none, so sums holds the checksum of the block at each page instead.
 	salt uint32
 	sums []uint32
@@ -76,11 +70,7 @@ type footer struct {
 	Format int           `cbor:"1,keyasint"`
 	Tables []description `cbor:"2,keyasint"`
 	// ID is drawn at random.
-	ID      uint64 `cbor:"3,keyasint,omitempty"`
-	History bool   `cbor:"4,keyasint,omitempty"`
-	// These are the Layout's. The earlier formats had list.DefaultLimits.
-	Limits       list.Limits `cbor:"5,keyasint,omitzero"`
-	MaxListBytes int         `cbor:"6,keyasint,omitempty"`
+	ID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // description is a table's entry in the footer.
@@ -108,8 +98,7 @@ type description struct {
 // Table is the part of a segment with one side and type of anchor.
 type Table struct {
 	description
-	segment *Segment
-	// lists is empty in the newest format.
+	segment     *Segment
 	rows, lists *index
 	filter      func() (Filter, error)
 	resident    atomic.Pointer[Resident]
@@ -133,13 +122,12 @@ func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) 
 	if err := cbor.Unmarshal(encoded, &f); err != nil || f.Format != int(le.Uint32(trailer[8:])) {
 		return nil, fmt.Errorf("%w: its footer is malformed", disk.ErrCorrupt)
 	}
-	if f.Format < oldFormat || f.Format > Format {
+	if f.Format != Format && f.Format != oldFormat {
 		return nil, fmt.Errorf("a segment has format %d and this program knows only up to %d; run a newer release", f.Format, Format)
 	}
-	s.ID, s.History, s.format, s.salt = f.ID, f.History, f.Format, uint32(f.ID)
-	s.maxListBytes = f.MaxListBytes
+	s.ID, s.salt = f.ID, uint32(f.ID)
 	for _, d := range f.Tables {
-		t, err := s.openTable(d, cmp.Or(f.Limits, list.DefaultLimits))
+		t, err := s.openTable(d)
 		if err != nil {
 			return nil, err
 		}
@@ -175,9 +163,6 @@ func (s *Segment) identify(footer []byte) error {
 // IsOld reports whether the file has the old format.
 func (s *Segment) IsOld() bool { return s.sums != nil }
 
-// IsCurrent reports whether the file has the newest format.
-func (s *Segment) IsCurrent() bool { return s.format == Format }
-
 // Within reports whether the first anchor of each block is in the slots.
 func (s *Segment) Within(slots ident.SlotSet) bool {
 	for _, t := range s.Tables {
@@ -190,27 +175,19 @@ func (s *Segment) Within(slots ident.SlotSet) bool {
 	return true
 }
 
-// mostListBytesPerByte is more than the shortest row can add to the lists.
-const mostListBytesPerByte = 64
-
-func (s *Segment) openTable(d description, limits list.Limits) (*Table, error) {
+func (s *Segment) openTable(d description) (*Table, error) {
 	t := &Table{description: d, segment: s}
 	t.filter = sync.OnceValues(func() (Filter, error) { return s.readBlock(d.Filter) })
-	rows, err := s.readBlock(d.RowIndex)
-	t.rows, t.lists = rowIndex(rows), new(index)
-	if err == nil && !s.IsCurrent() {
-		t.lists.entries, err = s.readBlock(d.ListIndex)
-	}
-	if err != nil {
+	rows, rowErr := s.readBlock(d.RowIndex)
+	lists, listErr := s.readBlock(d.ListIndex)
+	t.rows, t.lists = rowIndex(rows), &index{entries: lists}
+	if err := errors.Join(rowErr, listErr); err != nil {
 		return nil, err
 	}
 	if len(d.Prefix) < 2 || row.TableLen(d.Prefix) != len(d.Prefix) || t.rows.len() == 0 ||
-		d.Lists < 0 || d.Lists > d.ListBytes || int64(d.ListBytes) > mostListBytesPerByte*s.SizeBytes ||
+		d.Lists < 0 || d.Lists > d.ListBytes || int64(d.ListBytes) > s.SizeBytes ||
 		slices.ContainsFunc(d.Runs, func(r run) bool { return !r.isSound() }) {
 		return nil, fmt.Errorf("%w: a table's description is malformed", disk.ErrCorrupt)
-	}
-	for i := range t.Runs {
-		t.Runs[i].prepare(t.Side(), limits)
 	}
 	return t, nil
 }
@@ -224,7 +201,7 @@ func (t *Table) AnchorType() string { return string(t.anchorType()) }
 func (d *description) anchorType() []byte { return d.Prefix[1 : len(d.Prefix)-1] }
 
 // IndexBytes returns the memory that the table takes while it is open.
-func (t *Table) IndexBytes() int { return t.rows.sizeBytes() }
+func (t *Table) IndexBytes() int { return t.rows.sizeBytes() + t.lists.sizeBytes() }
 
 // Table returns the table whose rows start with the prefix, or nil.
 func (s *Segment) Table(prefix []byte) *Table {
@@ -246,11 +223,7 @@ func (s *Segment) Rows() (rows int) {
 
 // Verify checks every block against its checksum.
 func (s *Segment) Verify(ctx context.Context) error {
-	step := pace.Pacer(ctx)
-	return s.eachBlock(func(uint32, []byte) error {
-		step()
-		return ctx.Err()
-	})
+	return s.eachBlock(func(uint32, []byte) error { return ctx.Err() })
 }
 
 // eachBlock reads all that Open need not.

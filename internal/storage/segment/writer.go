@@ -27,7 +27,7 @@ import (
 //	row: flags | run, if the flags cannot hold it | form | revision | the peer's id | size and payload
 //
 // A row leaves out the run, the form and the revision unless they differ from those of the row before it,
-// which for a record's first are none, zero and zero.
+// which for a record's first are none, zero and zero. A record of a list is: anchor ID | size | list.
 const (
 	hasForm byte = 1 << iota
 	hasRevision
@@ -46,8 +46,6 @@ type rowState struct {
 	run      int // One more than its number.
 	form     form
 	revision tuple.Revision
-	// until is never shared.
-	until tuple.Revision
 }
 
 // Layout is what lists are derived by.
@@ -62,14 +60,10 @@ type Layout struct {
 // Writer writes a segment. After an error it does nothing, and Finish returns the error.
 type Writer struct {
 	Layout
-	// Like, if set, is the segment that most rows will be copied from. Its runs keep their numbers.
+	// Like, if set, is the segment that most rows will be copied from.
 	Like *Segment
 	// Brief is set for a file that will soon be merged, and never copied from. Its ids are not worth compressing.
 	Brief bool
-	// KeepLists makes in memory, for HandOver, the lists of each table whose like has them there.
-	KeepLists bool
-	// Pace is called now and then, during steps that may be long.
-	Pace func()
 
 	out         io.Writer
 	written     int64
@@ -77,23 +71,20 @@ type Writer struct {
 	footer      footer
 	textEncoder textEncoder
 
-	// The table being written, and those that it has been copied from.
+	// The table being written. Its kinds are those of its runs, where its lists hold them.
 	table       description
-	origins     []origin
+	kinds       []*plan.Kind
+	like        *Table
 	rows, lists blockWriter
 	anchors     []uint64
-	// kept collects the table's lists, if they are to stay in memory. residents has those of the finished tables.
-	kept      *residentBuilder
-	residents []*Resident
 
 	// The anchor being written, if open is set. The record starts with its name, which ends at rowsStart.
 	open      bool
-	named     bool
 	anchor    ident.ID
 	record    record
 	rowsStart recordOffset
 	state     rowState
-	lister    lister
+	builder   list.Builder
 
 	last, packed, head, copied []byte
 }
@@ -118,24 +109,17 @@ func (r *record) addID(packed []byte, f form) {
 // NewWriter returns a writer that has written nothing.
 func NewWriter(out io.Writer, layout Layout) *Writer {
 	return &Writer{
-		Layout: layout, Pace: func() {}, out: out,
-		footer: footer{Format: Format, ID: rand.Uint64() | 1, Limits: layout.Limits, MaxListBytes: layout.MaxListBytes},
-		rows:   blockWriter{blockBytes: pageBytes}, lists: blockWriter{blockBytes: pageBytes},
-		lister: lister{Builder: list.Builder{MaxBytes: layout.MaxListBytes}},
+		Layout: layout, out: out, footer: footer{Format: Format, ID: rand.Uint64() | 1},
+		lists: blockWriter{aligned: true}, builder: list.Builder{MaxBytes: layout.MaxListBytes},
 	}
 }
 
 // KeepTo makes a writer that has written nothing write a file that every program of the level can read.
 func (w *Writer) KeepTo(level format.Level) {
-	switch {
-	case level < format.Level2:
-		w.footer, w.lister.MaxBytes = footer{Format: oldFormat}, 0
-	case level < format.Level3:
-		w.footer = footer{Format: listedFormat, ID: w.footer.ID}
+	if level < format.Level2 {
+		w.footer, w.rows.aligned, w.builder.MaxBytes = footer{Format: oldFormat}, true, 0
 	}
 }
-
-func (w *Writer) storesLists() bool { return w.footer.Format < Format }
 
 func (w *Writer) isOld() bool { return w.footer.Format == oldFormat }
 
@@ -191,23 +175,21 @@ func (w *Writer) pack(id []byte) (f form) {
 	return f
 }
 
-// follow reports whether a row may be added, since its key comes after all before it and there has been no error.
-func (w *Writer) follow(key []byte) bool {
-	if bytes.Compare(key, w.last) <= 0 {
+// Add adds a well-formed row that is not a deletion, and that comes after all before it.
+func (w *Writer) Add(position row.Position, value []byte, revision tuple.Revision) {
+	if bytes.Compare(position, w.last) <= 0 {
 		w.fail(errOrder)
 	}
-	w.last = append(w.last[:0], key...)
-	return w.err == nil
-}
-
-// addVersion adds a row to its anchor's record and list, and returns its payload.
-func (w *Writer) addVersion(position row.Position, v row.Version) []byte {
+	if w.err != nil {
+		return
+	}
+	w.last = append(w.last[:0], position...)
 	w.enterTable(position)
-	name, payload, named := row.Cut(v.Value)
+	name, payload, _ := row.Cut(value)
 	rest := position[len(w.table.Prefix):]
-	if id := row.ReadID(rest); !w.open || id != w.anchor || named != w.named {
+	if id := row.ReadID(rest); !w.open || id != w.anchor {
 		w.endAnchor()
-		w.beginAnchor(id, name, named)
+		w.beginAnchor(id, name)
 	}
 	rest = rest[row.IDBytes : len(rest)-1]
 	names := rest[:bytes.LastIndexByte(rest, 0)+1]
@@ -215,20 +197,22 @@ func (w *Writer) addVersion(position row.Position, v row.Version) []byte {
 	if row.Side(position[0]) == row.BySubject {
 		subject = name
 	}
-	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), form: w.pack(peer), revision: v.Revision, until: v.Until}
-	w.addRow(next, w.packed, payload)
-	return payload
-}
+	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), form: w.pack(peer), revision: revision}
+	w.addRow(next, payload)
 
-// Add adds a well-formed row that is not a deletion, and that comes after all before it.
-func (w *Writer) Add(position row.Position, value []byte, revision tuple.Revision) {
-	if !w.follow(position) {
-		return
-	}
-	if payload := w.addVersion(position, row.Version{Revision: revision, Value: value}); len(payload) > 0 {
-		terms, err := tuple.DecodePayload(payload)
+	var terms tuple.Payload
+	if len(payload) > 0 {
+		var err error
+		terms, err = tuple.DecodePayload(payload)
 		w.fail(err)
 		w.table.expireBy(terms.Expires)
+	}
+	if kind := w.kinds[next.run-1]; kind != nil {
+		side := list.SideOf(row.Side(position[0]))
+		entry := list.Entry{Tag: kind.Tag, ID: ident.Of(w.Cluster, side.Peer(kind).Name, peer), Payload: terms, Limit: w.Limits.Of(side, kind)}
+		if !w.builder.Add(entry) {
+			w.table.Runs[next.run-1].Overflows = true
+		}
 	}
 }
 
@@ -243,11 +227,17 @@ func (w *Writer) enterTable(position row.Position) {
 		return
 	}
 	w.endTable()
-	w.table, w.origins = description{Prefix: bytes.Clone(position[:row.TableLen(position)])}, w.origins[:0]
-	if w.Like != nil {
-		w.resemble(w.Like.Table(w.table.Prefix))
+	w.table, w.kinds, w.like = description{Prefix: bytes.Clone(position[:row.TableLen(position)])}, w.kinds[:0], nil
+	if w.Like == nil || w.Like.IsOld() != w.isOld() {
+		return
 	}
-	w.lister.sizeOnly = w.kept == nil && !w.storesLists()
+	if like := w.Like.Table(w.table.Prefix); like != nil && like.isLaidOutBy(w.Plan) {
+		w.like = like
+		for _, r := range like.Runs {
+			r.Unused = true
+			w.addRun(r)
+		}
+	}
 }
 
 // runOf returns one more than the number of a run.
@@ -267,53 +257,36 @@ func (w *Writer) runOf(names []byte, wildcard bool) int {
 }
 
 func (w *Writer) addRun(r run) {
-	side := row.Side(w.table.Prefix[0])
-	if !w.footer.History {
-		r.layout = layoutOf(r.kind(w.Plan, &w.table), side)
+	kind := r.kind(w.Plan, &w.table)
+	if r.layout = layoutOf(kind, row.Side(w.table.Prefix[0])); !r.Listed {
+		kind = nil
 	}
-	r.prepare(side, w.Limits)
-	w.table.Runs, w.lister.full = append(w.table.Runs, r), nil
+	w.table.Runs, w.kinds = append(w.table.Runs, r), append(w.kinds, kind)
 }
 
-func (w *Writer) beginAnchor(id ident.ID, name []byte, named bool) {
-	f := unnamed
-	if named {
-		f = w.pack(name)
-	} else {
-		w.packed = row.AppendID(w.packed[:0], id)
-	}
-	if named && id != ident.Of(w.Cluster, w.table.anchorType(), name) || !named && !w.footer.History {
+func (w *Writer) beginAnchor(id ident.ID, name []byte) {
+	if id != ident.Of(w.Cluster, w.table.anchorType(), name) {
 		w.fail(errOrder)
 	}
+	f := w.pack(name)
 	w.record = record{binary.AppendUvarint(w.record.bytes[:0], uint64(f)), w.record.text[:0]}
 	w.record.addID(w.packed, f)
-	w.open, w.named, w.anchor, w.rowsStart, w.state = true, named, id, w.record.end(), rowState{}
-	if !w.footer.History {
-		w.anchors = append(w.anchors, id.Lo)
-	}
+	w.open, w.anchor, w.rowsStart, w.state = true, id, w.record.end(), rowState{}
+	w.anchors = append(w.anchors, id.Lo)
 }
 
-// addRow adds a row whose peer has been packed. If the record is then too long, the row starts another.
-func (w *Writer) addRow(next rowState, peer, payload []byte) {
+// addRow adds the row whose peer has been packed. If the record is then too long, the row starts another.
+func (w *Writer) addRow(next rowState, payload []byte) {
 	start := w.record.end()
-	if w.encodeRow(next, peer, payload); len(w.record.bytes)+len(w.record.text)/textWeight > maxRecordBytes && start != w.rowsStart {
+	if w.encodeRow(next, payload); len(w.record.bytes)+len(w.record.text)/textWeight > maxRecordBytes && start != w.rowsStart {
 		w.addRecord(w.anchor, w.record.upTo(start))
 		w.record, w.state = w.record.upTo(w.rowsStart), rowState{}
-		w.encodeRow(next, peer, payload)
+		w.encodeRow(next, payload)
 	}
 	w.table.Rows++
-	w.addEntry(&w.table.Runs[next.run-1], peer, next.form, payload)
 }
 
-func (w *Writer) addEntry(r *run, peer []byte, f form, payload []byte) {
-	if r.Listed {
-		more, err := w.lister.add(w.Cluster, r, peer, f, payload)
-		w.fail(err)
-		r.Overflows = r.Overflows || !more
-	}
-}
-
-func (w *Writer) encodeRow(next rowState, peer, payload []byte) {
+func (w *Writer) encodeRow(next rowState, payload []byte) {
 	at, b := len(w.record.bytes), append(w.record.bytes, 0)
 	if next.run != w.state.run {
 		if b[at] = byte(min(next.run, runFollows)) << runShift; next.run >= runFollows {
@@ -328,11 +301,8 @@ func (w *Writer) encodeRow(next rowState, peer, payload []byte) {
 		b[at] |= hasRevision
 		b = binary.AppendUvarint(b, uint64(next.revision))
 	}
-	if w.footer.History {
-		b = binary.AppendUvarint(b, uint64(next.until-next.revision))
-	}
 	w.record.bytes, w.state = b, next
-	if w.record.addID(peer, next.form); len(payload) > 0 {
+	if w.record.addID(w.packed, next.form); len(payload) > 0 {
 		w.record.bytes[at] |= hasPayload
 		w.record.bytes = tuple.AppendString(w.record.bytes, payload)
 	}
@@ -354,55 +324,62 @@ func (w *Writer) addList(anchor ident.ID, l list.List) {
 	if len(l) == 0 {
 		return
 	}
-	w.head = appendListHead(w.head[:0], anchor, l)
+	w.head = binary.AppendUvarint(le.AppendUint64(le.AppendUint64(w.head[:0], anchor.Hi), anchor.Lo), uint64(len(l)))
 	size := len(w.head) + len(l)
-	if w.kept != nil {
-		w.kept.add(anchor, l)
-	}
-	if w.storesLists() {
-		w.storeList(anchor, l, size)
+	if w.lists.begin(w, anchor.Hi, size); size > extentBytes {
+		w.lists.writeLong(w, w.head, l)
+	} else {
+		w.lists.buffer = append(append(w.lists.buffer, w.head...), l...)
 	}
 	w.table.Lists++
 	w.table.Entries += l.Count()
 	w.table.ListBytes += size
 }
 
-func (w *Writer) storeList(anchor ident.ID, l list.List, size int) {
-	if w.lists.begin(w, anchor.Hi, size); size > extentBytes {
-		w.lists.writeLong(w, w.head, l)
-	} else {
-		w.lists.buffer = append(append(w.lists.buffer, w.head...), l...)
-	}
-}
-
 func (w *Writer) endAnchor() {
-	if w.open {
-		w.addRecord(w.anchor, w.record)
-		w.endList(w.anchor)
-		w.open = false
+	if !w.open {
+		return
 	}
+	w.addRecord(w.anchor, w.record)
+	if tooLong, l := w.builder.TooLong(), w.builder.Finish(); tooLong {
+		w.table.TooLong = append(w.table.TooLong, w.anchor)
+	} else {
+		w.addList(w.anchor, l)
+	}
+	w.open = false
 }
 
-func (w *Writer) endList(anchor ident.ID) {
-	if tooLong, l := w.lister.TooLong(), w.lister.finish(); tooLong {
-		w.table.TooLong = append(w.table.TooLong, anchor)
-	} else {
-		w.addList(anchor, l)
+// Copy adds all the rows of the anchor whose first row the cursor is at, and moves the cursor past them. It
+// takes no row apart, so it is several times as fast as Add. It reports false, and does nothing, unless the
+// cursor's table is in Like and has the lists that this writer would give it.
+func (w *Writer) Copy(c *Cursor) bool {
+	if w.enterTable(c.position); c.table != w.like || w.err != nil || slices.Contains(w.like.TooLong, c.anchor) {
+		return false
 	}
+	if bytes.Compare(c.position, w.last) <= 0 {
+		w.fail(errOrder)
+	}
+	w.endAnchor()
+	w.last, w.anchors = append(w.last[:0], c.position...), append(w.anchors, c.anchor.Lo)
+	w.table.expireBy(w.like.EarliestExpiry)
+	anchor := c.anchor
+	l, err := c.lists.Get(c.table, anchor)
+	w.fail(err)
+	w.addList(anchor, l)
+	for c.Valid() && c.table == w.like && c.anchor == anchor {
+		w.addRecord(anchor, c.record)
+		w.table.Rows += c.skipRecord(w.table.Runs)
+	}
+	return true
 }
 
 func (w *Writer) endTable() {
-	w.endAnchor()
-	resident := w.takeKept()
-	if w.table.Rows == 0 {
-		return
+	if w.endAnchor(); w.table.Rows > 0 {
+		rows, lists := w.rows.finish(w), w.lists.finish(w)
+		w.table.RowIndex, w.table.ListIndex = w.writeBlock(rows), w.writeBlock(lists)
+		w.table.Filter, w.anchors = w.writeBlock(newFilter(w.anchors)), w.anchors[:0]
+		w.footer.Tables = append(w.footer.Tables, w.table)
 	}
-	rows, lists := w.rows.finish(w), w.lists.finish(w)
-	if w.table.RowIndex = w.writeBlock(rows); w.storesLists() {
-		w.table.ListIndex = w.writeBlock(lists)
-	}
-	w.table.Filter, w.anchors = w.writeBlock(newFilter(w.anchors)), w.anchors[:0]
-	w.footer.Tables, w.residents = append(w.footer.Tables, w.table), append(w.residents, resident)
 }
 
 // Finish ends the segment.

@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -21,28 +17,27 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
+// sliceLinks is about the most that is done at once under the lock that the log needs: some 100 µs.
+const sliceLinks = 2048
+
 var (
-	errGap      = errors.New("the node has skipped a part of the log")
-	errReplaced = errors.New("another has been read to replace it")
+	errGap    = errors.New("the node has skipped a part of the log")
+	errSchema = errors.New("the schema needs relationships that it does not hold")
 )
 
 // Source is what a keeper needs of its node, as a replica.Replica provides it.
 type Source interface {
 	Cluster() *ident.Cluster
 	Pin(tuple.Revision) (release func())
-	EachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error
+	EachEdge(ctx context.Context, at tuple.Revision, kinds []*plan.Kind, visit func([]list.Edge) error) error
+	EachImported(ctx context.Context, at tuple.Revision, filters []tuple.Filter, visit func([]tuple.Update) error) error
 }
 
 // Config is what a keeper is made from.
 type Config struct {
 	Source Source
-	// MaxBytes bounds the skeleton. It leaves out subjects, and then whole types, to keep within that.
+	// MaxBytes bounds the skeleton. It leaves out whole types to keep within that.
 	MaxBytes int
-	// MaxObjects, unless it is zero, lowers the number of objects that can be numbered. It is for tests.
-	MaxObjects int
-	// SubjectRoom returns about what all subjects would add to the skeleton, and the size up to which it may have them.
-	// Without it the skeleton has none.
-	SubjectRoom func() (neededBytes, maxBytes int)
 	// Reserve is told how much memory the skeleton takes, now and then.
 	Reserve func(sizeBytes int)
 	// Pacer returns what a piece of background work calls between its steps.
@@ -52,36 +47,20 @@ type Config struct {
 
 // Keeper keeps a node's skeleton. It is a replica.Observer, and so edits it before each head is published.
 //
-// A graph is extended while it serves, and so nearly always lasts as long as the node. One that has run out of lanes,
-// is mostly garbage, or cannot catch up with imports goes on serving what it has while its successor is read beside it.
+// Run fills it from the owners, and does the same for the rows of each import, which do not pass through the log.
+// Meanwhile the log's records wait in a backlog, and the skeleton stays exact for the snapshots before them.
 type Keeper struct {
-	config Config
-	// serving is the first of followers.
-	serving atomic.Pointer[follower]
-	wake    chan struct{}
-	// sizeBytes is the sum of the followers'.
-	sizeBytes atomic.Int64
-	// yield is called between the slices of a flood.
-	yield func()
+	config    Config
+	published atomic.Pointer[published]
+	wake      chan struct{}
 
-	mu sync.Mutex // Guards the rest, and each follower's backlog. It is taken before a follower's lock.
+	mu sync.Mutex // Guards the rest, and writing to a graph that has been published and is not behind.
 	// head is the last that the keeper was told of.
 	head *replica.Snapshot
-	// followers holds at most two: the one that serves, and its successor.
-	followers []*follower
-	// running also counts those that have been dropped, until they have ended.
-	running int
-	changes []stamped
-	// omitted is what has not fitted under the head's plan.
-	omitted omissions
-	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
-	failingSince, retryAt time.Time
-}
-
-// omissions is what a graph leaves out for want of room. It is immutable.
-type omissions struct {
-	subjects bool
-	types    map[string]bool
+	// follower is nil between attempts.
+	follower *follower
+	// tried is set while the last attempt failed, or none was called for.
+	tried bool
 }
 
 // published is a graph, and the last snapshot that it is exact for.
@@ -93,32 +72,56 @@ type published struct {
 	replaced chan struct{}
 }
 
-// NewKeeper returns a keeper that holds nothing until it observes a replica, and runs.
-func NewKeeper(config Config) *Keeper {
-	return &Keeper{config: config, wake: make(chan struct{}, 1), yield: runtime.Gosched}
+// follower is one graph's way through the log.
+type follower struct {
+	published
+	// behind is set while Run has the graph to itself, and the log adds to the backlog.
+	behind       bool
+	backlog      []batch
+	backlogBytes int
+	// usage is the graph's, when the lock was last held.
+	usage Usage
+	// end gives the graph up.
+	end context.CancelCauseFunc
 }
 
-func (k *Keeper) published() *published {
-	if f := k.serving.Load(); f != nil {
-		return f.published.Load()
-	}
-	return nil
+// batch is what the skeleton needs of one call of Apply.
+type batch struct {
+	changes []stamped
+	head    *replica.Snapshot
+	// imports is set if the last record is an import that may have relationships of the skeleton.
+	imports bool
 }
+
+// changeBytes is about what a change in the backlog keeps alive of its record.
+const changeBytes = 256
+
+func (b *batch) sizeBytes() int { return (1 + len(b.changes)) * changeBytes }
+
+type stamped struct {
+	list.Change
+	revision tuple.Revision
+}
+
+// NewKeeper returns a keeper that holds nothing until it observes a replica, and runs.
+func NewKeeper(config Config) *Keeper { return &Keeper{config: config, wake: make(chan struct{}, 1)} }
 
 // View returns the skeleton at a snapshot that the node has applied. It holds nothing if the snapshot is more than a
 // few seconds old, or the skeleton has not reached it.
 func (k *Keeper) View(s *replica.Snapshot) View {
-	p := k.published()
+	p := k.published.Load()
 	if p == nil || s.Revision > p.through.Revision || s.Plan != p.layout.plan {
 		return View{}
 	}
-	v := View{p.graph, p.layout, s.Revision, s.Time, true}
-	return v.Remaining()
+	if v := (View{p.graph, p.layout, s.Revision, s.Time}); v.Exact() {
+		return v
+	}
+	return View{}
 }
 
 // Await is View, but first waits for a skeleton that is behind the snapshot, for as long as the context lasts.
 func (k *Keeper) Await(ctx context.Context, s *replica.Snapshot) View {
-	for p := k.published(); p != nil && p.through.Revision < s.Revision && ctx.Err() == nil; p = k.published() {
+	for p := k.published.Load(); p != nil && p.through.Revision < s.Revision && ctx.Err() == nil; p = k.published.Load() {
 		select {
 		case <-p.replaced:
 		case <-ctx.Done():
@@ -129,7 +132,7 @@ func (k *Keeper) Await(ctx context.Context, s *replica.Snapshot) View {
 
 // Newest returns the last snapshot that the skeleton has reached, or nil.
 func (k *Keeper) Newest() *replica.Snapshot {
-	if p := k.published(); p != nil {
+	if p := k.published.Load(); p != nil {
 		return p.through
 	}
 	return nil
@@ -138,37 +141,20 @@ func (k *Keeper) Newest() *replica.Snapshot {
 // State is how a keeper is doing.
 type State struct {
 	Usage
-	// Reading is set while links of inner objects are on their way, and Filling unless they have been failing to come.
-	// Behind is set while an import's are.
-	Reading, Filling, Behind bool
-	// Subjects is set while it has every subject.
-	Subjects bool
-	// Omitted counts the types that do not fit, in whole or in part.
+	// Filling is set while there is no skeleton, and one is on its way. Behind is set while an import's part is.
+	Filling, Behind bool
+	// Omitted counts the types that do not fit.
 	Omitted int
 }
 
 // State returns the keeper's present state.
-func (k *Keeper) State() (s State) {
+func (k *Keeper) State() State {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	// Nodes that start together refuse each other at first, which is no reason to serve without a skeleton.
-	hopeful := k.failingSince.IsZero() || time.Since(k.failingSince) < keptTicks*tick
-	if len(k.followers) == 0 {
-		s.Reading = k.head == nil || k.head.Format >= format.Level2
-		s.Filling = s.Reading && hopeful
-		return s
+	if p := k.published.Load(); p != nil {
+		return State{Usage: k.follower.usage, Behind: k.follower.behind, Omitted: len(p.layout.omitted)}
 	}
-	f := k.followers[0]
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	s.Usage, s.Subjects, s.Behind = f.graph.Usage, f.hasSubjects(), f.behind
-	s.Omitted = len(f.omitted.types) + len(f.cut)
-	s.Reading = len(f.reads[innerPart]) > 0 || f.spent.Load()
-	s.Filling = s.Reading && hopeful
-	for _, r := range f.reads[innerPart] {
-		s.Behind = s.Behind || r.imported
-	}
-	return s
+	return State{Filling: !k.tried}
 }
 
 // Reset implements replica.Observer.
@@ -176,140 +162,116 @@ func (k *Keeper) Reset(head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.head = head
-	for len(k.followers) > 0 {
-		k.drop(k.followers[0], errGap)
-	}
-	pause.Wake(k.wake)
+	k.drop(errGap)
 }
 
-// drop gives up a graph. The caller holds k.mu.
-func (k *Keeper) drop(f *follower, cause error) {
-	f.end(cause)
-	k.followers = slices.DeleteFunc(slices.Clone(k.followers), func(other *follower) bool { return other == f })
-	if len(k.followers) > 0 {
-		k.serving.Store(k.followers[0])
-	} else {
-		k.serving.Store(nil)
+// drop gives up the graph. The caller holds k.mu.
+func (k *Keeper) drop(cause error) {
+	if k.follower != nil {
+		k.follower.end(cause)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.replace(nil)
-	f.reserve(0)
+	k.follower = nil
+	k.replace(nil)
 	pause.Wake(k.wake)
 }
 
 // Apply implements replica.Observer.
 func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	b := batch{head: head, changes: k.changes[:0], replans: head.Plan != k.head.Plan}
-	if last := records[len(records)-1].Record; last.Kind == change.Import {
-		load, _ := store.LoadOf(last) // One that cannot be read names no kinds.
-		b.imported = importedKinds(list.DecodeTouched(load.Touched, head.Plan), head.Plan)
-	}
+	b := batch{head: head, imports: importsInner(records[len(records)-1].Record, head.Plan)}
 	for i := range records {
-		for j := range records[i].Changes {
-			if c := &records[i].Changes[j]; c.Kind != nil && (mayKeep(c.Kind, down) || mayKeep(c.Kind, member)) {
-				edge := list.Edge{Kind: c.Kind, Resource: c.ResourceID, Subject: c.SubjectID, Payload: c.Payload}
-				b.changes = append(b.changes, stamped{edge, records[i].Revision, c.Delete})
+		for _, c := range records[i].Changes {
+			if c.Kind != nil && mayHold(c.Kind) {
+				b.changes = append(b.changes, stamped{c, records[i].Revision})
 			}
 		}
 	}
-	if b.replans {
-		k.omitted = omissions{}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	before, f := k.head, k.follower
+	switch k.head = head; {
+	case f == nil:
+		if head.Format != before.Format {
+			pause.Wake(k.wake)
+		}
+	case f.backlogBytes > k.config.MaxBytes:
+		k.drop(errBehind)
+	case f.behind || b.imports || len(b.changes) > sliceLinks:
+		f.behind, f.backlog, f.backlogBytes = true, append(f.backlog, b), f.backlogBytes+b.sizeBytes()
+		pause.Wake(k.wake)
+	default:
+		if err := k.apply(f, b.changes); err != nil {
+			k.drop(err)
+		} else if err := f.replan(head.Plan, k.config.Source.Cluster()); err != nil {
+			k.drop(err)
+		} else {
+			k.publish(f, head)
+		}
 	}
-	if head.Format != k.head.Format {
+}
+
+// mayHold reports false for the kinds that no skeleton of their plan holds.
+func mayHold(kind *plan.Kind) bool { return kind.Walked && kind.Relation.Type.Inner }
+
+func importsInner(record *change.Record, p *plan.Plan) bool {
+	if record.Kind != change.Import {
+		return false
+	}
+	load, _ := store.LoadOf(record) // One that cannot be read names no kinds.
+	touched := list.DecodeTouched(load.Touched, p)
+	for _, kind := range p.Kinds {
+		if mayHold(kind) && (touched == nil || touched.Kinds()[kind]) {
+			return true
+		}
+	}
+	return false
+}
+
+// apply makes changes whose kinds are of the layout's plan.
+func (k *Keeper) apply(f *follower, changes []stamped) error {
+	for i := range changes {
+		if i%overlap == 0 {
+			f.warm(changes[i:min(i+overlap, len(changes))])
+		}
+		if c := &changes[i]; f.layout.kinds[c.Kind.Index].held {
+			if err := f.graph.apply(&c.Change, f.layout.kinds[c.Kind.Index], c.revision); err != nil {
+				return err
+			}
+		}
+	}
+	return k.checkSize(f.graph)
+}
+
+func (f *follower) warm(changes []stamped) {
+	ids := make([]ident.ID, 0, 2*overlap)
+	for i := range changes {
+		ids = append(ids, changes[i].ResourceID, changes[i].SubjectID)
+	}
+	f.graph.sink += f.graph.warm(ids)
+}
+
+func (f *follower) replan(p *plan.Plan, cluster *ident.Cluster) error {
+	if p == f.layout.plan {
+		return nil
+	}
+	next := layoutAfter(f.layout, p, cluster)
+	if next == nil {
+		return errSchema
+	}
+	f.layout = next
+	return nil
+}
+
+// publish lets readers see a snapshot whose changes have all been made. The caller holds k.mu.
+func (k *Keeper) publish(f *follower, through *replica.Snapshot) {
+	if !f.graph.flood(sliceLinks, false) {
 		pause.Wake(k.wake)
 	}
-	k.head = head
-	for _, f := range k.followers {
-		if err := f.follow(b); err != nil {
-			k.drop(f, err)
-		}
-	}
-	if len(k.followers) > 1 && int(k.sizeBytes.Load()) > withSlack(k.config.MaxBytes) {
-		k.drop(k.followers[0], errFull)
-	}
-	if len(b.changes) <= sliceLinks {
-		clear(b.changes)
-		k.changes = b.changes
-	}
+	f.through, f.usage, f.replaced = through, f.graph.Usage, make(chan struct{})
+	k.replace(new(f.published))
 }
 
-// Run reads a skeleton and tends it, and another whenever that is called for, until the context ends.
-func (k *Keeper) Run(ctx context.Context) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	for ctx.Err() == nil {
-		if f := k.begin(ctx); f != nil {
-			running.Go(func() { k.ended(ctx, f, f.run()) })
-		}
-		select {
-		case <-k.wake:
-		case <-ctx.Done():
-		}
+func (k *Keeper) replace(next *published) {
+	if old := k.published.Swap(next); old != nil {
+		close(old.replaced)
 	}
-}
-
-// begin starts a graph if one is needed, and the cluster's nodes may be asked for it. It ends one that has been succeeded.
-func (k *Keeper) begin(ctx context.Context) *follower {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if n := len(k.followers); n > 0 && k.followers[n-1].filled.Load() {
-		k.failingSince = time.Time{}
-		if n > 1 {
-			k.drop(k.followers[0], errReplaced)
-		}
-	}
-	needed := k.running == 0 || k.running == 1 && len(k.followers) == 1 && k.followers[0].spent.Load()
-	if !needed || k.head == nil || k.head.Format < format.Level2 || time.Now().Before(k.retryAt) {
-		return nil
-	}
-	f := newFollower(ctx, k, k.head, k.omitted)
-	k.followers = append(k.followers, f)
-	k.running++
-	k.serving.Store(k.followers[0])
-	return f
-}
-
-// ended learns from why a graph has ended.
-func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.drop(f, cause)
-	k.running--
-	if ctx.Err() == nil && f.graph.Objects > 0 {
-		k.config.Logger.Info("gave up a skeleton", "cause", cause)
-	}
-	var full *fullError
-	switch {
-	case errors.As(cause, &full):
-		k.omitted = full.omitted
-	case errors.Is(cause, errFull):
-		k.omitted.subjects = true
-	case !f.filled.Load() && !errors.Is(cause, errGap):
-		if k.failingSince.IsZero() {
-			k.failingSince = f.began
-		}
-		rest := max(tick/4, time.Since(f.began))
-		k.retryAt = time.Now().Add(rest)
-		time.AfterFunc(rest, func() { pause.Wake(k.wake) })
-	}
-}
-
-// withSlack allows for the edits that wait to be folded.
-func withSlack(maxBytes int) int { return maxBytes + maxBytes/8 }
-
-// importedKinds returns the kinds that an import may have written and that a graph may keep, or nil.
-func importedKinds(touched *list.Touched, p *plan.Plan) *imported {
-	found := &imported{large: touched == nil, at: time.Now()}
-	for _, k := range p.Kinds {
-		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {
-			found.kinds = append(found.kinds, k)
-		}
-	}
-	if found.kinds == nil {
-		return nil
-	}
-	return found
 }

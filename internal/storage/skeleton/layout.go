@@ -1,6 +1,8 @@
 package skeleton
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -8,149 +10,111 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
+// leastLaneBits leaves numbers for half a billion objects.
+const leastLaneBits = 3
+
 // lanes is how a graph holds one kind.
 type lanes struct {
-	along [directions]lane
-	// kept has the directions in which the log's changes are made, and whole those that have all their links.
-	kept, whole directionSet
-	// held is set if checks follow its links down, and nests if they also do so up.
+	down, up    lane
 	held, nests bool
 }
 
-// layout ties a plan to a graph, as far as that has been read. It is immutable.
+// layout ties a plan to a graph. It is immutable.
 type layout struct {
-	plan    *plan.Plan
-	cluster *ident.Cluster
-	// omitted holds the types whose links do not fit.
-	omitted map[string]bool
+	plan *plan.Plan
 	// kinds is indexed like the plan's.
 	kinds []lanes
 	// sets has one for each of the plan's relations, and then one for the wildcard of each of its types.
 	sets []set
 	// seeds holds, for each kind, the nested sets that such a relationship puts its subject directly in.
 	seeds [][]setIndex
-	// subjects is indexed like the plan's types. It is true of the graph during its subjectEpoch.
-	subjects     []subjectLanes
-	subjectEpoch uint64
-	// lacksMembers is set for each relation that leads to a kind whose member links are not whole.
-	lacksMembers []bool
+
+	// What follows outlasts a change of schema. A lane is never given to another kind, since its links stay.
+	laneBits int
+	named    map[string]lanes
+	taken    map[laneGroup]lane
+	// omitted holds the types whose links do not fit.
+	omitted map[string]bool
 }
 
-// subjectLanes says what the member links of a type's objects are.
-type subjectLanes struct {
-	// lacking is set unless they stand for all that their lists hold.
-	lacking bool
-	// kinds is indexed by lane, and has nil for one that is out of use.
-	kinds []*plan.Kind
+type laneGroup struct {
+	typeName  string
+	direction direction
 }
 
-// wantedLayout returns the layout of a graph that lacks nothing, but without its lanes.
-func wantedLayout(p *plan.Plan, cluster *ident.Cluster, omitted map[string]bool) *layout {
-	l := &layout{plan: p, cluster: cluster, omitted: omitted, kinds: make([]lanes, len(p.Kinds))}
-	for i := range l.kinds {
-		l.kinds[i].whole = allDirections
+// newLayout returns the layout for a new graph.
+func newLayout(p *plan.Plan, cluster *ident.Cluster, omitted map[string]bool) *layout {
+	l := &layout{plan: plan.Compile(nil), laneBits: 32, named: map[string]lanes{}, taken: map[laneGroup]lane{}, omitted: omitted}
+	l = layoutAfter(l, p, cluster)
+	l.laneBits = leastLaneBits
+	for _, count := range l.taken {
+		l.laneBits = max(l.laneBits, bits.Len32(uint32(count))) // That leaves a lane for a later schema.
 	}
-	l.analyse()
 	return l
 }
 
-func (l *layout) wants(k *plan.Kind, d direction) bool {
-	return [...]bool{down: l.kinds[k.Index].held, up: l.kinds[k.Index].nests, member: k.Held}[d]
-}
-
-// over returns the layout of a graph that has the given tracks. It does without whatever needs one that is not whole.
-func (l *layout) over(all *tracks, subjectEpoch uint64) *layout {
-	next := &layout{
-		plan: l.plan, cluster: l.cluster, omitted: l.omitted, subjectEpoch: subjectEpoch,
-		kinds: make([]lanes, len(l.kinds)), seeds: make([][]setIndex, len(l.kinds)), subjects: make([]subjectLanes, len(l.plan.Types)),
+// layoutAfter returns the layout of the same graph for the next plan, or nil if that needs links which the graph lacks.
+func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
+	l := &layout{
+		plan: p, kinds: make([]lanes, len(p.Kinds)), seeds: make([][]setIndex, len(p.Kinds)),
+		laneBits: old.laneBits, named: map[string]lanes{}, taken: maps.Clone(old.taken), omitted: old.omitted,
 	}
-	for _, k := range l.plan.Kinds {
-		lanes := &next.kinds[k.Index]
-		for d := range directions {
-			if t := all.of(k, d); t != nil && !t.lost {
-				lanes.along[d], lanes.kept = t.lane, lanes.kept.with(d)
-				if t.isWhole() {
-					lanes.whole = lanes.whole.with(d)
-				}
-			}
-		}
-		if s := &next.subjects[k.Subject.Index]; k.Held && lanes.whole.has(member) {
-			s.kinds = extended(s.kinds, lanes.along[member])
-			s.kinds[lanes.along[member]] = k
-		} else if k.Held {
-			s.lacking = true
-		}
-	}
-	next.analyse()
-	next.link()
-	next.findLackingMembers()
-	return next
-}
-
-func (l *layout) findLackingMembers() {
-	users := make([][]*plan.Relation, len(l.plan.Relations))
-	var lacking []*plan.Relation
-	for _, r := range l.plan.Relations {
-		uses := func(other *plan.Relation) {
-			if other != nil {
-				users[other.Index] = append(users[other.Index], r)
-			}
-		}
-		for _, k := range r.Usersets {
-			uses(k.Userset)
-		}
-		r.Expr.Walk(func(e *plan.Expr) {
-			uses(e.Ref)
-			for _, s := range e.Steps {
-				uses(s.Target)
-			}
-		})
-		if slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Held && !l.kinds[k.Index].whole.has(member) }) {
-			lacking = append(lacking, r)
-		}
-	}
-	l.lacksMembers = make([]bool, len(users))
-	for ; len(lacking) > 0; lacking = lacking[1:] {
-		if r := lacking[0]; !l.lacksMembers[r.Index] {
-			l.lacksMembers[r.Index], lacking = true, append(lacking, users[r.Index]...)
-		}
-	}
-}
-
-// extended returns a table that has a place for the lane.
-func extended[T any](table []T, l lane) []T {
-	return append(table, make([]T, max(0, int(l)+1-len(table)))...)
-}
-
-func (l *layout) analyse() {
-	for _, r := range l.plan.Relations {
+	for _, r := range p.Relations {
 		l.sets = append(l.sets, set{relation: r})
 	}
-	for _, t := range l.plan.Types {
-		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(l.cluster, t.Name, tuple.Wildcard), covered: true, searched: true, union: true})
+	for _, t := range p.Types {
+		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(cluster, t.Name, tuple.Wildcard), covered: true, searched: true, union: true})
 	}
 	bounds := l.reach()
 	l.nest(bounds)
 	l.gatherReads(bounds)
+	existed := map[string]bool{}
+	for _, k := range old.plan.Kinds {
+		existed[k.String()] = true
+	}
+	for _, k := range p.Kinds {
+		want, have := &l.kinds[k.Index], old.named[k.String()]
+		switch {
+		case !want.held:
+			continue
+		case !existed[k.String()]: // So it has no relationships yet.
+			if have = *want; !l.take(&have.down, k.Relation.Type, down) || have.nests && !l.take(&have.up, k.Subject, up) {
+				return nil
+			}
+		case !have.held || want.nests && !have.nests:
+			return nil
+		}
+		*want, l.named[k.String()] = have, have
+	}
+	l.link()
+	return l
+}
+
+func (l *layout) take(into *lane, t *plan.Type, d direction) bool {
+	group := laneGroup{t.Name, d}
+	*into = l.taken[group]
+	l.taken[group]++
+	return bits.Len32(uint32(*into)) <= l.laneBits
 }
 
 // link turns the steps of covered sets into moves along lanes.
 func (l *layout) link() {
-	add := func(from setIndex, d direction, along lane, to setIndex) {
-		l.sets[from].moves[d] = append(l.sets[from].moves[d], move{along, []setIndex{to}})
+	move := func(from setIndex, d direction, along lane, to setIndex) {
+		moves := &l.sets[from].moves[d]
+		*moves = append(*moves, make([][]setIndex, max(0, int(along)+1-len(*moves)))...)
+		(*moves)[along] = append((*moves)[along], to)
 	}
 	for i, s := range l.sets {
 		if !s.covered {
 			continue
 		}
 		for _, way := range s.steps {
-			add(setIndex(i), down, l.kinds[way.kind.Index].along[down], way.to)
-			if s.nested {
-				add(way.to, up, l.kinds[way.kind.Index].along[up], setIndex(i))
+			if move(setIndex(i), down, l.kinds[way.kind.Index].down, way.to); s.nested {
+				move(way.to, up, l.kinds[way.kind.Index].up, setIndex(i))
 			}
 		}
 		for _, k := range s.barKinds {
-			l.sets[i].barLanes = append(l.sets[i].barLanes, l.kinds[k.Index].along[down])
+			l.sets[i].barLanes = append(l.sets[i].barLanes, l.kinds[k.Index].down)
 		}
 		for _, k := range s.direct {
 			if s.nested {
@@ -158,9 +122,18 @@ func (l *layout) link() {
 			}
 		}
 	}
-	for i := range l.sets {
-		for d, loose := range l.sets[i].moves {
-			l.sets[i].moves[d] = loose.joined()
+}
+
+// tables returns the kinds that the graph holds, by the type of their resource. Nesting comes first.
+func (l *layout) tables() [][]*plan.Kind {
+	var nesting, others [][]*plan.Kind
+	for _, t := range l.plan.Types {
+		kinds := slices.DeleteFunc(slices.Clone(l.plan.Kinds), func(k *plan.Kind) bool { return k.Relation.Type != t || !l.kinds[k.Index].held })
+		if slices.ContainsFunc(kinds, func(k *plan.Kind) bool { return l.kinds[k.Index].nests }) {
+			nesting = append(nesting, kinds)
+		} else if len(kinds) > 0 {
+			others = append(others, kinds)
 		}
 	}
+	return append(nesting, others...)
 }

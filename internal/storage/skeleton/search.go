@@ -11,7 +11,7 @@ func (r *Reader) Search() (bool, []Way) {
 	foundAtOnce := r.found
 	for i := 0; i < len(r.namedIDs) && !r.found && r.spend(1); i++ {
 		if i%overlap == 0 && len(r.namedIDs) > 1 {
-			r.graph.warm(r.namedIDs[i:min(i+overlap, len(r.namedIDs))])
+			r.sink += r.graph.warm(r.namedIDs[i:min(i+overlap, len(r.namedIDs))])
 		}
 		if v := r.graph.find(r.namedIDs[i]); v != 0 {
 			r.roots = append(r.roots, state{v, r.named[i]})
@@ -24,13 +24,13 @@ func (r *Reader) Search() (bool, []Way) {
 		for _, root := range r.roots {
 			r.queue = r.reach(r.queue, root)
 		}
-		r.descend(r.firstEffort())
-		if len(r.deferred) == 0 || !r.goesOn() {
+		if r.descend(r.firstEffort()); len(r.deferred) == 0 || !r.goesOn() {
 			break
 		}
-		settled := r.meet(try < triesWithLabels)
-		r.marks.reset()
-		if settled {
+		epoch := r.graph.labelEpoch.Load()
+		labelled := try < triesWithLabels && epoch%2 == 0
+		r.meet(labelled)
+		if r.marks.reset(); !labelled || r.graph.labelEpoch.Load() == epoch {
 			break
 		}
 	}
@@ -49,60 +49,18 @@ func (r *Reader) Search() (bool, []Way) {
 	return r.found, r.ways
 }
 
-// meet decides the deferred groups from both ends. It reports false if labels have changed meanwhile.
-func (r *Reader) meet(mayUseLabels bool) bool {
-	m := &r.meeting
-	r.seed()
-	m.begin(&r.View, r.deferred, r.seeds, mayUseLabels)
-	defer m.release()
-	r.Counts.Meetings++
-	if !m.labelled {
-		r.Counts.Unlabelled++
-	}
-	for m.outcome == searching && r.spend(2*m.step) {
-		m.choose(&r.View)
-		if m.outcome == searching {
-			m.follow(&r.View)
-		}
-	}
-	r.found = m.outcome == met
-	if m.outcome == doubtful {
-		r.descendAll()
-	}
-	return m.outcome != mislabelled
-}
-
-// descendAll decides the deferred groups when a meeting cannot. It races a climb that takes every condition to hold:
-// once that is complete, the descent keeps to the sets that it has reached.
-func (r *Reader) descendAll() {
-	for effort := effortGrowth * r.firstEffort(); len(r.deferred) > 0 && r.goesOn(); effort *= effortGrowth {
-		r.climbAll(effort)
-		r.queue, r.deferred = append(r.queue[:0], r.deferred...), r.deferred[:0]
-		r.descend(effort)
-	}
-}
-
-// seed numbers the subject's own groups, once.
-func (r *Reader) seed() {
-	if !r.seeded {
-		r.spend(r.groupCount)
-		r.seeds, r.seeded = r.appendSeeds(r.seeds[:0], r.subjectType, &r.subject), true
-	}
-}
-
 // AppendTrail appends the objects by which the last search came to the subject, from the last to the first.
 // It may leave out any.
 func (r *Reader) AppendTrail(trail []Vertex) []Vertex {
-	r.Counts.Guides++
-	if len(r.led) == 0 {
+	if r.Counts.Guides++; len(r.led) == 0 {
 		return trail
 	}
 	trail = append(trail, r.led[len(r.led)-1].vertex)
 	for _, s := range slices.Backward(r.led[:len(r.led)-1]) {
 		words, at := r.graph.entry(s.vertex, down)
 		links := r.searched.read(words, at, r.revision)
-		for _, m := range r.layout.sets[s.set].moves[down] {
-			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(m.lane, trail[len(trail)-1])); leads {
+		for l, targets := range r.layout.sets[s.set].moves[down] {
+			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(lane(l), trail[len(trail)-1])); leads && targets != nil {
 				trail = append(trail, s.vertex)
 				break
 			}
@@ -135,8 +93,7 @@ func (r *Reader) goesOn() bool { return !r.found && !r.refused }
 
 // spend reports whether the search may follow so many more links.
 func (r *Reader) spend(links int) bool {
-	r.work += links
-	if r.work > workPiece && !r.refused {
+	if r.work += links; r.work > workPiece && !r.refused {
 		r.refused, r.work = !r.budget.Allows(r.work), 0
 	}
 	return !r.refused
@@ -144,8 +101,12 @@ func (r *Reader) spend(links int) bool {
 
 // reach appends a set that the roots lead to, unless it has been reached before.
 func (r *Reader) reach(states []state, s state) []state {
-	if r.marks.mark(s, down) == unmarked {
+	switch r.marks.mark(s, down) {
+	case unmarked:
 		return append(states, s)
+	case markedOpposite:
+		r.found = true
+	case markedAlready:
 	}
 	return states
 }
@@ -157,13 +118,15 @@ func (r *Reader) load(into *loadedSets, some []state, d direction) {
 		loaded[i].words, loaded[i].at = r.graph.entry(s.vertex, d)
 	}
 	for i := range loaded {
-		loaded[i].at.prefetch(loaded[i].words)
+		if l := &loaded[i]; !l.at.isInline() {
+			r.sink += uint64(l.words[l.at.position()])
+		}
 	}
 }
 
 // descend empties the queue in breadth. Groups that would take it past so many nesting links are deferred.
 func (r *Reader) descend(effort int) {
-	sets := r.layout.sets
+	g, sets := r.graph, r.layout.sets
 	for next, kept := 0, 0; next < len(r.queue) && r.goesOn(); {
 		if r.reachable.complete {
 			r.queue = r.queue[:kept+len(slices.DeleteFunc(r.queue[kept:], r.rulesOut))]
@@ -178,8 +141,8 @@ func (r *Reader) descend(effort int) {
 				r.ways = append(r.ways, Way{Relation: set.relation, Vertex: s.vertex})
 				continue
 			}
-			if r.subject.mayBeAt(s.vertex, at) {
-				r.testDirect(s.vertex, r.idOf(s.vertex), set)
+			if r.mayHold(at.hash()) {
+				r.testDirect(g.id(s.vertex), set)
 			}
 			if r.found = r.found || set.everyone == r.subjectType || s == r.proven; r.found {
 				r.led = r.queue[:next-len(some)+i+1]
@@ -222,10 +185,10 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 	states = r.expandPlain(states, from, links.Plain)
 	for _, link := range links.Guarded {
 		l, v := g.lane(link.Edge), g.target(link.Edge)
-		if link.ExpiredAt(r.time) {
+		if int(l) >= len(moves) || link.ExpiredAt(r.time) {
 			continue
 		}
-		for _, to := range moves.along(l) {
+		for _, to := range moves[l] {
 			if s := &r.layout.sets[to]; link.Caveat == "" {
 				states = r.reach(states, state{v, to})
 			} else if s.everyone == r.subjectType || s.relation != nil && !r.rulesOut(state{v, to}) {
@@ -239,8 +202,10 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 func (r *Reader) expandPlain(states []state, from *set, edges []Edge) []state {
 	g, moves := r.graph, from.moves[down]
 	for _, e := range edges {
-		for _, to := range moves.along(g.lane(e)) {
-			states = r.reach(states, state{g.target(e), to})
+		if l := g.lane(e); int(l) < len(moves) {
+			for _, to := range moves[l] {
+				states = r.reach(states, state{g.target(e), to})
+			}
 		}
 	}
 	return states

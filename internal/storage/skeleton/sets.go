@@ -1,11 +1,11 @@
 package skeleton
 
 import (
-	"cmp"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
 )
 
 type setIndex uint32
@@ -17,9 +17,8 @@ type set struct {
 	everyone *plan.Type
 	wildcard ident.ID
 	// union is set if nothing but unions lies below it, so that its members are the subjects that are directly in
-	// some set that it leads to. If it is climbable too, all the ways there can be followed up as well, and if it is
-	// nested, searches do so.
-	union, climbable, nested bool
+	// some set that it leads to. If it is nested too, all the ways there can be followed up as well.
+	union, nested bool
 	// searched is set if nothing but unions and exclusions does. One that excludes is a union on every object where
 	// the subject has none of the bars, and no link has one of the barLanes. Those come from barKinds.
 	searched, excludes bool
@@ -34,52 +33,14 @@ type set struct {
 	direct []*plan.Kind
 	// reads has bit Tag%64 for each kind of the subject's list that a search of it, or of its bounds, may read.
 	reads uint64
-	// moves has one entry for each direction.
-	moves [2]moves
+	// moves holds, for each direction and lane, the sets of the far end that a link leads to.
+	moves [2][][]setIndex
 	steps []step
 }
 
 type step struct {
 	kind *plan.Kind
 	to   setIndex
-}
-
-// moves says, in the order of lanes, to which sets of the far end a set's links lead.
-type moves []move
-
-type move struct {
-	lane lane
-	to   []setIndex
-}
-
-// joined sorts moves, and makes one of those that share a lane.
-func (m moves) joined() (joined moves) {
-	slices.SortStableFunc(m, func(a, b move) int { return cmp.Compare(a.lane, b.lane) })
-	for _, next := range m {
-		if last := len(joined) - 1; last >= 0 && joined[last].lane == next.lane {
-			joined[last].to = append(joined[last].to, next.to...)
-		} else {
-			joined = append(joined, next)
-		}
-	}
-	return joined
-}
-
-// along returns the sets that a link of the given lane leads to.
-func (m moves) along(l lane) []setIndex {
-	for len(m) > 4 {
-		if half := len(m) / 2; l < m[half].lane {
-			m = m[:half]
-		} else {
-			m = m[half:]
-		}
-	}
-	for i := range m {
-		if m[i].lane == l {
-			return m[i].to
-		}
-	}
-	return nil
 }
 
 // reach holds the kinds that a check walks from an object that it has come to, and finds the sets that can be searched.
@@ -97,10 +58,9 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 			}
 		})
 	}
-	f := newFlattener(l, len(reached))
 	for _, r := range l.plan.Relations {
 		if reached[r] {
-			bounds[r] = f.boundsOf(r)
+			bounds[r] = boundsOf(&plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
 		}
 	}
 	for _, some := range bounds {
@@ -108,11 +68,10 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 			reached[bound] = true
 		}
 	}
-	f, held := newFlattener(l, len(reached)), make([]bool, len(l.plan.Relations))
 	for i, r := range l.plan.Relations {
 		if s := &l.sets[i]; reached[r] && !l.omitted[r.Type.Name] {
-			l.hold(r, held)
-			s.covered = f.flatten(s) && l.isWhole(s, down)
+			l.hold(r)
+			s.covered = l.flatten(s, &plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
 			s.searched = s.covered && !s.loose
 			s.union = s.searched && !s.excludes
 		}
@@ -129,12 +88,6 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 		}
 	}
 	return bounds
-}
-
-// isWhole reports whether the graph has, in one direction, all the links that a set has on its own object.
-func (l *layout) isWhole(s *set, d direction) bool {
-	lacks := func(k *plan.Kind) bool { return !l.kinds[k.Index].whole.has(d) }
-	return !slices.ContainsFunc(s.steps, func(way step) bool { return lacks(way.kind) }) && !slices.ContainsFunc(s.barKinds, lacks)
 }
 
 // spread lets each set take something from those that it leads to, until none reports a change.
@@ -179,44 +132,128 @@ func (l *layout) gatherReads(bounds map[*plan.Relation][]*plan.Relation) {
 	l.spread(take)
 }
 
-// hold holds the kinds that a relation walks from its own object. Those of the relations that are done are held already.
-func (l *layout) hold(root *plan.Relation, done []bool) {
-	hold := func(k *plan.Kind) { l.kinds[k.Index].held = l.kinds[k.Index].whole.has(down) }
-	for pending := []*plan.Relation{root}; len(pending) > 0; pending = pending[1:] {
-		r := pending[0]
-		if done[r.Index] {
-			continue
+// boundsOf returns relations of the same object that between them hold everyone whom an expression does, or nil.
+// One with a wildcard would bound nothing.
+func boundsOf(e *plan.Expr, within map[*plan.Relation]bool) (bounds []*plan.Relation) {
+	switch r := e.Ref; {
+	case r != nil && r.Expr == nil && !slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Wildcard }):
+		return []*plan.Relation{r}
+	case r != nil && r.Expr != nil && !within[r]:
+		within[r] = true // Any second way to it goes without, which keeps this linear.
+		return boundsOf(r.Expr, within)
+	case e.Op == schema.OpExclude:
+		return boundsOf(e.Args[0], within)
+	case e.Op == schema.OpIntersect:
+		for i := 0; i < len(e.Args) && bounds == nil; i++ {
+			bounds = boundsOf(e.Args[i], within)
 		}
-		done[r.Index] = true
-		for _, k := range slices.Concat(r.Direct, r.Usersets) {
-			if k.Wildcard || k.Userset != nil {
-				hold(k)
+	case e.Op == schema.OpUnion:
+		for _, arg := range e.Args {
+			more := boundsOf(arg, within)
+			if bounds = append(bounds, more...); more == nil {
+				return nil
 			}
 		}
-		r.Expr.Walk(func(e *plan.Expr) {
-			for _, way := range e.Steps {
-				hold(way.Kind)
-			}
-			if e.Ref != nil {
-				pending = append(pending, e.Ref)
+	}
+	return bounds
+}
+
+// eachPart visits an expression and all of its parts, and those of the relations that it names on the same object.
+func eachPart(e *plan.Expr, visit func(*plan.Expr)) {
+	seen := map[*plan.Relation]bool{}
+	for pending := []*plan.Expr{e}; len(pending) > 0; pending = pending[1:] {
+		pending[0].Walk(func(e *plan.Expr) {
+			if visit(e); e.Ref != nil && !seen[e.Ref] {
+				seen[e.Ref], pending = true, append(pending, e.Ref.Expr)
 			}
 		})
 	}
 }
 
+// hold holds the kinds that a relation walks from its own object.
+func (l *layout) hold(r *plan.Relation) {
+	eachPart(&plan.Expr{Op: schema.OpRef, Ref: r}, func(e *plan.Expr) {
+		for _, way := range e.Steps {
+			l.kinds[way.Kind.Index].held = true
+		}
+		if e.Ref != nil {
+			for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
+				l.kinds[k.Index].held = k.Wildcard || k.Userset != nil || l.kinds[k.Index].held
+			}
+		}
+	})
+}
+
+// flatten gathers the parts of a set on its own object, and reports whether they cover it.
+func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) bool {
+	walk := func(k *plan.Kind, to setIndex) {
+		if !slices.Contains(s.steps, step{k, to}) {
+			s.steps = append(s.steps, step{k, to})
+		}
+	}
+	switch e.Op {
+	case schema.OpRef:
+		if seen[e.Ref] {
+			return true
+		}
+		seen[e.Ref] = true
+		for _, k := range e.Ref.Direct {
+			if k.Wildcard {
+				walk(k, setIndex(len(l.plan.Relations))+setIndex(k.Subject.Index))
+			} else if s.direct = append(s.direct, k); !k.Held {
+				return false
+			}
+		}
+		for _, k := range e.Ref.Usersets {
+			walk(k, setIndex(k.Userset.Index))
+		}
+		return e.Ref.Expr == nil || l.flatten(s, e.Ref.Expr, seen)
+	case schema.OpArrow, schema.OpArrowAll:
+		s.loose = s.loose || e.Op == schema.OpArrowAll
+		for _, way := range e.Steps {
+			if way.Target != nil {
+				walk(way.Kind, setIndex(way.Target.Index))
+			}
+		}
+	case schema.OpUnion:
+		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !l.flatten(s, arg, seen) })
+	case schema.OpExclude:
+		s.loose = !s.bar(e.Args[1]) || s.loose
+		return l.flatten(s, e.Args[0], seen)
+	case schema.OpIntersect:
+		s.loose = true
+		return l.flatten(s, e.Args[0], seen)
+	case schema.OpSelf:
+		return false
+	case schema.OpNil:
+	}
+	return true
+}
+
+// bar notes the kinds without which an excluded expression is empty. It reports false if a search cannot tell that, or
+// seldom would, because the expression has an arrow.
+func (s *set) bar(excluded *plan.Expr) (ok bool) {
+	s.excludes, ok = true, true
+	eachPart(excluded, func(e *plan.Expr) {
+		if ok = ok && e.Steps == nil && e.Op != schema.OpSelf; e.Ref == nil {
+			return
+		}
+		for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
+			if k.Wildcard || k.Userset != nil {
+				s.barKinds = append(s.barKinds, k)
+			} else {
+				s.bars, ok = append(s.bars, k), ok && k.Held
+			}
+		}
+	})
+	return ok
+}
+
 // nest marks the unions that a userset names, which is what groups are, those that bound others, and all below them.
 func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
-	for i := range l.sets {
-		l.sets[i].climbable = l.sets[i].union && l.isWhole(&l.sets[i], up)
-	}
-	l.spread(func(user, from *set) bool {
-		spoils := user.climbable && !from.climbable
-		user.climbable = user.climbable && from.climbable
-		return spoils
-	})
 	var pending []setIndex
 	for r, some := range bounds {
-		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].climbable }) {
+		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].union }) {
 			l.sets[r.Index].bounded = true
 			for _, bound := range some {
 				pending = append(pending, setIndex(bound.Index))
@@ -229,7 +266,7 @@ func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 		}
 	}
 	for i := 0; i < len(pending); i++ {
-		if s := &l.sets[pending[i]]; s.climbable && !s.nested {
+		if s := &l.sets[pending[i]]; s.union && !s.nested {
 			s.nested, s.bounded = true, true
 			for _, way := range s.steps {
 				l.kinds[way.kind.Index].nests, pending = true, append(pending, way.to)

@@ -2,6 +2,9 @@ package store
 
 import (
 	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -50,7 +53,7 @@ func (s *Store) Advance(records []change.Record) error {
 	return err
 }
 
-// Follow is Advance, and returns the records that were new, resolved. They last until a call that has newer ones.
+// Follow is Advance, and returns the records that were new, resolved.
 func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 	s.headMu.Lock()
 	defer s.headMu.Unlock()
@@ -59,12 +62,9 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 	for i := range records {
 		updates += len(records[i].Updates)
 	}
-	resolved, room := s.resolving.Take(len(records), updates)
+	resolved, room := make([]list.Resolved, len(records)), make([]list.Change, updates)
 	for i := 0; i < len(records) && err == nil; i++ {
 		v, record := s.layers.Load(), &records[i]
-		if record.Kind != change.Write && record.Kind != change.Tick {
-			s.addEdits(v) // They belong to the layers before the record.
-		}
 		resolved[i], room = list.Resolve(record, v.plan, &v.cluster, room), room[len(record.Updates):]
 		switch record.Kind {
 		case change.Genesis:
@@ -81,11 +81,10 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 			s.advanced = records[i].Revision
 		}
 	}
-	s.addEdits(s.layers.Load())
 	return resolved, err
 }
 
-// note adds a write's rows to the delta, and its edits to those that wait for addEdits. The caller holds headMu.
+// note adds a write's rows and edits to the delta. The caller holds headMu.
 func (s *Store) note(v *Layers, record *list.Resolved) {
 	for i := range record.Changes {
 		c := &record.Changes[i]
@@ -105,29 +104,10 @@ func (s *Store) note(v *Layers, record *list.Resolved) {
 			if side.Holds(c.Kind) {
 				e := delta.Edit{Revision: record.Revision}
 				e.Key, e.Edit = c.Edit(side, v.limits)
-				d.PrefetchIndex(e.Key)
-				s.edits = append(s.edits, e)
+				d.Add(&e)
 			}
 		}
-		if len(s.edits) >= editsAtOnce {
-			s.addEdits(v)
-		}
 	}
-}
-
-// editsAtOnce are added together, so that their waits for memory overlap.
-const editsAtOnce = 32
-
-// addEdits adds the edits that have been noted. The caller holds headMu.
-func (s *Store) addEdits(v *Layers) {
-	for i := range s.edits {
-		v.deltas[shardOf(s.edits[i].Key.Slot())].PrefetchNewest(s.edits[i].Key)
-	}
-	for i := range s.edits {
-		v.deltas[shardOf(s.edits[i].Key.Slot())].Add(&s.edits[i])
-	}
-	clear(s.edits)
-	s.edits = s.edits[:0]
 }
 
 // replan follows a change of schema. If it moves a kind to another list, even one that was absent meanwhile, the
@@ -179,4 +159,62 @@ func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*La
 			}
 		}
 	}
+}
+
+// loadDeltas reads back the edits that no base has, from the delta's rows.
+func (s *Store) loadDeltas() error {
+	var reading errgroup.Group
+	reading.SetLimit(2 * runtime.GOMAXPROCS(0))
+	var complete [shards]bool
+	for shard := range shards {
+		reading.Go(func() (err error) {
+			complete[shard], err = s.loadDelta(shard)
+			return err
+		})
+	}
+	err := reading.Wait()
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.change(func(v *Layers) {
+		for shard := range v.deltas {
+			if !complete[shard] {
+				v.deltas[shard].since = s.advanced
+			}
+		}
+	})
+	return err
+}
+
+// loadDelta reports false if some rows are of a kind that the plan has dropped since. A base may still list what they remove.
+func (s *Store) loadDelta(shard int) (complete bool, _ error) {
+	v, complete := s.layers.Load(), true
+	var rows delta.Reader
+	rows.Open(s.files, v.rows)
+	defer rows.Close()
+	var entries entryReader
+	for slot := range slotsOfShard(shard).All() {
+		if err := rows.Gather(delta.Selection{Slot: slot, After: v.stacks[slot].base, Through: delta.Everything}); err != nil {
+			return false, err
+		}
+		for i := range rows.Len() {
+			r := rows.Row(i)
+			e := delta.Edit{Key: row.AnchorOf(r.Position), Revision: r.Revision}
+			if e.Remove = len(r.Value) == 0; row.Side(r.Position[0]) == row.BySubject {
+				e.Key = list.SubjectKey(e.Key)
+			}
+			listed, err := entries.read(&e.Entry, v.plan, v, r.Position, r.Value)
+			if err != nil {
+				return false, err
+			}
+			if entries.kind == nil {
+				complete = false
+				continue
+			}
+			d := &v.deltas[shard]
+			if d.written[entries.kind.Tag] = max(d.written[entries.kind.Tag], r.Revision); listed {
+				d.Add(&e)
+			}
+		}
+	}
+	return complete, nil
 }

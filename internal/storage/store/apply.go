@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 // Apply lets the records' rows be read, and advances the applied revision. The records must continue from it; any
@@ -85,13 +87,13 @@ func (s *Store) applyAndSave(records []change.Record) error {
 // the checkpoint. No slot is then held.
 func (s *Store) Reset(start change.Checkpoint) error {
 	defer s.interruptMerges()()
-	s.oldestMu.Lock()
-	defer s.oldestMu.Unlock()
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
 	if err := s.empty(&start); err != nil {
 		return err
 	}
 	_, err := s.Sync() // It removes the delta's files.
-	return err
+	return cmp.Or(err, s.flush())
 }
 
 func (s *Store) empty(start *change.Checkpoint) error {
@@ -104,7 +106,7 @@ func (s *Store) empty(start *change.Checkpoint) error {
 		return err
 	}
 	err = s.write(pebble.Sync, func(b *batch) {
-		b.deleteRange(timelineStart, times.end())
+		b.deleteRange(timelineStart, historyEnd)
 		b.delete(stateKey)
 		b.delete(oldestKey)
 		b.delete(manifestKey)
@@ -117,7 +119,7 @@ func (s *Store) empty(start *change.Checkpoint) error {
 	var spent []*layer
 	s.headMu.Lock()
 	s.change(func(v *Layers) {
-		spent, *v = slices.Concat(v.all, v.history), Layers{rows: v.rows.Without(allSlots, delta.Everything), cluster: start.Cluster, limits: v.limits, maxListBytes: v.maxListBytes, plan: p, schemaRevision: start.SchemaRevision}
+		spent, *v = v.all, Layers{rows: v.rows.Without(allSlots, delta.Everything), cluster: start.Cluster, limits: v.limits, maxListBytes: v.maxListBytes, plan: p, schemaRevision: start.SchemaRevision}
 		v.resetDeltas()
 	})
 	s.advanced = start.Revision
@@ -131,12 +133,63 @@ func (s *Store) empty(start *change.Checkpoint) error {
 // Drop durably removes slots that are not held, history included.
 func (s *Store) Drop(slots ident.SlotSet) error {
 	defer s.interruptMerges()()
-	err := s.installTrimmed(slots, delta.Everything, func(v *Layers) []*layer {
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	histories, err := s.rangesOf(slots, historyStart, historyEnd)
+	if err != nil {
+		return err
+	}
+	if err := s.write(pebble.NoSync, func(b *batch) { b.deleteRanges(histories) }); err != nil {
+		return err
+	}
+	err = s.installTrimmed(slots, delta.Everything, func(v *Layers) []*layer {
 		v.missedImport = v.missedImport.Minus(slots)
-		return append(withdraw(&v.all, slots, anyLayer), withdraw(&v.history, slots, anyLayer)...)
+		return v.withdraw(slots, func(*layer) bool { return true })
 	})
 	if err == nil {
 		_, err = s.Sync()
 	}
-	return err
+	if err != nil || len(histories) == 0 {
+		return err
+	}
+	return s.flush()
+}
+
+// keyRange is the keys from the first to before the second.
+type keyRange [2][]byte
+
+// rangesOf returns ranges that cover the keys of some slots, between two bounds, and no other slot's.
+func (s *Store) rangesOf(slots ident.SlotSet, lower, upper []byte) (ranges []keyRange, _ error) {
+	err := s.iterate(within(lower, upper), func(it *pebble.Iterator) {
+		for valid := it.First(); valid; {
+			key := it.Key()
+			end := row.AnchorOf(key).Slot()
+			if !slots.Has(end) {
+				valid = it.SeekGE(row.AppendSlotStart(nil, key, nextSlot(&slots, end)))
+				continue
+			}
+			for end < ident.Slots && slots.Has(end) {
+				end++
+			}
+			ranges = append(ranges, keyRange{bytes.Clone(key[:prefixLen(key)]), row.AppendSlotStart(nil, key, end)})
+			valid = it.SeekGE(ranges[len(ranges)-1][1])
+		}
+	})
+	return ranges, err
+}
+
+func (b *batch) deleteRanges(ranges []keyRange) {
+	for _, r := range ranges {
+		b.deleteRange(r[0], r[1])
+	}
+}
+
+// flush moves range deletions out of the write buffer, where every read would pay for them.
+func (s *Store) flush() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.gate.leave()
+	_, err := s.db.AsyncFlush()
+	return s.failure.Check(err)
 }

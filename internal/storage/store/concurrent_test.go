@@ -174,10 +174,10 @@ func (n *node) run() {
 		}
 	})
 	every("keep house", func(w *world) {
-		s.governor.SetBusy(w.random.IntN(2) == 0)
+		s.GiveWay(w.random.IntN(2) == 0)
 		must.Get(s.Usage())
 		if durable := must.Get(s.Sync()); durable > 30 && w.random.IntN(10) == 0 {
-			must.Do(s.CollectGarbage(durable - 25))
+			must.Do(s.CollectGarbage(w.Context(), durable-25))
 		}
 		w.paths.note("a base is merged", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.isBase() && !l.Slots.Minus(n.moving).Empty() }))
 	})

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -31,8 +33,9 @@ type selection struct {
 	probing bool
 
 	// The sources: all that hold a part of the snapshot at, or else the given ones.
-	snapshot, delta bool
-	layers, history func(*Layers) []*layer
+	snapshot       bool
+	delta, history bool
+	layers         func(*Layers) []*layer
 }
 
 // cursor merges the sources of some slots.
@@ -58,7 +61,7 @@ type cursor struct {
 }
 
 type rankedVersion struct {
-	row.Version
+	version
 	rank int
 }
 
@@ -75,7 +78,7 @@ func (s *Store) open(sel selection) (*cursor, error) {
 	}
 	c := cursors.Get().(*cursor)
 	c.selection, c.store, c.err, c.dead = sel, s, nil, 0
-	// A merge changes the layers, and then removes files. So the sources agree if the layers
+	// A merge writes the history, then changes the layers, then removes files. So the sources agree if the layers
 	// were the same before they were opened and after.
 	for c.layers = s.layers.Load(); !c.openSources() || c.layers != s.layers.Load(); c.layers = s.layers.Load() {
 		if c.closeSources(); c.err != nil {
@@ -98,64 +101,36 @@ func (c *cursor) oneSlot() (ident.Slot, bool) {
 }
 
 func (c *cursor) openSources() bool {
-	layers, slots := c.layers.all, *c.slots
+	layers, delta, history := c.layers.all, c.delta || c.snapshot, c.history
 	if slot, one := c.oneSlot(); one {
-		layers, slots = c.layers.stacks[slot].layers, slots.Intersect(slotRange(int(slot), 1))
+		layers = c.layers.stacks[slot].layers
 	}
 	if c.selection.layers != nil {
 		layers = c.selection.layers(c.layers)
 	} else if !c.snapshot {
 		layers = nil
 	}
-	// ahead holds the slots with a layer that may have replaced rows of the snapshot.
-	var ahead ident.SlotSet
 	for _, l := range layers {
-		if l.First > c.at {
+		slots := l.Slots.Intersect(*c.slots)
+		if slots.Empty() || l.First > c.at {
 			continue
 		}
-		if !c.openLayer(l) {
+		if !l.segment.Acquire() {
+			if c.layers == c.store.layers.Load() {
+				c.stop(errNotStaged) // The layers that are current are open, so it was a share.
+			}
 			return false
 		}
-		if c.snapshot && c.at < l.Last {
-			ahead = ahead.Union(l.Slots.Intersect(slots))
-		}
+		history = history || c.snapshot && c.at < l.Last
+		source := c.addSource(&slots)
+		source.layer = l
+		source.rows.Reset(l.segment)
+		source.rows.LimitReadAhead(readAheadBytes / len(layers))
 	}
-	if c.delta || c.snapshot {
+	if delta {
 		c.openDelta()
 	}
-	var history []*layer
-	if c.history != nil {
-		history = c.history(c.layers)
-	} else if !ahead.Empty() {
-		history = c.layers.historyAfter(c.at, ahead)
-	}
-	for _, l := range history {
-		if !c.openLayer(l) {
-			return false
-		}
-	}
-	for _, s := range c.all {
-		s.rows.LimitReadAhead(readAheadBytes / len(c.all))
-	}
-	return true
-}
-
-// openLayer adds a source for a layer that has some of the slots. It reports false if its file has been closed.
-func (c *cursor) openLayer(l *layer) bool {
-	slots := l.Slots.Intersect(*c.slots)
-	if slots.Empty() {
-		return true
-	}
-	if !l.segment.Acquire() {
-		if c.layers == c.store.layers.Load() {
-			c.stop(errNotStaged) // The layers that are current are open, so it was a share.
-		}
-		return false
-	}
-	source := c.addSource(&slots)
-	source.layer, source.gap = l, 0
-	source.rows.Reset(l.segment)
-	return true
+	return !history || c.openHistory()
 }
 
 func (c *cursor) openDelta() {
@@ -178,19 +153,34 @@ func (c *cursor) addSource(slots *ident.SlotSet) *source {
 	return s
 }
 
+func (c *cursor) openHistory() bool {
+	it, err := c.store.db.NewIter(within(historyStart, historyEnd))
+	if err == nil {
+		c.addSource(c.slots).it = it
+	}
+	return !c.stop(err)
+}
+
+// within limits an iterator to the keys from lower to before upper.
+func within(lower, upper []byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper, UseL6Filters: true}
+}
+
 // keptSources bounds the memory of a pooled cursor.
 const keptSources = 8
 
 func (c *cursor) closeSources() {
 	for _, s := range c.all {
-		if s.layer != nil {
+		switch {
+		case s.layer != nil:
 			s.layer.segment.Release()
 			s.rows.Reset(nil)
-		} else {
+		case s.it != nil:
+			c.stop(s.it.Close())
+		default:
 			s.written.Close()
 		}
-		s.layer, s.cursor, s.position, s.Value = nil, nil, nil, nil
-		if len(c.spare) < keptSources {
+		if s.layer, s.it, s.cursor, s.position, s.value = nil, nil, nil, nil, nil; len(c.spare) < keptSources {
 			c.spare = append(c.spare, s)
 		}
 	}
@@ -242,10 +232,10 @@ func (c *cursor) seek(key []byte) {
 }
 
 // mayHold reports whether a layer may have the cursor's one anchor. A base usually has, so its filter is
-// left on disk unless the cursor goes from anchor to anchor. The history has none.
+// left on disk unless the cursor goes from anchor to anchor.
 func (c *cursor) mayHold(l *layer) bool {
 	t := l.segment.Table(c.prefix[:row.TableLen(c.prefix)])
-	if t == nil || l.History || l.isBase() && !c.probing {
+	if t == nil || l.isBase() && !c.probing {
 		return t != nil
 	}
 	filter, err := t.Filter()
@@ -288,14 +278,14 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 		c.position, c.value = append(c.position[:0], s.position...), c.value[:0]
 		var newest rankedVersion
 		for steps := 1; s != nil; s, steps = c.first(c.position), steps+1 {
-			if s.Revision <= c.at && (s.Revision > newest.Revision || s.Revision == newest.Revision && s.rank > newest.rank) {
-				newest, c.value = rankedVersion{s.Version, s.rank}, append(c.value[:0], s.Value...)
+			if s.revision <= c.at && (s.revision > newest.revision || s.revision == newest.revision && s.rank > newest.rank) {
+				newest, c.value = rankedVersion{s.version, s.rank}, append(c.value[:0], s.value...)
 			}
 			switch {
-			case steps < stepsBeforeSeek || !s.isHistory():
+			case steps < stepsBeforeSeek || s.it == nil:
 				s.next()
-			case s.Revision > c.at:
-				c.target = row.AppendVersion(append(c.target[:0], c.position...), c.at)
+			case s.revision > c.at:
+				c.target = appendVersion(append(c.target[:0], c.position...), c.at)
 				s.seek(c.target)
 			default:
 				c.target = row.Past(append(c.target[:0], c.position...))
@@ -304,10 +294,10 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 			c.moved()
 		}
 		// After an error the version that counts may be the one not read.
-		if len(c.value) > 0 && (newest.Until == 0 || newest.Until > c.at) {
+		if len(c.value) > 0 && (newest.until == 0 || newest.until > c.at) {
 			return c.err == nil
 		}
-		if newest.Revision != 0 && newest.Until == 0 {
+		if newest.revision != 0 && newest.until == 0 {
 			if c.dead++; c.dead == manyDead {
 				c.store.reportDead(row.AnchorOf(c.position).Slot())
 			}
@@ -322,13 +312,13 @@ func (c *cursor) gather() bool {
 	for s := c.first(c.prefix); s != nil; s = c.first(c.prefix) {
 		c.position, c.value, c.versions = append(c.position[:0], s.position...), c.value[:0], c.versions[:0]
 		for ; s != nil; s = c.first(c.position) {
-			if s.Revision <= c.at {
+			if s.revision <= c.at {
 				start := len(c.value)
-				c.value = append(c.value, s.Value...)
-				c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Revision, Value: c.value[start:]}, s.rank})
+				c.value = append(c.value, s.value...)
+				c.versions = append(c.versions, rankedVersion{version{revision: s.revision, value: c.value[start:]}, s.rank})
 			}
-			if s.Until != 0 && s.Until <= c.at {
-				c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Until}, -1})
+			if s.until != 0 && s.until <= c.at {
+				c.versions = append(c.versions, rankedVersion{version{revision: s.until}, -1})
 			}
 			s.next()
 			c.moved()
@@ -345,8 +335,8 @@ func (c *cursor) gather() bool {
 
 // newestFirst sorts versions, and keeps one for each revision.
 func newestFirst(versions []rankedVersion) []rankedVersion {
-	slices.SortFunc(versions, func(a, b rankedVersion) int { return cmp.Or(cmp.Compare(b.Revision, a.Revision), b.rank-a.rank) })
-	return slices.CompactFunc(versions, func(a, b rankedVersion) bool { return a.Revision == b.Revision })
+	slices.SortFunc(versions, func(a, b rankedVersion) int { return cmp.Or(cmp.Compare(b.revision, a.revision), b.rank-a.rank) })
+	return slices.CompactFunc(versions, func(a, b rankedVersion) bool { return a.revision == b.revision })
 }
 
 // skip passes over the rows whose positions start with prefix, which ends with a name.

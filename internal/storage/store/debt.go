@@ -20,9 +20,9 @@ const (
 	// leastBytesPerMergeRow makes the least budget 8 MiB, below which shards would be merged for a few rows each.
 	leastBytesPerMergeRow = 8 << 20 / DefaultMergeRows
 
-	// writeBytesPerCore is the weight of the writes that one core follows and merges in a second. An ordinary write weighs
-	// about 650 bytes. One goroutine follows the log, so more than mostWriteCores add nothing.
-	writeBytesPerCore, mostWriteCores = 64 << 20, 2.5
+	// writeBytesPerCore is the weight of the writes that a node follows each second, for each core that is left to its
+	// merges. An ordinary write weighs about 650 bytes. One goroutine follows the log, so more than a core adds nothing.
+	writeBytesPerCore = 160 << 20
 
 	// While the node is busy, it stages and commits importsAtOnce at most, and none above importDepth layers.
 	importsAtOnce = 4
@@ -35,21 +35,17 @@ const (
 // debt returns the size of the delta that merges could take, as a multiple of its budget.
 func (s *Store) debt(v *Layers) float64 {
 	all, mergeable := v.rows.Size(allSlots), v.rows.Size(v.mergeable())
-	return float64(v.editBytes()+all.MemoryBytes) * float64(mergeable.Rows) / float64(max(all.Rows, 1)) / float64(s.deltaBudget())
-}
-
-func (s *Store) deltaBudget() int {
-	return max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
+	budget := max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
+	return float64(v.editBytes()+all.MemoryBytes) * float64(mergeable.Rows) / float64(max(all.Rows, 1)) / float64(budget)
 }
 
 // WriteLimit returns the weight of the writes that the node can take each second, or zero if it sets no limit.
 func (s *Store) WriteLimit() int {
 	excess := min(s.debt(s.layers.Load()), overdueDebt) - slowingDebt
-	cores := min(s.governor.Cores(), mostWriteCores)
-	if excess <= 0 && cores == mostWriteCores {
+	if excess <= 0 && !s.governor.Busy() {
 		return 0
 	}
-	return int(cores * writeBytesPerCore * math.Exp2(-max(excess, 0)/halvingDebt))
+	return int(min(s.governor.Cores(), 1) * writeBytesPerCore * math.Exp2(-max(excess, 0)/halvingDebt))
 }
 
 // AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of updates.

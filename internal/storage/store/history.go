@@ -1,49 +1,53 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"context"
+	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// The history holds the versions of rows that layers have left out, each with the revision that replaced it.
-// Whatever writes a layer writes those as one more file, and a single change of the manifest names both.
-//
-// A read consults the history only at a revision below that of one of its layers, so today's reads never do. Even
-// then it passes over each file whose versions had all been replaced by its revision. The order of the files does not
-// matter: the newest version that is not past the revision counts, wherever it is.
+// The history holds the versions of rows that segments have left out, each with the revision that replaced it.
+// A read consults it only at a revision below that of one of its layers, so today's reads never do.
 
-// versionSink takes versions in order of their keys.
-type versionSink func(row.Position, row.Version) error
+// historyBatchBytes is how much of the history is written at once.
+const historyBatchBytes = 32 << 10
 
 // archiver divides the versions of rows between a segment, which gets the present, and the history.
 type archiver struct {
-	out     *segment.Writer
-	history versionSink
+	out *segment.Writer
+	// history takes keys and values that appendRow has joined.
+	history func(rows []byte) error
 	// oldest is the store's. A row that had been written by then, and had expired by its time, is left out. One that
 	// came later stays though it came expired: a node that missed its import needs it, to replace what it has.
 	oldest     tuple.Revision
 	oldestTime tuple.Time
+	rows, key  []byte
+	value      []byte
 }
 
 // add takes a row's versions, newest first.
 func (a *archiver) add(position row.Position, versions []rankedVersion) error {
-	if newest := &versions[0]; len(newest.Value) > 0 && (newest.Revision > a.oldest || !a.hasExpired(newest.Value)) {
-		a.out.Add(position, newest.Value, newest.Revision)
+	if newest := &versions[0]; len(newest.value) > 0 && (newest.revision > a.oldest || !a.hasExpired(newest.value)) {
+		a.out.Add(position, newest.value, newest.revision)
 	}
-	for i := 1; i < len(versions) && versions[i-1].Revision > a.oldest; i++ {
-		if err := a.history(position, row.Version{Revision: versions[i].Revision, Until: versions[i-1].Revision, Value: versions[i].Value}); err != nil {
-			return err
-		}
+	for i := 1; i < len(versions) && versions[i-1].revision > a.oldest; i++ {
+		a.key = appendVersion(append(append(a.key[:0], historyMark), position...), versions[i].revision)
+		a.value = append(binary.AppendUvarint(a.value[:0], uint64(versions[i-1].revision)), versions[i].value...)
+		a.rows = appendRow(a.rows, a.key, a.value)
 	}
-	return a.out.Err()
+	if len(a.rows) < historyBatchBytes {
+		return a.out.Err()
+	}
+	return a.flush()
 }
 
 func (a *archiver) hasExpired(value []byte) bool {
@@ -54,76 +58,24 @@ func (a *archiver) hasExpired(value []byte) bool {
 	return err == nil && payload.ExpiredAt(a.oldestTime)
 }
 
-// historyFile writes a file of the history, which it begins with the first version.
-type historyFile struct {
-	store *Store
-	draft *draft
-	out   *segment.HistoryWriter
+func (a *archiver) flush() error {
+	defer func() { a.rows = a.rows[:0] }()
+	return a.history(a.rows)
 }
 
-func (h *historyFile) add(position row.Position, v row.Version) (err error) {
-	if h.draft == nil {
-		if h.draft, err = h.store.beginFile(&layer{History: true, First: v.Until}); err != nil {
-			return err
-		}
-		h.out = segment.NewHistoryWriter(h.draft, &h.store.layers.Load().cluster)
-	}
-	l := h.draft.layer
-	l.Slots.Add(row.AnchorOf(position).Slot())
-	l.First, l.Last = min(l.First, v.Until), max(l.Last, v.Until)
-	return h.out.Add(position, v)
+// addHistory need not sync: the manifest that depends on these rows follows them in Pebble's log.
+func (s *Store) addHistory(rows []byte) error {
+	return s.write(pebble.NoSync, func(b *batch) { b.setAll(rows) })
 }
 
-// writeHistory durably writes the versions that fill adds, and opens them. It returns one file, or none if there are none.
-func (s *Store) writeHistory(fill func(versionSink) error) ([]*layer, error) {
-	h := historyFile{store: s}
-	err := fill(h.add)
-	if h.draft == nil {
-		return nil, err
+// setAll sets the keys and values that appendRow has joined.
+func (b *batch) setAll(rows []byte) (count int) {
+	for ; len(rows) > 0; count++ {
+		key, value, rest, _ := cutRow(rows)
+		b.set(key, value)
+		rows = rest
 	}
-	if err == nil {
-		err = h.out.Finish()
-	}
-	if err := h.draft.finish(err); err != nil {
-		return nil, err
-	}
-	l := h.draft.layer
-	l.SlotCount = l.Slots.Len()
-	if err := s.openSegment(l, &s.layers.Load().cluster, false, nil); err != nil {
-		return nil, s.failure.Check(err)
-	}
-	return []*layer{l}, nil
-}
-
-// written is a new layer, and the history that was written with it. Their files are durable and open.
-type written struct {
-	*layer
-	history []*layer
-}
-
-func (w written) files() []*layer { return append(slices.Clip(w.history), w.layer) }
-
-// writeWithHistory leaves the files of both a layer and its history, or of neither.
-func (s *Store) writeWithHistory(write func(versionSink) (*layer, error)) (w written, err error) {
-	w.history, err = s.writeHistory(func(history versionSink) (err error) {
-		w.layer, err = write(history)
-		return err
-	})
-	if err != nil && w.layer != nil {
-		return written{}, errors.Join(err, s.discard(w.layer))
-	}
-	return w, err
-}
-
-// historyAfter returns the files that have a version which was replaced after a revision, cut to some slots.
-func (v *Layers) historyAfter(revision tuple.Revision, slots ident.SlotSet) (files []*layer) {
-	for _, l := range v.history {
-		if shared := l.Slots.Intersect(slots); l.Last > revision && !shared.Empty() {
-			files = append(files, new(*l))
-			files[len(files)-1].Slots = shared
-		}
-	}
-	return files
+	return count
 }
 
 // oldestTime returns the log's time at the oldest snapshot. Without it nothing counts as expired, which only keeps more.
@@ -138,20 +90,23 @@ func (s *Store) oldestTime() (tuple.Time, error) {
 	return t, err
 }
 
-// CollectGarbage gives up the snapshots below a revision, and removes the files of the history that only those could
-// see. Joins then take such versions out of the other files. Expired relationships go at the next merge.
-func (s *Store) CollectGarbage(below tuple.Revision) error {
-	if err := s.cutTimeline(below); err != nil {
-		return err
+// sweepBatch is how many versions garbage collection examines between pauses for other removals.
+const sweepBatch = 16384
+
+// CollectGarbage gives up the snapshots below a revision, and removes the history that only those could see.
+// It reads the history through, so call it when a fair part of that is garbage. Expired relationships go at the next merge.
+func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error {
+	err := s.cutTimeline(below)
+	for from := historyStart; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
+		from, err = s.sweep(from)
 	}
-	return s.install(func(v *Layers) []*layer {
-		return withdraw(&v.history, allSlots, func(l *layer) bool { return l.Last <= below })
-	})
+	pause.Wake(s.mergeWanted)
+	return err
 }
 
 func (s *Store) cutTimeline(below tuple.Revision) error {
-	s.oldestMu.Lock()
-	defer s.oldestMu.Unlock()
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
 	if err := s.raiseOldest(below); err != nil {
 		return err
 	}
@@ -165,6 +120,39 @@ func (s *Store) cutTimeline(below tuple.Revision) error {
 			if first != 0 {
 				b.deleteRange(of.key(0), of.key(uint64(first)))
 			}
+		}
+	})
+}
+
+// sweep collects one batch of the history, and returns where the next starts: nil at the end.
+func (s *Store) sweep(from []byte) (next []byte, _ error) {
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	oldest := s.Oldest()
+	var garbage [][]byte
+	err := s.iterate(within(from, historyEnd), func(it *pebble.Iterator) {
+		var position []byte
+		// Once one version of a row is garbage all older ones are, and they go in the same batch.
+		replaced := false
+		for valid, examined := it.First(), 0; valid; valid, examined = it.Next(), examined+1 {
+			if of, _ := splitVersion(it.Key()); !bytes.Equal(of, position) {
+				if position, replaced = append(position[:0], of...), false; examined >= sweepBatch {
+					next = position
+					return
+				}
+			}
+			until, _ := binary.Uvarint(it.Value())
+			if replaced = replaced || tuple.Revision(until) <= oldest; replaced {
+				garbage = append(garbage, bytes.Clone(it.Key()))
+			}
+		}
+	})
+	if err != nil || len(garbage) == 0 {
+		return next, err
+	}
+	return next, s.write(pebble.NoSync, func(b *batch) {
+		for _, key := range garbage {
+			b.delete(key)
 		}
 	})
 }

@@ -45,7 +45,7 @@ func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
 	s := r.open(t, r.disk).store
 	for _, share := range s.shares.byID {
 		var file bytes.Buffer
-		must.Do(finish(s.newWriter(&file), func(w *segment.Writer) error {
+		must.Do(s.encodeSegment(&file, func(w *segment.Writer) error {
 			var c segment.Cursor
 			c.Reset(share.Layer.segment)
 			w.KeepTo(1)
@@ -54,7 +54,7 @@ func TestTheOldFormatIsWrittenAsTheSecondReleaseWroteIt(t *testing.T) {
 			}
 			return c.Err()
 		}))
-		if !bytes.Equal(file.Bytes(), must.Get(disk.ReadFile(r.disk, s.pathOf(share.Layer)))) {
+		if !bytes.Equal(file.Bytes(), must.Get(disk.ReadFile(r.disk, s.segmentPath(share.Layer.File)))) {
 			t.Errorf("file %d differs", share.Layer.File)
 		}
 	}

@@ -40,7 +40,7 @@ func TestAnImportIsListedUntilItsHistoryGoes(t *testing.T) {
 	expired := viewers(1)
 	expired[0].Expires = 5
 	second := importTuples(t, s, expired)
-	must.Do(s.CollectGarbage(second - 1))
+	must.Do(s.CollectGarbage(t.Context(), second-1))
 	if updates := must.Get(listImport(t, s, first)); len(updates) != 40 {
 		t.Errorf("a layer gave %d rows, want 40", len(updates))
 	}

@@ -60,7 +60,7 @@ func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
 		must.Get(copied.IngestTimeline(t.Context(), timeline.recv))
 		verify(copied, "in a copy")
 
-		must.Do(s.CollectGarbage(2))
+		must.Do(s.CollectGarbage(t.Context(), 2))
 		verify(s, "after a sweep")
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
@@ -39,35 +38,6 @@ func (s *Store) Reserve(sizeBytes int) {
 	}
 }
 
-// Spared names the lists that checks do without, since the skeleton has all that they hold.
-type Spared struct {
-	// Tables is indexed by list.Ref.Table, under the plan of one schema. They are the last to be kept in memory.
-	Tables         []bool
-	SchemaRevision tuple.Revision
-	// Unloaded has them not kept at all.
-	Unloaded bool
-}
-
-// Spare replaces what is spared.
-func (s *Store) Spare(next Spared) {
-	old := s.spared.Swap(&next)
-	if old == nil || old.SchemaRevision != next.SchemaRevision || old.Unloaded != next.Unloaded || !slices.Equal(old.Tables, next.Tables) {
-		pause.Wake(s.layersChanged)
-	}
-}
-
-// StagedRows counts the rows of imports that are staged here and not yet committed.
-func (s *Store) StagedRows() (rows int) {
-	s.shares.mu.Lock()
-	defer s.shares.mu.Unlock()
-	for _, share := range s.shares.byID {
-		for _, t := range share.Layer.segment.Tables {
-			rows += t.Rows
-		}
-	}
-	return rows
-}
-
 // Pacer returns what a piece of background work calls between its steps, to give way to checks.
 func (s *Store) Pacer() func() { return s.pacer(needed) }
 
@@ -91,9 +61,9 @@ func (s *Store) keepLoaded(ctx context.Context) error {
 // preload reads into memory those lists of a new layer that belong there once it has replaced others.
 func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) bool, pace func()) error {
 	current := s.layers.Load()
-	preview := &Layers{plan: current.plan, schemaRevision: current.schemaRevision, all: slices.Clone(current.all)}
+	preview := &Layers{plan: current.plan, all: slices.Clone(current.all)}
 	preview.replace(l, replaced)
-	wanted, _ := preview.chooseResident(s.listBytes, int(s.reservedBytes.Load()), s.spared.Load())
+	wanted, _ := preview.chooseResident(s.listBytes, int(s.reservedBytes.Load()))
 	for _, c := range wanted {
 		if c.layer.File == l.File {
 			if err := s.loadTable(ctx, c, pace); err != nil {
@@ -106,7 +76,7 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 
 // balance loads and unloads tables until those in memory are the ones that should be.
 func (s *Store) balance(ctx context.Context, level urgency) error {
-	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()), s.spared.Load())
+	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()))
 	changed := false
 	for _, c := range unwanted {
 		changed = changed || c.Resident() != nil
@@ -162,28 +132,22 @@ type candidate struct {
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
-// A skeleton stands in for the first of those, which then come after those, and any that are spared come last.
+// A skeleton stands in for the first of those, which then come last.
 // Within each of those, the types that take least come first.
-func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wanted, unwanted []candidate) {
-	if spared == nil || spared.SchemaRevision != v.schemaRevision || spared.Tables == nil {
-		spared = &Spared{Tables: make([]bool, 2*len(v.plan.Types))}
-	}
+func (v *Layers) chooseResident(maxBytes, skeletonBytes int) (wanted, unwanted []candidate) {
 	var all []candidate
 	sizes := make([]int, 2*len(v.plan.Types))
 	for _, l := range v.all {
 		for i, t := range l.tables {
 			c := candidate{Table: t.Table, layer: l, table: i}
-			switch {
-			case spared.Tables[i]:
-				c.class = 4
-			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
+			if (list.Ref{Table: uint32(i)}).Side() == list.Subject {
 				c.class = 1
-			case !v.plan.Types[i/2].Inner:
+			} else if !v.plan.Types[i/2].Inner {
 				c.class = 2
-			case skeletonBytes > 0:
+			} else if skeletonBytes > 0 {
 				c.class = 3
 			}
-			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes || spared.Tables[i] && spared.Unloaded) {
+			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
 				unwanted = append(unwanted, c)
 			} else if t.Table != nil {
 				all, sizes[i] = append(all, c), sizes[i]+t.ListBytes
@@ -229,27 +193,4 @@ func (v *Layers) Memory() Memory {
 		m.Depth = max(m.Depth, len(st.layers))
 	}
 	return m
-}
-
-// Census is what the layers' lists hold. It counts twice what an import has overwritten.
-type Census struct {
-	// ResourceBytes is the memory that the lists of resources need, but for those of inner objects.
-	ResourceBytes                       int
-	SubjectBytes, Subjects, Memberships int
-}
-
-// Census counts the lists.
-func (v *Layers) Census() (c Census) {
-	for _, l := range v.all {
-		for i, t := range l.tables {
-			switch {
-			case t.Table == nil:
-			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
-				c.SubjectBytes, c.Subjects, c.Memberships = c.SubjectBytes+t.ResidentBytes(), c.Subjects+t.Lists, c.Memberships+t.Entries
-			case !v.plan.Types[i/2].Inner:
-				c.ResourceBytes += t.ResidentBytes()
-			}
-		}
-	}
-	return c
 }

@@ -44,7 +44,7 @@ func TestAMissedPartReplacesAHeldOnesRowThoughItCameExpiredAndThePeerHasMerged(t
 	w.write()
 	w.applyAll()
 	must.Do(s.Apply(w.log))
-	must.Do(w.store.CollectGarbage(w.head()))
+	must.Do(w.store.CollectGarbage(t.Context(), w.head()))
 	parts := [][]tuple.Tuple{{relationship("doc:a#own@doc:granted", 0)}, {relationship("doc:a#own@doc:granted", 1)}}
 	w.load(parts, w.store)
 	w.applyAll()

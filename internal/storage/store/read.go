@@ -8,7 +8,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 )
@@ -70,7 +69,6 @@ func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (lis
 		if c.stop(err) || name.Side == list.Subject && string(entries.Relation) > name.Type.LastHeld {
 			break
 		}
-		entry.Limit = name.Widening.Of(entry.Limit)
 		if wantsMore := listed && builder.Add(entry); !wantsMore && !entries.wildcard {
 			c.skip(entries.run)
 		}
@@ -178,22 +176,13 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 		}
 		from = row.Past(bytes.Clone(after))
 	}
-	step := pace.Pacer(ctx)
-	step()
 	c, err := s.open(selection{at: at, slots: &slots, prefix: start, snapshot: true})
 	if err != nil {
 		return err
 	}
 	var e row.Edge
 	var t tuple.Tuple
-	c.seek(from)
-	for examined := 1; c.next() && !c.stop(e.Decode(c.position, c.value)); examined++ {
-		if examined%rowsPerPace == 0 {
-			step()
-			if ctx.Err() != nil {
-				break
-			}
-		}
+	for c.seek(from); ctx.Err() == nil && c.next() && !c.stop(e.Decode(c.position, c.value)); {
 		if !mayMatch(&e, &f) {
 			continue
 		}
@@ -206,13 +195,9 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 
 // mayMatch rules out most of what a filter does not select, before anything is allocated for it.
 func mayMatch(e *row.Edge, f *tuple.Filter) bool {
-	peerType, resourceID, subjectID := f.SubjectType, e.AnchorID, e.PeerID
+	peerType := f.SubjectType
 	if e.Side == row.BySubject {
-		peerType, resourceID, subjectID = f.ResourceType, e.PeerID, e.AnchorID
+		peerType = f.ResourceType
 	}
-	prefix := resourceID[:min(len(resourceID), len(f.ResourceIDPrefix))]
-	return allows(f.Relation, e.Relation) && allows(peerType, e.PeerType) &&
-		string(prefix) == f.ResourceIDPrefix && allows(f.ResourceID, resourceID) && allows(f.SubjectID, subjectID)
+	return (f.Relation == "" || f.Relation == string(e.Relation)) && (peerType == "" || peerType == string(e.PeerType))
 }
-
-func allows(field string, name []byte) bool { return field == "" || field == string(name) }

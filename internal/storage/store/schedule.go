@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
 )
@@ -20,10 +22,8 @@ const (
 	DefaultMergeRows = 4096
 	// A shard is worth merging once the rows above its bases are a part of them, and must be once they are as many.
 	worthwhileShare = 128
-	// Shards are merged into one file until it has smallFileRows. One of over largeFileRows is merged in parts, so that
-	// no table's lists come near segment.MaxResidentBytes.
+	// Shards are merged into one file until it has smallFileRows.
 	smallFileRows = 1 << 18
-	largeFileRows = 1 << 25
 	// Imports are merged with each other into layers of up to maxLayerRows, and a slot should have at most maxDepth.
 	maxLayerRows = 1 << 24
 	maxDepth     = 48
@@ -40,7 +40,7 @@ type urgency int
 
 const (
 	unneeded urgency = iota
-	// worthwhile merges wait until merging has taken no more than a twenty-fifth of the time.
+	// worthwhile merges wait until merging has taken no more than a tenth of the time.
 	worthwhile
 	// needed merges give way to checks, and do not rest otherwise.
 	needed
@@ -58,12 +58,11 @@ type backlog struct {
 	base, imported, written int
 }
 
-// Run merges, joins, and keeps lists in memory, until the context ends or the disk fails.
+// Run merges, and keeps lists in memory, until the context ends or the disk fails.
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.keepLoaded(ctx) })
 	group.Go(func() error { return s.keepMerging(ctx) })
-	group.Go(func() error { return s.keepJoining(ctx) })
 	return group.Wait()
 }
 
@@ -76,7 +75,7 @@ func (s *Store) keepMerging(ctx context.Context) error {
 			return err
 		}
 		if merged != unneeded {
-			rested = time.Now().Add(24 * time.Since(began))
+			rested = time.Now().Add(9 * time.Since(began))
 		} else {
 			select {
 			case <-s.mergeWanted:
@@ -104,7 +103,7 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.governor.Busy())
 	switch {
 	case imports != nil && (most < needed || most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2)):
-		most, err = needed, s.mergeImports(merging, imports, s.pacer(needed))
+		most, err = needed, s.mergeImports(merging, imports, s.pacerOf(pace.Upkeep, needed))
 	case most == unneeded || most == worthwhile && !rested:
 		return unneeded, nil
 	default:
@@ -118,36 +117,18 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 
 // mergeBases merges the first few of the shards that are so urgent.
 func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
-	workers := max(1, runtime.GOMAXPROCS(0)/2)
-	if level == worthwhile {
-		workers = 1
-	}
+	workers := map[urgency]int{worthwhile: 1, needed: int(math.Ceil(s.governor.Cores())), overdue: max(1, runtime.GOMAXPROCS(0)/2)}[level]
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		rows := 0
-		for ; rows < smallFileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
+		for rows := 0; rows < smallFileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
 			slots, rows = slots.Union(b.slots), rows+b.base+b.imported+b.written
 			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
 		}
-		merges.Go(func() error { return s.mergeInParts(ctx, slots, rows/largeFileRows+1, s.pacer(level)) })
+		merges.Go(func() error { return s.mergeBase(ctx, slots, s.pacerOf(pace.Upkeep, level)) })
 	}
 	return merges.Wait()
-}
-
-// mergeInParts gives each of about so many parts of the slots a base of its own.
-func (s *Store) mergeInParts(ctx context.Context, slots ident.SlotSet, parts int, pace func()) error {
-	for some := range slices.Chunk(slices.Collect(slots.All()), max(slots.Len()/parts, 1)) {
-		var part ident.SlotSet
-		for _, slot := range some {
-			part.Add(slot)
-		}
-		if err := s.mergeBase(ctx, part, pace); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // backlogs returns one for each shard, the most urgent first.
@@ -187,7 +168,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 				b.imported += l.rowsIn(b.slots)
 			}
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
-			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || !l.segment.IsCurrent()
+			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || l.segment.IsOld()
 		}
 		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
 			b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling

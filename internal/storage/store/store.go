@@ -3,8 +3,7 @@
 // The present is a stack of immutable segments for each slot (layer.go), and a delta of the writes since. The
 // delta is rows in files, which make it durable (durable.go), and edits to lists in memory. Checks read the segments'
 // lists in place, with those edits (lists.go); all else reads rows (cursor.go). Merges move the delta into new
-// segments, and what that replaces into files of the history (merge.go, history.go). Pebble holds the
-// manifest, which names all those files, and the timeline (meta.go).
+// segments, and what that replaces into the history, which is in Pebble (merge.go, schedule.go).
 //
 // Invariant: for a slot that has been given every record, a read at revision r sees exactly the
 // records numbered r or lower, or it fails. A caller that reads rows must check afterwards that the slot
@@ -47,14 +46,13 @@ var (
 	ErrClosed = errors.New("the store is closed")
 )
 
-const defaultBytes = 64 << 20
-
 // Config says where a store lives and what it may use.
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// ListBytes is the budget for the segments' lists, and DeltaBytes that for the delta. Zero means 64 MiB.
-	ListBytes, DeltaBytes int
+	// CacheBytes is the budget for Pebble's block cache and write buffers, ListBytes that for the segments'
+	// lists, and DeltaBytes that for the edits to them. Zero means 64 MiB.
+	CacheBytes, ListBytes, DeltaBytes int
 	// Limits bound lists. The zero value means list.DefaultLimits.
 	Limits list.Limits
 	// MergeRows is lowered by tests, so that small stores merge. Zero means DefaultMergeRows.
@@ -64,9 +62,7 @@ type Config struct {
 	// ColumnBlocks writes tables in Pebble's larger, columnar format. It is for use under testing/synctest:
 	// the writer of the usual format pools channels across stores, and a channel must stay in its bubble.
 	ColumnBlocks bool
-	// Governor paces the store's own work. Nil means that it never waits.
-	Governor *pace.Governor
-	Logger   *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Store is one node's disk.
@@ -79,7 +75,8 @@ type Store struct {
 	dir         string
 	failure     *disk.Guard
 	gate        gate
-	governor    *pace.Governor
+	governor    pace.Governor
+	compactions compactions
 
 	logger *slog.Logger
 
@@ -94,20 +91,19 @@ type Store struct {
 	layers  atomic.Pointer[Layers]
 
 	// The locks are taken in this order, after mergeTurn.
-	// oldestMu guards changes to oldest.
-	oldestMu sync.Mutex
+	// removeMu keeps garbage collection from acting on rows that were dropped after it read them.
+	// It also guards changes to oldest.
+	removeMu sync.Mutex
 	// syncMu guards the delta's files, and the removal of rows from it. It keeps a Sync from raising durable across a Reset.
 	syncMu sync.Mutex
 	// applyMu orders the batches that commit imports with the others that store the manifest or a share.
 	applyMu sync.Mutex
-	// headMu guards changes to layers, additions to their deltas, and the five fields below. It is never held during I/O.
-	headMu    sync.Mutex
-	advanced  tuple.Revision
-	linked    map[tuple.Revision]linked
-	noted     delta.Row
-	edits     []delta.Edit
-	resolving list.Room
-	shares    shares
+	// headMu guards changes to layers, additions to their deltas, and the three fields below. It is never held during I/O.
+	headMu   sync.Mutex
+	advanced tuple.Revision
+	linked   map[tuple.Revision]linked
+	noted    delta.Row
+	shares   shares
 
 	// mergeTurn is held by the merges in progress, or by whoever adds or removes slots.
 	mergeTurn    *semaphore.Weighted
@@ -122,10 +118,9 @@ type Store struct {
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
 	reservedBytes atomic.Int64
-	spared        atomic.Pointer[Spared]
 
-	mergeWanted, joinWanted, layersChanged, loaded chan struct{}
-	lastFile, scratchFiles                         atomic.Uint64
+	mergeWanted, layersChanged, loaded chan struct{}
+	lastFile, scratchFiles             atomic.Uint64
 }
 
 // Open opens the store in the directory, or creates an empty one. It holds no slot until Hold, and neither
@@ -137,14 +132,12 @@ func Open(config Config) (*Store, error) {
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
 		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
-		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1),
-		layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
+		mergeWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
-	s.governor = cmp.Or(config.Governor, pace.New(nil))
 	if s.compile == nil {
 		s.compile = Compile
 	}
-	s.gate.idle = make(chan struct{})
+	s.gate.idle, s.compactions.failure, s.compactions.governor = make(chan struct{}), s.failure, &s.governor
 	s.layers.Store(new(Layers))
 	dir := s.fs.PathJoin(s.dir, "tuples")
 	sealing, err := disk.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
@@ -152,9 +145,10 @@ func Open(config Config) (*Store, error) {
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, err)
 	}
 	config.FS = sealing
-	s.options = pebbleOptions(config, s.failure)
+	s.options = pebbleOptions(config, s.failure, &s.compactions)
 	db, err := disk.Open(dir, s.options)
 	if err != nil {
+		s.compactions.Unregister()
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, cmp.Or(s.Err(), err))
 	}
 	s.db, s.tableFormat = db, db.TableFormat()
@@ -204,8 +198,7 @@ func (s *Store) openLayers() []*layer {
 	defer s.headMu.Unlock()
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
-	v := s.layers.Load()
-	layers := slices.Concat(v.all, v.history)
+	layers := slices.Clone(s.layers.Load().all)
 	for _, share := range s.shares.byID {
 		layers = append(layers, share.Layer)
 	}
@@ -303,11 +296,6 @@ func (s *Store) iterate(options *pebble.IterOptions, read func(*pebble.Iterator)
 		err = it.Close()
 	}
 	return s.failure.Check(err)
-}
-
-// within limits an iterator to the keys from lower to before upper.
-func within(lower, upper []byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
 }
 
 // batch is a Pebble batch that remembers its first error.

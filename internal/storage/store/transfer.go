@@ -13,7 +13,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -25,23 +24,16 @@ type Span struct{ Oldest, Applied tuple.Revision }
 // Most of the segment is copied from the slots' base as it lies. Send must not keep a frame.
 func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame []byte) error) (Span, error) {
 	all := func(v *Layers) []*layer { return v.all }
-	history := func(v *Layers) []*layer { return v.historyAfter(s.Oldest(), slots) }
-	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true, layers: all, history: history})
+	c, err := s.open(selection{at: s.Applied(), slots: &slots, delta: true, history: true, layers: all})
 	if err != nil {
 		return Span{}, err
 	}
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
 	w := s.newFrameWriter(ctx, exportFrameBytes, send)
-	var key, value []byte
-	a := archiver{oldest: span.Oldest, history: func(position row.Position, v row.Version) error {
-		key = row.AppendVersion(append(append(key[:0], historyMark), position...), v.Revision)
-		value = append(binary.AppendUvarint(value[:0], uint64(v.Until)), v.Value...)
-		w.add(key, value)
-		return w.err
-	}}
-	err = finish(s.newWriter(w), func(out *segment.Writer) error {
+	a := archiver{oldest: span.Oldest, history: w.addAll}
+	err = s.encodeSegment(w, func(out *segment.Writer) error {
 		out.KeepTo(s.head.Load().Format())
-		return c.divide(ctx, out, a, pace.Pacer(ctx))
+		return c.divide(ctx, out, a, func() {})
 	})
 	if err := cmp.Or(c.close(), err); err != nil {
 		return Span{}, err
@@ -74,34 +66,34 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 		return Span{}, err
 	}
 	defer s.gate.leave()
-	base, err := s.writeWithHistory(func(history versionSink) (*layer, error) {
-		base, err := s.writeFile(slots, func(out io.Writer) (err error) {
-			span, err = receive(ctx, recv, out, func(key, value []byte) error {
-				position, v, ok := decodeVersion(key, value, &slots)
-				if !ok {
-					return errBadTransfer
-				}
-				return history(position, v)
-			})
+	base, err := s.writeFile(slots, func(out io.Writer) (err error) {
+		var history []byte
+		span, err = receive(ctx, recv, out, func(key, value []byte) (err error) {
+			if !isSoundHistory(key, value, &slots) {
+				return errBadTransfer
+			}
+			if history = appendRow(history, key, value); len(history) >= historyBatchBytes {
+				history, err = history[:0], s.addHistory(history)
+			}
 			return err
 		})
-		if err != nil {
-			return nil, err
-		}
-		base.Last = span.Applied
-		if err := s.openSegment(base, &s.layers.Load().cluster, false, base.admit); err != nil {
-			return nil, errors.Join(s.checkCopy(err), s.fs.Remove(s.pathOf(base)))
-		}
-		return base, s.checkCopy(base.segment.Verify(ctx))
+		return cmp.Or(err, s.addHistory(history))
 	})
 	if err != nil {
 		return Span{}, err
 	}
-	s.oldestMu.Lock()
+	base.Last = span.Applied
+	if err := s.openSegment(base, &s.layers.Load().cluster, false, base.admit); err != nil {
+		return Span{}, errors.Join(s.checkCopy(err), s.fs.Remove(s.segmentPath(base.File)))
+	}
+	if err := base.segment.Verify(ctx); err != nil {
+		return Span{}, errors.Join(s.checkCopy(err), s.discard(base))
+	}
+	s.removeMu.Lock()
 	err = s.raiseOldest(span.Oldest)
-	s.oldestMu.Unlock()
+	s.removeMu.Unlock()
 	if err != nil {
-		return Span{}, errors.Join(err, s.discard(base.files()...))
+		return Span{}, errors.Join(err, s.discard(base))
 	}
 	return span, s.installBase(ctx, base, s.pacer(needed))
 }
@@ -114,18 +106,13 @@ func (s *Store) checkCopy(err error) error {
 	return err
 }
 
-// historyMark starts the key of a version that is sent. Its value starts with the revision that replaced it.
-const historyMark = 'x'
-
-// decodeVersion reports false unless the version is well formed, and in one of the slots.
-func decodeVersion(key, value []byte, slots *ident.SlotSet) (_ row.Position, _ row.Version, ok bool) {
+func isSoundHistory(key, value []byte, slots *ident.SlotSet) bool {
 	until, n := binary.Uvarint(value)
-	if len(key) == 0 || key[0] != historyMark || !row.IsVersioned(key) || n <= 0 {
-		return nil, row.Version{}, false
+	if len(key) == 0 || key[0] != historyMark || !isVersioned(key) || n <= 0 {
+		return false
 	}
-	position, revision := row.SplitVersion(key[1:])
-	v := row.Version{Revision: revision, Until: tuple.Revision(until), Value: value[n:]}
-	return position, v, v.Revision < v.Until && row.IsSound(position, v.Value, slots)
+	position, revision := splitVersion(key[1:])
+	return revision < tuple.Revision(until) && row.IsSound(position, value[n:], slots)
 }
 
 // IngestTimeline durably adds what ExportTimeline sent, so that snapshots from before a Reset can be read.
@@ -158,7 +145,7 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 	if err != nil {
 		return Span{}, err
 	}
-	s.oldestMu.Lock()
-	defer s.oldestMu.Unlock()
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
 	return span, cmp.Or(commit(pebble.Sync), s.raiseOldest(span.Oldest))
 }

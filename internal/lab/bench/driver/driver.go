@@ -33,8 +33,6 @@ type Config struct {
 	Start time.Time
 	// CheckRegions are where checks go, or everywhere if empty. Writes always go everywhere.
 	CheckRegions []string
-	// Proxies, if there are any, take all the checks. Each serves one region, and those replace CheckRegions.
-	Proxies []*target.Node
 	// Consistent is the share of checks that are fully consistent.
 	Consistent float64
 	// Timeout is each check's deadline.
@@ -90,8 +88,6 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
 	case c.Bulk > 0 && c.Client == Stream:
 		return errors.New("the stream client makes its own batches, and sends no bulk calls")
-	case len(c.Proxies) > 0 && (c.Client == Stream || c.Failover || c.Retry):
-		return errors.New("a proxy is for ordinary clients, and does their failover and retries")
 	case c.Retry && c.Client == Stream:
 		return errors.New("the stream client makes its own retries")
 	case c.Connections < 1 || c.Connections > 1024:
@@ -158,13 +154,7 @@ func gap(random *rand.Rand, perSecond float64) time.Duration {
 
 // Run sends the traffic, and returns once every call has ended and the writes have been read back.
 func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*Result, error) {
-	c.Spec, c.Proxied = w.Spec(), len(c.Proxies) > 0
-	if c.Proxied {
-		c.CheckRegions = nil
-	}
-	for _, p := range c.Proxies {
-		c.CheckRegions = append(c.CheckRegions, p.Region)
-	}
+	c.Spec = w.Spec()
 	if err := c.Check(); err != nil {
 		return nil, err
 	}
@@ -176,7 +166,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Failover {
 		defer r.watchHealth(ctx, slices.Concat(r.enemyNodes(), writer.nodes))()
 	}
-	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes, c.Proxies))); err != nil {
+	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes))); err != nil {
 		return nil, err
 	}
 	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
@@ -216,13 +206,13 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Beside != nil {
 		running.Go(func() { c.Beside(ctx, r.origin) })
 	}
-	observed := r.observe(ctx)
+	usage, nodes := r.observe(ctx)
 	running.Wait()
 	if err := r.audit(ctx); err != nil {
 		return nil, err
 	}
 	measurement := r.meter.Measurement(c.Part)
-	measurement.Usage, measurement.Nodes, measurement.Gathering = observed.Usage, observed.Nodes, observed.Gathering
+	measurement.Usage, measurement.Nodes = usage, nodes
 	return &Result{r.record, measurement}, nil
 }
 
@@ -246,7 +236,7 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		health: map[*target.Node]*health{}, senderTo: map[*target.Node]*sender{},
 		items: max(1, c.Bulk), record: &history.Record{Spec: c.Spec},
 	}
-	for _, n := range slices.Concat(t.Nodes, c.Proxies) {
+	for _, n := range t.Nodes {
 		r.regions[n] = slices.Index(regions, n.Region)
 	}
 	for _, arguments := range w.Contexts() {

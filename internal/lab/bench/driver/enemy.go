@@ -52,14 +52,9 @@ func (r *run) checkThrough(ctx context.Context, n *target.Node, c call) {
 }
 
 // enemyNodes is every node when one generator is near them all. Of several, each takes its own regions.
-// A proxy stands for its region's nodes, and chooses among them as it does for any check.
 func (r *run) enemyNodes() []*target.Node {
-	switch {
-	case r.Proxied:
-		return r.Proxies
-	case r.Generators == 1:
+	if r.Generators == 1 {
 		return r.target.Nodes
-	default:
-		return r.checked
 	}
+	return r.checked
 }

@@ -152,8 +152,7 @@ func (c *Conn[T]) Start(call T, deadline time.Duration) {
 		c.abandonOldest(codes.DeadlineExceeded)
 	}
 	c.calls.add(c.started, c.oldest, pending[T]{call: call, deadline: deadline, live: true})
-	c.started++
-	if c.started == maxCalls {
+	if c.started++; c.started == maxCalls {
 		c.retired.Store(true)
 	}
 	if c.broken {

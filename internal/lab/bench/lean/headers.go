@@ -75,8 +75,7 @@ func (h *headerWriter) index(f *field) uint64 {
 // add appends a literal field with incremental indexing.
 func (h *headerWriter) add(dst []byte, f *field, nameIndex uint64, value string) []byte {
 	const overheadBytes = 32
-	dst = appendInteger(dst, 0x40, 6, nameIndex)
-	if nameIndex == 0 {
+	if dst = appendInteger(dst, 0x40, 6, nameIndex); nameIndex == 0 {
 		dst = appendString(dst, f.name)
 	}
 	h.entries++

@@ -148,13 +148,11 @@ func (r *receiver[T]) data(h http2.FrameHeader, payload []byte) error {
 		if last := len(r.spare) - 1; p.reply == nil && last >= 0 {
 			p.reply, r.spare = r.spare[last], r.spare[:last]
 		}
-		p.reply = append(p.reply, payload...)
-		if len(p.reply) > maxReplyBytes {
+		if p.reply = append(p.reply, payload...); len(p.reply) > maxReplyBytes {
 			return errors.New("the server sent a reply that is too large")
 		}
 	}
-	r.consumed += len(payload)
-	if r.consumed < receiveWindow/4 {
+	if r.consumed += len(payload); r.consumed < receiveWindow/4 {
 		return nil
 	}
 	increment := uint32(r.consumed)

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -41,8 +40,6 @@ type Settings struct {
 	// Bulk is the number of checks in a call, or zero for single checks.
 	Bulk        int `json:"bulk"`
 	Connections int `json:"connections_per_node"`
-	// Proxied says that the checks go through a proxy on each generator's machine, and Connections are to that.
-	Proxied bool `json:"proxied,omitempty"`
 	// Gather, if set, has each sender hold its calls for this long and send them together to one node.
 	Gather time.Duration `json:"gather_ns,omitempty"`
 	// Failover has calls avoid nodes that do not serve, and checks move to other regions if they must.
@@ -78,7 +75,6 @@ const (
 	RoleNode      = "node"
 	RoleOther     = "other"
 	RoleGenerator = "generator"
-	RoleProxy     = "proxy"
 )
 
 // Node is what a Pemba node said of itself.
@@ -91,26 +87,6 @@ type Node struct {
 	Copies     float64 `json:"copied_relationships"`
 }
 
-// Gathering is what proxies sent to the nodes in the measured seconds.
-type Gathering struct {
-	Checks   float64 `json:"checks"`
-	Messages float64 `json:"messages"`
-	Bytes    float64 `json:"bytes"`
-	// Resent counts the checks that left a node which refused them, fell silent or went down.
-	Resent float64 `json:"resent_checks"`
-}
-
-// Add adds another proxy's counts.
-func (g *Gathering) Add(other Gathering) {
-	g.Checks, g.Messages, g.Bytes, g.Resent = g.Checks+other.Checks, g.Messages+other.Messages, g.Bytes+other.Bytes, g.Resent+other.Resent
-}
-
-// Onboarded counts the imports of one size that the onboarding scenario made.
-type Onboarded struct {
-	Tuples  int64 `json:"tuples"`
-	Imports int   `json:"imports"`
-}
-
 // Measurement is the counts from one machine, or from several added together.
 type Measurement struct {
 	Settings Settings
@@ -118,13 +94,9 @@ type Measurement struct {
 	Parts []int
 	Cells []Cell
 	// Failures counts failed calls, warm-up included, under a description of each kind.
-	Failures  map[string]uint64
-	Usage     []Usage
-	Nodes     map[string]Node
-	Gathering Gathering
-	Onboarded []Onboarded
-	// Floor, if set, is a bare echo's latencies on the same machines.
-	Floor *Measurement
+	Failures map[string]uint64
+	Usage    []Usage
+	Nodes    map[string]Node
 }
 
 // Cell is the latencies of one series' calls that were due in one second, in one region.
@@ -161,8 +133,6 @@ func (m *Measurement) Add(other *Measurement) error {
 	m.Parts = append(m.Parts, other.Parts...)
 	m.Cells = append(m.Cells, other.Cells...)
 	m.Usage = append(m.Usage, other.Usage...)
-	m.Onboarded = append(m.Onboarded, other.Onboarded...)
-	m.Gathering.Add(other.Gathering)
 	if m.Failures == nil {
 		m.Failures, m.Nodes = map[string]uint64{}, map[string]Node{}
 	}
@@ -170,11 +140,7 @@ func (m *Measurement) Add(other *Measurement) error {
 	for kind, n := range other.Failures {
 		m.Failures[kind] += n
 	}
-	if other.Floor == nil {
-		return nil
-	}
-	m.Floor = cmp.Or(m.Floor, new(Measurement))
-	return m.Floor.Add(other.Floor)
+	return nil
 }
 
 // Meter counts latencies during a run. It is safe for concurrent use.

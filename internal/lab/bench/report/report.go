@@ -37,14 +37,10 @@ type Report struct {
 	Lateness Row `json:"generator_lateness"`
 	CPU      CPU `json:"cpu"`
 	// Rounds is the share of checks that took each number of network rounds, if the nodes said.
-	Rounds    map[string]float64 `json:"share_by_rounds"`
-	Gathering Gathering          `json:"gathering,omitzero"`
-	Onboarded []Onboarded        `json:"onboarded,omitempty"`
-	// Floor, if it was measured, has a bare echo's round trips in place of checks.
-	Floor        *Report           `json:"floor,omitempty"`
-	Nodes        map[string]Node   `json:"nodes"`
-	Failures     map[string]uint64 `json:"failures"`
-	Verification *verify.Result    `json:"verification"`
+	Rounds       map[string]float64 `json:"share_by_rounds"`
+	Nodes        map[string]Node    `json:"nodes"`
+	Failures     map[string]uint64  `json:"failures"`
+	Verification *verify.Result     `json:"verification"`
 }
 
 // Latency summarizes some calls.
@@ -83,7 +79,6 @@ type CPU struct {
 	// NodeCores is the part of ServerCores that the nodes which got checks took.
 	NodeCores       float64 `json:"node_cores"`
 	GeneratorCores  float64 `json:"generator_cores"`
-	ProxyCores      float64 `json:"proxy_cores,omitempty"`
 	ChecksPerSecond float64 `json:"checks_per_server_cpu_second"`
 	// Busiest is the busiest node's CPU time over the median node's.
 	Busiest float64 `json:"busiest_node_over_median"`
@@ -92,10 +87,7 @@ type CPU struct {
 
 // New summarizes a measurement. The verification may be nil.
 func New(m *Measurement, verification *verify.Result) *Report {
-	r := &Report{Settings: m.Settings, Failures: m.Failures, Verification: verification, Gathering: m.Gathering, Onboarded: m.Onboarded}
-	if m.Floor != nil {
-		r.Floor = New(m.Floor, nil)
-	}
+	r := &Report{Settings: m.Settings, Failures: m.Failures, Verification: verification}
 	regions := map[string]bool{}
 	var allowed uint64
 	for _, c := range m.Cells {
@@ -226,15 +218,11 @@ func (m *Measurement) cpu(checksPerSecond float64) CPU {
 	var nodes []float64
 	for _, u := range m.Usage {
 		cores := u.Seconds / float64(m.Settings.Seconds)
-		switch u.Role {
-		case RoleGenerator:
+		if u.Role == RoleGenerator {
 			cpu.GeneratorCores += cores
-		case RoleProxy:
-			cpu.ProxyCores += cores
-		default:
-			cpu.ServerCores += cores
+			continue
 		}
-		if u.Role == RoleNode && cores > 0 {
+		if cpu.ServerCores += cores; u.Role == RoleNode && cores > 0 {
 			nodes, cpu.NodeCores = append(nodes, cores), cpu.NodeCores+cores
 		}
 	}

@@ -33,9 +33,6 @@ const (
 	stalledExports    = 500
 	silentConnections = 1500
 
-	// floodWriters is what a connection may have open. One that is refused asks again after floodPause.
-	floodWriters = 4096
-	floodPause   = 50 * time.Millisecond
 	largeWriters = 16
 )
 
@@ -109,34 +106,6 @@ func hoard(ctx context.Context, n *Nemesis) {
 	}
 }
 
-// floodWrites sends small writes through two nodes, as fast as they are answered.
-func floodWrites(ctx context.Context, n *Nemesis) {
-	n.strike(n.all(local.RoleLog)...)
-	defer n.expectCalm(ctx)()
-	flooding, stop := context.WithCancel(ctx)
-	var writers sync.WaitGroup
-	for range 2 {
-		node := n.Target.Nodes[n.random.IntN(len(n.Target.Nodes))]
-		conn := n.dial(node)
-		if conn == nil {
-			break
-		}
-		defer conn.Close()
-		for range floodWriters {
-			writers.Go(func() {
-				for flooding.Err() == nil {
-					if n.Writer.WriteSmall(ctx, node, conn) {
-						pause.For(flooding, floodPause)
-					}
-				}
-			})
-		}
-	}
-	n.hold(ctx, longLeast, longMost)
-	stop()
-	writers.Wait()
-}
-
 // largeWrites sends the largest legal write many times at once, spread over the nodes.
 func largeWrites(ctx context.Context, n *Nemesis) {
 	n.strike(n.all(local.RoleLog)...)
@@ -166,11 +135,7 @@ func (n *Nemesis) dial(node *target.Node, options ...grpc.DialOption) (conn *grp
 }
 
 // expectCalm polls every node until the returned function judges that all kept serving, under the same leader.
-// It first waits for the lead to settle: the best-placed voter takes it back by design, seconds after an earlier fault.
 func (n *Nemesis) expectCalm(ctx context.Context) (judge func()) {
-	const handBackTime = 5 * time.Second
-	pause.For(ctx, handBackTime)
-	n.converge(ctx)
 	leader := n.leader.Name
 	polling, stop := context.WithCancel(ctx)
 	refused := make([]bool, len(n.Target.Nodes))

@@ -16,8 +16,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/netem"
@@ -48,8 +46,6 @@ type Config struct {
 type Writer interface {
 	// WriteLarge sends the largest legal write.
 	WriteLarge(context.Context, *target.Node)
-	// WriteSmall sends one write of a flood on a connection, and reports whether it was refused for overload.
-	WriteSmall(context.Context, *target.Node, *grpc.ClientConn) (refused bool)
 	// Import makes one import that becomes a layer.
 	Import(context.Context, *target.Node)
 	// Reshape changes which lists hold some relationships, so that every store must merge all of its slots.

@@ -56,8 +56,8 @@ type Witness struct {
 	stop      context.CancelFunc
 	registers [registerCount]register
 	origin    time.Time
-	// reshapes and flooded count the calls of Reshape and WriteSmall.
-	reshapes, flooded atomic.Int64
+	// reshapes counts the calls of Reshape.
+	reshapes atomic.Int64
 
 	mu sync.Mutex // guards everything below
 	// writes is in the order of their ends.

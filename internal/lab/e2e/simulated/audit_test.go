@@ -36,9 +36,6 @@ func callTrail(t *testing.T, c *testcluster.Client, method string, request trail
 		if e, err = loading.Receive[trail.Entry](stream.RecvMsg); err != nil {
 			break
 		}
-		if e.Kind == trail.Selected {
-			continue
-		}
 		before, head := len(lines), strings.TrimSpace(e.Key+" "+string(e.Kind))
 		for mark, relationships := range map[string][]string{"+": e.Touched, "-": e.Deleted} {
 			for _, relationship := range relationships {
@@ -102,7 +99,7 @@ func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 		expectTrail(t, c, trail.ListMethod, trail.Request{Until: between, Subject: "user:ana"}, "default write +"+sharedPlan)
 		expectTrail(t, c, trail.ListMethod, trail.Request{First: deletion, Last: deletion, Key: "default"}, revoked)
 		expectTrail(t, c, trail.ListMethod, trail.Request{Key: "another"})
-		expectTrail(t, c, trail.UndoMethod, trail.Request{First: deletion, Last: deletion, Apply: true}, "undo +"+sharedPlan)
+		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: between, Apply: true}, "undo +"+sharedPlan)
 
 		for _, v := range cluster.Voters[1:] {
 			v.Stop()
@@ -179,9 +176,7 @@ func TestAnImportIsListedAndUndone(t *testing.T) {
 		}
 		expectTrail(t, c, trail.ListMethod, trail.Request{}, "default schema", "default write +"+sharedPlan, "default import")
 		expectTrail(t, c, trail.ListMethod, trail.Request{Object: "doc:3", Subject: "user:7"}, "default import +doc:3#viewer@user:7")
-		imported := stream.Trailer().Get("pemba-written-at")[0]
-		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: began}, undone...)
-		expectTrail(t, c, trail.UndoMethod, trail.Request{First: imported, Last: imported, Apply: true}, undone...)
+		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: began, Apply: true}, undone...)
 		if !c.MustAllow(wire.Latest(), sharedPlan) {
 			t.Error("the undo took a row from before the import")
 		}

@@ -11,7 +11,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
-// The clock is simulated, so this times the protocol: its waits, and its trips between regions.
+// The clock is simulated, so this times the protocol: its waits, and its trips between regions. Of the two
+// seconds that are allowed, it must leave some for the burst of writes that follows under load.
 func TestNoWriteWaitsLongForAVoterOrARegionThatGoesSilent(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ leads, wholeRegion bool }{
@@ -41,7 +42,7 @@ func TestNoWriteWaitsLongForAVoterOrARegionThatGoesSilent(t *testing.T) {
 				for _, node := range slices.DeleteFunc(slices.Clone(cluster.Nodes), lost) {
 					writers.Go(func() {
 						slowest := slowestWrite(t, node, 5*time.Second)
-						if t.Logf("%s: %v", node.Name, slowest); slowest > 1500*time.Millisecond {
+						if t.Logf("%s: %v", node.Name, slowest); slowest > 1650*time.Millisecond {
 							t.Errorf("with %s lost, a write through %s took %v", victim.Name, node.Name, slowest)
 						}
 					})

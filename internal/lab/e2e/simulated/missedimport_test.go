@@ -7,7 +7,6 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/node"
@@ -24,7 +23,7 @@ func segmentRows(p *testcluster.Process) map[string]int {
 			path := disk.PathJoin(dir, name)
 			if info := must(disk.Stat(path)); info.IsDir() {
 				walk(path)
-			} else if storefault.IsSegment(path) {
+			} else if disk.PathBase(dir) == "segments" {
 				rows[name] = must(segment.Open(must(disk.Open(path)), info.Size(), p.Node.Replica.Cluster())).Rows()
 			}
 		}
@@ -143,7 +142,7 @@ func TestANodeRefillsIfNoPeerCanPickOutAnImport(t *testing.T) {
 		g.change()
 		importRows(t, g.client, numbered("tag:%d#owner@user:many%[1]d", largeImport)...)
 		time.Sleep(time.Minute)
-		if err := peer.Node.Replica.Store().CollectGarbage(peer.Node.Replica.DiskRevision()); err != nil {
+		if err := peer.Node.Replica.Store().CollectGarbage(t.Context(), peer.Node.Replica.DiskRevision()); err != nil {
 			t.Fatal(err)
 		}
 		victim.Start()

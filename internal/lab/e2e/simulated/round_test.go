@@ -23,7 +23,7 @@ definition group { relation member: user | user with senior | user with expirati
 definition folder {
 	relation parent: folder
 	relation rival: folder
-	relation viewer: user | user with senior | user with expiration | group#member | group#member with expiration
+	relation viewer: user | user with senior | user with expiration | group#member
 	relation banned: user | user with senior
 	permission view = (viewer + parent->view) - banned - rival->view
 }
@@ -48,13 +48,9 @@ type forest struct {
 }
 
 func inForest(t *testing.T, test func(*forest)) {
-	inForestOf(t, withThresholds(check.Thresholds{AlwaysAsk: true, NoSubjects: true}), test)
-}
-
-func inForestOf(t *testing.T, o testcluster.Options, test func(*forest)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, o)
+		cluster := testcluster.Start(t, withThresholds(check.Thresholds{AlwaysAsk: true}))
 		asker := cluster.Nodes[0]
 		f := &forest{T: t, cluster: cluster, asker: asker, client: asker.Client(), history: reference.New(), permission: "view"}
 		compiled, err := schema.Compile(foldersSchema)

@@ -26,7 +26,7 @@ import (
 const meshSchema = "use expiration\ndefinition user {}" + randomcase.MeshSchema
 
 // meshed is a cluster that holds a random mesh. Its first node is asked, and its second is written to. No lists
-// are copied, so a check has subproblems, or takes more than one round, only if it does without the skeleton.
+// are copied, so a check takes more than one round only if it does without the skeleton.
 type meshed struct {
 	*testing.T
 	*testcluster.Cluster
@@ -34,8 +34,6 @@ type meshed struct {
 	asker   *testcluster.Process
 	writer  *testcluster.Client
 	history *reference.History
-	// acknowledged is when the last change was.
-	acknowledged time.Time
 }
 
 func inMesh(t *testing.T, o testcluster.Options, test func(*meshed)) {
@@ -46,7 +44,7 @@ func inMesh(t *testing.T, o testcluster.Options, test func(*meshed)) {
 		}
 	}
 	testcluster.Simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
-		m := &meshed{t, cluster, randomcase.Mesh{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, cluster.Nodes[0], cluster.Nodes[1].Client(), reference.New(), time.Time{}}
+		m := &meshed{t, cluster, randomcase.Mesh{Rand: rand.New(rand.NewPCG(*firstSeed, 0))}, cluster.Nodes[0], cluster.Nodes[1].Client(), reference.New()}
 		m.setSchema(meshSchema)
 		m.redraw()
 		time.Sleep(time.Second)
@@ -57,7 +55,6 @@ func inMesh(t *testing.T, o testcluster.Options, test func(*meshed)) {
 
 // record returns the asker's snapshot at a token.
 func (m *meshed) record(token *v1.ZedToken, updates []tuple.Update) *replica.Snapshot {
-	m.acknowledged = time.Now()
 	m.history.Apply(testcluster.Revision(token), updates)
 	return must(m.asker.Node.Replica.At(m.Context(), testcluster.Revision(token)))
 }
@@ -112,17 +109,16 @@ func (m *meshed) judge(at *replica.Snapshot, q reference.Query, got reference.An
 	}
 }
 
-var referenceAnswers = map[check.Answer]reference.Answer{check.No: reference.No, check.Yes: reference.Yes, check.Conditional: reference.Conditional}
-
 // compare makes many checks at once, and returns the most rounds that one took.
 func (m *meshed) compare(at *replica.Snapshot) (rounds int) {
+	answers := map[check.Answer]reference.Answer{check.No: reference.No, check.Yes: reference.Yes, check.Conditional: reference.Conditional}
 	queries, requests := make([]reference.Query, 32), make([]check.Request, 32)
 	for i := range queries {
 		q := m.Query()
 		queries[i], requests[i] = q, check.Request{Resource: q.Resource, Permission: q.Permission, Subject: q.Subject, Context: q.Context}
 	}
 	for i, got := range must(m.asker.Node.Engine.CheckAll(m.Context(), at, requests)) {
-		m.judge(at, queries[i], referenceAnswers[got.Answer], got.Err)
+		m.judge(at, queries[i], answers[got.Answer], got.Err)
 		rounds = max(rounds, got.Rounds)
 	}
 	return rounds
@@ -132,11 +128,8 @@ const withSkeleton, withoutSkeleton = true, false
 
 func (m *meshed) expect(at *replica.Snapshot, used bool) {
 	m.Helper()
-	before := subproblemsOf(m.asker)
-	rounds := m.compare(at)
-	if subproblems := subproblemsOf(m.asker) - before; (rounds <= 1 && subproblems == 0) != used {
-		m.Errorf("at %d there were %d subproblems, and a check took %d rounds, beside a skeleton of %+v; want it used: %v",
-			at.Revision, subproblems, rounds, m.state(), used)
+	if rounds := m.compare(at); rounds <= 1 != used {
+		m.Errorf("at %d a check took %d rounds beside a skeleton of %+v; want it used: %v", at.Revision, rounds, m.state(), used)
 	}
 }
 
@@ -211,6 +204,13 @@ func TestTheSkeletonFollowsImports(t *testing.T) {
 
 func TestABusyNodeHoldsChecksBeforeAnImportOnlyAsThePromisesAllow(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
+		// A skeleton that took long to get waits long for an import: here, for longer than a check may be stale.
+		m.asker.Crash()
+		heal := cutOff(m.Cluster, m.asker)
+		m.asker.Start()
+		time.Sleep(2500 * time.Millisecond)
+		heal()
+		m.AwaitServing()
 		client, q := m.asker.Client(), m.localQuery()
 		ask := func(at *v1.Consistency) tuple.Revision {
 			got, token, err := client.Check(m.Context(), at, q)
@@ -227,13 +227,10 @@ func TestABusyNodeHoldsChecksBeforeAnImportOnlyAsThePromisesAllow(t *testing.T) 
 		}
 		old := m.writer.MustWrite(testcluster.Touch("book:other#place@shelf:0"))
 		commit := m.stageRows()
-		m.slowPeers(2800 * time.Millisecond)
-		// The skeleton's wait begins when the node hears of the import, so it then ends after a check may be stale.
-		m.Network.Delay(m.Voters[0].Name, m.asker.Name, time.Second)
+		m.slowPeers(1900 * time.Millisecond)
 		token, imported := commit()
-		m.Network.Delay(m.Voters[0].Name, m.asker.Name, 0)
 		held, released := 0, 0
-		for acknowledged := m.acknowledged; m.state().Behind; time.Sleep(4 * pause) {
+		for acknowledged := time.Now(); m.state().Behind; time.Sleep(4 * pause) {
 			late := time.Since(acknowledged) > 5*time.Second
 			switch at := min(ask(nil), ask(wire.AtLeast(old))); {
 			case at < testcluster.Revision(old), at < imported.Revision && late:
@@ -253,6 +250,19 @@ func TestABusyNodeHoldsChecksBeforeAnImportOnlyAsThePromisesAllow(t *testing.T) 
 	})
 }
 
+// cutOff leaves a node with the log, and no peers.
+func cutOff(cluster *testcluster.Cluster, p *testcluster.Process) (heal func()) {
+	each := func(change func(from, to string)) {
+		for _, peer := range cluster.Nodes {
+			if peer != p {
+				change(p.Name, peer.Name)
+			}
+		}
+	}
+	each(cluster.Network.Cut)
+	return func() { each(cluster.Network.Heal) }
+}
+
 // localQuery returns a check that the asker can answer from its own lists, with or without the skeleton.
 func (m *meshed) localQuery() (q reference.Query) {
 	r := m.asker.Node.Replica
@@ -270,10 +280,10 @@ func (m *meshed) localQuery() (q reference.Query) {
 
 func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
-		// Aides renumber the types and the kinds.
+		// Aides renumber the types and the kinds. Each time they take a new lane, until there is none.
 		aides := strings.NewReplacer("definition user {}", "definition agent {}\ndefinition user {}",
 			"relation parent: shelf", "relation aide: team#within\nrelation parent: shelf", "read = reader +", "read = aide + reader +").Replace(meshSchema)
-		kept, extended := 0, 0
+		kept, refilled := 0, 0
 		change := func(text string) {
 			m.slowPeers(100 * time.Millisecond)
 			at := m.setSchema(text)
@@ -281,7 +291,7 @@ func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 			filling := m.state().Filling
 			m.slowPeers(0)
 			if m.expect(at, !filling); filling {
-				extended++
+				refilled++
 			} else {
 				kept++
 			}
@@ -296,17 +306,17 @@ func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 			change(meshSchema)
 			m.expect(before, withoutSkeleton)
 		}
-		if kept != 16 || extended != 0 {
-			m.Errorf("the skeleton outlasted %d changes, and needed a read for %d", kept, extended)
+		if kept != 15 || refilled != 1 {
+			m.Errorf("the skeleton outlasted %d changes, and was filled afresh for %d", kept, refilled)
 		}
-		// Bars start and stop counting, and are edited meanwhile.
+		// Bars start and stop being held, and are edited meanwhile.
 		for range 2 {
 			change(strings.Replace(meshSchema, "reader + parent->read", "(reader + parent->read) - barred", 1))
 			change(meshSchema)
 			m.redraw()
 		}
-		if extended != 1 {
-			m.Errorf("bars that came to matter twice cost %d reads", extended)
+		if refilled != 3 {
+			m.Errorf("bars that came to matter twice cost %d skeletons", refilled-1)
 		}
 	})
 }
@@ -348,8 +358,7 @@ func TestSnapshotsStayRightAsTheSkeletonLeavesThemBehind(t *testing.T) {
 }
 
 func TestACheckOutlastsItsViewOfTheSkeleton(t *testing.T) {
-	mostTakeARound := func(c *node.Config) { c.Thresholds.NoSubjects = true }
-	inMesh(t, testcluster.Options{Configure: mostTakeARound}, func(m *meshed) {
+	inMesh(t, testcluster.Options{}, func(m *meshed) {
 		at := m.edit()
 		m.redraw()
 		time.Sleep(3500 * time.Millisecond)
@@ -375,56 +384,7 @@ func TestTheSkeletonIsReadOnlyOnceEveryNodeCanSendIt(t *testing.T) {
 			m.Error("no check searched the skeleton")
 		}
 		m.setSchema(meshSchema + "\n")
-		synctest.Wait() // An owner that has not reached the new schema costs a second round.
 		awaitWarm(m.Cluster)
 		m.expect(m.edit(), withSkeleton)
-	})
-}
-
-func TestACheckAtItsResourcesOwnerTakesNoRound(t *testing.T) {
-	inMesh(t, testcluster.Options{}, func(m *meshed) {
-		m.asker.Crash()
-		m.asker.Start()
-		m.Await("the subjects", func() bool { return m.state().Subjects })
-		m.importRows()
-		time.Sleep(time.Second)
-		at, r, own := m.edit(), m.asker.Node.Replica, 0
-		for range 200 {
-			q := m.Query()
-			got, err := m.asker.Node.Engine.Check(m.Context(), at, check.Request{Resource: q.Resource, Permission: q.Permission, Subject: q.Subject, Context: q.Context})
-			m.judge(at, q, referenceAnswers[got.Answer], err)
-			if r.Routes().Serves(r.Cluster().Of(q.Resource).Slot()) && q.Subject.Relation == "" {
-				own++
-				if got.Rounds > 0 {
-					m.Errorf("%v took %d rounds", q, got.Rounds)
-				}
-			}
-		}
-		if batched := m.asker.Node.Engine.Stats().Batched; own < 20 || batched < uint64(own) {
-			m.Errorf("%d checks were of the node's own resources, and %d were decided in batches", own, batched)
-		}
-	})
-}
-
-func TestListsThatTheSkeletonHasLeaveMemoryAndAreStillGivenToPeers(t *testing.T) {
-	configure := func(c *node.Config) { c.MergeRows, c.Thresholds.NoSubjects = 1, strings.HasSuffix(c.Self.Name, "1") }
-	inMesh(t, testcluster.Options{Configure: configure}, func(m *meshed) {
-		time.Sleep(10 * time.Second)
-		fromDisk := func() (reads uint64) {
-			for _, p := range m.Nodes {
-				reads += p.Node.Engine.Stats().Disk
-			}
-			return reads
-		}
-		before, owner := fromDisk(), m.Nodes[1].Node.Engine.Stats()
-		if m.state().Subjects || !owner.Skeleton.Subjects || owner.Own.ResidentBytes*2 > owner.Own.ListBytes {
-			m.Fatalf("the asker's skeleton is %+v, and an owner has %+v", m.state(), owner)
-		}
-		for range 3 {
-			m.expect(m.Nodes[0].Node.Replica.Head(), withSkeleton)
-		}
-		if reads := fromDisk() - before; reads > 0 || m.asker.Node.Engine.Stats().Remote == 0 {
-			m.Errorf("the asker read %d lists from disk, and %d from peers", reads, m.asker.Node.Engine.Stats().Remote)
-		}
 	})
 }

@@ -207,7 +207,7 @@ func TestWatchEndsAtAnImportThatTheHistoryHasDropped(t *testing.T) {
 		importRows(t, c, rows...)
 		c.MustWrite(testcluster.Delete(rows[:200]...))
 		time.Sleep(time.Minute)
-		if err := replica.Store().CollectGarbage(replica.DiskRevision()); err != nil {
+		if err := replica.Store().CollectGarbage(t.Context(), replica.DiskRevision()); err != nil {
 			t.Fatal(err)
 		}
 		if message, err := must(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: start})).Recv(); status.Code(err) != codes.OutOfRange {

@@ -188,8 +188,7 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	var size uint64
 	add := func(e *raftpb.Entry) bool {
-		size += uint64(proto.Size(e))
-		if size > maxBytes && len(entries) > 0 {
+		if size += uint64(proto.Size(e)); size > maxBytes && len(entries) > 0 {
 			return false
 		}
 		entries = append(entries, e)

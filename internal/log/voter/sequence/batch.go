@@ -17,12 +17,11 @@ import (
 )
 
 // A log's batches are of batchVersion until it meets its first idempotency key, and of keyedVersion from then on.
-// From format.Level2 on, each level has the next version, so that a voter that is too old stops at the batch that raises it.
+// From the one that raises the cluster's format they are of level2Version, at which a voter that is too old stops.
 const (
 	batchVersion  = 2
 	keyedVersion  = 3
 	level2Version = 4
-	newestVersion = level2Version + byte(format.Newest-format.Level2)
 )
 
 // The bits of the byte after the version.
@@ -97,7 +96,7 @@ func (b *Batch) Encode() []byte {
 	}
 	switch {
 	case b.Format >= format.Level2:
-		data[0] = level2Version + byte(b.Format-format.Level2)
+		data[0] = level2Version
 		data = b.appendKeys(data)
 	case b.Uptime != 0:
 		data[0] = keyedVersion
@@ -123,8 +122,8 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	if (version < batchVersion || version > newestVersion) && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, newestVersion)
+	if (version < batchVersion || version > level2Version) && !r.short {
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level2Version)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -141,8 +140,8 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	if version >= keyedVersion {
 		b.readKeys(&r)
 	}
-	if version >= level2Version {
-		b.Format = format.Level2 + format.Level(version-level2Version)
+	if version == level2Version {
+		b.Format = format.Level2
 	}
 	if r.short || version == keyedVersion && b.Uptime == 0 {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)

@@ -159,8 +159,7 @@ func (k *keys) forgetBefore(first tuple.Revision) {
 		for len(bucket) > 0 && int32(bucket[0].revision-uint32(first)) < 0 {
 			bucket = bucket[1:]
 		}
-		k.buckets[i] = bucket
-		if len(bucket) == 0 {
+		if k.buckets[i] = bucket; len(bucket) == 0 {
 			k.buckets[i] = nil
 		}
 	}

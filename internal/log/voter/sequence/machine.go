@@ -19,7 +19,7 @@ type State struct {
 	BrokenAt tuple.Time
 	// Uptime is how long the log has had a leader since its first idempotency key, by the leaders' monotonic clocks.
 	Uptime time.Duration
-	// FormatRevision is that of the last placement that raised the format or began an epoch, or zero.
+	// FormatRevision is that of the last placement that raised the format, or zero.
 	FormatRevision tuple.Revision
 	// OldestKey is the revision of the oldest key that is remembered, or zero. It may differ a little between voters.
 	OldestKey tuple.Revision
@@ -42,7 +42,7 @@ func (s *State) advance(r *change.Record) (plain bool) {
 	case change.Schema:
 		s.SchemaRevision, s.SchemaText = r.Revision, strings.Clone(r.Text)
 	case change.Placement:
-		if epochs, _ := change.SplitPlacement(r.Data); r.Format() > max(s.Format(), format.Level1) || epochs != s.Epochs() {
+		if r.Format() > max(s.Format(), format.Level1) {
 			s.FormatRevision = r.Revision
 		}
 		s.PlacementRevision, s.Placement = r.Revision, r.Data
@@ -102,8 +102,7 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 	}
 	m.OldestKey = m.keys.expire(&m.State)
 	m.keys.logBytes += batchBytes + recordBytes*len(b.IDs) + len(b.Records)
-	turned = m.window.turn(&m.Checkpoint)
-	if turned {
+	if turned = m.window.turn(&m.Checkpoint); turned {
 		m.keys.logBytes += len(m.SchemaText) + len(m.Placement) // The state is then stored.
 	}
 	return turned, nil

@@ -101,9 +101,7 @@ func (rs *reservations) rankOf(p *Prepared) rank {
 func (s *Sequencer) admit(p waiting) {
 	for _, r := range s.reserved.all {
 		if r.rank < p.rank && r.covers(p.Prepared) {
-			r.held = append(r.held, waiting{p.clone(), p.rank})
-			r.heldBytes += p.SizeBytes
-			if r.heldBytes > maxHeldBytes {
+			if r.held, r.heldBytes = append(r.held, p), r.heldBytes+p.SizeBytes; r.heldBytes > maxHeldBytes {
 				s.release(r.ticket)
 			}
 			return
@@ -158,8 +156,7 @@ func (s *Sequencer) release(ticket uint64) {
 func (s *Sequencer) age(elapsed time.Duration) {
 	var ended []uint64
 	for _, r := range s.reserved.all {
-		r.left -= elapsed
-		if r.left <= 0 {
+		if r.left -= elapsed; r.left <= 0 {
 			ended = append(ended, r.ticket)
 		}
 	}

@@ -16,8 +16,6 @@ const (
 	maxSpans  = 64
 	// fingerprintsPerTouch is how many imported fingerprints take the memory of one touch.
 	fingerprintsPerTouch = 8
-	// touchesPerDeletion is how many touches take the memory of a deletion's filter.
-	touchesPerDeletion = 2
 	// maxComparisons bounds the work on one proposal. One that needs more counts as a conflict.
 	maxComparisons = 50_000_000
 )
@@ -45,18 +43,9 @@ type span struct {
 	last    tuple.Revision
 	size    int
 	touches []touch
-	// latest holds the last revision that touched each fingerprint, for the first indexed touches. Most writes claim
-	// nothing, so it catches up only when one asks.
+	// latest holds the last revision that touched each fingerprint.
 	latest  map[uint64]tuple.Revision
-	indexed int
 	imports []imported
-	// deletions are decisions about all that their filters match, and not only what they found.
-	deletions []deletion
-}
-
-type deletion struct {
-	revision tuple.Revision
-	filter   claim
 }
 
 type imported struct {
@@ -65,7 +54,7 @@ type imported struct {
 }
 
 func (r *resolver) add(revision tuple.Revision, p *Prepared) {
-	if len(p.touches) == 0 && p.Kind != change.Import && p.Filter == nil {
+	if len(p.touches) == 0 && p.Kind != change.Import {
 		return
 	}
 	s := r.room()
@@ -75,12 +64,10 @@ func (r *resolver) add(revision tuple.Revision, p *Prepared) {
 	for _, t := range p.touches {
 		t.revision = revision
 		s.touches = append(s.touches, t)
+		s.latest[t.fingerprint] = revision
 	}
 	if p.Kind == change.Import {
 		s.imports = append(s.imports, imported{revision: revision, creates: p.Creates})
-	}
-	if p.Filter != nil {
-		s.deletions, s.size = append(s.deletions, deletion{revision, claimOf(*p.Filter, deletes)}), s.size+touchesPerDeletion
 	}
 }
 
@@ -91,8 +78,7 @@ func (r *resolver) room() *span {
 	}
 	size := 0
 	for _, s := range slices.Backward(r.spans) {
-		size += s.size
-		if size >= cmp.Or(r.fewerSpans, maxSpans)*spanSize {
+		if size += s.size; size >= cmp.Or(r.fewerSpans, maxSpans)*spanSize {
 			r.forget(s.last)
 			break
 		}
@@ -102,7 +88,7 @@ func (r *resolver) room() *span {
 		clear(r.spare.latest)
 		s.touches, s.latest, r.spare = r.spare.touches[:0], r.spare.latest, nil
 	} else if n := len(r.spans); n > 0 {
-		s.touches = make([]touch, 0, spanSize+spanSize/16)
+		s.touches, s.latest = make([]touch, 0, spanSize+spanSize/16), make(map[uint64]tuple.Revision, spanSize)
 	}
 	r.spans = append(r.spans, s)
 	return s
@@ -134,30 +120,17 @@ func (r *resolver) conflicts(p *Prepared) bool {
 	return q.readAt < r.floor || slices.ContainsFunc(r.spans, func(s *span) bool { return s.last > q.readAt && s.conflicts(&q) })
 }
 
-func (s *span) lastTouched(fingerprint uint64) tuple.Revision {
-	for ; s.indexed < len(s.touches); s.indexed++ {
-		t := &s.touches[s.indexed]
-		s.latest[t.fingerprint] = t.revision
-	}
-	return s.latest[fingerprint]
-}
-
 func (s *span) conflicts(q *inquiry) bool {
 	recent := func() []touch {
 		return s.touches[sort.Search(len(s.touches), func(i int) bool { return s.touches[i].revision > q.readAt }):]
 	}
-	deletions := s.deletions[sort.Search(len(s.deletions), func(i int) bool { return s.deletions[i].revision > q.readAt }):]
 	for i := range q.claims {
 		c := &q.claims[i]
-		if c.exact && c.effects == anyEffect && q.meets(c, deletions) {
-			return true
-		}
-		if c.exact && s.lastTouched(c.fingerprint) <= q.readAt {
+		if c.exact && s.latest[c.fingerprint] <= q.readAt {
 			continue
 		}
 		touches := recent()
-		q.comparisons += len(touches)
-		if q.comparisons > maxComparisons {
+		if q.comparisons += len(touches); q.comparisons > maxComparisons {
 			return true
 		}
 		for j := range touches {
@@ -170,13 +143,6 @@ func (s *span) conflicts(q *inquiry) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.imports, func(i imported) bool { return i.revision > q.readAt && i.conflicts(q) })
-}
-
-// meets reports whether a deletion's filter matches the key of an exact claim.
-func (q *inquiry) meets(c *claim, deletions []deletion) bool {
-	q.comparisons += len(deletions)
-	key := touch{head: c.head, shape: c.shape, effect: deletes}
-	return q.comparisons > maxComparisons || slices.ContainsFunc(deletions, func(d deletion) bool { return d.filter.falsifiedBy(&key) })
 }
 
 // conflicts knows only an import's fingerprints, so any claim wider than one key may have been falsified.

@@ -7,7 +7,6 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -18,24 +17,22 @@ type Sequencer struct {
 	state    State
 	resolver resolver
 	reserved reservations
-	// newerIDs holds the ids of the records after olderThrough, and olderIDs those of any before that the machine has not applied.
-	olderIDs, newerIDs idIndex
-	olderThrough       tuple.Revision
-	// unappliedKeys holds the idempotency keys that the machine has not applied. keyOrder lists them.
+	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
+	unapplied map[change.RequestID]tuple.Revision
+	order     []change.RequestID
+	// unappliedKeys and keyOrder are the same for idempotency keys.
 	unappliedKeys map[change.IdempotencyKey]Keyed
 	keyOrder      []Keyed
 	batch         Batch
 	// now is the time of the batch's records.
 	now tuple.Time
-	// owedEpoch, if set, is to begin with the next placement whose format allows it.
-	owedEpoch token.EpochID
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
 func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
 		machine: m, state: m.State, resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
-		unappliedKeys: map[change.IdempotencyKey]Keyed{},
+		unapplied: map[change.RequestID]tuple.Revision{}, unappliedKeys: map[change.IdempotencyKey]Keyed{},
 	}
 }
 
@@ -51,13 +48,13 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 	}
 	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
 	s.resolver.forget(s.state.Horizon)
-	if s.olderThrough <= s.machine.Revision {
-		s.olderIDs, s.newerIDs, s.olderThrough = s.newerIDs, idIndex{}, s.state.Revision
+	for ; len(s.order) > int(s.state.Revision-s.machine.Revision); s.order = s.order[1:] {
+		delete(s.unapplied, s.order[0])
 	}
 	for ; len(s.keyOrder) > 0 && s.keyOrder[0].Revision <= s.machine.Revision; s.keyOrder = s.keyOrder[1:] {
 		delete(s.unappliedKeys, s.keyOrder[0].Key)
 	}
-	s.batch = Batch{After: s.state.Revision, Plain: true, IDs: s.batch.IDs[:0], Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
+	s.batch = Batch{After: s.state.Revision, Plain: true, Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
 	s.age(elapsed)
 }
 
@@ -80,7 +77,6 @@ func (s *Sequencer) Break() { s.batch.Break = true }
 func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
 
 // Propose adds a proposal's record, or a verdict on it: now, or when the reservation that holds it back ends.
-// The caller may then reuse the memory of both the Prepared and the decoded proposal.
 func (s *Sequencer) Propose(p *Prepared) { s.resolve(waiting{p, s.reserved.rankOf(p)}) }
 
 func (s *Sequencer) resolve(p waiting) {
@@ -88,8 +84,6 @@ func (s *Sequencer) resolve(p waiting) {
 	switch first, same, repeated := s.committed(p.Proposal); {
 	case repeated && !same:
 		verdict.Refusal = change.ErrKeyReused
-	case repeated && p.Keyed() && s.inLaterEpoch(first.Revision, p.ReadAt):
-		verdict.Refusal = change.ErrConflict // The node could not yet give the receipt its token.
 	case repeated:
 		verdict.Receipt = first
 	case p.ReadAt < s.state.Horizon:
@@ -125,17 +119,12 @@ func (s *Sequencer) Trim(id change.RequestID, through, placement tuple.Revision)
 // It also reports whether that was the same request.
 func (s *Sequencer) committed(p *change.Proposal) (first change.Receipt, same, found bool) {
 	if !p.Keyed() {
-		first.Revision, found = s.newerIDs.find(p.ID)
-		if !found {
-			first.Revision, found = s.olderIDs.find(p.ID)
-		}
-		if !found {
+		if first.Revision, found = s.unapplied[p.ID]; !found {
 			first.Revision, found = s.machine.window.committedAt(p)
 		}
 		return first, true, found
 	}
-	first, same, found = s.keyed(p.Idempotency)
-	if !found && p.OldKey != (change.IdempotencyKey{}) {
+	if first, same, found = s.keyed(p.Idempotency); !found && p.OldKey != (change.IdempotencyKey{}) {
 		return s.keyed(p.In(format.Level1))
 	}
 	return first, same, found
@@ -158,7 +147,7 @@ func (s *Sequencer) conflicts(p *Prepared) bool {
 	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {
 		return true
 	}
-	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.now || s.resolver.conflicts(p)
+	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
 }
 
 func (s *Sequencer) add(p *Prepared) {
@@ -166,12 +155,9 @@ func (s *Sequencer) add(p *Prepared) {
 	if r.Kind == change.Schema {
 		r.Text = change.MarkSchema(r.Text, s.state.Format())
 	}
-	if r.Kind == change.Placement {
-		s.markEpochs(&r)
-	}
 	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
 	s.resolver.add(r.Revision, p)
-	s.newerIDs.add(p.ID, r.Revision)
+	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
 	if p.Keyed() {
 		keyed := Keyed{p.Idempotency, change.Receipt{Revision: r.Revision, Result: p.Result}}
 		s.unappliedKeys[p.Key], s.keyOrder, s.batch.Keys = keyed, append(s.keyOrder, keyed), append(s.batch.Keys, keyed)

@@ -2,7 +2,6 @@ package sequence
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -61,21 +60,11 @@ type Prepared struct {
 
 // Prepare returns a proposal ready for a Sequencer.
 func Prepare(p *change.Proposal) *Prepared {
-	prepared := new(Prepared)
-	prepared.Reset(p)
-	return prepared
-}
-
-// Reset is Prepare, in the memory of an earlier proposal.
-func (p *Prepared) Reset(to *change.Proposal) {
-	*p = Prepared{Proposal: to, claims: claimsOf(to), touches: slices.Grow(p.touches[:0], len(to.Updates))}
-	for i := range to.Updates {
-		p.touches = append(p.touches, touchOf(&to.Updates[i]))
+	touches := make([]touch, len(p.Updates))
+	for i := range touches {
+		touches[i] = touchOf(&p.Updates[i])
 	}
-}
-
-func (p *Prepared) clone() *Prepared {
-	return &Prepared{Proposal: p.Clone(), SizeBytes: p.SizeBytes, claims: p.claims, touches: slices.Clone(p.touches)}
+	return &Prepared{Proposal: p, claims: claimsOf(p), touches: touches}
 }
 
 func touchOf(u *tuple.Update) touch {
@@ -142,7 +131,6 @@ func claimOf(f tuple.Filter, effects effect) claim {
 		c.shape[subjectRelation] = hash(f.SubjectRelation)
 	}
 	if c.exact {
-		c.head, c.headMask = headOf(f.ResourceID), headOf(allOnes)
 		c.fingerprint = change.Fingerprint(tuple.Key{
 			Resource: tuple.Object{Type: f.ResourceType, ID: f.ResourceID}, Relation: f.Relation,
 			Subject: tuple.Subject{Object: tuple.Object{Type: f.SubjectType, ID: f.SubjectID}, Relation: f.SubjectRelation},

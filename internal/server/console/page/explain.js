@@ -14,19 +14,6 @@ function parseObject(text) {
   return { objectType, objectId };
 }
 
-// The API takes numbers as doubles, so an integer that a double would round is sent as a string, which it reads exactly.
-function parseContext(text) {
-  const keep = (token) => (/^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) ? `"${token}"` : token);
-  let context;
-  try {
-    context = JSON.parse(text.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g, keep));
-  } catch {
-    // The message below covers this too.
-  }
-  if (context?.constructor !== Object) throw new Error('The context must be a JSON object, with its names in double quotes, such as {"day": 3}.');
-  return context;
-}
-
 function parseCheck(form) {
   const field = (name) => form.elements[name].value.trim();
   const [, subject, optionalRelation] = field("subject").match(/^([^#]*)#?(.*)$/);
@@ -34,7 +21,7 @@ function parseCheck(form) {
     resource: parseObject(field("resource")),
     permission: field("permission"),
     subject: { object: parseObject(subject), optionalRelation },
-    context: field("context") ? parseContext(field("context")) : undefined,
+    context: field("context") ? JSON.parse(field("context")) : undefined,
     withTracing: true,
   };
 }

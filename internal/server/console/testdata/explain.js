@@ -7,8 +7,7 @@ const form = new Element(), box = new Element(), waiting = [];
 form.elements = { resource: { value: "doc:plan" }, permission: { value: "view" }, subject: {}, context: { value: "" } };
 globalThis.document = { createElement: () => new Element(), getElementById: (id) => ({ explain: form, explanation: box })[id] };
 globalThis.location = { origin: "" };
-let sent;
-globalThis.fetch = (_, { body }) => new Promise((resolve) => { sent = body; waiting.push(resolve); });
+globalThis.fetch = () => new Promise((resolve) => waiting.push(resolve));
 await import("./page/explain.js");
 
 // ask submits the form, and returns a function that delivers the reply.
@@ -31,13 +30,3 @@ assert.doesNotMatch(`${box}`, /Denied/);
 form.elements.subject.value = "user:bob";
 await answerGroup("HAS");
 assert.match(`${box}`, /Allowed: doc:plan#view@group:eng#member/);
-
-form.elements.context.value = '{"id": 9007199254740993, "day": 3, "note": "9007199254740993 \\" 1e400"}';
-await ask("user:ana")("HAS");
-assert.deepEqual(JSON.parse(sent).context, { id: "9007199254740993", day: 3, note: '9007199254740993 " 1e400' });
-
-for (const text of ["{day: 3}", "3", "[]"]) {
-  form.elements.context.value = text;
-  await form.listener({ target: form, preventDefault() {} });
-  assert.match(`${box}`, /must be a JSON object/);
-}

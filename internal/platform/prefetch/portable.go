@@ -1,9 +1,0 @@
-//go:build !amd64 && !arm64
-
-package prefetch
-
-import "unsafe"
-
-func lines(_, _ unsafe.Pointer) {}
-
-func span(unsafe.Pointer, int) {}
