@@ -1,0 +1,4 @@
+# Additions to journal/backpressure.md
+
+*The share and the pace described here were replaced: see [governor.md](governor.md).*
+

@@ -1,0 +1,50 @@
+# A backup that follows the log
+
+## The problem
+
+A restore lost every write since its backup, so a revoked user was allowed again, and status said that nothing was wrong. A retry from before the disaster was made a second time, and the audit trail was gone.
+
+## Where the changes come from
+
+Only the last row of each table was built. The others' costs are reasoning.
+
+| Option | |
+|---|---|
+| Watch | It has no author, filter, time, idempotency key or schema text, and reaches back only through the log's tail, an hour |
+| Copy a voter's files | They hold the cluster's secrets and no import's rows, and the copier would need the cluster's credentials |
+| **Poll a node, which reads the voters' archive** | Chosen. It reaches back a day, and needs only a read-only key. Each request says how far the backup has got, so the node can export the age, and the follower needs no port. A resume is just the next request |
+
+The keys are not in the records but beside them in the voters' batches, so they take a second call. The follower syncs every frame before it writes the next. So only the last can be torn, and a bad frame with a sound one after it is damage.
+We considered a file that states the durable length, which would also notice a last file that was cut between frames. But it would call every copy of a live directory damaged. A seal at the end of each finished file notices a missing file without that.
+
+## How a restore applies them
+
+| Option | |
+|---|---|
+| Replay each record into the new log | Undo and exact snapshots would survive. But it runs at the log's rate, so a day at 20,000 writes a second would take most of a day, and each large import would be a commit of its own |
+| Fold the changes into a map of the last update | Holds every changed row, and an import may have a billion |
+| **Send the base without what was deleted, and then the changes, as one overwriting import** | Chosen. The last part's row already counts, so only deletions are remembered. It stays one commit, with the same resuming |
+
+Rows that the final schema does not allow are treated as deletions. We had missed at first that such rows exist: a schema may drop a relation whose rows have all expired.
+
+The trail and the keys go into the new log as writes with no updates, before the restore ends. That needed no new kind of record and no change to the voters, and they age like everything else.
+The cost is a record for each key. A restore that has sent them cannot be replaced by another, since the log would then answer a retry as saved when the other backup may lack it.
+
+A base that is taken while following is of the moment that the changes have reached, and not of the newest snapshot. Otherwise the cluster could be put back to between the two, and the base would be of a history that the later changes do not continue.
+
+## Measurements
+
+`scripts/measure/backup.sh "--rate 20000 --write-rate 20000 --duration 25s --warmup 3s"` with `TUPLES=1000000`, three regions of one node, on a quiet machine of 32 cores, built without a profile. Three runs each, in turn, at 0b5b10c.
+
+| | Without a backup | With one |
+|---|---|---|
+| The backup's age: median; worst of each run | | 0.75 s; 1.39, 1.00 and 1.34 s |
+| Checks' p99 | 3.52, 2.81 and 2.81 ms | 2.73, 2.97 and 2.89 ms |
+| The servers' cores | 3.84, 3.20 and 3.12 | 3.07, 3.43 and 3.37 |
+| The follower | | About 0.15 cores, and 60 bytes a write |
+| The restore, which gave the same rows each time | | 11.0, 13.2 and 12.2 s |
+
+That load has no idempotency keys. On two shared cores, `pemba serve` took 300,000 keyed writes while it and the follower were each killed once, then an import of 2 million rows, during whose copy the age reached 2.4 s, and a deletion of 30,000.
+The restore took 22.6 s and gave the same rows. All 300,000 writes were then sent again under their keys, and none of the deleted rows came back.
+
+Not measured: a backup of more than a few million rows, and a restore with the full eight million inherited changes.

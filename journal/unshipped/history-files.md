@@ -1,0 +1,51 @@
+# The history leaves Pebble
+
+## The problem
+
+At 0d57b4c merges put replaced versions into Pebble. Each flush spanned all keys, so from the fifth minute of `heavy-writes` compactions took 15 µs a write, and grew from there
+([delta.md](delta.md)). Pebble also had a sixteenth of `--memory`, a scheduler of our own and a file system that paced its flushes. All of that served data that is written once, seldom read, and dies in the order of its age.
+
+## Options
+
+Only the last was built (3d2ec71). The others were rejected by arithmetic.
+
+| Option | Why not |
+|---|---|
+| Pebble's tables as loose files | A reader outside a database cannot share a block cache, so each seek reads two index blocks as well. Nothing tells one sound table from another |
+| A format of its own, with shared prefixes | About 100 ns a version to join, against 350. But a version would take about 85 B against 40, and identity, checksums and seeks would be written twice |
+| The history inside the base's file | One sync fewer for each merge, but the file could not go when its base does |
+| Joining each shard's files | 64 shards of about 11 files each. That is 700 open files |
+| Joining all slots at once | A join of a quarter of a day would need that much free disk again |
+| **A segment with two more things in its records, kept as a layer in a second list, and joined for an eighth of the slots at a time** | |
+
+Keeping it as a layer gave dropping slots, identity, the manifest, the removal of strays and the cursor's sources for nothing. A merge's segment and its history are now named by one write, where the history used to be written first and tolerated twice.
+
+Three things were not obvious.
+
+- **A deletion is sometimes a version that must be kept.** Two imports are merged with each other, which archives the first as lasting until the second. A deletion between them is still in the delta, and only it can end the first sooner.
+  It does not name its anchor, and a segment hashes names to get IDs. So deletions have records of their own, with the ID.
+- **The order of the files does not matter,** since the newest version that is not past the revision counts. So a join may take any files, and a migration that is cut short may leave a version in two.
+- **A join needs no lock.** When it ends it keeps only the slots that its inputs still have.
+
+We meant to drop files only whole. A quiet store's one file would then keep a deleted name for up to twice `history`, so a file that is partly too old is written again.
+
+Pebble stays for the timeline. That is a key for each batch of records, so millions a day, and not a few keys. Its cache and buffers are now 8 MiB. Its scheduler, paced flushes, Bloom filters and the sweep are gone. The seal stays, because Pebble does.
+
+## What it costs
+
+A read of the past seeks in each file that has a later version of its slot, with no filter. By `BenchmarkReadThePast`, on a busy machine, that is 27 µs with one file and 1.3 ms with 20 that all have the object. We did not time Pebble at that, and it was surely quicker.
+A snapshot of the last minutes has one to five such files, and one of a day of heavy writes about 20.
+The figure of 200 files for such a day is arithmetic: no run was that long.
+
+## Planted bugs
+
+| Bug | The store's tests | The simulation's `1-history` | `pemba chaos --fault kill-archiving,kill-joining` |
+|---|---|---|---|
+| A file of the history is not synced | Caught | Caught: a node gave up its store | Cannot see it: a kill loses no page |
+| The manifest leaves out the newest file | Caught | Caught, but only because a file that it damaged was not missed | Caught: a wrong lookup |
+| A join keeps one version of each row | Caught | Caught: a wrong check | Caught: a wrong read |
+| A read passes over a file by its first revision, and not its last | Caught | Caught: a wrong check | Caught: a wrong lookup |
+| A merge copies an anchor whole although it has left out its first rows | Caught | Failed | The run did not end in 150 s |
+
+The simulation does not crash the removal of old files. Our first version had a node give up its past for that, and the run failed, rightly: its clients read exact snapshots of any age, and were refused.
+We took that step out and left the verifier as it was. The store's own test fails the removal at each of its writes.

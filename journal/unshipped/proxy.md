@@ -1,0 +1,125 @@
+# The proxy
+
+## The problem
+
+On real machines a bare echo of one packet for each check had a p99 of 16 to 29 ms, so no server could hold 10 ms for ordinary clients. The Go client could, because it
+gathers, but only Go programs have it. [Routing](client-routing.md) covers where a check goes; this file covers the rest.
+
+Unless it says otherwise, a figure here is from four cores of a machine that others were using: four nodes in two cells on one or two of them, 1 million `quillhouse` tuples,
+and runs of 5 to 8 s. CPU times there agree within a tenth from run to run. Tail latencies mean little.
+
+## One router, and one link for each key and node
+
+The first plan was a Go client for each caller's key. It fails when the only endpoint is down and a new key arrives: that client has no directory. So nodes, connections and the
+directory belong to one router, and only the streams belong to a key.
+
+The proxy cannot tell a good key from a bad one, and must not guess. A new key simply opens its streams, and a node's refusal of the stream is the caller's error, word for word.
+A test compares 18 kinds of check under six keys with what a node says. It needed the stream to carry an error's metadata, which it had dropped.
+
+JSON is served by the nodes' own gateway, on top of the proxy's handlers, rather than by a reverse proxy. That was less code, and checks over HTTP get the same failover.
+
+Writes are sent once. The Go client retries them for a minute under a key of its own. In a proxy that would turn a node's quick refusal into a long wait that no caller asked for.
+
+## Where the time went
+
+CPU for a check at 50,000 a second, with two cores available:
+
+| Change, each on top of the last | µs |
+|---|---|
+| First version (commit b40afc7) | 16.5 |
+| One processor in place of two | 12.5 |
+| Raw system calls on the connections to nodes | 8.0 |
+
+The guess was that grpc-go's stream would be the cost, and would have to be replaced. It is not: at 4,000 messages a second its own code is a few percent. The cost was threads.
+With a processor to spare, each hand-off from the port to the sender, the writer and back wakes one. And each ordinary system call wakes the runtime's monitor, which was 17% by itself.
+So the proxy starts on one processor and adds more by its CPU time. What is left is mostly the kernel's TCP.
+
+On the node, serving a message on the port's loop in place of three hand-offs took four nodes from 0.89 to 0.75 cores at 50,000 a second. With 59 checks a message, evaluation is
+three quarters of what the stream's handler spends, and decompression a tenth.
+
+## When to hold a check back
+
+The old rule sent a message whenever the last had been answered. On a fast network that can be several a millisecond. The new one allows one in 0.9 ms, which is a little under the
+port's tick, so that a check never waits for both.
+
+That rule alone (commit 0a4925a) was a bad regression for callers that each wait for an answer. Checks a second from the Go client, on two cores:
+
+| Goroutines | 1 | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|---|
+| The old rule | 5,400 | 19,000 | 59,000 | 183,000 | 437,000 |
+| Paced, past eight in flight | 6,900 | 31,000 | **14,000** | **47,000** | **161,000** |
+| The same, but sent at once when the number in flight equals its recent peak | 6,200 | 24,000 | 70,000 | 199,000 | 405,000 |
+
+A fixed number of callers reach their peak on every turn, and random arrivals hardly ever do: at 50,000 a second a packet carried 13.3 checks without the rule and 13.4 with it.
+Sending as soon as a batch is as large as the last was considered, and is wrong: under random arrivals the size only ever falls.
+
+A node used to hold a batch's replies for up to 1 ms, for its slowest check. So one token that was ahead delayed dozens of checks.
+Now the ready ones leave at once, and late ones ride with the next batch's.
+
+## Bytes
+
+A busy pair of machines stalled from about 6 MB/s, which is 65,000 checks a second. Bytes and nanoseconds (to compress, and to decompress) for a check of `quillhouse`:
+
+| Checks in a message | Plain | S2 | MinLZ | Zstandard, fastest |
+|---|---|---|---|---|
+| 8 | 93 | 77; 151 + 44 | 78; 121 + 33 | 56; 1,251 + 495 |
+| 25 | 93 | 74; 122 + 38 | 73; 135 + 41 | 48; 768 + 249 |
+| 100 | 93 | 73; 120 + 40 | 72; 124 + 39 | 44; 589 + 149 |
+
+Ids are hexadecimal or base64, so only entropy coding halves them. A table of types and permissions would have saved about what S2 does. Zstandard is used only from 3 KiB,
+so a link pays for it only when it carries over 3 MB/s.
+
+## Silence
+
+The Go client waited 300 ms for a silent node. With two cells there is always a second owner, so the proxy waits about 4 ms: it then sends new checks there, and moves the ones in flight.
+That needs silence to mean something, so a node now answers every message within a millisecond, if only with an empty one.
+
+A moved check may be evaluated twice. So at first only one in 16 could move. On real machines the share that was sent again sat at that bound, 6.2%, so long stalls found
+nothing left. Once the router could see a node's queue (below), it moved checks only to a node that is keeping up, and the bound became one in four.
+
+A simulated test of a silent region failed, and looking into it turned up three faults, of which the second was its cause:
+
+- Two far nodes whose distance had grown could each look silent, and pass a check back and forth. A check now moves once, and only among the usual nodes.
+- The first message of a link slept for 292 years if more than eight checks were waiting: a zero time, minus the pace, overflowed. It showed only when a region failed over.
+- The nodes of a silent region were found out one after another, at 300 ms each, because only those with checks were watched. A silent node now has the others pinged.
+
+With a node stopped for 3 s or killed, at 30,000 checks a second, none failed, and the p99 of that second was 3 to 14 ms, within the machine's noise.
+
+## Overload
+
+The first version relied on its bound of 65,536 checks in flight, and on flow control. That was wrong: a node reads every message sooner or later, so it went on evaluating checks whose callers had left.
+With `portal` at 100,000 checks/s, a deadline of 300 ms, and nodes that had a third of a core between them:
+
+| | Answered in time, a second |
+|---|---|
+| Flow control alone (commit 97dee2e) | 0, from the second second on |
+| Refusing at the router while a node's queue is long | 47,000 |
+
+The router cannot see a queue from its checks' ages, since a check that waits for a token is old too. So each message of replies says how many messages the node has read.
+
+The first rule was that a wait of over 50 ms, for half a second, is overload. The Go client's test of a region that is 100 ms further away failed under it, rightly: a longer route looks the same.
+So does the end of a pause. Only overload makes the wait keep growing, and that is now the test.
+
+The same count shows a node that is a few milliseconds behind without being silent, and new checks then go to the other owner. With one of four nodes sharing its core with eight busy loops,
+at 60,000 checks/s, the median second's p99 was 12.5 and 14.7 ms before, and 8.3 and 7.5 with this and the larger bound on moves. The two were not measured apart.
+
+## When a region's nodes are gone
+
+Its checks used to go to the nearest region alone, to any node there. That doubles one region's load, and three in four of the added checks take a round in a cell of four. They now go to an owner,
+and a link counts as 0.1 ms further off for each check that it holds, so a few checks go to the nearest region and many go to all. The price is up to four more idle streams to each region.
+This was tested in simulation, and not measured under load.
+
+## Where it ended
+
+Commit 6bad09e's proxy on one core, the generator on another, and four nodes in two cells on two more, by `PROXY_CORES=26 scripts/measure/cluster.sh`:
+
+| | |
+|---|---|
+| 50,000 checks/s, three runs of 30 s | 7.7, 7.4 and 7.6 µs a check; 13 checks a packet; p50 2.3 ms; p99 6.7, 5.8 and 6.3 ms; no rounds |
+| 200 checks/s to two nodes, p50 directly and through the proxy | 0.36 and 0.60 ms; 0.35 and 0.61; 0.37 and 0.48 |
+| A node stopped for 3 s, and one killed, at 50,000 checks/s | No check failed. The worst second from the fault on had a p99 of 7.2 ms, and of 8.0 |
+
+The first measured second of those runs had a p99 of about 35 ms. That is the generator, which on one core stops to read all of `/proc` for the servers' CPU time: it is gone when it is given no processes.
+
+Left undone: the port still copies each request and its timeout header, which with gRPC's share makes three allocations a check. Replies wait for the proxy's next tick, which is about half a millisecond of the median.
+A check whose token is ahead could go to the owner that has reached it, and today the node hands it over.

@@ -1,0 +1,103 @@
+# A skeleton that is extended while it serves
+
+## The problem
+
+At 0d57b4c a skeleton was filled once, off line, and any need that it could not meet dropped it. Adding an empty type with a `parent`, and then the arrow
+`parent->view`, made every node drop it at once: on `mesh` 63% of checks failed for 29 s. Imports that came fast did the same.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Fill a second graph beside the first, and change over | Twice the memory, and it reads everything for one empty table. Kept only as the remedy for what cannot be mended in place: no lane left, garbage, imports that cannot be read |
+| Read the missing kinds as edits | Ten words a link until they are folded, against one |
+| Read them into the records, and skip the rows that the log has touched since | Needs a set of all those rows, and the new links are exact only from the end of the read. Not built |
+| **Read them into the records, beneath the log's edits, and fold nothing later meanwhile** | The edits that are there anyway do the work. Exact from the read's own revision |
+
+So each direction of each kind is a *track*. The first fill, a change of schema, a slow import and subjects are now all reads of some tracks, and there is one path for
+them (352b273). The layout is computed over the tracks that are whole, so a set that needs another is walked, and all others are searched as before.
+
+Two things were easy to miss. A removal of a link whose objects have no numbers used to be skipped, but the read may yet bring that link. And an import's row must
+beat an *earlier* edit that has not been folded, so a read drops those.
+
+With the two changes of schema and a third that undoes them, `mesh` at 20 million and 40,000 checks/s on three cores had a p99 of 5.5 ms, with none failed.
+
+## Imports: the reading was never the cost
+
+With the graph no longer dropped, `onboarding` on `mesh` still collapsed at its import of 5 million. Single runs on three cores of a busy machine, at 30,000 to 40,000 checks/s:
+
+| What we believed | What we did | What happened |
+|---|---|---|
+| Reading an import by names is too slow | Owners send IDs, as for a fill | Still collapsed. Reading was 3 s of CPU in 116, but took up to 3.8 s for each part, since it gave way to checks |
+| So it must not give way | It takes half of the cores | Each part in 0.4 to 1.3 s, and a *worse* collapse: 20,000 failed a second |
+| The labels | New groups get theirs together, from the same algorithm as a relabelling, and only the edges that join them to old ones are flooded | No check failed through the import, in one run at 3 million. That did not hold at a larger size: see below |
+
+An imported hierarchy's edges came in no order, so each one raised labels below it, and while any flood is unfinished *every* search does without labels. That overloaded
+the node, and the flood, which gave way to checks, never finished.
+
+The same loop showed three more times on a node that was asked straight after it had been loaded, where each hierarchy is spread over eight imports:
+
+| Change | Seconds until checks stopped failing |
+|---|---|
+| None | 19 |
+| Folding and relabelling do not give way once an eighth of the graph needs them | 4 |
+| A cluttering import's edits are folded at once, not after 4 s | Over 7: a sweep of memory, which still gave way, stood in front of the relabelling |
+| Sweeping has its own goroutine | 2 |
+
+The rule that we took from it: work whose absence makes checks costly must not give way to checks, and must not queue behind work that does.
+
+## Partly cured: an import of millions of nested groups
+
+On a quiet machine (81a0357, four cores, `mesh` at 20 million, 60,000 checks/s, 40 s of `onboarding`), the imports of 50,000 and the change of schema held a p99 of 3 to 10 ms in every second.
+The import of 5 million did not. In five seconds, as its parts committed, 36 to 66% of checks were refused, and 6% of the whole run. None was wrong, the skeleton was never dropped, and the node recovered by itself within a second of each burst.
+
+At 10 million on three busy cores it was the same. Checks with and without tokens failed alike, so the node was overloaded, and not waiting for the import. Disk reads did not rise. The profile of those seconds has searches,
+edits being sorted, relabelling and the dictionary's growth, none above 7%. Reading on a quarter of the cores, not half, did not help (49,000 refused against 64,000).
+
+The profile hid the cause, since a search without labels runs the same functions. Printing the skeleton's state and the checks' paths four times a second showed three causes. Two are mended.
+
+### Floods (mended, 283bf64)
+
+A large import commits in parts, each with some edges of every hierarchy. The first part's groups are new, and were labelled together. Later parts join groups that have labels, so their
+edges were flooded: 0.9 to 1.3 million labels raised for each part, in about a second. For just that second every search did without labels, and the node took 8,000 to 15,000 checks/s of 40,000.
+
+| Option | Verdict |
+|---|---|
+| Doubt only the hierarchies that a flood touches | A test in every search, and the flood still takes its second. Not built |
+| Flood a copy of the labels | As slow, and it leaves the labels blurred, so that the whole graph is relabelled next. Not built |
+| Relabel the whole graph | Its cost follows the graph, and not the import. Not built |
+| **Relabel the connected parts that the import touches, and replace their labels in one step** | No reader can see the import's edges yet, so the old labels hold meanwhile. No label was worn, and no relabelling followed |
+
+It gives up once those parts have 16 groups for each new edge. So an import that joins a far larger hierarchy is still flooded, as is one of 2,048 nesting edges or fewer.
+
+### The queue for long passes (mended, ac9eaf2)
+
+A check that had waited for the import then queued for a long pass, which gives way to other checks. 2,000 stood there for two seconds after the skeleton had caught up, and passed their deadlines. They now get a quick pass first.
+
+`mesh` with `onboarding`, on three cores of a machine at a load of 35 to 50. Every run was verified, and no answer was wrong. Each figure is one run. In some runs the import was still committing at the end, so shares are not exactly comparable.
+
+| Tuples, checks/s | Code | Failed | p99 | p99 with a fresh token |
+|---|---|---|---|---|
+| 10 million, 40,000 | Before | 4.8% | Failed | Failed |
+| | New labels alone | None | 68 ms | 630 ms |
+| | And the quick pass | None | 26 ms | 158 ms |
+| 20 million, 45,000 | Before | 11.1% | Failed | Failed |
+| | Both | 2.6%, 4.0% and 0.9% | Failed, failed and 350 ms | Failed, failed and 1,140 ms |
+
+Two more runs at 20 million, one before and one after, held a p99 of 11 to 12 ms. The later one's trace shows that the import had not committed when the checks ended, and we suppose the same of the other. In the run at 10 million with both changes, writes had a p99 of 1 s, which no other run showed and which we did not explain.
+
+### Subjects on disk (not mended)
+
+At 20 million the labels stay in use, and checks are still refused, with and without tokens. After each part the skeleton does without subjects until it has read the import's, and that read gives way to checks.
+The subjects' lists should be back in memory by then, but up to 80% of checks read a list from disk: 35,000 a second, for as long as a read of subjects waited. At 10 million it was under 10%.
+When the next part's reading takes its half of the cores, the disk reads queue, the client's lane fills, and checks are refused that could have been answered before the import.
+
+Giving a check a sixteenth of its quick pass while the skeleton is behind kept the port reading at the full rate, but the queue moved to the disk: 1.7% failed, against 0.9%. It was not kept.
+Next to try: find why the lists are not back in memory after half a minute of staging, and have the read of an import's subjects not give way.
+
+## What is still dropped whole
+
+A gap in the log, since nothing is known then. And a graph that writes have taken past its budget even without subjects: three quarters of its bytes are objects, and
+numbers are not reused, so only a new graph gives them back.
+
+A check whose token is later than an import waits for the reading, or is refused if a thousand already do. Sending the links before the commit would end that, and is the next thing to build.

@@ -1,0 +1,81 @@
+# One door for writes
+
+## The problem
+
+An outside test of 0d57b4c pinned three voters to one core and offered 40,000 small writes/s. About 270 a second were saved, and 92% of checks failed in every region.
+We repeated it with `scripts/measure/writes.sh flood=40000`. In ten seconds no write was saved within its deadline, though checks had not yet begun to fail.
+On the simulated clock, `TestAFloodIsRefusedAtTheDoor` fails on that commit in two ways. With slow nodes, they lose their freshness after 4.9 s. With a slow log, 17 of another key's 39 writes are refused.
+
+| Cause | Remedy |
+|---|---|
+| A node let 64 MiB of small writes go ahead, about 100,000, whatever the log was committing | A window that follows the rate of commits |
+| Probes shared the proposals' stream of calls, and each proposal was a goroutine on the voter | Proposals have streams of their own |
+| A late probe moved the node to another voter, which cancelled and resent all that was under way | A voter that still answers keeps what it has. Only new proposals go to the next |
+| A voter resent a proposal after 8 s, in case it had been dropped | Nothing drops one silently now. A link that overflows is broken, and the sender knows of a new term |
+| The voter refused whichever write came next, whoever sent it | A queue for each key on the node, and two at the leader |
+
+## The window
+
+It is `least + rate × (least delay + 200 ms)`, in weight. That is the rule of FAST TCP, and the constant term is what makes nodes' shares equal.
+
+| Option | Outcome |
+|---|---|
+| A fixed 512 writes on each node | It held in a trial. But at a delay of 250 ms it is 2,000 writes/s a node, and an election of a second would refuse most of that second's writes |
+| A multiple of rate × least delay | Not built. Nodes near the leader would get small windows, and starve behind the queue that far ones keep |
+| The least delay from the writes themselves | Not built. Under a lasting flood that least creeps up with the queue. Standing probes take the same path and wait behind no proposal, so it comes from them |
+| The greatest rate over short periods | Not built. Answers come in bunches, so each node would take the whole log's rate for its own. The rate is taken over each proposal's own time under way |
+
+A proposal counts until *this node has applied it*, and not only until it is committed. Once voters were cheap, they could commit several times faster than nodes apply,
+and the leader's window for small writes is nearly a lease. The test's second case is that one.
+
+## The room
+
+Refusing whatever exceeds the window would refuse every burst and every election. So writes wait on the node: 6,000 for a burst, four seconds' worth after a stall, and half a second's worth once a queue stands.
+A flood looks like a burst for its first second, so its first writes wait until every node's burst has been committed: 5 s on the test's slow log, and about 2 s at 43,000 writes/s on twelve nodes.
+We got that wrong three times.
+
+- **A stall was judged by the node's own answers** (d9ba57e). Behind a first-in, first-out leader those come in bunches, a second apart, so a flood looked like a string of elections and got four seconds of room. Its writes took 4 to 10 s. A stall is now an overdue probe.
+- **A queue stood when it had not been empty for a second.** That is also true while a node changes voters, and a node that took 50 writes/s refused some. It must now stand behind a full window. The node also used to wait for the old voter's answers before it sent to the new one (until c0887b0).
+- **A flood was taken for a new burst whenever its queue emptied,** as it does when a bunch of answers opens the window. A key that has just been refused now keeps the smaller room. We first blamed the least window, and shrinking that made it worse.
+
+We had expected the node's queues to be enough for fairness. They were not, because the nodes' [limit](backpressure.md) moves: windows grow while it is off, and are then a queue at the leader.
+So the leader puts a key with over 50 ms of work waiting behind the others (53ddcd7). On the node, a key with little under way likewise passes a full window. Turns among all keys would have broken up the [runs of ids](write-batches.md) in ordinary traffic.
+
+Only small writes are refused. A job of 200 writers of 1,000 rows worked before, by waiting, and the memory for requests already bounds those.
+
+## A write that outlives its client
+
+A call had carried its deadline to the voter, and a stream does not. So at first a write that timed out in a partition stayed with its voter, and was committed when the partition healed, which could undo a later revocation.
+Its outcome had been reported as unknown, so no promise was broken, and no fault test saw it. We found it by reading. Each proposal now carries its timeout (6b0c382).
+
+## Results
+
+`TUPLES=1000000 scripts/measure/writes.sh flood=RATE` on a quiet machine of 32 cores: three regions of four nodes, the voters on one core, and runs of 10 s. Another key sent 12,000 checks/s and 100 writes/s.
+At dd8aeaa the nodes' limit set the rate of commits. It had been raised by 9f5f2fa, where we take it that the voters' core did.
+
+| Commit | Offered, a second | Saved | Refused in, p99 | A saved write, p50 | Checks failed; p99 | The other key's writes: failed; p50 |
+|---|---|---|---|---|---|---|
+| 0d57b4c | 40,000 | None within 10 s | | | 0; 1.3 ms | 0; 165 ms |
+| dd8aeaa, before the leader's two queues | 100,000 | 42,500 | 7 ms | 4.0 s | 0; 55 ms | 0; 1.5 s |
+| | 300,000 | 43,100 | 10 ms | 5.7 s | 0; 65 ms | 0; 1.4 s |
+| | 1,000,000 | 38,600, and 4,200 timed out | 59 ms | 7.3 s | 0; 21 ms | 0; 1.2 s |
+| 9f5f2fa | 50,000 | 49,000 | 5 ms | 2.3 s | 0; 73 ms | 0; 0.76 s |
+| | 150,000 | 78,200 | 7 ms | 6.2 s | 0; 24 ms | 0; 0.63 s |
+| | 500,000 | 83,100, and 14,000 timed out | 14 ms | 7.1 s | 0; 8 ms | 0; 0.58 s |
+
+So no check fails, and the log commits more the more it is offered. Two things are not right yet. Checks with a fresh token wait up to half a second, since nodes trail the log.
+And the flood's own writes wait far longer than the half second that its room should allow. We suspect that with the voters' core saturated, probes are overdue often enough for the flood to get an election's room.
+That is not shown, and the simulated clock, on which work takes no time, cannot show it.
+
+The obvious change, to deny that room to a key that is being refused, was tried once on a starved set-up: the twelve nodes on three cores, 150,000 writes/s offered. Timeouts fell from 522 a second to none, and saved writes rose from 16,500 to 27,500.
+But failed checks rose from 0.5% to 23%, so it was not kept. That also shows a limit of the door: nodes that share too few cores fail checks under a flood either way.
+
+## A silent leader
+
+With the burst after an election as the suspect, we expected the door and the batches to be enough. They gave 1.45 to 1.54 s, from 1.6 to 2.1 s. The slowest writes were those of the silent voter's own region,
+whose nodes kept it for a second after its last answer, and then until their next probe. They now leave it at 0.8 s, with a stream to the next already open. A new leader is also sent the oldest writes first, where it had got them in a map's order.
+On the simulated clock that region went from 1.42 to 1.24 s, and the farthest region, at 1.37 s, is now the slowest.
+With five regions at 20,000 writes/s (`writes.sh silent`), the slowest write of three runs took 1.52, 1.37 and 1.48 s.
+
+We did not build a leader that resolves writes before its first entry is committed. It would save a trip to a majority, but other regions' writes take that long to reach it anyway.
+Nor did we shorten the 0.6 s of silence, since real networks stall for nearly that long.
