@@ -20,8 +20,10 @@ import (
 )
 
 // TestUpgradeEndsWithoutADeadNode upgrades the nodes first, all but one that never comes back in time.
-func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
-	u := startRelease(t, *lastRelease, "--nodes", "2", "--cells", "1")
+func TestUpgradeEndsWithoutADeadNode(t *testing.T) { fromLaterReleases(t, upgradeWithoutADeadNode) }
+
+func upgradeWithoutADeadNode(t *testing.T, old string) {
+	u := startRelease(t, old, "--nodes", "2", "--cells", "1")
 	nodes := u.nodes()
 	upgraded, dead := nodes[0], nodes[3]
 	u.clients[0].MustWriteSchema(smallSchema)
@@ -30,7 +32,7 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	// The commands of both releases import, through nodes of both.
 	const rows = 10_100
 	files := 0
-	for _, binary := range []string{*lastRelease, self(t)} {
+	for _, binary := range []string{old, self(t)} {
 		for _, through := range []local.Process{upgraded, dead} {
 			var text strings.Builder
 			for user := range rows {
@@ -56,7 +58,7 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	u.awaitFormat(format.Newest)
 	u.clients[0].MustWrite(testcluster.Touch(viewer(0, 0))) // Its record is in the new format.
 
-	// The last release is refused, with its own disk and with an empty one.
+	// The old release is refused, with its own disk and with an empty one.
 	voter := u.voters()[1]
 	u.stop(voter)
 	for _, empty := range []bool{false, true} {
@@ -64,14 +66,14 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 			if empty {
 				must(t, os.RemoveAll(p.Data))
 			}
-			u.start(*lastRelease, p)
+			u.start(old, p)
 			select {
 			case <-u.running[p.Name].exited:
 			case <-time.After(time.Minute):
-				t.Fatalf("the last release goes on as %s", p.Name)
+				t.Fatalf("the old release goes on as %s", p.Name)
 			}
 			if output, code := u.running[p.Name].wait(); code != 1 || !strings.Contains(output, "reads only") {
-				t.Errorf("as %s, the last release ended with %d:\n%s", p.Name, code, output)
+				t.Errorf("as %s, the old release ended with %d:\n%s", p.Name, code, output)
 			}
 		}
 	}
@@ -87,7 +89,7 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 
 // Applications are upgraded after their cluster, if ever. A release's bench stands for one that has its Go client.
 func TestUpgradeKeepsTheGoClientsOfTheReleases(t *testing.T) {
-	for name, binary := range map[string]string{"first": *release, "last": *lastRelease} {
+	for name, binary := range map[string]string{"first": *release, "second": *secondRelease, "last": *lastRelease} {
 		t.Run(name, func(t *testing.T) {
 			u := startRelease(t, binary, "--nodes", "1", "--cells", "1")
 			u.restart(u.voters()...)
@@ -125,12 +127,14 @@ func TestUpgradeRefusesKeysWhileAVoterWouldStopAtThem(t *testing.T) {
 	u.awaitFormat(format.Newest)
 }
 
-func TestUpgradeOfASingleNodeRaisesItsFormat(t *testing.T) {
-	if *lastRelease == "" {
+func TestUpgradeOfASingleNodeRaisesItsFormat(t *testing.T) { fromLaterReleases(t, upgradeASingleNode) }
+
+func upgradeASingleNode(t *testing.T, binary string) {
+	if binary == "" {
 		t.Skip("it needs a release's binary: run .ci/upgrade")
 	}
 	dir, port := t.TempDir(), freePorts(t)
-	old, client := serveWith(t, *lastRelease, dir, port)
+	old, client := serveWith(t, binary, dir, port)
 	client.MustWriteSchema(smallSchema)
 	token := client.MustWrite(testcluster.Touch(viewer(1, 1)))
 	old.signal(syscall.SIGKILL)

@@ -24,12 +24,24 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-var lastRelease = flag.String("last-release", "", "the last release's binary, to upgrade a cluster from")
+var (
+	secondRelease = flag.String("second-release", "", "the binary of 4706286, to upgrade a cluster from")
+	lastRelease   = flag.String("last-release", "", "the last release's binary, to upgrade a cluster from")
+)
+
+// fromLaterReleases runs a test for each release after the first, one at a time.
+func fromLaterReleases(t *testing.T, test func(t *testing.T, binary string)) {
+	t.Parallel()
+	t.Run("last", func(t *testing.T) { t.Run("release", func(t *testing.T) { test(t, *lastRelease) }) })
+	t.Run("second", func(t *testing.T) { t.Run("release", func(t *testing.T) { test(t, *secondRelease) }) })
+}
 
 // upgrade is a cluster of three regions that a release's `pemba local` started.
 type upgrade struct {
 	*testing.T
 	*local.Manifest
+	// old is the release's binary.
+	old string
 	// owner is the test that the processes last for.
 	owner *testing.T
 	// clients has one for each node.
@@ -43,7 +55,7 @@ func startRelease(t *testing.T, binary string, args ...string) *upgrade {
 		t.Skip("it needs a release's binary: run .ci/upgrade")
 	}
 	t.Parallel()
-	u := &upgrade{T: t, owner: t, running: map[string]*program{}}
+	u := &upgrade{T: t, old: binary, owner: t, running: map[string]*program{}}
 	_, u.Manifest = startLocalOf(t, binary, t.TempDir(),
 		append(args, "--regions", "3", "--threads", "2", "--base-port", strconv.Itoa(freePorts(t)))...)
 	t.Cleanup(u.printLogs)

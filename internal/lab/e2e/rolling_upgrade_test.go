@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
@@ -29,10 +30,11 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// TestRollingUpgrade replaces the last release's processes in several orders, under the load and the judges of
+// TestRollingUpgrade replaces a release's processes in several orders, under the load and the judges of
 // pemba chaos. Cells are two nodes wide, and each order has some in which the two differ.
-func TestRollingUpgrade(t *testing.T) {
-	t.Parallel()
+func TestRollingUpgrade(t *testing.T) { fromLaterReleases(t, upgradeInSeveralOrders) }
+
+func upgradeInSeveralOrders(t *testing.T, binary string) {
 	for name, order := range map[string]func(*loadedUpgrade){
 		"one node and the leader first": func(u *loadedUpgrade) {
 			cells := u.cells()
@@ -58,12 +60,12 @@ func TestRollingUpgrade(t *testing.T) {
 				u.upgradeAndKill(cell, time.Duration(i)*50*time.Millisecond)
 			}
 			u.restart(last[0])
-			u.refill(*lastRelease, last[1]) // Only new nodes have its slots.
+			u.refill(u.old, last[1]) // Only new nodes have its slots.
 			u.exercise()
 			u.restart(last[1])
 		},
 	} {
-		t.Run(name, func(t *testing.T) { upgradeUnderLoad(t, order) })
+		t.Run(name, func(t *testing.T) { upgradeUnderLoad(t, binary, order) })
 	}
 }
 
@@ -73,12 +75,15 @@ type loadedUpgrade struct {
 	trial *chaos.Trial
 	// rows are those that it began with.
 	rows []string
+	// level is the format that it began with.
+	level format.Level
 	// steady is odd while every process is up. A call that begins and ends in one such time may not be refused.
 	steady atomic.Int64
 }
 
-func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
-	u := &loadedUpgrade{upgrade: startRelease(t, *lastRelease, "--nodes", "4", "--cells", "2")}
+func upgradeUnderLoad(t *testing.T, binary string, order func(*loadedUpgrade)) {
+	u := &loadedUpgrade{upgrade: startRelease(t, binary, "--nodes", "4", "--cells", "2")}
+	u.level = max(u.status().Format, format.Level1) // The second release names none.
 	var err error
 	u.trial, err = chaos.Open(t.Context(), chaos.Config{
 		Seed: 1, Length: 90 * time.Second, Tuples: 100_000, Rate: 200, WriteRate: 20, Progress: t.Output(),
@@ -87,7 +92,7 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 	defer u.trial.Close()
 
 	backup, backedUp := filepath.Join(t.TempDir(), "backup"), u.takeSnapshot()
-	u.run(*lastRelease, "backup", backup, "--endpoint", u.nodes()[0].API)
+	u.run(u.old, "backup", backup, "--endpoint", u.nodes()[0].API)
 	snapshots := []snapshot{backedUp}
 	u.rows = backedUp.rows
 	report, err := u.trial.Drive(t.Context(), func(ctx context.Context, origin time.Time) ([]nemesis.Episode, error) {
@@ -175,7 +180,7 @@ func (u *loadedUpgrade) steadily(do func()) {
 // exercise shows that a mixed cluster does all its work, and keeps the old format.
 func (u *loadedUpgrade) exercise() {
 	u.steadily(u.useEveryNode)
-	if r := u.status(); r.Format != format.Level1 || !strings.Contains(r.Upgrade, "keeps format 1") {
+	if r := u.status(); r.Format != u.level || !strings.Contains(r.Upgrade, fmt.Sprint("keeps format ", u.level)) {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)
 	}
 }

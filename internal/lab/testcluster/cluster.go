@@ -42,6 +42,8 @@ type Options struct {
 	Loopback bool
 	// OldFormat holds the cluster at format.Level1 until RaiseFormat.
 	OldFormat bool
+	// Format, if set, holds it at that level instead.
+	Format format.Level
 	// Configure may adjust a node's config each time that it starts.
 	Configure func(*node.Config)
 	// LogLevel is the least that reaches the test's output. The default shows only errors.
@@ -61,13 +63,17 @@ type Cluster struct {
 	logger  *slog.Logger
 	voters  []voter.Member
 	initial []placement.Member
+	// held is set while new processes start as outdated ones.
+	held bool
 }
 
 // Start starts a cluster and waits until all of it serves.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	held := o.OldFormat || o.Format != 0
+	o.Format = cmp.Or(o.Format, format.Level1)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
-	c := &Cluster{Network: mesh.NewMemory(), t: t, options: o}
+	c := &Cluster{Network: mesh.NewMemory(), t: t, options: o, held: held}
 	level := cmp.Or[slog.Leveler](o.LogLevel, slog.LevelError)
 	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level}))
 	t.Cleanup(func() { c.each((*Process).Stop) })
@@ -169,11 +175,11 @@ func (c *Cluster) AwaitSettled() {
 	}
 }
 
-// RaiseFormat ends Options.OldFormat, with no restart, and waits until the newest format is in force on every node.
+// RaiseFormat ends Options.OldFormat or Format, with no restart, and waits until the newest format is in force on every node.
 // Every process must be running.
 func (c *Cluster) RaiseFormat() {
 	c.t.Helper()
-	c.options.OldFormat = false
+	c.held = false
 	for _, p := range c.Processes() {
 		p.Outdated.Store(false)
 	}

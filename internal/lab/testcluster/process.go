@@ -32,7 +32,7 @@ type Process struct {
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
 	Skew atomic.Int64
 
-	// Outdated makes the process say that it reads only format.Level1. Any goroutine may set it.
+	// Outdated makes the process say that it reads only Options.Format, or else format.Level1. Any goroutine may set it.
 	Outdated atomic.Bool
 
 	cluster *Cluster
@@ -49,7 +49,7 @@ func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
 		}
 	}
 	p := &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
-	p.Outdated.Store(c.options.OldFormat)
+	p.Outdated.Store(c.held)
 	return p
 }
 
@@ -78,7 +78,7 @@ func (p *Process) Start() {
 
 func (p *Process) reads() format.Level {
 	if p.Outdated.Load() {
-		return format.Level1
+		return p.cluster.options.Format
 	}
 	return format.Newest
 }

@@ -18,9 +18,12 @@ const (
 	Level1 Level = iota + 1
 	// Level2 is that of the third.
 	Level2
+	// Level3 is that of the fourth. It adds:
+	//   - a version of the log's entries at which a voter of the third release stops.
+	Level3
 
 	// Newest is the highest level that this program reads.
-	Newest = Level2
+	Newest = Level3
 )
 
 // Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.

@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,8 +46,14 @@ func TestANewClusterHasTheNewestFormatFromItsFirstSnapshot(t *testing.T) {
 
 func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 	t.Parallel()
+	for level := format.Level1; level < format.Newest; level++ {
+		t.Run(fmt.Sprint("from ", level), func(t *testing.T) { raiseFrom(t, level) })
+	}
+}
+
+func raiseFrom(t *testing.T, level format.Level) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{Regions: 3, Nodes: 2, OldFormat: true})
+		cluster := testcluster.Start(t, testcluster.Options{Regions: 3, Nodes: 2, Format: level})
 		before := testcluster.Revision(cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema))
 		last := cluster.Nodes[5]
 		for _, old := range []*testcluster.Process{cluster.Voters[0], cluster.Voters[2], last} {
@@ -55,9 +62,9 @@ func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 			for _, p := range cluster.Processes() {
 				p.Outdated.Store(p == old)
 			}
-			wantFormat(t, cluster, format.Level1, "while "+old.Name+" is old")
+			wantFormat(t, cluster, level, "while "+old.Name+" is old")
 			old.Stop()
-			wantFormat(t, cluster, format.Level1, "while "+old.Name+" is down")
+			wantFormat(t, cluster, level, "while "+old.Name+" is down")
 			if old != last {
 				old.Start()
 			}
@@ -69,7 +76,7 @@ func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		wantFormat(t, cluster, format.Newest, "once the dead node has been removed")
-		if then := must(cluster.Nodes[0].Node.Replica.At(t.Context(), before)).Format; then != format.Level1 {
+		if then := must(cluster.Nodes[0].Node.Replica.At(t.Context(), before)).Format; then != level {
 			t.Errorf("a snapshot from before has format %d", then)
 		}
 

@@ -17,11 +17,12 @@ import (
 )
 
 // A log's batches are of batchVersion until it meets its first idempotency key, and of keyedVersion from then on.
-// From the one that raises the cluster's format they are of level2Version, at which a voter that is too old stops.
+// From the one that raises the cluster's format they are of that format's version, at which a voter that is too old stops.
 const (
 	batchVersion  = 2
 	keyedVersion  = 3
 	level2Version = 4
+	level3Version = 5
 )
 
 // The bits of the byte after the version.
@@ -95,7 +96,10 @@ func (b *Batch) Encode() []byte {
 		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Refusal)), uint64(v.Revision))
 	}
 	switch {
-	case b.Format >= format.Level2:
+	case b.Format >= format.Level3:
+		data[0] = level3Version
+		data = b.appendKeys(data)
+	case b.Format == format.Level2:
 		data[0] = level2Version
 		data = b.appendKeys(data)
 	case b.Uptime != 0:
@@ -122,8 +126,8 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	if (version < batchVersion || version > level2Version) && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level2Version)
+	if (version < batchVersion || version > level3Version) && !r.short {
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level3Version)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -140,8 +144,11 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	if version >= keyedVersion {
 		b.readKeys(&r)
 	}
-	if version == level2Version {
+	switch version {
+	case level2Version:
 		b.Format = format.Level2
+	case level3Version:
+		b.Format = format.Level3
 	}
 	if r.short || version == keyedVersion && b.Uptime == 0 {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)
