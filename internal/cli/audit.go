@@ -56,14 +56,19 @@ func newUndoCommand() *cobra.Command {
 		Use:   "undo [TOKEN [LAST_TOKEN]]",
 		Short: "Put relationships back as they were before some writes",
 		Long: "Undo one write, a range of them, or those since a time, as pemba audit lists them. Without --apply it only shows\n" +
-			"what it would do. It leaves the schema. It refuses if another write or deletion has named one of the\n" +
-			"relationships since, unless it is allowed to skip those.",
-		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing --apply",
+			"what it would do, and the tokens with which to apply exactly that. It leaves the schema. It refuses if a later\n" +
+			"change has decided about one of the relationships, unless it is allowed to skip those.",
+		Example: "  pemba undo AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g\n  pemba undo --since 20m --by billing",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var touched, deleted, skipped int
+			var pinned string
 			err := f.call(cmd, trail.UndoMethod, args, func(e *trail.Entry) {
-				if touched, deleted, skipped = touched+len(e.Touched), deleted+len(e.Deleted), skipped+len(e.Skipped); e.Kind == trail.Schema {
+				touched, deleted, skipped = touched+len(e.Touched), deleted+len(e.Deleted), skipped+len(e.Skipped)
+				if e.First != "" {
+					pinned = fmt.Sprintf(", with the tokens %s %s in place of the times", e.First, e.Last)
+				}
+				if e.Kind == trail.Schema {
 					fmt.Fprintf(cmd.ErrOrStderr(), "The change of the schema at %s is not undone.\n", e.Token)
 				}
 			})
@@ -76,7 +81,8 @@ func newUndoCommand() *cobra.Command {
 				if skipped > 0 {
 					needed += " --allow-skips"
 				}
-				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add %s to do it.\n", touched, deleted, skipped, needed)
+				fmt.Fprintf(cmd.ErrOrStderr(), "This would restore %d relationships, remove %d and skip %d. Nothing was changed: add %s to do it%s.\n",
+					touched, deleted, skipped, needed, pinned)
 			}
 			return err
 		},
@@ -121,6 +127,9 @@ func (f *trailFlags) complete(cmd *cobra.Command, tokens []string) (err error) {
 			err = errors.New("a token is empty")
 		}
 	}
+	_, sinceSlides := parseAge(f.since)
+	_, untilSlides := parseAge(f.until)
+	f.request.Slides = sinceSlides || untilSlides
 	var sinceErr, untilErr error
 	f.request.Since, sinceErr = parseMoment(f.since)
 	f.request.Until, untilErr = parseMoment(f.until)

@@ -55,9 +55,13 @@ TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
 		{"support", "undo", "pemba: an undo needs the token of a write, or a time"},
 		{"support", "undo --since 1h --by=", "pemba: --by is empty"},
 		{"support", "undo --since 1h --object doc:", `pemba: "doc:" has an empty part`},
+		{"support", "undo --since 1h --object #viewer", `pemba: "#viewer" has an empty part`},
+		{"support", "undo --since 1h --subject :ana", `pemba: ":ana" has an empty part`},
+		{"support", "backup " + t.TempDir() + " --as-of=", "pemba: --as-of is empty"},
 		{"support", "undo --since 1h --until 2h", "pemba: the range ends before it begins"},
 		{"support", "undo nonsense", "pemba: invalid token"},
-		{"support", "undo --since 1h --by job", "  + doc:menu#viewer@user:bob\n  + doc:plan#viewer@user:ana\nThis would restore 2 relationships, remove 0 and skip 0."},
+		{"support", "undo --since 1h --by job", "  + doc:menu#viewer@user:bob\n  + doc:plan#viewer@user:ana\nThis would restore 2 relationships, remove 0 and skip 0. " +
+			"Nothing was changed: add --apply to do it, with the tokens TOKEN TOKEN in place of the times.\n"},
 		{"job", "undo --since 1h --by job --object doc:plan --apply", "written at TOKEN\n  + doc:plan#viewer@user:ana\nRestored 1 relationships, removed 0 and skipped 0.\n"},
 		{"support", "audit --since 1h --by job --object doc:plan#viewer", `TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
   - doc:plan#viewer@user:ana

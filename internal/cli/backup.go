@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -23,6 +24,9 @@ func newBackupCommand() *cobra.Command {
 		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("as-of") && asOfText == "" {
+				return errors.New("--as-of is empty")
+			}
 			asOf, err := parseMoment(asOfText)
 			if err != nil {
 				return fmt.Errorf("--as-of: %w", err)
@@ -45,14 +49,19 @@ func newBackupCommand() *cobra.Command {
 
 // parseMoment reads a time, or how long ago it was. It returns zero for no text.
 func parseMoment(text string) (time.Time, error) {
-	var ago config.Duration
-	switch {
-	case text == "":
+	if text == "" {
 		return time.Time{}, nil
-	case ago.UnmarshalText([]byte(strings.TrimSuffix(text, "ago"))) == nil:
-		return time.Now().Add(-time.Duration(ago).Abs()), nil
+	}
+	if age, ok := parseAge(text); ok {
+		return time.Now().Add(-age), nil
 	}
 	return archive.ParseTime(text, nil)
+}
+
+func parseAge(text string) (_ time.Duration, ok bool) {
+	var ago config.Duration
+	err := ago.UnmarshalText([]byte(strings.TrimSuffix(text, "ago")))
+	return time.Duration(ago).Abs(), text != "" && err == nil
 }
 
 func newRestoreCommand() *cobra.Command {

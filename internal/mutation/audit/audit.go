@@ -5,6 +5,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -50,6 +51,31 @@ func (s *Selection) endsBefore(r *change.Record) bool {
 	return s.Last != 0 && r.Revision > s.Last || s.Until != 0 && r.Time > s.Until
 }
 
+// within reports whether every relationship that one filter matches is matched by a selection's too.
+func within(f, selected tuple.Filter) bool {
+	return selected.Matches(exampleOf(f, tuple.Filter{})) && (f.HasSubjectRelation || !selected.HasSubjectRelation)
+}
+
+// concerns reports whether a deletion's filter is about what a selection's is, whatever it found: it lies within
+// that, or names the same object or subject and could have matched there.
+func concerns(f, selected tuple.Filter) bool {
+	both := exampleOf(f, selected)
+	sameID := f.ResourceID != "" && f.ResourceID == selected.ResourceID || f.SubjectID != "" && f.SubjectID == selected.SubjectID
+	return within(f, selected) || sameID && f.Matches(both) && selected.Matches(both)
+}
+
+// exampleOf returns a key with the fields that a filter sets, and otherwise with those of another.
+func exampleOf(f, other tuple.Filter) tuple.Key {
+	return tuple.Key{
+		Resource: tuple.Object{Type: cmp.Or(f.ResourceType, other.ResourceType), ID: cmp.Or(f.ResourceID, other.ResourceID, f.ResourceIDPrefix)},
+		Relation: cmp.Or(f.Relation, other.Relation),
+		Subject: tuple.Subject{
+			Object:   tuple.Object{Type: cmp.Or(f.SubjectType, other.SubjectType), ID: cmp.Or(f.SubjectID, other.SubjectID)},
+			Relation: cmp.Or(f.SubjectRelation, other.SubjectRelation),
+		},
+	}
+}
+
 // Change is a record that a selection picks, or a part of one.
 type Change struct {
 	// Record has only the updates that the selection picks. An import has some only if the selection has a filter.
@@ -82,13 +108,17 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		case r.Kind == change.Schema, !filtered && (r.Kind == change.Write || r.Kind == change.Import):
 			return visit(Change{Record: *r})
 		}
+		part := *r
+		part.Updates = nil
 		err := t.updates(ctx, r, s.Filter, func(updates []tuple.Update) error {
-			part := *r
 			part.Updates = updates
 			return visit(Change{Record: part})
 		})
-		if err != nil && fault.From(err).Code == codes.OutOfRange {
+		switch {
+		case err != nil && fault.From(err).Code == codes.OutOfRange:
 			return visit(Change{Record: *r, Gap: true})
+		case part.Updates == nil && r.Filter != nil && concerns(*r.Filter, s.Filter):
+			return visit(Change{Record: part})
 		}
 		return err
 	})

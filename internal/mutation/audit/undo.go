@@ -19,9 +19,11 @@ import (
 
 const (
 	// rowBytes is what an undo holds for each relationship beyond its text: as a row, in the indexes, and as an update.
-	rowBytes = 900
+	rowBytes = 1000
 	// getRows is how many relationships are looked up at once.
 	getRows = 4096
+	// maxGroundsBytes bounds the names of the rows that a write depends on and does not update. The rest go by their lists.
+	maxGroundsBytes = 1 << 20
 )
 
 // Undoing is what an undo has written at a revision or, if that is zero, what it would write.
@@ -34,18 +36,28 @@ type Undoing struct {
 // Skip is a relationship that an undo leaves as it is.
 type Skip struct {
 	tuple.Key
-	// Superseded is the revision that has changed it since, if that is known and is the reason. Unfit is any other reason.
+	// Superseded is the revision that has decided about it since or, if Related is set, about a relationship that it
+	// goes with. Unfit is any other reason.
 	Superseded tuple.Revision
+	Related    bool
 	Unfit      error
 }
 
 // Undo puts each relationship that the selected writes changed back as it was before the first of them.
 //
-// It leaves one that any other write has named since, even if that changed nothing, and one that a later deletion's
-// filter matches: those are decisions too, and undoing a deletion must not undo a revocation.
+// Whatever has happened since, outside the selection, is a decision too, and undoing a deletion must not undo a
+// revocation. So it leaves a relationship that is contested, which is so if a later change
+//   - names it, even if that changed nothing;
+//   - is a deletion whose filter matches it, or is unknown, unless that is the next round of the one that removed it;
+//   - changes the same relation of the same object, and an arrow follows that relation, which says where the object is;
+//   - removes one that the selected writes put in its place, with another object, relation or subject.
 type Undo struct {
 	*Trail
 	selection Selection
+	// metadata marks the undo's own writes.
+	metadata []byte
+	// First and Last are the revisions of the first and the last selected write, or zero if there is none.
+	First, Last tuple.Revision
 	// Schemas lists the selected changes of the schema, which stay.
 	Schemas []change.Record
 	// seen is the last revision that has been read.
@@ -54,6 +66,12 @@ type Undo struct {
 	rows  []*row
 	byKey map[tuple.Key]*row
 	byID  map[string][]*row
+	// listChanged has each row's list, with the last revision that changed it outside the selection, or zero.
+	listChanged map[list]tuple.Revision
+	// withdrawn has the stems of the rows that the selected writes set, with the revision that has since removed them.
+	withdrawn map[tuple.Key]tuple.Revision
+	// deletions holds the selected ones that may yet have another round.
+	deletions map[request]*deletion
 
 	held      budget.Part
 	sizeBytes int
@@ -61,22 +79,17 @@ type Undo struct {
 
 type row struct {
 	tuple.Key
-	// before is its state at revision base, and left what the selected writes made of it.
+	// before is its state at revision base, and left what the selected writes made of it, at leftAt.
 	before, left replica.Found
-	base         tuple.Revision
+	base, leftAt tuple.Revision
 	// deletion is the one that removed it, if that had a filter.
 	deletion   *deletion
 	superseded tuple.Revision
 }
 
-// deletion is the same for all the rounds of a partial one.
-type deletion struct {
-	author string
-	filter tuple.Filter
-}
-
 // Prepare reads the selected writes, what they replaced, and what has happened up to a snapshot.
-func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection) (*Undo, error) {
+// The metadata must be the same whenever the selection is.
+func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection, metadata []byte) (*Undo, error) {
 	after, whole, err := t.start(ctx, s)
 	if err == nil && !whole {
 		err = errForgotten()
@@ -87,101 +100,22 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	if s.Last == 0 || s.Last > head.Revision {
 		s.Last = head.Revision
 	}
-	u := &Undo{Trail: t, selection: s, seen: after, byKey: map[tuple.Key]*row{}, byID: map[string][]*row{}, held: budget.Part{Grant: budget.FromContext(ctx)}}
+	u := &Undo{
+		Trail: t, selection: s, metadata: metadata, seen: after, held: budget.Part{Grant: budget.FromContext(ctx)},
+		byKey: map[tuple.Key]*row{}, byID: map[string][]*row{},
+		listChanged: map[list]tuple.Revision{}, withdrawn: map[tuple.Key]tuple.Revision{}, deletions: map[request]*deletion{},
+	}
 	if err := u.follow(ctx, head); err != nil {
 		return nil, err
 	}
-	for rest := u.rows; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && rest[n].base == rest[0].base {
-			n++
-		}
-		if err := u.recall(ctx, rest[:n]); err != nil {
-			return nil, err
-		}
-		rest = rest[n:]
+	if err := u.recall(ctx); err != nil {
+		return nil, err
 	}
 	// An object's grants and bans then come back together, even in parts.
 	slices.SortStableFunc(u.rows, func(a, b *row) int {
 		return cmp.Or(strings.Compare(a.Resource.Type, b.Resource.Type), strings.Compare(a.Resource.ID, b.Resource.ID))
 	})
 	return u, nil
-}
-
-// follow reads the records up to a snapshot.
-func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
-	return u.replay(ctx, u.seen, to.Revision, func(r *change.Record) error {
-		switch u.seen = r.Revision; {
-		case !u.selection.picks(r):
-			u.supersede(r)
-		case r.Kind == change.Schema:
-			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
-		default:
-			return u.updates(ctx, r, u.selection.Filter, func(updates []tuple.Update) error { return u.note(ctx, r, updates) })
-		}
-		return nil
-	})
-}
-
-func (u *Undo) note(ctx context.Context, r *change.Record, updates []tuple.Update) error {
-	var by *deletion
-	if r.Filter != nil {
-		d := tuple.NewDecoder(string(tuple.AppendFilter(nil, *r.Filter)))
-		by = &deletion{strings.Clone(r.Author), d.Filter()}
-	}
-	for _, update := range updates {
-		d := tuple.NewDecoder(string(tuple.AppendUpdate(nil, update))) // A copy, which does not hold a whole read of the log.
-		update = d.Update()
-		noted := u.byKey[update.Key]
-		if noted == nil {
-			noted = &row{Key: update.Key, base: r.Revision - 1}
-			if len(u.rows) > 0 && u.selection.Author == "" {
-				noted.base = u.rows[0].base // Nothing in between has named it.
-			}
-			u.rows, u.byKey[noted.Key] = append(u.rows, noted), noted
-			for _, id := range []string{noted.Resource.ID, noted.Subject.ID} {
-				u.byID[id] = append(u.byID[id], noted)
-			}
-			u.sizeBytes += rowBytes + budget.Copies*(update.SizeBytes()+len(update.Context))
-		}
-		if noted.left, noted.deletion = (replica.Found{}), by; !update.Delete {
-			noted.left = replica.Found{Exists: true, Payload: update.Payload}
-		}
-	}
-	return u.held.Resize(ctx, u.sizeBytes)
-}
-
-// supersede marks the rows that another record names. An import lists none, so its rows show only as a change of state.
-func (u *Undo) supersede(r *change.Record) {
-	for i := range r.Updates {
-		if named := u.byKey[r.Updates[i].Key]; named != nil {
-			named.superseded = r.Revision
-		}
-	}
-	if r.Filter == nil {
-		return
-	}
-	candidates, later := u.rows, deletion{r.Author, *r.Filter}
-	if id := cmp.Or(r.Filter.ResourceID, r.Filter.SubjectID); id != "" {
-		candidates = u.byID[id]
-	}
-	for _, c := range candidates {
-		if (c.deletion == nil || *c.deletion != later) && r.Filter.Matches(c.Key) {
-			c.superseded = r.Revision
-		}
-	}
-}
-
-// recall reads what rows with the same base were.
-func (u *Undo) recall(ctx context.Context, rows []*row) error {
-	base, err := u.Replica.At(ctx, rows[0].base)
-	if err != nil {
-		return err
-	}
-	return u.states(ctx, base, rows, func(r *row, state replica.Found) {
-		r.before = state
-		u.sizeBytes += budget.Copies * len(state.Payload.Context)
-	})
 }
 
 func (u *Undo) states(ctx context.Context, at *replica.Snapshot, rows []*row, visit func(*row, replica.Found)) error {
@@ -216,13 +150,17 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 		return state
 	}
+	followed := followedIn(at.Schema)
 	err := u.states(ctx, at, rows, func(r *row, now replica.Found) {
 		wanted := unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
-		switch unfit := at.Schema.CheckUpdate(update); {
+		related, unfit := u.relatedChange(r, followed), at.Schema.CheckUpdate(update)
+		switch {
 		case now == wanted:
 		case r.superseded != 0 || now != unexpired(r.left):
 			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Superseded: r.superseded})
+		case related != 0:
+			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Superseded: related, Related: true})
 		case unfit != nil:
 			todo.Skipped = append(todo.Skipped, Skip{Key: r.Key, Unfit: unfit})
 		default:
@@ -246,7 +184,7 @@ var (
 type Allowed struct{ Parts, Skips bool }
 
 // Apply makes the updates of a preview, unless they have been superseded since, and visits each write and what it skips.
-func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, metadata []byte, visit func(Undoing) error) error {
+func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, visit func(Undoing) error) error {
 	refuse := func(skipped []Skip) error {
 		return cmp.Or(visit(Undoing{Skipped: skipped}), error(fault.New(codes.FailedPrecondition, "",
 			"the undo stopped at %d relationships that it cannot put back. If one is a ban, grants would return without it; "+
@@ -255,32 +193,24 @@ func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, meta
 	if len(preview.Skipped) > 0 && !allowed.Skips {
 		return refuse(preview.Skipped)
 	}
-	var parts [][]*row
-	sizeBytes := 0
-	for _, update := range preview.Updates {
-		size := update.SizeBytes() + len(update.Context)
-		if sizeBytes += size; len(parts) == 0 || len(parts[len(parts)-1]) == write.MaxDeleteCount || sizeBytes > write.MaxDeleteBytes {
-			parts, sizeBytes = append(parts, nil), size
-		}
-		parts[len(parts)-1] = append(parts[len(parts)-1], u.byKey[update.Key])
-	}
+	parts := u.partsOf(preview.Updates)
 	if len(parts) > 1 && !allowed.Parts {
 		return fault.New(codes.InvalidArgument, "", "nothing was undone: %d relationships need %d writes, and checks would see each as it is made; "+
 			"allow that with --in-parts", len(preview.Updates), len(parts))
 	}
 	for _, part := range parts {
 		var done Undoing
-		revision, err := u.Writer.Replace(ctx, metadata, func(at *replica.Snapshot) (_ []tuple.Update, err error) {
+		revision, err := u.Writer.Replace(ctx, u.metadata, func(at *replica.Snapshot) (_ []tuple.Update, _ []tuple.Filter, err error) {
 			if done, err = u.decide(ctx, at, part); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			switch {
 			case len(done.Skipped) > 0 && !allowed.Skips:
-				return nil, errSkips
+				return nil, nil, errSkips
 			case len(done.Updates) == 0:
-				return nil, errNothingLeft
+				return nil, nil, errNothingLeft
 			}
-			return done.Updates, nil
+			return done.Updates, groundsOf(part, done.Updates, followedIn(at.Schema)), nil
 		})
 		if errors.Is(err, errSkips) {
 			return refuse(done.Skipped)
@@ -293,5 +223,50 @@ func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, meta
 			return err
 		}
 	}
-	return visit(Undoing{Skipped: preview.Skipped})
+	if len(parts) == 0 {
+		return visit(Undoing{Skipped: preview.Skipped})
+	}
+	return nil
+}
+
+// partsOf divides all the rows so that each part's updates fit a write. There is no part if there is no update.
+func (u *Undo) partsOf(updates []tuple.Update) (parts [][]*row) {
+	if len(updates) == 0 {
+		return nil
+	}
+	start, count, sizeBytes := 0, 0, 0
+	for i, r := range u.rows {
+		if len(updates) == 0 || updates[0].Key != r.Key {
+			continue
+		}
+		size := updates[0].SizeBytes() + len(updates[0].Context)
+		if count == write.MaxDeleteCount || sizeBytes+size > write.MaxDeleteBytes {
+			parts = append(parts, u.rows[start:i])
+			start, count, sizeBytes = i, 0, 0
+		}
+		updates, count, sizeBytes = updates[1:], count+1, sizeBytes+size
+	}
+	return append(parts, u.rows[start:])
+}
+
+// groundsOf returns filters for all that the updates of some rows depend on: those rows, even the ones that need no
+// update, and the lists that arrows follow.
+func groundsOf(rows []*row, updates []tuple.Update, followed map[list]bool) (grounds []tuple.Filter) {
+	lists, sizeBytes := map[list]bool{}, 0
+	for _, r := range rows {
+		l, updated := listOf(r.Key), len(updates) > 0 && updates[0].Key == r.Key
+		if updated {
+			updates = updates[1:]
+		} else {
+			sizeBytes += tuple.Tuple{Key: r.Key}.SizeBytes()
+		}
+		exact := updated || sizeBytes <= maxGroundsBytes
+		if exact {
+			grounds = append(grounds, r.Filter())
+		}
+		if !exact || updated && followed[l.onAnyObject()] {
+			lists[l] = true
+		}
+	}
+	return append(grounds, covering(lists)...)
 }

@@ -42,14 +42,15 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 	return receipt.Revision, err
 }
 
-// Replace writes the updates that plan returns for a snapshot, provided that no later record has named the same
-// relationships. Otherwise it calls plan again, with a newer one.
-func (w *Writer) Replace(ctx context.Context, metadata []byte, plan func(*replica.Snapshot) ([]tuple.Update, error)) (tuple.Revision, error) {
+// Replace writes the updates that plan returns for a snapshot, provided that no later record has named a relationship
+// that its grounds match, or been a deletion that matches one of those that are exact. Otherwise it calls plan again,
+// with a newer snapshot.
+func (w *Writer) Replace(
+	ctx context.Context, metadata []byte, plan func(*replica.Snapshot) (updates []tuple.Update, grounds []tuple.Filter, _ error),
+) (tuple.Revision, error) {
 	receipt, err := w.commit(ctx, change.Idempotency{}, func(a *attempt) error {
-		updates, err := plan(a.snap)
-		for _, u := range updates {
-			a.proposal.Reads = append(a.proposal.Reads, u.Filter())
-		}
+		updates, grounds, err := plan(a.snap)
+		a.proposal.Reads = grounds
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: metadata}
 		return err
 	})

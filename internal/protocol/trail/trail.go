@@ -22,6 +22,8 @@ type Request struct {
 	Last  string    `json:"last,omitempty"`
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+	// Slides says that Since or Until was worked out from an age, so that a repeat of the command selects another period.
+	Slides bool `json:"slides,omitempty"`
 	// Object and Subject are TYPE, TYPE:ID, or either with #RELATION.
 	Object  string `json:"object,omitempty"`
 	Subject string `json:"subject,omitempty"`
@@ -58,6 +60,9 @@ type Entry struct {
 	Time  time.Time `json:"time,omitzero"`
 	Token string    `json:"token,omitempty"`
 	Key   string    `json:"key,omitempty"`
+	// First and Last are set in a preview of a period. They are the tokens that select the same writes.
+	First string `json:"first,omitempty"`
+	Last  string `json:"last,omitempty"`
 	// Filter is that of a deletion.
 	Filter   string          `json:"filter,omitempty"`
 	Metadata json.RawMessage `json:"metadata,omitempty"`

@@ -10,6 +10,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -95,7 +96,7 @@ func splitPattern(text string) (objectType, id, relation string) {
 
 // checkPattern refuses an empty part, such as an unset variable leaves, which would select more than was meant.
 func checkPattern(text string) error {
-	if strings.HasSuffix(text, ":") || strings.HasSuffix(text, "#") || strings.Contains(text, ":#") {
+	if strings.IndexAny(text, ":#") == 0 || strings.HasSuffix(text, ":") || strings.HasSuffix(text, "#") || strings.Contains(text, ":#") {
 		return invalidf("%.200q has an empty part; expected TYPE, TYPE:ID, or either with #RELATION", text)
 	}
 	return nil
@@ -153,7 +154,11 @@ func (c *auditCall) undo() error {
 	if c.selection.First == 0 && c.selection.Since == 0 {
 		return invalidf("an undo needs the token of a write, or a time to begin at")
 	}
-	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection)
+	metadata, err := undoMetadata(c.request)
+	if err != nil {
+		return err
+	}
+	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection, metadata)
 	if err != nil {
 		return err
 	}
@@ -167,25 +172,42 @@ func (c *auditCall) undo() error {
 	if err != nil {
 		return err
 	}
+	pinned := trail.Entry{Kind: trail.Undo}
+	ended := c.selection.Last != 0 || c.selection.Until != 0 && c.selection.Until < c.head.Time
+	if undo.First != 0 && (!ended || c.request.Slides) {
+		pinned.First, pinned.Last = c.token(undo.First).GetToken(), c.token(undo.Last).GetToken()
+	}
 	if !c.request.Apply {
-		return c.sendUndoing(preview)
+		return c.sendUndoing(pinned, preview)
 	}
-	selected := c.request
-	selected.Apply, selected.InParts, selected.AllowSkips = false, false, false
-	text, _ := json.Marshal(map[string]any{"pemba_undo": selected}) // It was JSON before.
-	var fields structpb.Struct
-	if err := fields.UnmarshalJSON(text); err != nil {
-		return err
+	if pinned.First != "" && len(preview.Updates) > 0 {
+		unambiguous, err := undo.Unambiguous(c.ctx, c.head, c.request.Slides)
+		if err != nil {
+			return err
+		}
+		if !unambiguous {
+			return cmp.Or(c.sendUndoing(pinned, preview), error(fault.New(codes.FailedPrecondition, "",
+				"nothing was undone: the period may now have other changes than when you looked, such as a new revocation. "+
+					"To undo exactly those that are listed here, give the tokens %s %s in place of the times", pinned.First, pinned.Last)))
+		}
 	}
-	metadata, err := metadataOf(&fields)
-	if err != nil {
-		return err
-	}
-	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, metadata, c.sendUndoing)
+	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, func(done audit.Undoing) error {
+		return c.sendUndoing(trail.Entry{Kind: trail.Undo}, done)
+	})
 }
 
-func (c *auditCall) sendUndoing(u audit.Undoing) error {
-	entry := trail.Entry{Kind: trail.Undo}
+// undoMetadata returns the metadata of an undo's writes, which is its selection.
+func undoMetadata(selected trail.Request) ([]byte, error) {
+	selected.Slides, selected.Apply, selected.InParts, selected.AllowSkips = false, false, false, false
+	text, _ := json.Marshal(map[string]any{audit.MetadataField: selected}) // It was JSON before.
+	var fields structpb.Struct
+	if err := fields.UnmarshalJSON(text); err != nil {
+		return nil, err
+	}
+	return metadataOf(&fields)
+}
+
+func (c *auditCall) sendUndoing(entry trail.Entry, u audit.Undoing) error {
 	if u.Revision != 0 {
 		entry.Token = c.token(u.Revision).GetToken()
 	}
@@ -225,9 +247,11 @@ func (c *auditCall) reasonFor(skip audit.Skip) string {
 	switch {
 	case skip.Unfit != nil:
 		return skip.Unfit.Error()
+	case skip.Related:
+		return "goes with a relationship that was changed by " + c.token(skip.Superseded).GetToken()
 	case skip.Superseded != 0:
 		return "superseded by " + c.token(skip.Superseded).GetToken()
 	default:
-		return "superseded by an import"
+		return "superseded"
 	}
 }

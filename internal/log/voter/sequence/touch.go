@@ -131,6 +131,7 @@ func claimOf(f tuple.Filter, effects effect) claim {
 		c.shape[subjectRelation] = hash(f.SubjectRelation)
 	}
 	if c.exact {
+		c.head, c.headMask = headOf(f.ResourceID), headOf(allOnes)
 		c.fingerprint = change.Fingerprint(tuple.Key{
 			Resource: tuple.Object{Type: f.ResourceType, ID: f.ResourceID}, Relation: f.Relation,
 			Subject: tuple.Subject{Object: tuple.Object{Type: f.SubjectType, ID: f.SubjectID}, Relation: f.SubjectRelation},

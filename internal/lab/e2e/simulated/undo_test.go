@@ -1,0 +1,240 @@
+package simulated
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+const (
+	folderSchema = `definition user {}
+		definition folder { relation viewer: user }
+		definition doc {
+			relation parent: folder
+			relation viewer: user
+			relation editor: user
+			relation banned: user
+			permission view = (viewer + editor + parent->viewer) - banned
+		}`
+	inPublic = "doc:plan#parent@folder:public"
+	anaViews = "doc:plan#view@user:ana"
+)
+
+func withFolders(t *testing.T, options testcluster.Options, test func(*testing.T, *testcluster.Cluster, *testcluster.Client)) {
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(folderSchema)
+		test(t, cluster, c)
+	})
+}
+
+func only(token string) trail.Request { return trail.Request{First: token, Last: token, Apply: true} }
+
+func move(c *testcluster.Client, from, to string) string {
+	return c.MustWrite(append(testcluster.Delete("doc:plan#parent@folder:"+from), testcluster.Touch("doc:plan#parent@folder:"+to)...)).GetToken()
+}
+
+// expectRefusal requires an undo to list a relationship as one that it cannot put back, and to leave Ana without access.
+func expectRefusal(t *testing.T, c *testcluster.Client, request trail.Request, skipped string) {
+	t.Helper()
+	got, err := callTrail(t, c, trail.UndoMethod, request)
+	if status.Code(err) != codes.FailedPrecondition || !slices.Contains(got, "undo ="+skipped) || c.MustAllow(wire.Latest(), anaViews) {
+		t.Errorf("%+v gave %v and %q", request, err, got)
+	}
+}
+
+func TestAnUndoLeavesAnOffboardingThatWasMadeAgain(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		mistake := deleteBy(t, c, rowsOf("ana"), 0)
+		meant := deleteBy(t, c, rowsOf("ana"), 0)
+		expectRefusal(t, c, only(mistake), sharedPlan)
+		expectRefusal(t, c, trail.Request{First: mistake, Last: meant, Object: "doc:plan", Apply: true}, sharedPlan)
+
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		mistake = deleteBy(t, c, rowsOf("ana"), 0)
+		c.MustWrite(testcluster.Touch("doc:menu#viewer@user:ana"))
+		deleteBy(t, c, rowsOf("ana"), 0)
+		expectRefusal(t, c, only(mistake), sharedPlan)
+	})
+}
+
+func TestTheRoundsOfAPartialDeletionAreUndoneOneByOne(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		rows := []string{"doc:a#viewer@user:ana", "doc:b#viewer@user:ana", "doc:c#viewer@user:ana"}
+		c.MustWrite(testcluster.Touch(rows...))
+		var rounds []string
+		for range rows {
+			rounds = append(rounds, deleteBy(t, c, rowsOf("ana"), 1))
+		}
+		for _, round := range rounds {
+			if got, err := callTrail(t, c, trail.UndoMethod, only(round)); err != nil || len(got) != 1 {
+				t.Errorf("got %v and %q", err, got)
+			}
+		}
+		if slices.ContainsFunc(rows, func(row string) bool { return !c.MustAllow(wire.Latest(), row) }) {
+			t.Error("a row is not back")
+		}
+	})
+}
+
+func TestAnUndoOfOneObjectSeesADeletionBySubject(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		mistake := deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc", OptionalResourceId: "plan"}, 0)
+		offboarding := deleteBy(t, c, &v1.RelationshipFilter{OptionalSubjectFilter: &v1.SubjectFilter{SubjectType: "user", OptionalSubjectId: "ana"}}, 0)
+		expectRefusal(t, c, trail.Request{First: mistake, Last: offboarding, Object: "doc:plan", Apply: true}, sharedPlan)
+		expectTrail(t, c, trail.ListMethod, trail.Request{First: offboarding, Subject: "user:ana"}, "default delete")
+		expectTrail(t, c, trail.ListMethod, trail.Request{First: offboarding, Subject: "user:bob"})
+	})
+}
+
+func TestAnUndoLeavesWhatAnImportNamedAgain(t *testing.T) {
+	withFolders(t, testcluster.Options{Nodes: 2}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		const ban = "doc:plan#banned@user:ana"
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		banned := c.MustWrite(testcluster.Touch(ban)).GetToken()
+		overwriteWith(t, c, stagePart(t, c, ban, "doc:menu#viewer@user:bob"))
+		expectRefusal(t, c, only(banned), ban)
+	})
+}
+
+func TestAnUndoGivesNoObjectASecondParent(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(inPublic, "folder:public#viewer@user:ana"))
+		moved := move(c, "public", "other")
+		half := only(moved)
+		half.Subject = "folder:public"
+		expectRefusal(t, c, half, inPublic)
+		move(c, "other", "private")
+		expectRefusal(t, c, only(moved), inPublic)
+	})
+}
+
+func TestAnUndoOfAPeriodAppliesOnlyWhatWasShown(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan, "doc:menu#viewer@user:bob"))
+		time.Sleep(time.Second)
+		period := trail.Request{Since: time.Now()}
+		deleteBy(t, c, rowsOf("bob"), 0)
+		expectTrail(t, c, trail.UndoMethod, period, "undo +doc:menu#viewer@user:bob")
+		c.MustWrite(testcluster.Delete(sharedPlan))
+		period.Apply = true
+		if _, err := callTrail(t, c, trail.UndoMethod, period); status.Code(err) != codes.FailedPrecondition || c.MustAllow(wire.Latest(), anaViews) {
+			t.Errorf("a revocation after the preview was undone (%v)", err)
+		}
+	})
+}
+
+func TestAnUndoBringsBackNoGrantWhoseReplacementWasRevoked(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		for _, replacement := range []string{"doc:plan#editor@user:ana", "doc:plan#viewer@user:bob", "doc:menu#viewer@user:ana"} {
+			c.MustWrite(testcluster.Touch(sharedPlan))
+			replaced := c.MustWrite(append(testcluster.Delete(sharedPlan), testcluster.Touch(replacement)...)).GetToken()
+			c.MustWrite(testcluster.Delete(replacement))
+			expectRefusal(t, c, only(replaced), sharedPlan)
+		}
+	})
+}
+
+func TestAnUndoSeesAnOffboardingWhoseFilterWasNotRecorded(t *testing.T) {
+	withFolders(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		mistake := deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
+		deleteBy(t, c, rowsOf("ana"), 0)
+		if level := cluster.Nodes[0].Node.Replica.Head().Format; level != format.Level1 {
+			t.Fatalf("the format is %d", level)
+		}
+		cluster.RaiseFormat()
+		expectRefusal(t, c, only(mistake), sharedPlan)
+	})
+}
+
+func TestRepeatingAnUndoByAgeChangesNothing(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		recent := func() trail.Request {
+			return trail.Request{Since: time.Now().Add(-30 * time.Second), Slides: true, Apply: true}
+		}
+		time.Sleep(time.Minute)
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(20 * time.Second)
+		expectTrail(t, c, trail.UndoMethod, recent(), "undo -"+sharedPlan)
+		for range 4 {
+			_, err := callTrail(t, c, trail.UndoMethod, recent())
+			if c.MustAllow(wire.Latest(), anaViews) {
+				t.Fatalf("a repeat undid the undo (%v)", err)
+			}
+			time.Sleep(12 * time.Second)
+		}
+	})
+}
+
+func TestAnUndoByAgeDoesNotSlideOnToARevocation(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(time.Minute)
+		c.MustWrite(testcluster.Delete(sharedPlan))
+		_, err := callTrail(t, c, trail.UndoMethod, trail.Request{Since: time.Now().Add(-30 * time.Second), Slides: true, Apply: true})
+		if status.Code(err) != codes.FailedPrecondition || c.MustAllow(wire.Latest(), anaViews) {
+			t.Errorf("a change that a preview may not have shown was undone (%v)", err)
+		}
+	})
+}
+
+// The rival names no row that the undo writes. If it commits first, the undo must see it all the same.
+func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
+	for name, race := range map[string]func(*testing.T, *testcluster.Client) (mistake string, rival func() string){
+		"an offboarding": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			c.MustWrite(testcluster.Touch(sharedPlan))
+			return c.MustWrite(testcluster.Delete(sharedPlan)).GetToken(), func() string { return deleteBy(t, c, rowsOf("ana"), 0) }
+		},
+		"lifting a ban that was put back": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			const ban = "doc:plan#banned@user:ana"
+			c.MustWrite(testcluster.Touch(sharedPlan, ban))
+			mistake := c.MustWrite(testcluster.Delete(sharedPlan, ban)).GetToken()
+			c.MustWrite(testcluster.Touch(ban))
+			return mistake, func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
+		},
+		"a move": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
+			c.MustWrite(testcluster.Touch(inPublic))
+			return c.MustWrite(testcluster.Delete(inPublic)).GetToken(), func() string { return move(c, "none", "private") }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				outcomes := map[codes.Code]int{}
+				for delay := time.Duration(0); delay < time.Second; delay += 40 * time.Millisecond {
+					mistake, rival := race(t, c)
+					var rivalled string
+					var racing sync.WaitGroup
+					racing.Go(func() {
+						time.Sleep(delay)
+						rivalled = rival()
+					})
+					_, err := callTrail(t, cluster.Nodes[2].Client(), trail.UndoMethod, only(mistake))
+					racing.Wait()
+					outcomes[status.Code(err)]++
+					now := c.MustWrite(testcluster.Delete("doc:none#viewer@user:none")).GetToken()
+					fromRival, _ := callTrail(t, c, trail.ListMethod, trail.Request{First: rivalled, Last: now})
+					if slices.Contains(fromRival, "default write +"+sharedPlan) || slices.Contains(fromRival, "default write +"+inPublic) {
+						t.Fatalf("with a rival after %s, the undo committed later: %q", delay, fromRival)
+					}
+				}
+				if outcomes[codes.OK] == 0 || outcomes[codes.FailedPrecondition] == 0 {
+					t.Errorf("the outcomes were %v", outcomes)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// maxRoundGap is the longest that a partial deletion may pause between two rounds, and still be one decision.
+	maxRoundGap = 5 * time.Minute
+	// maxNarrowLists is how many lists are named one by one to an import or to the log. Past it, whole relations are.
+	maxNarrowLists = 64
+)
+
+// contest lets all of a record that is not being undone contest the rows that have been noted.
+func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round *deletion) error {
+	if len(u.rows) == 0 {
+		return nil
+	}
+	if f, may := filterOf(r); may && (!picked || !within(f, u.selection.Filter)) {
+		u.contestMatches(r.Revision, f, round)
+	}
+	if picked && u.selection.Filter == (tuple.Filter{}) {
+		return nil
+	}
+	contestNamed := func(updates []tuple.Update) error {
+		for i := range updates {
+			if !picked || !u.selection.Filter.Matches(updates[i].Key) {
+				u.contestNamed(r.Revision, &updates[i])
+			}
+		}
+		return u.held.Resize(ctx, u.sizeBytes)
+	}
+	if r.Kind == change.Import {
+		return u.Replica.EachImported(ctx, r.Revision, covering(u.listChanged), contestNamed)
+	}
+	return contestNamed(r.Updates)
+}
+
+// filterOf returns the filter of a record that may be a deletion. One with no author does not say, so if it sets
+// nothing it may have had any filter.
+func filterOf(r *change.Record) (_ tuple.Filter, may bool) {
+	if r.Filter != nil {
+		return *r.Filter, true
+	}
+	return tuple.Filter{}, r.Kind == change.Write && r.Author == "" && !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete })
+}
+
+// contestMatches marks the rows that a deletion's filter matches, but for those that the deletion itself removed.
+func (u *Undo) contestMatches(revision tuple.Revision, f tuple.Filter, round *deletion) {
+	candidates := u.rows
+	if id := cmp.Or(f.ResourceID, f.SubjectID); id != "" {
+		candidates = u.byID[id]
+	}
+	for _, c := range candidates {
+		own := c.leftAt == revision || round != nil && c.deletion == round
+		if !own && f.Matches(c.Key) {
+			c.superseded = revision
+		}
+	}
+}
+
+func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update) {
+	if _, noted := u.listChanged[listOf(update.Key)]; !noted {
+		return
+	}
+	u.listChanged[listOf(update.Key)] = revision
+	named := u.byKey[update.Key]
+	if named == nil {
+		return
+	}
+	named.superseded = revision
+	if update.Delete && named.left.Exists {
+		for _, stem := range stemsOf(named.Key) {
+			u.withdrawn[stem] = revision
+		}
+		u.sizeBytes += rowBytes
+	}
+}
+
+// stemsOf returns a key without each of its three parts. Keys that share a stem may be one grant before and after a
+// move, a change of role or a transfer.
+func stemsOf(k tuple.Key) [3]tuple.Key {
+	return [3]tuple.Key{
+		{Relation: k.Relation, Subject: k.Subject},
+		{Resource: k.Resource, Subject: k.Subject},
+		{Resource: k.Resource, Relation: k.Relation},
+	}
+}
+
+// relatedChange returns the revision of a change to another relationship that contests an update of a row, or zero.
+func (u *Undo) relatedChange(r *row, followed map[list]bool) (revision tuple.Revision) {
+	if l := listOf(r.Key); followed[l.onAnyObject()] {
+		revision = u.listChanged[l]
+	}
+	if !r.left.Exists {
+		for _, stem := range stemsOf(r.Key) {
+			revision = max(revision, u.withdrawn[stem])
+		}
+	}
+	return revision
+}
+
+// list is one relation of one object, or of any object of a type if the id is empty.
+type list struct {
+	resource tuple.Object
+	relation string
+}
+
+func listOf(k tuple.Key) list { return list{k.Resource, k.Relation} }
+
+func (l list) onAnyObject() list { return list{tuple.Object{Type: l.resource.Type}, l.relation} }
+
+// covering returns a few filters that match all of the lists.
+func covering[V any](lists map[list]V) []tuple.Filter {
+	filters := map[tuple.Filter]bool{}
+	for l := range lists {
+		if len(lists) > maxNarrowLists {
+			l = l.onAnyObject()
+		}
+		filters[tuple.Filter{ResourceType: l.resource.Type, ResourceID: l.resource.ID, Relation: l.relation}] = true
+	}
+	return slices.SortedFunc(maps.Keys(filters), func(a, b tuple.Filter) int { return strings.Compare(a.String(), b.String()) })
+}
+
+// followedIn returns the relations that an arrow follows.
+func followedIn(s *schema.Schema) map[list]bool {
+	followed := map[list]bool{}
+	if s == nil {
+		return followed
+	}
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			r.Expr.Walk(func(e *schema.Expr) {
+				if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
+					followed[list{tuple.Object{Type: d.Name}, e.Name}] = true
+				}
+			})
+		}
+	}
+	return followed
+}
+
+// request is what the rounds of a partial deletion have in common.
+type request struct {
+	author, metadata string
+	filter           tuple.Filter
+}
+
+// deletion is a selected one, as of its latest round.
+type deletion struct {
+	revision tuple.Revision
+	time     tuple.Time
+}
+
+// roundOf returns the selected deletion that a record is a round of, if any.
+func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*deletion, error) {
+	if r.Filter == nil {
+		return nil, nil
+	}
+	d := tuple.NewDecoder(string(tuple.AppendFilter(nil, *r.Filter))) // A copy, which does not hold a whole read of the log.
+	asked := request{strings.Clone(r.Author), string(r.Metadata), d.Filter()}
+	round := u.deletions[asked]
+	if round != nil {
+		continues, err := u.continues(ctx, r, round)
+		if err != nil {
+			return nil, err
+		}
+		if !continues {
+			delete(u.deletions, asked)
+			round = nil
+		}
+	}
+	if round == nil && picked {
+		round = new(deletion)
+		u.deletions[asked] = round
+		u.sizeBytes += rowBytes + len(asked.metadata)
+	}
+	if round != nil {
+		round.revision, round.time = r.Revision, r.Time
+	}
+	return round, nil
+}
+
+// continues reports whether a record is a deletion's next round: it soon removes something that the last round left.
+// Any other with the same request is a new decision, such as an offboarding that is meant this time.
+func (u *Undo) continues(ctx context.Context, r *change.Record, last *deletion) (bool, error) {
+	if r.Time.UTC().Sub(last.time.UTC()) > maxRoundGap {
+		return false, nil
+	}
+	then, err := u.Replica.At(ctx, last.revision)
+	if err != nil {
+		return false, err
+	}
+	for page := range slices.Chunk(r.Updates, getRows) {
+		keys := make([]tuple.Key, len(page))
+		for i := range page {
+			keys[i] = page[i].Key
+		}
+		states, err := u.Replica.Get(ctx, then, keys)
+		if err != nil || slices.ContainsFunc(states, func(state replica.Found) bool { return state.Exists }) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

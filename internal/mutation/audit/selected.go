@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// MetadataField is the one field of an undo's metadata. It holds the selection.
+const MetadataField = "pemba_undo"
+
+// follow reads the records up to a snapshot. Each adds rows to the undo, contests some, or both.
+func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
+	return u.replay(ctx, u.seen, to.Revision, func(r *change.Record) error {
+		u.seen = r.Revision
+		picked := u.selection.picks(r)
+		switch {
+		case r.Kind == change.Schema && picked:
+			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
+			return nil
+		case r.Kind != change.Write && r.Kind != change.Import:
+			return nil
+		case !picked && bytes.Equal(r.Metadata, u.metadata): // A part of this undo, perhaps from an earlier try.
+			return nil
+		}
+		round, err := u.roundOf(ctx, r, picked)
+		if err == nil && picked {
+			u.First, u.Last = cmp.Or(u.First, r.Revision), r.Revision
+			err = u.updates(ctx, r, u.selection.Filter, func(updates []tuple.Update) error { return u.note(ctx, r, round, updates) })
+		}
+		if err != nil {
+			return err
+		}
+		return u.contest(ctx, r, picked, round)
+	})
+}
+
+// note adds the updates of a selected record to the rows.
+func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, updates []tuple.Update) error {
+	for _, update := range updates {
+		update = copyOf(update)
+		noted := u.byKey[update.Key]
+		if noted == nil {
+			noted = &row{Key: update.Key, base: r.Revision - 1}
+			if len(u.rows) > 0 && u.selection.Author == "" {
+				noted.base = u.rows[0].base // Nothing in between has named it.
+			}
+			u.rows, u.byKey[noted.Key] = append(u.rows, noted), noted
+			for _, id := range []string{noted.Resource.ID, noted.Subject.ID} {
+				u.byID[id] = append(u.byID[id], noted)
+			}
+			if _, known := u.listChanged[listOf(noted.Key)]; !known {
+				u.listChanged[listOf(noted.Key)] = 0
+			}
+			u.sizeBytes += rowBytes + budget.Copies*(update.SizeBytes()+len(update.Context))
+		}
+		noted.left, noted.leftAt, noted.deletion = replica.Found{}, r.Revision, round
+		if !update.Delete {
+			noted.left = replica.Found{Exists: true, Payload: update.Payload}
+		}
+	}
+	return u.held.Resize(ctx, u.sizeBytes)
+}
+
+// copyOf returns an update that does not hold a whole read of the log.
+func copyOf(update tuple.Update) tuple.Update {
+	d := tuple.NewDecoder(string(tuple.AppendUpdate(nil, update)))
+	return d.Update()
+}
+
+// Unambiguous reports whether a period that has not been pinned to tokens can have had only one meaning: it has one
+// change, which is no undo. So no earlier preview can have shown anything else. If the period slides, as one that is
+// given by its age does, the trail must have no other such change before it either.
+func (u *Undo) Unambiguous(ctx context.Context, head *replica.Snapshot, slides bool) (bool, error) {
+	s := u.selection
+	if slides {
+		s.Since, s.Until = 0, 0
+	}
+	var only tuple.Revision
+	errAnother := errors.New("the period has another meaning")
+	err := u.List(ctx, head, s, func(c Change) error {
+		if c.Kind != change.Write && c.Kind != change.Import {
+			return nil
+		}
+		only = cmp.Or(only, c.Revision)
+		if only != c.Revision || isUndo(&c.Record) {
+			return errAnother
+		}
+		return nil
+	})
+	if errors.Is(err, errAnother) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func isUndo(r *change.Record) bool { return bytes.Contains(r.Metadata, []byte(MetadataField)) }
+
+// recall reads what the rows were before the selected writes.
+func (u *Undo) recall(ctx context.Context) error {
+	for rest := u.rows; len(rest) > 0; {
+		n := slices.IndexFunc(rest, func(r *row) bool { return r.base != rest[0].base })
+		if n < 0 {
+			n = len(rest)
+		}
+		base, err := u.Replica.At(ctx, rest[0].base)
+		if err != nil {
+			return err
+		}
+		err = u.states(ctx, base, rest[:n], func(r *row, state replica.Found) {
+			r.before = state
+			u.sizeBytes += budget.Copies * len(state.Payload.Context)
+		})
+		if err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
