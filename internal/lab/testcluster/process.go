@@ -31,6 +31,8 @@ type Process struct {
 	Disk *vfs.MemFS
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
 	Skew atomic.Int64
+	// SyncDelay is how long each sync of a voter's log takes, in nanoseconds. Any goroutine may set it, and Stop clears it.
+	SyncDelay atomic.Int64
 
 	// Outdated makes the process say that it reads only Options.Format, or else format.Level1. Any goroutine may set it.
 	Outdated atomic.Bool
@@ -67,6 +69,7 @@ func (p *Process) Start() {
 	host := node.Host{FS: p.Disk, Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
 	var err error
 	if p.isVoter {
+		host.FS = storefault.Slow(p.Disk, &p.SyncDelay)
 		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock, Version: version})
 	} else {
 		p.Node, err = p.startNode(host)
@@ -129,6 +132,7 @@ func (p *Process) listenForClients() (net.Listener, error) {
 
 // Stop closes the process cleanly, if it is running.
 func (p *Process) Stop() {
+	p.SyncDelay.Store(0)
 	var err error
 	switch {
 	case p.Node != nil:

@@ -86,7 +86,7 @@ func (s *Server) since(_ context.Context, req request) (r reply, err error) {
 	t, _ := binary.Varint(req.Proposal)
 	var whole bool
 	if r.Revision, whole, err = s.log.Since(tuple.Time(t)); whole {
-		r.Encoded = encodeNumber(1)
+		r.Encoded = encodeNumbers(1)
 	}
 	return r, err
 }

@@ -50,7 +50,7 @@ type Client struct {
 	standby       standby
 	window        window
 	proofs        proofs
-	probes        merger
+	probes        merger[tuple.Revision]
 	proposals     atomic.Int32
 	lanes         [voter.Lanes]*semaphore.Weighted
 	limit         atomic.Pointer[func() int]

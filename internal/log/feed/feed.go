@@ -9,6 +9,7 @@
 package feed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"time"
@@ -70,7 +71,7 @@ type reply struct {
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or a number: a receipt's result, or the delay that large records excuse.
+	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse and then the log's lag.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
@@ -82,16 +83,24 @@ type reply struct {
 // Linger implements mesh.Lingerer.
 func (r reply) Linger() time.Duration { return r.linger }
 
-func encodeNumber(n uint64) []byte {
-	if n == 0 {
-		return nil
+// encodeNumbers leaves out the zeros at the end.
+func encodeNumbers(numbers ...uint64) (encoded []byte) {
+	for _, n := range numbers {
+		encoded = binary.AppendUvarint(encoded, n)
 	}
-	return binary.AppendUvarint(nil, n)
+	return bytes.TrimRight(encoded, "\x00")
 }
 
 func (r reply) number() uint64 {
 	n, _ := binary.Uvarint(r.Encoded) // Of nothing it is zero.
 	return n
+}
+
+// lag returns the second number of the reply to a standing probe.
+func (r reply) lag() time.Duration {
+	_, first := binary.Uvarint(r.Encoded)
+	n, _ := binary.Uvarint(r.Encoded[max(first, 0):])
+	return time.Duration(n)
 }
 
 // address says where a voter is.

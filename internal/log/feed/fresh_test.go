@@ -122,7 +122,7 @@ func TestFreshMeansAtMostFiveSecondsStale(t *testing.T) {
 func TestAnAskerNeverJoinsAProbeInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var committed, sent atomic.Uint64
-		m := merger{ctx: t.Context(), send: func(context.Context) (tuple.Revision, error) {
+		m := merger[tuple.Revision]{ctx: t.Context(), send: func(context.Context) (tuple.Revision, error) {
 			sent.Add(1)
 			read := committed.Load()
 			time.Sleep(100 * time.Millisecond)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
@@ -20,42 +18,43 @@ const (
 // An asker joins only a probe that has not been sent. One in flight may have been answered already,
 // before a write that was acknowledged before the asker came. Probes overlap instead, so that no
 // asker waits for an earlier one to return.
-type merger struct {
+type merger[T any] struct {
 	ctx  context.Context
-	send func(context.Context) (tuple.Revision, error)
+	send func(context.Context) (T, error)
 
 	mu     sync.Mutex // guards unsent, its due time, and sentAt
-	unsent *sharedProbe
+	unsent *sharedProbe[T]
 	sentAt time.Time
 }
 
-type sharedProbe struct {
+type sharedProbe[T any] struct {
 	due      time.Time
 	timer    *time.Timer
-	answered chan struct{} // closed once revision and err are set
-	revision tuple.Revision
+	answered chan struct{} // closed once answer and err are set
+	answer   T
 	err      error
 }
 
 // ask returns a commit index that was read after ask was called. The probe may be put off by patience.
-func (m *merger) ask(ctx context.Context, patience time.Duration) (tuple.Revision, error) {
+func (m *merger[T]) ask(ctx context.Context, patience time.Duration) (T, error) {
 	p := m.join(patience)
 	select {
 	case <-p.answered:
-		return p.revision, p.err
+		return p.answer, p.err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		var none T
+		return none, ctx.Err()
 	}
 }
 
-func (m *merger) join(patience time.Duration) *sharedProbe {
+func (m *merger[T]) join(patience time.Duration) *sharedProbe[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
 	wait := max(patience, probeGap-now.Sub(m.sentAt))
 	switch due := now.Add(wait); {
 	case m.unsent == nil:
-		m.unsent = &sharedProbe{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}
+		m.unsent = &sharedProbe[T]{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}
 	case due.Before(m.unsent.due) && m.unsent.timer.Stop():
 		m.unsent.due = due
 		m.unsent.timer.Reset(wait)
@@ -63,7 +62,7 @@ func (m *merger) join(patience time.Duration) *sharedProbe {
 	return m.unsent
 }
 
-func (m *merger) fire() {
+func (m *merger[T]) fire() {
 	m.mu.Lock()
 	p := m.unsent
 	m.unsent, m.sentAt = nil, time.Now()
@@ -71,6 +70,6 @@ func (m *merger) fire() {
 
 	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
 	defer cancel()
-	p.revision, p.err = m.send(ctx)
+	p.answer, p.err = m.send(ctx)
 	close(p.answered)
 }

@@ -50,7 +50,7 @@ func (c *Client) prove(addr string) {
 	asked := time.Now()
 	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
-		c.proofs.add(proof{asked, r.Revision})
+		c.proofs.add(proofOf(asked, r.Revision, r.lag()))
 		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
 		c.voters.learn(addr, r.Voters)

@@ -11,11 +11,20 @@ import (
 // lease is the promised 5 s of staleness, less a margin for clocks that run at different rates.
 const lease = 4700 * time.Millisecond
 
-// proof says that every write acknowledged before a moment on this node's clock is at or below a revision.
+// freeLag is how far the log's time may be behind without shortening a proof. It comes out of that margin.
+const freeLag = 200 * time.Millisecond
+
+// proof says that every write acknowledged before a moment on this node's clock is at or below a revision,
+// and that the revision's time, by which expiry is judged, was then at most freeLag old.
 // The moment is noted before the probe is sent, so no delay or pause anywhere can make it too late.
 type proof struct {
 	asked    time.Time
 	revision tuple.Revision
+}
+
+// proofOf dates a probe's answer back by the log's lag. So heartbeats alone prove nothing: the log must be committing.
+func proofOf(asked time.Time, revision tuple.Revision, lag time.Duration) proof {
+	return proof{asked.Add(-max(lag-freeLag, 0)), revision}
 }
 
 // lapsed consults both of the machine's clocks, because the monotonic one stops while the machine is
@@ -61,7 +70,7 @@ func (ps *proofs) best(applied tuple.Revision) (proof, bool) {
 }
 
 // Fresh reports whether a snapshot at the applied revision holds every write acknowledged more than
-// 5 s before this call. It takes no lock.
+// 5 s before this call, and bears a time no older than that. It takes no lock.
 func (c *Client) Fresh(applied tuple.Revision) bool {
 	p, ok := c.proofs.best(applied)
 	return ok && !p.lapsed(time.Now())

@@ -38,7 +38,8 @@ type Server struct {
 
 	window   window
 	gap      pushGap
-	probes   merger
+	probes   merger[tuple.Revision]
+	standing merger[voter.Confirmed]
 	audience audience
 	progress progress
 }
@@ -48,6 +49,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s := &Server{endpoint: endpoint, log: log, gap: pushGap{countNodes: countNodes}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.probes.ctx, s.probes.send = s.ctx, log.ReadIndex
+	s.standing.ctx, s.standing.send = s.ctx, log.Confirm
 	s.audience.log = log
 	s.handle(pingMethod, s.ping)
 	s.handle(probeMethod, s.probe)
@@ -134,7 +136,7 @@ func (s *Server) ping(context.Context, request) (reply, error) {
 	if status.Recovering {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return reply{Encoded: excuse(status)}, nil
+	return reply{Encoded: encodeNumbers(excuse(status))}, nil
 }
 
 func (s *Server) probe(ctx context.Context, req request) (reply, error) {
@@ -143,18 +145,18 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 		return reply{Revision: revision}, err
 	}
 	s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
-	revision, err := s.probes.ask(ctx, gatherTime)
+	head, err := s.standing.ask(ctx, gatherTime)
 	status := s.log.Status()
-	return reply{Revision: revision, Voters: nearestFirst(status), Encoded: excuse(status)}, err
+	return reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: encodeNumbers(excuse(status), uint64(head.Lag))}, err
 }
 
 // excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
 // that turned to another source would only have it sent again, over the links that it is already filling.
-func excuse(status voter.Status) []byte {
+func excuse(status voter.Status) uint64 {
 	if status.Hauling {
-		return encodeNumber(uint64(largeRecordTime))
+		return uint64(largeRecordTime)
 	}
-	return nil
+	return 0
 }
 
 // nearestFirst lists the voter itself and then the others, or nothing if it is no longer a member.
@@ -184,7 +186,7 @@ func nearestFirst(status voter.Status) []address {
 
 func (s *Server) propose(ctx context.Context, req request) (reply, error) {
 	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
-	r := reply{Revision: receipt.Revision, Encoded: encodeNumber(uint64(receipt.Result))}
+	r := reply{Revision: receipt.Revision, Encoded: encodeNumbers(uint64(receipt.Result))}
 	if err == nil && !s.alone() {
 		s.holdAcknowledgement(ctx, receipt.Revision)
 		r.linger = replyLinger

@@ -93,6 +93,9 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		return err
 	}
 	c.batchTerm = e.GetTerm()
+	if c.sequencer == nil && len(batch.IDs) > 0 {
+		c.noteLogTime(batch.Time)
+	}
 	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes())

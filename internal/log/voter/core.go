@@ -37,7 +37,9 @@ type core struct {
 	term, leader uint64
 	// silentTicks counts the ticks since there was reason to believe in a leader.
 	silentTicks int
-	resigned    bool
+	// elections counts the terms that have begun since there was a leader.
+	elections int
+	resigned  bool
 
 	applied
 	peering
@@ -46,6 +48,7 @@ type core struct {
 	leading
 	reading
 	writing
+	timing
 }
 
 func newCore(v *Voter, self Member) *core {
@@ -62,6 +65,7 @@ func newCore(v *Voter, self Member) *core {
 
 // start does what need not wait for the loop, so that a lone voter is ready when Open returns.
 func (c *core) start() {
+	c.readClock()
 	c.suspect()
 	c.adoptRoster(rosterOf(c.config.Members))
 	c.survey()
@@ -108,6 +112,7 @@ func (c *core) run() (err error) {
 
 func (c *core) tick() {
 	c.ticks++
+	c.readClock()
 	c.tickPeers()
 	c.tickLimit()
 	c.survey()
@@ -178,6 +183,9 @@ func (c *core) route(m *raftpb.Message) {
 
 // step gives Raft a message. It refuses only those from voters that it does not know, which is no fault here.
 func (c *core) step(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgReadIndex && len(m.GetEntries()) == 1 {
+		c.tellLag(m.GetEntries()[0].GetData())
+	}
 	if err := c.raft.Step(m); err != nil {
 		c.config.Logger.Debug("dropped a Raft message", "type", m.GetType(), "cause", err)
 	}
@@ -185,9 +193,11 @@ func (c *core) step(m *raftpb.Message) {
 
 func (c *core) changeLeader(term, leader uint64) {
 	if term != c.term && leader == raft.None {
-		c.silentTicks = -electionTicks
+		c.elections++
+		c.silentTicks = -c.electionTicks()
 	}
 	if leader != raft.None {
+		c.elections = 0
 		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}

@@ -1,6 +1,9 @@
 package voter
 
 import (
+	"slices"
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -12,6 +15,10 @@ type writing struct {
 	toDisk    chan []diskWrite
 	unwritten []diskWrite
 	diskBusy  bool
+	// busySince is the tick at which the disk was given its present group, whose entries take busyBytes.
+	busySince, busyBytes int
+	// lastSyncTime is the busyTime of the last group that was synced.
+	lastSyncTime time.Duration
 }
 
 // diskWrite is a write and what must wait for it.
@@ -48,9 +55,19 @@ func (c *core) store(m *raftpb.Message) {
 
 func (c *core) flushDisk() {
 	if !c.diskBusy && len(c.unwritten) > 0 {
+		c.busySince, c.busyBytes = c.ticks, entryBytes(c.unwritten)
 		c.toDisk <- c.unwritten
 		c.unwritten, c.diskBusy = nil, true
 	}
+}
+
+func entryBytes(group []diskWrite) (size int) {
+	for _, w := range group {
+		for _, e := range w.Entries {
+			size += len(e.GetData())
+		}
+	}
+	return size
 }
 
 // writeDisk commits groups of writes, away from the core, so that a slow sync delays no heartbeat.
@@ -74,6 +91,9 @@ func (v *Voter) writeDisk(groups <-chan []diskWrite) {
 }
 
 func (c *core) written(group []diskWrite) {
+	if slices.ContainsFunc(group, func(w diskWrite) bool { return w.Sync }) {
+		c.lastSyncTime = c.busyTime()
+	}
 	c.diskBusy = false
 	for _, w := range group {
 		c.log.Committed(w.Write)

@@ -24,8 +24,9 @@ const (
 	campaignTicks = 12
 	// staggerTicks separates the voters in line. It is longer than a round trip between regions.
 	staggerTicks = 6
-	// electionTicks is the extra time that an election under way is given.
-	electionTicks = 10
+	// An election under way is given leastElectionTicks more. That doubles up to maxDoublings times while they fail.
+	leastElectionTicks = 10
+	maxDoublings       = 3
 
 	// A leader yields to a voter whose cost has been lower by yieldMargin for yieldTicks.
 	yieldMargin = 20 * time.Millisecond
@@ -68,8 +69,15 @@ func (c *core) doubt(p *peer) {
 	}
 }
 
+// electionTicks is the extra time that an election which has just begun is given. A vote counts only once it is synced,
+// and only in its term, so a voter that stood again too soon would spoil every election. The first may fail by chance.
+func (c *core) electionTicks() int {
+	syncTime, _ := c.majoritysSyncTime()
+	return leastElectionTicks<<min(max(c.elections-2, 0), maxDoublings) + int(min(2*syncTime, maxVoteTime)/tickInterval)
+}
+
 func (c *core) campaign() {
-	if c.standing == recovery.Sound && c.roster.votes(c.id) {
+	if c.standing == recovery.Sound && c.roster.votes(c.id) && !c.stalled() {
 		_ = c.raft.Campaign() // It cannot fail.
 	}
 }
@@ -115,7 +123,7 @@ func (c *core) cost() time.Duration {
 	}
 	slices.Sort(trips)
 	missing := max(c.roster.voters()-len(trips), 0)
-	if c.resigned || c.outrun() {
+	if c.resigned || c.outrun() || c.syncTime() > slowDiskTime {
 		missing = c.roster.voters()
 	}
 	cost := trips[len(trips)-1] + trips[min(c.roster.quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
@@ -177,6 +185,9 @@ func (c *core) handOver() {
 		c.heir = raft.None
 	}
 }
+
+// transferring reports whether Raft is passing on the lead, and so takes no entries.
+func (c *core) transferring() bool { return c.raft.BasicStatus().LeadTransferee != raft.None }
 
 // keepsUp reports whether a follower has all but the entries of the last moment.
 func (c *core) keepsUp(id uint64) bool {

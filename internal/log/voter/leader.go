@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"crypto/rand"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -38,6 +37,8 @@ type leading struct {
 	inFlightBytes int
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
+	// stamps has one for each batch with records, from the last that is applied.
+	stamps []stamp
 	// creditedAt is the uptime at which the lanes were last given credit, and batched counts the requests of the last batch.
 	creditedAt time.Duration
 	batched    int
@@ -98,18 +99,19 @@ func (c *core) enqueue(r request) {
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
-	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval, c.readyBytes()
+	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
 	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || len(c.members.Seats) == 1 && c.diskBusy {
 		return 0
 	}
 	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
 		return wait
 	}
+	began := time.Now()
 	now, known := c.logTime()
-	if !c.leads() || c.raft.BasicStatus().LeadTransferee != raft.None || !known && c.sequencer.Revision() == 0 {
+	if !known || !c.leads() || c.transferring() {
 		return 0
 	}
-	batch := c.fillBatch(now, idle)
+	batch := c.fillBatch(began, now, idle)
 	if err := c.raft.Propose(batch); err != nil {
 		c.stop(err) // The sequencer is now ahead of the log. The checks above leave Raft no reason to refuse.
 	}
@@ -128,10 +130,11 @@ func (c *core) batchGap() time.Duration {
 	return min(time.Duration(c.batched)*loneGap, batchInterval/2)
 }
 
-func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
+// fillBatch makes a batch whose records bear the time now, which was read just after began.
+func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
 	before := s.Revision()
-	began := time.Now()
+	c.noteLogTime(now)
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {
@@ -147,7 +150,8 @@ func (c *core) fillBatch(now tuple.Time, needsRecord bool) []byte {
 		s.Tick()
 	}
 	if s.Revision() > before {
-		c.recordedAt = time.Now()
+		c.forgetStamps()
+		c.recordedAt, c.stamps = began, append(c.stamps, stamp{last: s.Revision(), at: began})
 	}
 	return s.Finish()
 }
@@ -179,21 +183,8 @@ func newCluster() (cluster ident.Cluster) {
 	return cluster
 }
 
-// logTime returns the lower median of the voters' clocks, which one wrong clock among three or more cannot move.
-// Without a majority of clocks it returns zero and false, and the log's time stands still.
-func (c *core) logTime() (tuple.Time, bool) {
-	clocks := []tuple.Time{tuple.Time(c.config.Clock().UnixMicro())}
-	for _, p := range c.healthyVoters() {
-		clocks = append(clocks, p.report.Clock+tuple.Time((c.uptime()-p.heardAt+p.roundTrip()/2).Microseconds()))
-	}
-	if len(clocks) < c.roster.quorum() {
-		return 0, false
-	}
-	slices.Sort(clocks)
-	return clocks[(len(clocks)-1)/2], true
-}
-
 func (c *core) tickLeader() {
+	c.giveWay()
 	if c.sequencer != nil && c.leads() {
 		c.drainBacklogs()
 		c.yieldLeadership()

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
@@ -177,7 +176,7 @@ func (c *core) ping(p *peer) {
 func (c *core) answerPing(p *peer, asked ping) {
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
-		Clock: tuple.Time(c.config.Clock().UnixMicro()), Cost: c.cost(),
+		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 		Format: c.config.Format.Reads(), Limits: c.nodesLimits(),
 	}

@@ -1,12 +1,16 @@
 package voter
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // maxProbes bounds the probes that are out at once. Reads that arrive meanwhile wait, and share the next.
@@ -18,10 +22,54 @@ const resendTicks = 30
 // maxUnsentReads bounds the reads that wait for a probe.
 const maxUnsentReads = 1 << 16
 
-// reading holds the calls of ReadIndex. A call joins only a probe that has not been sent, because the
+// maxReadLag is how old a time ReadIndex accepts. That of a healthy log is idleInterval and a commit old at most.
+const maxReadLag = time.Second
+
+// A probe travels through Raft as its name and then a lag, which the leader fills in. An earlier release leaves it zero.
+const nameBytes, lagBytes = 16, 8
+
+// Confirmed is the log's head as a majority has confirmed it.
+type Confirmed struct {
+	// Revision is committed, and at least that of every write acknowledged before the call.
+	Revision tuple.Revision
+	// Lag bounds how long before the call that revision was given its time. It grows while the log cannot commit.
+	Lag time.Duration
+}
+
+// Confirm returns the log's head, which this voter can serve. It waits through elections, but for no commit.
+func (v *Voter) Confirm(ctx context.Context) (Confirmed, error) {
+	var lag time.Duration
+	head, err := v.await(ctx, func(c *core, w waiter) { c.read(reader{w, &lag}) })
+	if err != nil {
+		return Confirmed{}, err
+	}
+	return Confirmed{Revision: head.Revision, Lag: lag}, nil
+}
+
+// ReadIndex is Confirm, but waits for a revision whose time was at most a second old at the call.
+func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
+	for called := time.Now(); ; {
+		waited := time.Since(called)
+		head, err := v.Confirm(ctx)
+		if err != nil || head.Lag <= maxReadLag+waited {
+			return head.Revision, err
+		}
+		if !pause.For(ctx, tickInterval) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// reader is a call of Confirm. Its lag is set before it is answered.
+type reader struct {
+	waiter
+	lag *time.Duration
+}
+
+// reading holds the calls of Confirm. A call joins only a probe that has not been sent, because the
 // answer to an earlier one may predate a write that the caller has seen acknowledged.
 type reading struct {
-	unsentReads []waiter
+	unsentReads []reader
 	probes      []*probe
 	probeCount  uint64
 }
@@ -29,15 +77,16 @@ type reading struct {
 type probe struct {
 	// name is unique to the probe, across restarts too.
 	name    []byte
-	waiters []waiter
+	waiters []reader
 	sentAt  int
 	// index is the commit index that a quorum confirmed, or zero until then.
 	index uint64
+	lag   time.Duration
 }
 
-func (c *core) read(w waiter) {
+func (c *core) read(w reader) {
 	switch {
-	case c.refuse(w):
+	case c.refuse(w.waiter):
 	case len(c.unsentReads) >= maxUnsentReads:
 		w.answer(0, fault.Unavailable("the log has too many reads waiting"))
 	default:
@@ -55,16 +104,29 @@ func (c *core) sendReads() {
 	p := &probe{waiters: c.unsentReads, sentAt: c.ticks}
 	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.incarnation), c.probeCount)
 	c.probes, c.unsentReads = append(c.probes, p), nil
-	c.raft.ReadIndex(p.name)
+	question := slices.Concat(p.name, make([]byte, lagBytes))
+	c.tellLag(question)
+	c.raft.ReadIndex(question)
+}
+
+// tellLag fills in the lag of a probe that Raft is about to give this voter's commit index.
+func (c *core) tellLag(question []byte) {
+	if len(question) == nameBytes+lagBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
+		binary.BigEndian.PutUint64(question[nameBytes:], uint64(c.lag()))
+	}
 }
 
 func (c *core) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
+		if len(state.RequestCtx) != nameBytes+lagBytes {
+			continue
+		}
+		name, lag := state.RequestCtx[:nameBytes], time.Duration(binary.BigEndian.Uint64(state.RequestCtx[nameBytes:]))
 		// An answer serves the probes sent before its own as well, in case theirs were lost.
-		i := slices.IndexFunc(c.probes, func(p *probe) bool { return slices.Equal(p.name, state.RequestCtx) })
+		i := slices.IndexFunc(c.probes, func(p *probe) bool { return slices.Equal(p.name, name) })
 		for _, p := range c.probes[:i+1] {
 			if p.index == 0 {
-				p.index = state.Index
+				p.index, p.lag = state.Index, lag
 			}
 		}
 	}
@@ -77,6 +139,7 @@ func (c *core) answerReads() {
 			return false
 		}
 		for _, w := range p.waiters {
+			*w.lag = p.lag
 			w.answer(c.machine.Revision, nil)
 		}
 		return true
@@ -98,5 +161,5 @@ func (c *core) recallProbes(sentBy int) {
 
 func (c *core) tickReads() {
 	c.recallProbes(c.ticks - resendTicks)
-	c.unsentReads = slices.DeleteFunc(c.unsentReads, waiter.abandoned)
+	c.unsentReads = slices.DeleteFunc(c.unsentReads, reader.abandoned)
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"fmt"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
@@ -65,6 +66,9 @@ func (c *core) publishStatus() {
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
 		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait, Testimony: c.ownReport(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
+	}
+	if c.stalled() {
+		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
 	s.Serving = s.Problem == ""
 	for _, seat := range c.roster.Seats {

@@ -184,13 +184,6 @@ func (v *Voter) Trim(ctx context.Context, through, placementRevision tuple.Revis
 	return err
 }
 
-// ReadIndex returns a committed revision that is at least that of every write acknowledged before the call.
-// A majority confirms it, and this voter can serve it. It waits through elections.
-func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
-	confirmed, err := v.await(ctx, (*core).read)
-	return confirmed.Revision, err
-}
-
 // waiter is a caller that the core answers at most once.
 type waiter struct {
 	gone    <-chan struct{}

@@ -62,6 +62,8 @@ type report struct {
 	Roster roster
 	Clock  tuple.Time
 	Cost   time.Duration
+	// SyncTime is how long its disk is likely to take. See stall.go.
+	SyncTime time.Duration
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
 	OnwardTrip, Reach time.Duration
 	// Followed is the revision that the voter and its nodes have all applied. See backlog.go.

@@ -80,6 +80,9 @@ func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Ki
 func (s *Sequencer) Propose(p *Prepared) { s.resolve(waiting{p, s.reserved.rankOf(p)}) }
 
 func (s *Sequencer) resolve(p waiting) {
+	if s.state.Time < p.Until && p.Until <= s.now {
+		s.Tick() // It would expire by its own record's time. The log must get there, for the rejection to last.
+	}
 	verdict := Verdict{ID: p.ID}
 	switch first, same, repeated := s.committed(p.Proposal); {
 	case repeated && !same:

@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// pause holds up the voters' cores, as SIGSTOP would, and returns just before they wake. Reports that were on their
+// way lie in the inboxes meanwhile.
+func (g *group) pause(period time.Duration, hosts ...*host) {
+	for _, h := range hosts {
+		h.post(g.Context(), func(*core) { time.Sleep(period) })
+	}
+	time.Sleep(period - time.Millisecond)
+}
+
+// wantCurrent makes a write and a read at once, and fails if either has an old time.
+func (g *group) wantCurrent(h *host, id string, now time.Time) {
+	g.Helper()
+	read := make(chan tuple.Revision, 1)
+	go func() {
+		head, _ := h.ReadIndex(g.within(10 * time.Second))
+		read <- head
+	}()
+	written := g.write(h, id)
+	if behind := now.Sub(g.records(h, written-1)[0].Time.UTC()); behind > 10*time.Millisecond {
+		g.Errorf("write %s bears a time %v before it was sent", id, behind)
+	}
+	if behind := now.Sub(g.records(h, <-read-1)[0].Time.UTC()); behind > maxReadLag {
+		g.Errorf("the read beside %s was answered at a time %v before it was sent", id, behind)
+	}
+}
+
+func TestALeaderThatWakesFromAPauseUsesNoOldTime(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		for _, period := range []time.Duration{1500 * time.Millisecond, 20 * time.Second} {
+			withGroup(t, voters, func(g *group) {
+				time.Sleep(10 * time.Second)
+				for _, id := range []string{"a", "b", "c", "d", "e"} { // One for each tick between two pings.
+					leader, _ := g.split()
+					g.pause(period, g.hosts...)
+					g.wantCurrent(leader, id, time.Now())
+					time.Sleep(3*time.Second + tickInterval)
+				}
+			})
+		}
+	}
+}
+
+// A suspended machine's monotonic clock stops, so only its wall clock shows the time that has passed.
+func TestALeaderThatWakesFromASuspensionUsesNoOldTime(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		withGroup(t, voters, func(g *group) {
+			time.Sleep(10 * time.Second)
+			leader, _ := g.split()
+			g.write(leader, "before")
+			for _, h := range g.hosts {
+				h.skew.Store(int64(20 * time.Second))
+			}
+			g.wantCurrent(leader, "after", time.Now().Add(20*time.Second))
+		})
+	}
+}
+
+func TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		withGroup(t, 3, func(g *group) {
+			time.Sleep(10 * time.Second)
+			leader, others := g.split()
+			others[0].skew.Store(int64(skew))
+			g.kill(leader)
+			time.Sleep(20 * time.Second)
+			revision := g.write(others[1], "later")
+			if off := time.Since(g.records(others[1], revision-1)[0].Time.UTC()); off.Abs() > time.Second {
+				g.Errorf("with a clock off by %v, the log's time is %v behind", skew, off)
+			}
+		})
+	}
+}
+
+func TestAProposalIsRejectedIfItExpiresBetweenTheLastRecordAndItsOwn(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		h := g.hosts[0]
+		g.write(h, "last")
+		p := touch(h, "guarded")
+		p.Until = tuple.TimeOf(time.Now().Add(idleInterval / 4))
+		time.Sleep(idleInterval / 2)
+		if _, err := h.Propose(g.within(time.Second), p); !errors.Is(err, change.ErrConflict) {
+			g.Fatalf("got %v, want a conflict", err)
+		}
+		h.skew.Store(int64(-time.Hour))
+		if _, err := h.Propose(g.within(time.Second), p); !errors.Is(err, change.ErrConflict) {
+			g.Fatalf("after the clock went back, a second copy gave %v", err)
+		}
+	})
+}

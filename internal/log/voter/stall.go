@@ -1,0 +1,62 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+)
+
+// Heartbeats need no disk, so Raft alone would let a voter whose disk hangs lead for ever, and commit nothing.
+
+const (
+	// A disk is slow if a sync takes over slowDiskTime, and a second more for each slowDiskBytes written.
+	slowDiskTime  = 1500 * time.Millisecond
+	slowDiskBytes = 32 << 20
+	// maxVoteTime bounds what slow disks add to the time that an election is given.
+	maxVoteTime = 10 * time.Second
+)
+
+// busyTime is how long the disk has been at its present group, beyond what the group's size excuses. It is counted
+// in ticks, so that a pause of the whole process is not blamed on the disk.
+func (c *core) busyTime() time.Duration {
+	if !c.diskBusy {
+		return 0
+	}
+	return max(time.Duration(c.ticks-c.busySince)*tickInterval-time.Duration(c.busyBytes)*time.Second/slowDiskBytes, 0)
+}
+
+// syncTime is how long a sync is likely to take here.
+func (c *core) syncTime() time.Duration { return max(c.busyTime(), c.lastSyncTime) }
+
+// stalled reports whether the disk has owed an answer for too long.
+func (c *core) stalled() bool { return c.busyTime() > slowDiskTime }
+
+// majoritysSyncTime returns how long the quickest majority takes to sync, or false if too few voters are known.
+func (c *core) majoritysSyncTime() (time.Duration, bool) {
+	times := []time.Duration{c.syncTime()}
+	for _, p := range c.healthyVoters() {
+		if p.report.Standing == recovery.Sound {
+			times = append(times, p.report.SyncTime)
+		}
+	}
+	if len(times) < c.roster.quorum() {
+		return 0, false
+	}
+	slices.Sort(times)
+	return times[c.roster.quorum()-1], true
+}
+
+// giveWay hands over the lead if this voter's disk has stalled, and a majority would do much better without it.
+// Unlike handOver, it cannot wait for its batches to be applied here.
+func (c *core) giveWay() {
+	if !c.stalled() {
+		return
+	}
+	others, known := c.majoritysSyncTime()
+	best := c.successor()
+	if known && 2*others < c.busyTime() && best != nil && !c.transferring() {
+		c.config.Logger.Warn("handing over the lead, as this voter's disk does not answer", "to", best.Name)
+		c.raft.TransferLeader(best.id)
+	}
+}
