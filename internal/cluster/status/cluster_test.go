@@ -185,14 +185,18 @@ func TestNoOverrideIsAdvisedDuringAnOrdinaryRecovery(t *testing.T) {
 		time.Sleep(voter.StartingTime)
 		report(t, from, advice, "start or reconnect")
 
-		// The fourth is enough, once the others hear from it.
-		late := cluster.Voters[3]
-		for _, v := range cluster.Voters[:3] {
+		cluster.Voters[3].Start()
+		time.Sleep(voter.StartingTime)
+		report(t, from, advice, "start or reconnect", "needs all 5 voters")
+
+		// The fifth is enough, once the others hear from it.
+		late := cluster.Voters[4]
+		for _, v := range cluster.Voters[:4] {
 			cluster.Network.Cut(v.Name, late.Name)
 		}
 		late.Start()
 		watch(2 * voter.StartingTime)
-		for _, v := range cluster.Voters[:3] {
+		for _, v := range cluster.Voters[:4] {
 			cluster.Network.Heal(v.Name, late.Name)
 		}
 		watch(10 * time.Second)

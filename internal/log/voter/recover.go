@@ -13,12 +13,8 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-const (
-	// lingerTime is how long a cold start waits for the last voters, whose disks may be the only current ones.
-	lingerTime = 2 * time.Second
-	// complainTicks is how often a voter that cannot recover says so.
-	complainTicks = 100
-)
+// complainTicks is how often a voter that cannot recover says so.
+const complainTicks = 100
 
 // StartingTime is how long after a voter's start nobody is told OverrideAdvice, since the others may be starting too.
 const StartingTime = 10 * time.Second
@@ -30,17 +26,19 @@ const OverrideAdvice = "Only if they are lost for good, or never held data, run 
 type recovering struct {
 	standing recovery.Standing
 	// floor is the position below which a log may lack something that this voter acknowledged and forgot.
-	floor       recovery.Position
-	lingerTicks int
-	// overridden is set once the operator has accepted the word of any majority.
+	floor recovery.Position
+	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
 	overridden bool
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
 	lossAccepted   bool
 	acceptedInTerm uint64
+	// noted is the last note given to the disk.
+	noted []byte
 }
 
 func (c *core) suspect() {
-	if c.standing = recovery.Suspect; c.lastPosition().Index == 0 {
+	c.standing = recovery.Suspect
+	if c.recall().Lossy || c.lastPosition().Index == 0 {
 		c.standing = recovery.Lossy
 	}
 	c.adoptRoster(c.members)
@@ -73,16 +71,12 @@ func (c *core) survey() {
 	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy {
 		return
 	}
+	c.takeNote()
 	s := c.gather()
-	verdict := s.Verdict()
-	if verdict != recovery.Linger {
-		c.lingerTicks = 0
-	} else if c.lingerTicks == 0 {
-		c.lingerTicks = c.ticks + int(lingerTime/tickInterval)
-	}
-	term, floor := s.Floor()
-	switch lingered := verdict == recovery.Linger && c.ticks >= c.lingerTicks; {
-	case verdict < recovery.Rejoin && !lingered && (!c.overridden || s.Present() < s.Quorum()):
+	overridden := c.overridden && s.Present() >= s.Quorum() && (c.lossAccepted || !risksLoss(s))
+	c.overridden = false
+	switch term, floor := s.Floor(); {
+	case s.Verdict() == recovery.Wait && !overridden:
 		if c.ticks%complainTicks == complainTicks-1 {
 			c.complain()
 		}
@@ -152,6 +146,7 @@ func (c *core) checkCaughtUp() {
 		return
 	}
 	c.standing = recovery.Sound
+	c.takeNote()
 	c.config.Logger.Info("the voter has recovered", "term", c.term, "revision", c.machine.Revision)
 	if c.roster.voters() == 1 {
 		c.campaign()
@@ -170,15 +165,22 @@ func (c *core) override(acceptLoss bool) error {
 		return fault.New(codes.FailedPrecondition, "", "voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
 			"under the names of lost ones, and run this again", c.self.Name, s.Present(), s.Voters, s.Quorum())
 	}
-	if term, last := s.Floor(); s.Intact() < s.Quorum() && recovery.Founding.Before(last) {
+	if risksLoss(s) {
 		if !acceptLoss {
 			return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
 				"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
 		}
-		c.lossAccepted, c.acceptedInTerm = true, term
+		c.lossAccepted = true
+		c.acceptedInTerm, _ = s.Floor()
 	}
 	c.overridden = true
 	return nil
+}
+
+// risksLoss reports whether an acknowledged write may be on none of a survey's disks, even if none of them is old.
+func risksLoss(s recovery.Survey) bool {
+	_, last := s.Floor()
+	return s.Intact() < s.Quorum() && recovery.Founding.Before(last)
 }
 
 // refuse turns a caller away while this voter cannot serve, so that it tries another.
@@ -250,9 +252,12 @@ func (c *core) problem() string {
 	case c.raft == nil && c.appliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
 		return fmt.Sprintf("voter %s has no data, and a first start needs all %d voters, with the same list of voters, but %d answer",
 			c.self.Name, s.Voters, s.Present())
-	case c.raft == nil:
+	case c.raft == nil && s.Witnesses(recovery.Suspect) < s.Needed():
 		return fmt.Sprintf("voter %s has restarted and needs %d other voters with their data to vouch for it, but %d do",
 			c.self.Name, s.Needed(), s.Witnesses(recovery.Suspect))
+	case c.raft == nil:
+		return fmt.Sprintf("voter %s has restarted and needs all %d voters, since others have restarted too and any disk may be an old copy, but %d answer",
+			c.self.Name, s.Voters, s.Present())
 	case c.standing != recovery.Sound:
 		return fmt.Sprintf("voter %s has restarted and is catching up: it has entry %d of %d", c.self.Name, c.lastPosition().Index, c.floor.Index)
 	case c.leader == raft.None:

@@ -116,8 +116,9 @@ func TestColdStart(t *testing.T) {
 		starts                     bool
 	}{
 		{voters: 5, starts: true},
-		{voters: 5, absent: 1, starts: true},
-		{voters: 5, absent: 1, old: 1, starts: true},
+		{voters: 5, absent: 1},
+		{voters: 5, absent: 1, old: 1},
+		{voters: 4, absent: 1, old: 1, starts: true},
 		{voters: 5, old: 2, starts: true},
 		{voters: 5, empty: 2, starts: true},
 		{voters: 5, absent: 2},
@@ -148,6 +149,10 @@ func TestColdStart(t *testing.T) {
 				g.mustStayDown(present...)
 				if status := present[0].Status(); !status.Unvouched || status.Problem == "" {
 					g.Fatalf("the voter does not say that it needs the operator: %+v", status)
+				}
+				if c.empty == 0 {
+					g.start(g.hosts[len(present):]...)
+					g.mustHold(present[0], revision, "kept")
 				}
 			})
 		})

@@ -36,6 +36,7 @@ type Mark struct {
 type Log struct {
 	*rows
 	hard *raftpb.HardState
+	note []byte
 	// marks is in order of index, without states. It is empty only in a log that has never held anything.
 	marks []Mark
 	// cached holds the entries that end at lastIndex, or none.
@@ -63,6 +64,10 @@ func (l *Log) load() error {
 		l.hard = &raftpb.HardState{Term: new(field(value, 0)), Vote: new(field(value, 1)), Commit: new(field(value, 2))}
 		return true
 	})
+	err = errors.Join(err, l.each(noteKey, 0, 1, func(_ uint64, value []byte) bool {
+		l.note = slices.Clone(value)
+		return true
+	}))
 	err = errors.Join(err, l.each(markKey, 0, math.MaxUint64, func(index uint64, value []byte) bool {
 		l.marks = append(l.marks, Mark{Index: index, Term: field(value, 0), Revision: field(value, 1)})
 		return true
@@ -85,6 +90,9 @@ func (l *Log) load() error {
 
 // HardState returns the term, vote and commit index on disk.
 func (l *Log) HardState() *raftpb.HardState { return l.hard }
+
+// Note returns what the caller has written down about itself, or nil.
+func (l *Log) Note() []byte { return l.note }
 
 // Last returns the term and index of the last entry on disk.
 func (l *Log) Last() (term, index uint64) { return l.lastTerm, l.lastIndex }
@@ -117,14 +125,18 @@ func (l *Log) Cut(at Mark, keepFrom uint64) (Write, bool) {
 	if !found || i == 0 {
 		return Write{}, false
 	}
+	cut := Write{cutFrom: l.first().Index, cutAt: at.Index, keepFrom: min(keepFrom, at.Index+1)}
 	l.marks = slices.Delete(l.marks, 0, i)
-	return Write{cutAt: at.Index, keepFrom: min(keepFrom, at.Index+1)}, true
+	return cut, true
 }
 
 // Committed makes a write visible, once Commit has returned.
 func (l *Log) Committed(w Write) {
 	if w.HardState != nil {
 		l.hard = w.HardState
+	}
+	if w.Note != nil {
+		l.note = w.Note
 	}
 	if w.Replace {
 		l.marks, l.cached, l.cachedBytes = nil, nil, 0

@@ -1,10 +1,12 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,5 +76,33 @@ func TestAgreesWithRaftsOwnStorage(t *testing.T) {
 		if got, want := describe(storage{log}), describe(model); got != want {
 			t.Fatalf("after step %d the log is\n%s\nand not\n%s", step, got, want)
 		}
+	}
+}
+
+// Pebble splits overlapping range deletions at each other's ends, so n that all began at zero would make n²/2 pieces.
+func TestCutsTakeMemoryInProportion(t *testing.T) {
+	log := must.Get(Open(vfs.NewMem(), "log", 32<<20, slog.New(slog.DiscardHandler)))
+	defer log.Close()
+	commit := func(w Write) {
+		must.Get(0, log.Commit(w))
+		log.Committed(w)
+	}
+	const cuts = 1000
+	commit(Write{Replace: true, Mark: &Mark{Index: 1, Term: 1}})
+	for index := uint64(2); index < cuts; index++ {
+		mark := Mark{Index: index, Term: 1}
+		commit(Write{Mark: &mark, Entries: []*raftpb.Entry{{Index: &index, Term: &mark.Term}}})
+		cut, _ := log.Cut(mark, index)
+		commit(cut)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	earlier := log.Scan(cuts-2, cuts-1, func(*raftpb.Entry) bool { return true })
+	runtime.ReadMemStats(&after)
+	if !errors.Is(earlier, raft.ErrCompacted) {
+		t.Errorf("a read before the last cut gave %v", earlier)
+	}
+	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 4<<20 {
+		t.Errorf("a read after %d cuts took %d MiB", cuts, bytes>>20)
 	}
 }

@@ -21,6 +21,7 @@ const (
 	entryKey     = 'e' // term, type, data
 	hardStateKey = 'h' // term, vote, commit
 	markKey      = 'm' // term, revision, state
+	noteKey      = 'n' // the caller's note
 	versionKey   = 'v' // formatVersion
 )
 
@@ -32,8 +33,8 @@ var errClosed = errors.New("the log is closed")
 type rows struct {
 	*disk.Guard
 	dir string
-	// writtenIndex is the last entry given to Commit.
-	writtenIndex uint64
+	// No entry on disk is below firstEntry, and writtenIndex is the last one given to Commit.
+	firstEntry, writtenIndex uint64
 
 	// open guards db against Close, for readers on other goroutines.
 	open sync.RWMutex

@@ -16,10 +16,12 @@ type Write struct {
 	Replace bool
 	// Entries replace those at and after their first index.
 	Entries []*raftpb.Entry
+	// Note, unless it is nil, replaces the caller's note. Replace does not discard that.
+	Note []byte
 	// Sync asks that the write, and all before it, be durable when Commit returns.
 	Sync bool
 
-	cutAt, keepFrom uint64
+	cutFrom, cutAt, keepFrom uint64
 }
 
 // Commit makes writes atomically. Only one goroutine at a time may call it. After an error the log is unusable.
@@ -47,11 +49,18 @@ func (d *rows) stage(b *pebble.Batch, w Write) error {
 	if w.Replace {
 		drop(entryKey, 0, math.MaxUint64)
 		drop(markKey, 0, math.MaxUint64)
-		d.writtenIndex = w.Mark.Index
+		d.firstEntry, d.writtenIndex = 0, w.Mark.Index
 	}
 	if w.cutAt > 0 {
-		drop(entryKey, 0, max(w.keepFrom, 1))
-		drop(markKey, 0, w.cutAt)
+		// Each cut starts where the last ended, since Pebble's memory grows as the square of deletions that overlap.
+		if w.keepFrom > d.firstEntry {
+			drop(entryKey, d.firstEntry, w.keepFrom)
+			d.firstEntry = w.keepFrom
+		}
+		drop(markKey, w.cutFrom, w.cutAt)
+	}
+	if w.Note != nil {
+		errs = append(errs, put(b, noteKey, 0, w.Note))
 	}
 	if m := w.Mark; m != nil {
 		errs = append(errs, put(b, markKey, m.Index, m.State, m.Term, m.Revision))

@@ -6,8 +6,9 @@
 // and log position that those witnesses report are a floor under all that it may have forgotten. From then
 // on it acts as if its log reached the floor: it votes for no candidate below it, and is none itself.
 //
-// Witnesses that are suspects too are taken at their word, or no cluster could start cold; that is right as long
-// as only one of the four disks is old. One that is known to have lost entries is no witness.
+// Witnesses may be suspects too, or no cluster could start cold. But any minority of disks may be old, so the
+// voters that may have forgotten must be too few, with those that are missing, to have been a quorum. Thus a cold
+// start of five needs all five.
 //
 // The survey cannot see a quorum that is completed after it, from a message sent before the restart.
 // The voter package closes that gap by telling every leader and candidate of the restart first.
@@ -61,8 +62,6 @@ type Verdict uint8
 const (
 	// Wait means that too few can vouch for the suspect.
 	Wait Verdict = iota
-	// Linger means that enough can, but that some are suspects: the missing voters deserve a moment to answer.
-	Linger
 	// Rejoin means that the floor is safe.
 	Rejoin
 	// Found means that no voter has ever held an entry, so this is the first start of the cluster.
@@ -80,7 +79,7 @@ func (s Survey) Present() int {
 	return len(s.Others)
 }
 
-// Needed returns the number of witnesses that a suspect needs.
+// Needed returns the number of sound witnesses that are enough for a suspect.
 func (s Survey) Needed() int {
 	if s.IsVoter && s.Voters == 1 {
 		return 0
@@ -118,18 +117,29 @@ func (s Survey) Floor() (term uint64, last Position) {
 	return term, last
 }
 
+// unaccounted returns the most voters that could have acknowledged something which no report shows: those that are
+// missing, those known to have lost entries, and as many suspects as could have old disks besides.
+func (s Survey) unaccounted() int {
+	sound := s.Witnesses(Sound)
+	lossy, suspects := s.Present()-s.Intact(), s.Intact()-sound
+	return s.Voters - s.Present() + max(lossy, min(lossy+suspects, s.losable()))
+}
+
+// losable returns the number of disks that may be old or empty at once: a minority, or one of two.
+func (s Survey) losable() int {
+	if s.Voters == 2 {
+		return 1
+	}
+	return (s.Voters - 1) / 2
+}
+
 // Verdict says what the suspect may do.
 func (s Survey) Verdict() Verdict {
-	complete := s.Present() == s.Voters
 	switch _, last := s.Floor(); {
-	case complete && s.IsVoter && !Founding.Before(last):
+	case s.Present() == s.Voters && s.IsVoter && !Founding.Before(last):
 		return Found
-	case s.Witnesses(Sound) >= s.Needed():
+	case s.unaccounted() < s.Quorum():
 		return Rejoin
-	case complete && s.Voters-s.Intact() < s.Quorum():
-		return Rejoin // Every quorum still has a member with its disk.
-	case s.Witnesses(Suspect) >= s.Needed():
-		return Linger
 	default:
 		return Wait
 	}

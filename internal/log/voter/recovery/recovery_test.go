@@ -49,9 +49,6 @@ func TestFloorCoversEveryCommittedEntry(t *testing.T) {
 				if self := world % states; self == sound || self == absent || lost > n/2 || lost*2 == n && n > 2 || verdict == Wait {
 					continue
 				}
-				if verdict == Linger && lost > 1 {
-					continue // Two lost disks and a missing voter at once are more than a cold start can survive.
-				}
 				if _, floor := s.Floor(); floor != entry {
 					t.Fatalf("holders %b: %+v gives verdict %d with floor %v", holders, s, verdict, floor)
 				}
