@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -37,6 +38,9 @@ func newImportCommand() *cobra.Command {
 					return fmt.Errorf("--time-zone takes a name such as UTC or Europe/Berlin: %w", err)
 				}
 			}
+			if !slices.Contains([]archive.Backslashes{archive.Unstated, archive.Literal, archive.Copy}, f.importer.Backslashes) {
+				return errors.New("--backslashes takes copy or literal")
+			}
 			var files []archive.File
 			for _, name := range names {
 				reader := cmd.InOrStdin()
@@ -61,6 +65,7 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every bad row, and import nothing")
 	cmd.Flags().StringSliceVar(&f.importer.Ignored, "ignore-columns", nil, "`NAMES` of columns that are no part of a relationship, such as id,created_at")
 	cmd.Flags().StringVar(&zone, "time-zone", "", "`ZONE` of the expiries that name none, such as UTC")
+	cmd.Flags().StringVar((*string)(&f.importer.Backslashes), "backslashes", "", "`KIND` of the files' backslashes: copy, if PostgreSQL's COPY wrote them as text, or literal")
 	return cmd
 }
 

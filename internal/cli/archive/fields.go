@@ -17,7 +17,8 @@ type Columns struct {
 	// misspelt expiry, or a mark of deletion, and to pass over it would grant access.
 	Ignored []string
 	// Zone, if set, is that of the times that name none.
-	Zone *time.Location
+	Zone        *time.Location
+	Backslashes Backslashes
 }
 
 // field is a part of a relationship. Those before subjectRelation are required.
@@ -111,6 +112,9 @@ func (c Columns) text(r *record) (_ string, err error) {
 	}
 	if text := r[caveatContext]; text != "" && text != "null" {
 		if t.Context, err = tuple.ParseContext([]byte(text)); err != nil {
+			return "", err
+		}
+		if err := checkIntegers(text); err != nil {
 			return "", err
 		}
 		if t.Context != "" && t.Caveat == "" {

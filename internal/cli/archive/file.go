@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -77,7 +78,7 @@ func (c Columns) read(l *lines, visit visitor) {
 	var before []row // They are titles if a header follows, and otherwise bad rows.
 	isJSON, found := false, l.nextRow()
 	for ; found && len(before) < maxTitleLines; found = l.nextRow() {
-		_, err := tuple.Parse(l.text)
+		_, err := tuple.Parse(c.Backslashes.decode(l.text))
 		if isJSON = strings.HasPrefix(l.trimmed().text, "{"); isJSON || err == nil {
 			break
 		}
@@ -92,16 +93,28 @@ func (c Columns) read(l *lines, visit visitor) {
 			visit(r, err)
 			return
 		}
-		visit(r, nil)
+		visit(r, c.checkText(r.text))
 	}
 	objects := jsonLines{Columns: c}
 	for more := true; found && more; found = more && l.nextRow() {
+		r := l.trimmed()
+		r.text = c.Backslashes.decode(r.text)
 		if isJSON {
-			more = objects.read(l.trimmed(), visit)
+			more = objects.read(r, visit)
 		} else {
-			more = visit(l.trimmed(), nil)
+			more = visit(r, c.checkText(r.text))
 		}
 	}
+}
+
+// checkText refuses a row in the text form whose context would be read as another.
+func (c Columns) checkText(text string) error {
+	start := strings.IndexByte(text, '{')
+	if start < 0 {
+		return nil
+	}
+	context := text[start:max(start, strings.LastIndexByte(text, '}')+1)]
+	return cmp.Or(c.Backslashes.check(context), checkIntegers(context))
 }
 
 // hintAtForm says so if a file that starts with the line is in a form that no mending of rows would help.

@@ -103,6 +103,10 @@ func TestWhatIsAmbiguousOrWrongIsNamed(t *testing.T) {
 	for text, cause := range map[string]string{
 		"doc,a,viewer,user,ana":                                    ":1: a table needs a header",
 		"doc,a,viewer,user,ana\n" + five:                           ":1: a table needs a header",
+		"//x,doc,banned,user,ana\n" + five:                         ":1: a table needs a header",
+		five + "\n// no comment":                                   "1 cells",
+		line + `"resource_id":"a","subject_id":"b"}`:               "two columns hold the subject_id",
+		`doc:a#viewer@user:b[near:{"place":"CORP\\\\eng"}]`:        "doubled",
 		"resource_type,resource_id,relation,subject":               "no column subject_type",
 		five + ",deleted_at,valid_to":                              `--ignore-columns "deleted_at,valid_to"`,
 		five + ",expiry,Expiration":                                "two columns",

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func (j *jsonLines) read(r row, visit visitor) (more bool) {
 		return visit(r, errors.New("the line is not UTF-8"))
 	}
 	if err := json.Unmarshal([]byte(r.text), &object); err != nil {
-		return visit(r, fmt.Errorf("the line is not one whole JSON object: %w", err))
+		return visit(r, cmp.Or(j.Backslashes.check(r.text), fmt.Errorf("the line is not one whole JSON object: %w", err)))
 	}
 	switch {
 	case len(object) == 1 && object["result"] != nil:
@@ -38,9 +39,34 @@ func (j *jsonLines) read(r row, visit visitor) (more bool) {
 	case len(object) == 1 && object["error"] != nil:
 		return visit(r, fmt.Errorf("the export failed here, so it lacks relationships: %.300s", object["error"]))
 	}
-	var err error
-	r.text, err = j.relationshipIn(object)
+	text, err := j.relationshipIn(object)
+	if err == nil && strings.Contains(text, `\`) {
+		err = j.Backslashes.check(r.text)
+	}
+	if err == nil {
+		err = j.checkRepeats(r.text)
+	}
+	r.text = text
 	return visit(r, err)
+}
+
+// checkRepeats refuses a line with two values for one column, as row_to_json of a join has. Only the last would be read.
+func (j *jsonLines) checkRepeats(line string) error {
+	if !slices.ContainsFunc(j.names, func(name string) bool { return strings.Count(line, `"`+name+`"`) > 1 }) {
+		return nil
+	}
+	decoder, seen := json.NewDecoder(strings.NewReader(line)), map[string]bool{}
+	_, _ = decoder.Token() // The line is known to be a sound object.
+	for decoder.More() {
+		token, _ := decoder.Token()
+		name, _ := token.(string)
+		if f := j.fields[slices.Index(j.names, name)]; seen[name] && f < ignored {
+			return fmt.Errorf("two columns hold the %s", fieldNames[f])
+		}
+		seen[name] = true
+		_ = decoder.Decode(new(json.RawMessage))
+	}
+	return nil
 }
 
 func (j *jsonLines) relationshipIn(object map[string]json.RawMessage) (string, error) {

@@ -28,8 +28,10 @@ type lines struct {
 	// row is the current line, as it is written.
 	row
 	// err is why there are no more, unless the file has ended.
-	err     error
-	scanner *bufio.Scanner
+	err error
+	// wideComment is the first comment that may be a table's row, whose first id begins with two slashes.
+	wideComment *row
+	scanner     *bufio.Scanner
 }
 
 func openLines(f *File) *lines {
@@ -97,6 +99,8 @@ func (l *lines) nextRow() bool {
 			return true
 		case strings.ContainsAny(text, otherLineEnds):
 			l.err = errors.New("the comment holds a line break that is not LF or CR, and would hide what follows; save the file with LF line ends")
+		case l.wideComment == nil && isWide(text):
+			l.wideComment = new(l.trimmed())
 		}
 	}
 	return false

@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -15,8 +16,10 @@ const delimiters = ",\t;|"
 
 var errNoHeader = errors.New("a table needs a header above its first row; " + columnsRule)
 
-// psqlFrame matches the lines that psql prints below a header and below the last row.
-var psqlFrame = regexp.MustCompile(`^(-+(\+-+)+|\(\d+ rows?\))$`)
+const csvRemedy = "export the table with psql --csv"
+
+// The lines that psql prints below a header and below the last row.
+var psqlRuler, psqlFooter = regexp.MustCompile(`^-+(\+-+)+$`), regexp.MustCompile(`^\((\d+) rows?\)$`)
 
 // table reads CSV, or its like with another delimiter.
 type table struct {
@@ -24,10 +27,13 @@ type table struct {
 	lines     *lines
 	delimiter rune
 	header    []string
+	fields    []field
 	parser    *csv.Reader
 	// unread is what the parser has yet to be given of the current line, and rowBytes what it has had of this row.
 	unread   bytes.Buffer
 	rowBytes int
+	// swallowed is a further line of this row that would be a sound row by itself, or zero.
+	swallowed int
 }
 
 // tableAt returns the table whose header is the current line, or nil if that does not name two fields.
@@ -60,44 +66,77 @@ func isWide(line string) bool {
 	return len(strings.FieldsFunc(line, func(r rune) bool { return strings.ContainsRune(delimiters, r) })) >= int(subjectRelation)
 }
 
+// read takes every line for a row. A table has no comments, since an id may begin with two slashes.
 func (t *table) read(titles []row, visit visitor) {
+	if comment := t.lines.wideComment; comment != nil && strings.Count(comment.text, string(t.delimiter)) >= len(t.header)-1 {
+		titles = append(titles, *comment)
+	}
 	if i := slices.IndexFunc(titles, func(r row) bool { return isWide(r.text) }); i >= 0 {
 		visit(titles[i], errNoHeader)
 		return
 	}
-	fields, err := t.fieldsOf(t.header)
-	if err != nil {
+	var err error
+	if t.fields, err = t.fieldsOf(t.header); err != nil {
 		visit(t.lines.row, err)
 		return
 	}
-	for more := true; more && t.lines.nextRow(); {
+	// open is set from psql's ruler to its footer or, where that is turned off, to the blank line that it ends with.
+	more, open, rows := true, false, 0
+	for more && t.lines.next() {
 		r := t.lines.row
+		text := strings.TrimSpace(r.text)
+		if text == "" || psqlRuler.MatchString(text) {
+			open = text != "" || open && r.text != ""
+			continue
+		}
+		if footer := psqlFooter.FindStringSubmatch(text); footer != nil {
+			open = false
+			if footer[1] != strconv.Itoa(rows) {
+				more = visit(r, fmt.Errorf("psql wrote %s rows, but the table reads as %d, so some are cut, or a value holds a quote or a line break; %s", footer[1], rows, csvRemedy))
+			}
+			continue
+		}
 		cells, err := t.cells()
+		rows++
 		switch {
 		case t.lines.err != nil:
 			return
 		case err != nil:
 			more = visit(r, err)
-		case len(cells) == 1 && psqlFrame.MatchString(cells[0]):
 		case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
-		case !slices.Equal(cells, t.header): // It comes again where files have been joined.
-			r.text, err = t.relationship(fields, cells)
+		case slices.Equal(cells, t.header): // It comes again where files have been joined.
+			rows = 0
+		default:
+			r.text, err = t.relationship(cells)
 			more = visit(r, err)
 		}
+	}
+	if more && open && t.lines.err == nil {
+		visit(t.lines.row, errors.New("psql's table ends before its footer, so the file may have been cut short; if it is whole, add a blank line at its end"))
 	}
 }
 
 // cells returns those of the row that starts on the current line.
 func (t *table) cells() ([]string, error) {
 	first := t.lines.row
-	t.rowBytes = 0
+	if t.Backslashes == Copy {
+		return splitCopy(first.text, t.delimiter), nil
+	}
+	t.rowBytes, t.swallowed = 0, 0
 	t.unread.WriteString(first.text + "\n")
 	cells, err := t.parser.Read()
 	if errors.Is(err, csv.ErrBareQuote) && t.lines.line == first.line {
-		return strings.Split(first.text, string(t.delimiter)), nil // Databases write JSON so in their plain formats.
+		cells = strings.Split(first.text, string(t.delimiter)) // Databases write JSON so in their plain formats.
+		if i := slices.Index(t.fields, caveatContext); i >= 0 && i < len(cells) {
+			return cells, t.Backslashes.check(cells[i])
+		}
+		return cells, nil
 	}
 	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 		return nil, bad.Err
+	}
+	if t.swallowed != 0 {
+		return nil, fmt.Errorf("a quote opens here and takes in line %d, which is a row itself if quotes are plain text; %s", t.swallowed, csvRemedy)
 	}
 	return cells, err
 }
@@ -108,6 +147,9 @@ func (t *table) Read(into []byte) (int, error) {
 		if t.rowBytes > maxLineBytes || !t.lines.next() {
 			return 0, io.EOF
 		}
+		if _, err := t.relationship(strings.Split(t.lines.text, string(t.delimiter))); err == nil {
+			t.swallowed = t.lines.line
+		}
 		t.unread.WriteString(t.lines.text + "\n")
 	}
 	n, err := t.unread.Read(into)
@@ -115,25 +157,28 @@ func (t *table) Read(into []byte) (int, error) {
 	return n, err
 }
 
-func (t *table) relationship(fields []field, cells []string) (string, error) {
+// mayShift reports whether a value may hold the delimiter unquoted, as an id may hold a bar and an ignored column anything.
+// The cells after it then move along, and only their number shows it.
+func (t *table) mayShift() bool { return t.delimiter == '|' || slices.Contains(t.fields, ignored) }
+
+func (t *table) relationship(cells []string) (string, error) {
 	var r record
+	fields := t.fields
 	for i := range max(len(fields), len(cells)) {
 		var cell string
 		if i < len(cells) {
 			cell = strings.TrimSpace(cells[i])
 		}
 		switch named := i < len(fields) && fields[i] != unnamed; {
-		case named && i >= len(cells), !named && i > 0 && cell != "": // A first column with no name numbers the rows.
-			return "", fmt.Errorf("the row's %d cells do not fit the header's columns; quote any cell that holds %q", len(cells), t.delimiter)
+		case named && i >= len(cells), i >= len(fields) && t.mayShift(),
+			!named && i > 0 && cell != "": // A first column with no name numbers the rows.
+			return "", fmt.Errorf("the row's %d cells do not fit the header's %d columns; quote any cell that holds %q, or %s", len(cells), len(fields), t.delimiter, csvRemedy)
 		case !named:
 		case cell != `\N` && cell != "NULL":
 			r[fields[i]] = cell
 		case fields[i] < subjectRelation:
 			return "", fmt.Errorf("the %s is %s", fieldNames[fields[i]], cell)
 		}
-	}
-	if t.delimiter == '\t' && strings.Contains(r[caveatContext], `\\`) {
-		return "", errors.New("the backslashes in the context may have been doubled, as databases do between tabs; export the table as CSV")
 	}
 	return t.text(&r)
 }

@@ -1,0 +1,27 @@
+# An import dropped or changed rows, and succeeded
+
+State: fixed, but for a cut that cannot be seen, for which no fix is possible. X5.
+
+**Found by** earlier tests and a reading of the journal and documents, and an independent tester (a model), working on the operator's tools.
+
+**How it showed.** The import and its dry run succeeded, with other rows than the file had.
+
+| Value | What happened | Now |
+|---|---|---|
+| The id `//x/q3`, in the first column | The row was skipped as a comment | Tables have no comments |
+| The id `idp\|77` before an empty ignored column | It was stored as `idp` | Extra empty cells are forgiven only where no value can hold the delimiter |
+| Two stray quotes in an ignored column | The rows between them became one cell | A quoted line that is itself a sound row is an error |
+| `CORP\eng` through `COPY` | Its backslash was doubled | Refused if it would also be valid when halved, until `--backslashes` says which is meant |
+| The integer 9007199254740993 | It was rounded | Refused |
+| psql's table, cut short | The footer was never compared | The count must match, and an aligned table must reach its end |
+
+**Cause.** The reader forgave what it could not explain, so that more forms would import.
+
+**Fix.** Whatever has two readings is refused with its cause. Most of this comes from the [unshipped work](../unshipped/added-to-import-files.md).
+
+**What has no fix.** `doc:plan#viewer@user:12345` cut after `12` is, byte for byte, the whole file `doc:plan#viewer@user:12` as an editor saves it, with no final newline. A file or pipe that is cut between lines is likewise a whole, shorter one.
+No reader can tell them apart. Refusing files without a final newline would catch the first, but such files are ordinary. A `.gz` file, a backup, psql's footer and a line of JSON carry their own end, and each is checked
+
+**Cost.** A context such as `CORP\net`, whose JSON has two readings, needs `--backslashes literal` in every form but CSV. A `//` line below a table's header is now a bad row.
+
+**Test.** `TestWhatPsqlWroteGivesItsRowsOrNamesTheCause` reads 49 files that psql wrote, and `TestAnAlignedTableThatIsCutShortIsRefused` cuts one at every byte. Both scripts pass. `TestAFileThatWasCutInsideItsLastIDIsRefused` is expected to fail.
