@@ -322,3 +322,17 @@ func TestABackupAsOfATimeIsOfTheSnapshotThen(t *testing.T) {
 		start(f.T, "").mustRestore(dir).want(rows)
 	})
 }
+
+func TestAClusterThatWasEmptiedTakesNoRestore(t *testing.T) {
+	const grant = "doc:plan#viewer@user:eve"
+	old := start(t, testSchema)
+	old.client.MustWrite(testcluster.Touch(grant))
+	dir := old.backup()
+	f := start(t, "").mustRestore(dir)
+	revoked := f.client.MustWrite(testcluster.Delete(grant))
+	f.client.MustWriteSchema("")
+	if _, err := f.restore(dir); err == nil || !strings.Contains(err.Error(), "has had one") {
+		reply, checkErr := f.check(wire.AtLeast(revoked), grant)
+		t.Errorf("the second restore gave %v, and a check with the token of the revocation %v, %v", err, reply.GetPermissionship(), checkErr)
+	}
+}

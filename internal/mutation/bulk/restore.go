@@ -11,7 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// BeginRestore gives a cluster with no schema that of a backup, and has it refuse every other call until the Load of
+// BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
 // that backup is committed. It may take the place of another unfinished restore. It reports whether this one has finished.
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
@@ -22,11 +22,11 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		case err != nil:
 			return err
 		case snap.Restoring:
-		case snap.HasSchema():
-			if finished = snap.Lineage == backup; finished {
+		case snap.SchemaRevision != 0: // One that was emptied would still honour the tokens and keys of the writes that it lost.
+			if finished = snap.Lineage == backup && snap.HasSchema(); finished {
 				return nil
 			}
-			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema; restore into a new cluster, before any application writes to it")
+			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
 		case snap.Format < format.Level2:
 			return fault.Unavailable("a restore needs every voter and node to run this release; finish the upgrade first")
 		}
