@@ -38,8 +38,8 @@ type Importer struct {
 	// Overwrite replaces relationships that exist or are repeated, which are otherwise errors.
 	Overwrite bool
 	Columns
-	// Resume takes up an unfinished run with the same file names and cluster. If none is noted, it commits the rows
-	// only if no import of the same rows has ever been committed.
+	// Resume takes up an unfinished run with the same file names and cluster. Unless that is noted to have sent the
+	// commit of the same rows, it fails if any import of them has ever been committed.
 	Resume bool
 	// LedgerDir is where runs note their progress.
 	LedgerDir string
@@ -129,6 +129,9 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
+	}
+	if errors.Is(err, errCannotResume) {
+		return Totals{}, errors.Join(err, r.ledger.close())
 	}
 	if err != nil && (r.backup != "" || r.ledger.inDoubt || len(r.ledger.parts()) > 0) {
 		return Totals{}, errors.Join(&UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt, Restore: r.backup != ""}, r.ledger.close())

@@ -171,8 +171,8 @@ func TestResumingAnImportThatSucceededUndoesNoRevocation(t *testing.T) {
 		f.mustLoad(rows)
 		f.client.MustWrite(testcluster.Delete(rows[0]))
 		f.Resume, f.LedgerDir = true, t.TempDir() // On any machine.
-		if totals := f.mustLoad(rows); !totals.Repeated {
-			t.Errorf("%+v", totals)
+		if _, err := f.load(rows); !errors.Is(err, errCannotResume) {
+			t.Errorf("with no note, the run gave %v", err)
 		}
 		f.want(rows[1:])
 

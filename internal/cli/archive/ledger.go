@@ -5,13 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
@@ -21,6 +22,8 @@ type ledger struct {
 	file *os.File
 	// nonce tells this import from others of the same rows. A run that had none to resume has none.
 	nonce string
+	// load is what the last commit was sent for, if the ledger is of this release.
+	load loading.ID
 	// inDoubt is set once a commit has been sent that was not certainly refused.
 	inDoubt bool
 
@@ -33,35 +36,39 @@ type ledger struct {
 type entry struct {
 	Nonce   string       `json:"nonce,omitempty"`
 	InDoubt *bool        `json:"in_doubt,omitempty"`
+	Load    loading.ID   `json:"load,omitzero"`
 	Digest  string       `json:"digest,omitempty"`
 	Part    loading.ID   `json:"part,omitzero"`
 	Lost    []loading.ID `json:"lost,omitempty"`
 }
 
-// openLedger opens the ledger of an earlier run, or replaces it and returns that run's parts.
-func openLedger(path string, resume bool) (l *ledger, abandoned []loading.ID, _ error) {
-	text, err := os.ReadFile(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// openLedger opens the ledger of an earlier run, or replaces it and returns that run's parts. If another run is
+// using it, as one from another pipe may be, this one gets a ledger of its own, which no later run will find.
+func openLedger(path string, resume bool) (l *ledger, abandoned []loading.ID, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, nil, err
 	}
-	l = &ledger{staged: map[string]loading.ID{}}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, nil, err
+	}
+	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+		_ = file.Close()
+		return openLedger(path+"-"+rand.Text(), resume)
+	}
+	text, err := io.ReadAll(file)
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	l = &ledger{file: file, staged: map[string]loading.ID{}}
 	for line := range strings.Lines(string(text)) {
 		if e := (entry{}); json.Unmarshal([]byte(line), &e) == nil { // A crash may have cut a line short.
 			l.apply(e)
 		}
 	}
-	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	if !resume {
-		l, abandoned, flags = &ledger{staged: map[string]loading.ID{}}, l.parts(), flags|os.O_TRUNC
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, nil, err
-	}
-	if l.file, err = os.OpenFile(path, flags, 0o600); err != nil {
-		return nil, nil, err
-	}
-	if !resume {
-		if err := errors.Join(l.note(entry{Nonce: rand.Text()}), syncDir(filepath.Dir(path))); err != nil {
+		l, abandoned = &ledger{file: file, staged: map[string]loading.ID{}}, l.parts()
+		if err := errors.Join(file.Truncate(0), l.note(entry{Nonce: rand.Text()}), syncDir(filepath.Dir(path))); err != nil {
 			return nil, nil, errors.Join(err, l.close())
 		}
 	}
@@ -75,7 +82,7 @@ func (l *ledger) apply(e entry) {
 	case e.Nonce != "":
 		l.nonce = e.Nonce
 	case e.InDoubt != nil:
-		l.inDoubt = *e.InDoubt
+		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":
 		l.staged[e.Digest] = e.Part
 	default:
@@ -102,11 +109,8 @@ func (l *ledger) noteStaged(digest string, part loading.ID) error {
 
 func (l *ledger) noteLost(parts []loading.ID) error { return l.note(entry{Lost: parts}) }
 
-func (l *ledger) noteDoubt(inDoubt bool) error { return l.note(entry{InDoubt: &inDoubt}) }
-
-// loadOf names the load of the chunks. A resumed run gives the same rows the same name, so they are committed once.
-func (l *ledger) loadOf(digests []string) loading.ID {
-	return loading.LoadID(strings.Join(digests, ""), l.nonce)
+func (l *ledger) noteDoubt(load loading.ID, inDoubt bool) error {
+	return l.note(entry{InDoubt: &inDoubt, Load: load})
 }
 
 func (l *ledger) part(digest string) (loading.ID, bool) {

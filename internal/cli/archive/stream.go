@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -72,7 +73,7 @@ func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.
 
 // commit commits what a pass has staged, or returns the parts that must be staged again.
 func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ error) {
-	request := loading.Commit{Load: r.ledger.loadOf(p.digests), Parts: p.parts, Overwrite: r.Overwrite}
+	request := loading.Commit{Parts: p.parts, Overwrite: r.Overwrite}
 	err := r.inMessages(p.small, func(relationships []*v1.Relationship) (err error) {
 		// Encoded messages add up to the message with all their items.
 		request.Small, err = proto.MarshalOptions{}.MarshalAppend(request.Small, &v1.ImportBulkRelationshipsRequest{Relationships: relationships})
@@ -81,8 +82,11 @@ func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ e
 	if err != nil || len(p.small)+len(p.parts) == 0 {
 		return outcome, err
 	}
+	if request.Load, err = r.nameLoad(ctx, strings.Join(p.digests, "")); err != nil {
+		return outcome, err
+	}
 	doubtedBefore, doubted := r.ledger.inDoubt, false
-	if err := r.ledger.noteDoubt(true); err != nil {
+	if err := r.ledger.noteDoubt(request.Load, true); err != nil {
 		return outcome, err
 	}
 	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
@@ -106,7 +110,7 @@ func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ e
 	if err != nil {
 		err = explain(err, r.rowsOf(p))
 	}
-	return outcome, errors.Join(err, r.ledger.noteDoubt(doubtedBefore || doubted), r.ledger.noteLost(outcome.Lost))
+	return outcome, errors.Join(err, r.ledger.noteDoubt(request.Load, doubtedBefore || doubted), r.ledger.noteLost(outcome.Lost))
 }
 
 // rowsOf reads the rows of a pass again, as far as that is possible.

@@ -1,0 +1,70 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/protocol/loading"
+)
+
+// errCannotResume ends a resumed run that can tell neither that its commit has been made, nor that it has not.
+var errCannotResume = errors.New("nothing was changed, and --resume cannot tell whether anything should be")
+
+// nameLoad returns the name under which to commit some content, which the cluster commits at most once.
+//
+// A ledger is found by the files' names alone, so it may be another run's. It vouches only for the content that it
+// has sent. Any other is committed by a resumed run only if the cluster has never imported it.
+func (r *run) nameLoad(ctx context.Context, content string) (loading.ID, error) {
+	noted, anyRun := r.ledger.load, loading.LoadID(content, "")
+	switch {
+	case r.backup != "":
+		return loading.ID{}, nil // The cluster knows a restore by its backup.
+	case !r.Resume:
+		return loading.LoadID(content, r.ledger.nonce), nil
+	case bytes.HasPrefix(noted[:], anyRun.Significant()):
+		return noted, nil
+	case r.ledger.inDoubt && noted != loading.ID{}:
+		return noted, fmt.Errorf("%w: the last run with these file names had other rows, and may have committed them. "+
+			"To import these as well, leave --resume out", errCannotResume)
+	case r.ledger.inDoubt:
+		for _, load := range releasedNames(content, r.ledger.nonce) {
+			if token, err := r.committedAt(ctx, load); token != "" || err != nil {
+				return load, err
+			}
+		}
+	}
+	token, err := r.committedAt(ctx, anyRun)
+	if token != "" {
+		err = fmt.Errorf("%w: the cluster imported the same rows at %s, and no note here says whether that was this run. "+
+			"If it was, the import is done. To import them again, leave --resume out", errCannotResume, token)
+	}
+	return anyRun, err
+}
+
+// releasedNames returns what 0d57b4c and 4706286 called a load. Their ledgers do not say.
+func releasedNames(content, nonce string) []loading.ID {
+	older := sha256.Sum256([]byte(nonce + content))
+	if nonce == "" {
+		return []loading.ID{loading.ID(older[:])}
+	}
+	return []loading.ID{loading.LoadID(content, nonce), loading.ID(older[:])}
+}
+
+// committedAt returns the token of a load's commit, if it has had one. It asks by a commit that cannot succeed,
+// since nobody has staged its part.
+func (r *run) committedAt(ctx context.Context, load loading.ID) (token string, _ error) {
+	var missing loading.ID
+	_, _ = rand.Read(missing[:]) // It never fails.
+	err := retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error {
+		outcome, err := loading.Client{Conn: node}.Commit(ctx, loading.Commit{Load: load, Parts: []loading.ID{missing}})
+		token = outcome.WrittenAt
+		return err
+	})
+	return token, plain(err)
+}
