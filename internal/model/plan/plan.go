@@ -150,8 +150,8 @@ func (k *Kind) String() string {
 	return name
 }
 
-// Keeps reports whether each kind that both plans have is laid out alike by them. A kind that only one
-// has has no relationships when that one replaces the other.
+// Keeps reports whether each kind that both plans have is laid out alike by them, and no tag passes to another kind.
+// A kind that only one has has no relationships but expired ones when that one replaces the other.
 func (p *Plan) Keeps(old *Plan) bool { return len(Homes(nil).With(old).Moved(p)) == 0 }
 
 // Homes holds how kinds were last laid out, by name. It is immutable.
@@ -164,21 +164,25 @@ type home struct {
 
 func (k *Kind) home() home { return home{k.Tag, k.Walked, k.Held} }
 
-// With adds the kinds of a plan.
+// With adds the kinds of a plan, and forgets those whose tags it has given to others.
 func (h Homes) With(p *Plan) Homes {
 	next := make(Homes, len(p.byName))
 	maps.Copy(next, h)
+	maps.DeleteFunc(next, func(_ string, was home) bool { return p.tags[was.tag] != nil })
 	for name, k := range p.byName {
 		next[name] = k.home()
 	}
 	return next
 }
 
-// Moved returns the old and the new tag of each kind that a plan lays out in another way.
+// Moved returns the tags to which a plan gives another meaning: the old and the new one of each kind that it lays
+// out in another way, and that of a kind which it lacks, if it gives that to another.
 func (h Homes) Moved(p *Plan) (tags []Tag) {
 	for name, was := range h {
 		if k := p.byName[name]; k != nil && k.home() != was {
 			tags = append(tags, was.tag, k.Tag)
+		} else if k == nil && p.tags[was.tag] != nil {
+			tags = append(tags, was.tag)
 		}
 	}
 	return tags

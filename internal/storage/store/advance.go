@@ -110,8 +110,8 @@ func (s *Store) note(v *Layers, record *list.Resolved) {
 	}
 }
 
-// replan follows a change of schema. If it moves a kind to another list, even one that was absent meanwhile, the
-// deltas lack that kind's edits, and lists are built from rows wherever the bases lack those too, until a merge.
+// replan follows a change of schema. If it moves a kind to another list, or gives its tag to another, even after it was
+// absent for a while, the deltas' edits are wrong. Lists are then built from rows wherever the bases lack those, until a merge.
 func (s *Store) replan(record *change.Record) error {
 	p, err := s.compile(record.Revision, record.Text)
 	if err != nil {
@@ -119,7 +119,6 @@ func (s *Store) replan(record *change.Record) error {
 	}
 	s.change(func(v *Layers) {
 		v.earlier = v.earlier.With(v.plan)
-		// Edits under its new tag are those of another kind.
 		for _, tag := range v.earlier.Moved(p) {
 			for shard := range v.deltas {
 				d := &v.deltas[shard]
