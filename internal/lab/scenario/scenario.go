@@ -71,8 +71,7 @@ func Load(path string) (*Scenario, error) {
 	if err := decoder.Decode(&doc); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	var extra any
-	if err := decoder.Decode(&extra); extra != nil || err != nil && !errors.Is(err, io.EOF) {
+	if !restIsEmpty(decoder) {
 		return nil, errors.New("there is a second YAML document after `---`; put each scenario in its own file")
 	}
 	if s.Schema, err = doc.schema(filepath.Dir(path)); err != nil {
@@ -87,6 +86,16 @@ func Load(path string) (*Scenario, error) {
 	}
 	s.Expected, err = parseExpectations(doc.Validation)
 	return s, err
+}
+
+// restIsEmpty reports whether no further document has anything in it.
+func restIsEmpty(decoder *yaml.Decoder) bool {
+	for {
+		var extra any
+		if err := decoder.Decode(&extra); err != nil || extra != nil {
+			return errors.Is(err, io.EOF)
+		}
+	}
 }
 
 func (d *document) schema(dir string) (string, error) {

@@ -57,6 +57,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"- doc:roadmap#view@user:bo", `- doc:roadmap#view@user:bo with {"ip": 1}`, "single quotes"},
 		{"assertFalse:", "assertFalsy:", "assertFalsy not found"},
 		{"validation:", "---\nvalidation:", "second YAML document"},
+		{"validation:", "---\n# Nothing.\n---\n---\nvalidation:", "second YAML document"},
 		{"group:eng#member@user:bo", "group:eng#member@doc:bo", "group:eng#member@doc:bo: subjects of type `doc` are not allowed"},
 		{"group:eng#member@user:bo", "group:eng#member user:bo", `relationship "group:eng#member user:bo"`},
 		{"group:eng#member@user:bo", "group:eng#member@user:bo\n  group:eng#member@user:bo", "group:eng#member@user:bo is listed twice"},
