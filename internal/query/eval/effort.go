@@ -5,6 +5,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 // ErrTooLong reports a pass that needed more effort than it was allowed.
 var ErrTooLong = errors.New("the pass ran out of steps")
 
+// errMovedOn ends a run whose skeleton is no longer exact. The pass begins again without it.
+var errMovedOn = errors.New("the skeleton has moved past the snapshot")
+
 // Effort bounds a pass. A quick one has Spare, and a long one Pause.
 type Effort struct {
 	// Steps are each about one list or relationship.
@@ -31,7 +35,8 @@ type Effort struct {
 
 // spending is a pass's account of its effort.
 type spending struct {
-	effort Effort
+	effort   Effort
+	skeleton skeleton.View
 	// Once steps are past checkpoint, the pass must pause or end.
 	steps, checkpoint int
 	own               condition.Work
@@ -41,8 +46,8 @@ type spending struct {
 	ended error
 }
 
-func (s *spending) begin(effort Effort) {
-	*s = spending{effort: effort, checkpoint: min(effort.Steps, stepsPerPause), own: ownWork}
+func (s *spending) begin(effort Effort, view skeleton.View) {
+	*s = spending{effort: effort, skeleton: view, checkpoint: min(effort.Steps, stepsPerPause), own: ownWork}
 }
 
 func (s *spending) exhausted() bool { return s.steps > s.checkpoint && !s.proceed() }
@@ -64,6 +69,9 @@ func (s *spending) pause() error {
 	if s.ended == nil && s.effort.Pause != nil {
 		s.ended = s.effort.Pause()
 	}
+	if s.ended == nil && !s.skeleton.Exact() {
+		s.ended = errMovedOn
+	}
 	if s.ended != nil {
 		s.checkpoint = -1
 	}
@@ -73,7 +81,8 @@ func (s *spending) pause() error {
 // condition evaluates a relationship's condition. One that is put off does not end the pass, since
 // other relationships may settle the answer.
 func (p *Pass) condition(payload tuple.Payload) value {
-	if p.putOff {
+	// The pause also ends a run that may have read the payload from a later snapshot, whose schema has other caveats.
+	if p.putOff || p.pause() != nil {
 		return wanted
 	}
 	p.steps += conditionSteps
@@ -85,7 +94,7 @@ func (p *Pass) condition(payload tuple.Payload) value {
 		outcome, err = compiled.EvalWithin(&budget, payload.Context, p.query.Context)
 		*spare = min(*spare, budget)
 		p.own = budget - *spare
-	} else if p.pause() == nil {
+	} else {
 		outcome, err = compiled.EvalPausing(p.pause, payload.Context, p.query.Context)
 	}
 	switch {

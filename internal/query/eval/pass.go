@@ -131,14 +131,14 @@ func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 }
 
 // Release lets go of the last pass's graph.
-func (p *Pass) Release() { p.view, p.reader.View = Graph{}, skeleton.View{} }
+func (p *Pass) Release() { p.view, p.reader.View, p.skeleton = Graph{}, skeleton.View{}, skeleton.View{} }
 
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 
 func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySearch bool) Outcome {
 	p.query, p.view, p.fetched = q, view, fetched
-	p.begin(effort)
+	p.begin(effort, view.Skeleton)
 	p.depth, p.current, p.held = 0, -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
