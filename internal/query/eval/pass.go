@@ -131,7 +131,9 @@ func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 }
 
 // Release lets go of the last pass's graph.
-func (p *Pass) Release() { p.view, p.reader.View, p.skeleton = Graph{}, skeleton.View{}, skeleton.View{} }
+func (p *Pass) Release() {
+	p.view, p.reader.View, p.skeleton = Graph{}, skeleton.View{}, skeleton.View{}
+}
 
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
