@@ -233,7 +233,8 @@ func (s *survey) replaceable(dead map[string]bool) []string {
 			gain := r.Usage.StoreBytes * uint64(len(lost)) / uint64(len(survivors))
 			return r.Usage.TotalBytes != 0 && r.Usage.FreeBytes < 2*gain
 		}
-		if 2*len(survivors) >= len(cell.Members) && !slices.ContainsFunc(survivors, cramped) {
+		holders := slices.DeleteFunc(slices.Clone(cell.Members), func(m *placement.Member) bool { return m.State == placement.Out })
+		if 2*len(survivors) >= len(holders) && !slices.ContainsFunc(survivors, cramped) {
 			names = append(names, lost...)
 		}
 	}

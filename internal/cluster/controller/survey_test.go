@@ -43,3 +43,16 @@ func TestSlotsMoveToWarmOwners(t *testing.T) {
 		}
 	}
 }
+
+func TestNodesThatAreOutDoNotCountAgainstTheirCell(t *testing.T) {
+	p, err := placement.New([]placement.Member{
+		{Name: "alive", Region: "east"}, {Name: "dead", Region: "east"}, {Name: "gone", Region: "east", State: placement.Out},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &survey{region: p.Region("east"), reports: map[string]*report{"alive": {Fresh: true}}}
+	if got := s.replaceable(map[string]bool{"dead": true, "gone": true}); !slices.Equal(got, []string{"dead"}) {
+		t.Errorf("it would replace %v", got)
+	}
+}
