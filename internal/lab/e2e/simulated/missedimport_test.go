@@ -3,6 +3,7 @@ package simulated
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -13,10 +14,12 @@ import (
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// segmentRows maps the names of a node's segments to how many rows they have.
+// segmentRows maps the names of a node's segments to how many rows they have. It reads the disk as it is: what a crash
+// would leave may have both the result of a merge and its inputs, whose removal is never synced.
 func segmentRows(p *testcluster.Process) map[string]int {
 	time.Sleep(time.Second) // A segment that is being written cannot be opened.
-	rows, disk := map[string]int{}, p.CopyDisk()
+	synctest.Wait()
+	rows, disk := map[string]int{}, p.Disk
 	var walk func(dir string)
 	walk = func(dir string) {
 		for _, name := range must(disk.List(dir)) {
@@ -24,7 +27,9 @@ func segmentRows(p *testcluster.Process) map[string]int {
 			if info := must(disk.Stat(path)); info.IsDir() {
 				walk(path)
 			} else if disk.PathBase(dir) == "segments" {
-				rows[name] = must(segment.Open(must(disk.Open(path)), info.Size(), p.Node.Replica.Cluster())).Rows()
+				opened := must(segment.Open(must(disk.Open(path)), info.Size(), p.Node.Replica.Cluster()))
+				rows[name] = opened.Rows()
+				opened.Release()
 			}
 		}
 	}
