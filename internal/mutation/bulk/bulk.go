@@ -61,6 +61,7 @@ type Replica interface {
 	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	AwaitDisk(context.Context, tuple.Revision) error
 	Routes() *replica.Routes
+	Vouch(context.Context, tuple.Revision) (ident.SlotSet, error)
 }
 
 // Config holds the parts of a node that imports use.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -37,6 +38,10 @@ type inventory struct {
 	Served, Whole ident.SlotSet
 	// Lacking parts are those that it does not hold for all of Served.
 	Lacking []store.ImportID
+	// Name is empty, and Unstaged too, in the reply of a node that has not been upgraded.
+	Name string
+	// Unstaged parts are the others that it does not hold for all the slots that it is to keep.
+	Unstaged []store.ImportID
 }
 
 // Keep renews parts, and lets abandoned ones expire soon, on every node that can be reached.
@@ -60,6 +65,9 @@ func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, 
 		}
 		calls.Go(func() {
 			reply, err := mesh.Call[keeping, inventory](ctx, im.Endpoint, m.Addr, keepMethod, k)
+			if err == nil && reply.Name != "" && reply.Name != m.Name {
+				err = fmt.Errorf("node %s answers at its address", reply.Name)
+			}
 			if err != nil {
 				im.Logger.Warn("import: a node did not say which parts it holds", "node", m.Name, "error", err)
 				return
@@ -77,12 +85,13 @@ func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, 
 // lacks one part cannot serve the others, or give them to anyone, until it has fetched that one.
 func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []store.ImportID) (holding, error) {
 	routes := im.Replica.Routes()
-	held, possible := holding{routes, map[string]ident.SlotSet{}}, holding{routes, map[string]ident.SlotSet{}}
+	held, possible := newHolding(routes), newHolding(routes)
 	lacking := map[store.ImportID]bool{}
 	for name, node := range im.keepEverywhere(ctx, routes, keeping{At: snap.Revision, Parts: parts}) {
 		placed := routes.Placement.Slots(name)
 		held.holders[name], possible.holders[name] = node.Whole.Intersect(placed), node.Served.Intersect(placed)
-		for _, id := range node.Lacking {
+		held.partly[name] = len(node.Lacking)+len(node.Unstaged) > 0
+		for _, id := range slices.Concat(node.Lacking, node.Unstaged) {
 			lacking[id] = true
 		}
 	}
@@ -96,7 +105,8 @@ func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []
 }
 
 func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error) {
-	if err := im.Replica.AwaitDisk(ctx, k.At); err != nil {
+	served, err := im.Replica.Vouch(ctx, k.At)
+	if err != nil {
 		return inventory{}, err
 	}
 	now := im.Store.Checkpoint().Time
@@ -108,8 +118,8 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 		}
 	}
 	routes := im.Replica.Routes()
-	served := routes.Served().Intersect(routes.Placement.Slots(routes.Self.Name))
-	reply := inventory{Served: served, Whole: served}
+	placed := routes.Placement.Slots(routes.Self.Name)
+	reply := inventory{Name: routes.Self.Name, Served: served, Whole: served}
 	for _, id := range k.Parts {
 		slots, err := im.Store.Keep(id, func(expires tuple.Time) tuple.Time {
 			if expires < after(now, partLife) {
@@ -122,6 +132,8 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 		}
 		if reply.Whole = reply.Whole.Intersect(slots); !served.Minus(slots).Empty() {
 			reply.Lacking = append(reply.Lacking, id)
+		} else if !placed.Minus(slots).Empty() {
+			reply.Unstaged = append(reply.Unstaged, id)
 		}
 	}
 	return reply, nil

@@ -22,6 +22,8 @@ type order struct {
 	ID      store.ImportID
 	Expires tuple.Time
 	Targets []target
+	// At is the revision through which a target must vouch for its slots.
+	At tuple.Revision
 }
 
 type target struct {
@@ -48,7 +50,7 @@ func (o order) onward() (orders []order) {
 	parts := [][]target{slices.Concat(groups[1:half]...), slices.Concat(groups[half:]...)}
 	for _, targets := range slices.AppendSeq(parts, slices.Chunk(groups[0][1:], 1)) {
 		if len(targets) > 0 {
-			orders = append(orders, order{ID: o.ID, Expires: o.Expires, Targets: targets})
+			orders = append(orders, order{ID: o.ID, Expires: o.Expires, Targets: targets, At: o.At})
 		}
 	}
 	return orders

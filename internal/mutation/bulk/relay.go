@@ -2,11 +2,13 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -14,7 +16,7 @@ import (
 // A stage stream carries an order, then the store's frames of rows. The reply is a receipt.
 const stageService = "bulk.stage"
 
-// receipt maps each target that has durably staged its share to the slots that it serves.
+// receipt maps each target that has durably staged its share to the slots that it vouches for.
 type receipt map[string]ident.SlotSet
 
 // readsLoads, after a target's name, is a further key of a receipt. It says that the target can apply the record
@@ -33,6 +35,9 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 		return err
 	}
 	self := o.Targets[0]
+	if name := im.Replica.Routes().Self.Name; self.Name != name {
+		return fmt.Errorf("the share is for node %s, but this is %s", self.Name, name)
+	}
 	out := openFanOut(ctx, im.Endpoint, o.onward())
 	defer out.close()
 	err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, func() ([]byte, error) {
@@ -48,7 +53,7 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	if err != nil {
 		return err
 	}
-	staged := receipt{self.Name: im.Replica.Routes().Served(), self.Name + readsLoads: {}}
+	staged := receipt{self.Name: im.vouch(ctx, o.At), self.Name + readsLoads: {}}
 	for _, b := range out.finish() {
 		if b.err != nil {
 			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,
@@ -57,6 +62,19 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 		maps.Copy(staged, b.receipt)
 	}
 	return stream.SendValue(staged)
+}
+
+// vouch returns no slots if this node is too far behind the log to know which it will keep.
+func (im *Importer) vouch(ctx context.Context, at tuple.Revision) ident.SlotSet {
+	if im.Replica.Routes().Served().Empty() {
+		return ident.SlotSet{}
+	}
+	slots, err := im.Replica.Vouch(ctx, at)
+	if err != nil {
+		im.Logger.Warn("import: this node's copy does not count towards a majority", "cause", err)
+		return ident.SlotSet{}
+	}
+	return slots
 }
 
 // fanOut sends one series of frames to several nodes, each cut to the slots of its order. A branch that

@@ -35,8 +35,14 @@ func after(t tuple.Time, d time.Duration) tuple.Time { return t + tuple.Time(d.M
 // holding says where rows are staged, among the nodes of one placement.
 type holding struct {
 	routes *replica.Routes
-	// holders maps each node that has staged its share to the slots of it that the node serves.
+	// holders maps each node that has staged its share to the slots of it that the node vouches for.
 	holders map[string]ident.SlotSet
+	// partly names the holders that have not staged the rows of all the slots that they are to keep.
+	partly map[string]bool
+}
+
+func newHolding(routes *replica.Routes) holding {
+	return holding{routes: routes, holders: map[string]ident.SlotSet{}, partly: map[string]bool{}}
 }
 
 // staging is one dealing of a stream's rows.
@@ -44,6 +50,10 @@ type staging struct {
 	holding
 	id       store.ImportID
 	deadline tuple.Time
+	// at is where the log was when the staging began.
+	at tuple.Revision
+	// ordered names the nodes that may have been sent a share, whether or not they said that they have it.
+	ordered map[string]bool
 	// dealt is set once every slot is staged in a majority of regions.
 	dealt bool
 	// outdated names a holder, if there is one, that would stop at the record of a store.Load.
@@ -51,7 +61,7 @@ type staging struct {
 }
 
 func newStaging(routes *replica.Routes, deadline tuple.Time) *staging {
-	s := &staging{holding: holding{routes, map[string]ident.SlotSet{}}, deadline: deadline}
+	s := &staging{holding: newHolding(routes), deadline: deadline, ordered: map[string]bool{}}
 	_, _ = cryptorand.Read(s.id[:]) // It never fails.
 	return s
 }
@@ -106,7 +116,7 @@ func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []ord
 		targets := s.targets(left, len(proven) == 0 && !last)
 		if len(targets) > 0 {
 			targets = append(s.targets(proven[:min(1, len(proven))], false), targets...)
-			orders = append(orders, order{ID: s.id, Expires: after(s.deadline, stagingGrace), Targets: targets})
+			orders = append(orders, order{ID: s.id, Expires: after(s.deadline, stagingGrace), Targets: targets, At: s.at})
 		}
 	}
 	return orders
@@ -158,6 +168,11 @@ func shuffledBy[T any](items []T, rank func(T) int) []T {
 
 // deal makes one pass over the spool, and notes who has staged their share and who has failed to.
 func (tx *transaction) deal(ctx context.Context, orders []order, failures map[string]int) error {
+	for _, o := range orders {
+		for _, t := range o.Targets {
+			tx.staging.ordered[t.Name] = true
+		}
+	}
 	out := openFanOut(ctx, tx.Endpoint, orders)
 	defer out.close()
 	if err := tx.spool.Send(ctx, out.send); err != nil {
@@ -196,14 +211,14 @@ func (s *staging) recordData(touched []byte) []byte {
 	return store.Load{Parts: []store.ImportID{s.id}, Touched: touched}.RecordData()
 }
 
-// checkDurable fails unless every slot is staged, on a node that serves it, in a majority of regions.
+// checkDurable fails unless every slot is staged, on a node whose copy counts, in a majority of regions.
 func (s holding) checkDurable() error {
 	regions := s.routes.Placement.Regions()
 	var copies [ident.Slots]int
 	for _, region := range regions {
 		var staged ident.SlotSet
 		for _, m := range region.Members {
-			staged = staged.Union(s.holders[m.Name])
+			staged = staged.Union(s.counted(m))
 		}
 		for slot := range staged.All() {
 			copies[slot]++
@@ -213,4 +228,30 @@ func (s holding) checkDurable() error {
 		return fmt.Errorf("some relationships could be stored in only %d of the %d regions, and a majority is needed", fewest, len(regions))
 	}
 	return nil
+}
+
+// counted returns the slots for which a member's copy will stay in its region, as replica/custody.go requires.
+//
+// A member keeps a slot until another has it, unless it is removed from the placement. One that is joining can be removed
+// at any time. One that is leaving goes once its heirs have reached the placement, whatever imports have come since.
+func (s holding) counted(m *placement.Member) ident.SlotSet {
+	slots := s.holders[m.Name]
+	if m.State == placement.Joining {
+		return ident.SlotSet{}
+	}
+	if m.State != placement.Leaving {
+		return slots
+	}
+	cells := []*placement.Cell{s.routes.Placement.CellOf(m)}
+	if len(cells[0].Target().Members()) == 0 {
+		cells = s.routes.Placement.Region(m.Region).Cells
+	}
+	for _, cell := range cells {
+		for _, heir := range cell.Target().Members() {
+			if _, staged := s.holders[heir.Name]; !staged || s.partly[heir.Name] {
+				slots = slots.Minus(cell.Target().Slots(heir))
+			}
+		}
+	}
+	return slots
 }

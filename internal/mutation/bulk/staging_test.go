@@ -144,3 +144,37 @@ func TestTheRecordSuitsTheOldestHolder(t *testing.T) {
 		t.Errorf("with a holder of the first release, the record is %x", got)
 	}
 }
+
+func TestACopyThatMayBeRemovedCountsOnlyWithItsHeirs(t *testing.T) {
+	leaving, joining := placement.Member{Name: "old", State: placement.Leaving}, placement.Member{Name: "new", State: placement.Joining}
+	inOtherCell := placement.Member{Name: "new", Cell: 1}
+	for name, c := range map[string]struct {
+		members          []placement.Member
+		serving, copying []string
+		partly, durable  bool
+	}{
+		"only the node that leaves":       {members: []placement.Member{leaving, joining}, serving: []string{"old"}},
+		"it and its heir":                 {members: []placement.Member{leaving, joining}, serving: []string{"old"}, copying: []string{"new"}, durable: true},
+		"its heir lacks a part":           {members: []placement.Member{leaving, joining}, serving: []string{"old"}, copying: []string{"new"}, partly: true},
+		"only the cell that leaves":       {members: []placement.Member{leaving, inOtherCell}, serving: []string{"old"}},
+		"it and the cell that stays":      {members: []placement.Member{leaving, inOtherCell}, serving: []string{"old"}, copying: []string{"new"}, durable: true},
+		"only a cell that is still new":   {members: []placement.Member{{Name: "old", Cell: 1}, joining}, serving: []string{"new"}},
+		"only the owner, as a node joins": {members: []placement.Member{{Name: "old"}, joining}, serving: []string{"old"}, durable: true},
+	} {
+		for i := range c.members {
+			c.members[i].Region = "a"
+		}
+		p, err := placement.New(c.members)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := newStaging(&replica.Routes{Placement: p}, 0)
+		s.hold(c.serving...)
+		for _, name := range c.copying {
+			s.holders[name], s.partly[name] = ident.SlotSet{}, c.partly
+		}
+		if err := s.checkDurable(); (err == nil) != c.durable {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -97,6 +97,7 @@ func (tx *transaction) restage(ctx context.Context, life time.Duration) error {
 			return againError{errors.New("the cluster has no placement yet")}
 		}
 		tx.staging = newStaging(routes, after(tx.Replica.Head().Time, life))
+		tx.staging.at = max(tx.Replica.Head().Revision, routes.Revision)
 	}
 	return tx.stage(ctx)
 }

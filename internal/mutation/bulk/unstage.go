@@ -28,6 +28,8 @@ func (tx *transaction) unstage(ctx context.Context) {
 		for _, m := range region.Members {
 			if _, staged := s.holders[m.Name]; staged {
 				o.Targets = append(o.Targets, target{Name: m.Name, Addr: m.Addr, Group: m.Cell})
+			} else if s.ordered[m.Name] { // It may be down, so nobody depends on it.
+				orders = append(orders, order{ID: s.id, Targets: []target{{Name: m.Name, Addr: m.Addr}}})
 			}
 		}
 		if len(o.Targets) > 0 {

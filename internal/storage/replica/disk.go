@@ -49,10 +49,13 @@ type disk struct {
 	held holdings
 	// filling slots get every new record while their past, or an import that they missed, is copied. They are a subset of held.Partial.
 	filling ident.SlotSet
+	// withdrawals counts the times that slots were given up which were whole, or lacked only imports.
+	withdrawals atomic.Uint64
 }
 
 func newDisk(s *store.Store, router *router, logger *slog.Logger) (*disk, error) {
 	held, err := loadHoldings(s)
+	s.StillLacking(held.lacking())
 	return &disk{
 		store: s, router: router, logger: logger, held: held, filling: held.lacking(),
 		room: semaphore.NewWeighted(queueCapacity), turn: semaphore.NewWeighted(1),

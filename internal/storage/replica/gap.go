@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// A node that has missed imports sends a gapRequest. Its peer replies with the slots that it serves of those, and
+// A node that has missed imports sends a gapRequest. Its peer replies with the slots that have them there, and
 // then the store's frames. An empty frame in their place means errCannotGive.
 const gapService = "replica.gap"
 
@@ -24,7 +24,7 @@ type gapRequest struct {
 	Busy       bool
 }
 
-// fetchGap fills the gap for as many of its slots as the peer serves, and returns those.
+// fetchGap fills the gap for as many of its slots as the peer can, and returns those.
 func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap, gentleRate int) (offered ident.SlotSet, _ error) {
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -57,21 +57,23 @@ func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
 	if stream.RecvValue(&request) != nil || len(request.Revisions) == 0 || r.AwaitDisk(ctx, slices.Max(request.Revisions)) != nil {
 		return
 	}
-	routes := r.Routes()
-	if request.Slots = request.Slots.Intersect(routes.served); stream.SendValue(request.Slots) != nil {
+	withdrawals := r.disk.withdrawals.Load()
+	givable, err := r.disk.givable(ctx, request.Revisions)
+	if request.Slots = request.Slots.Intersect(givable); err != nil || stream.SendValue(request.Slots) != nil || request.Slots.Empty() {
 		return
 	}
 	pace := r.exportLimits.forTransfer(exportRequest{GentleRate: request.GentleRate, Busy: request.Busy}, r.config.Busy)
 	var packed mesh.Packed
-	err := r.store.ExportGap(ctx, request.Gap, func(frame []byte) error {
-		if !r.router.keptAll(routes, request.Slots) {
+	err = r.store.ExportGap(ctx, request.Gap, func(frame []byte) error {
+		if r.disk.withdrawals.Load() != withdrawals {
 			return ErrNotServed
 		}
 		packed.Set(frame)
 		sentBytes, err := stream.SendPacked(&packed)
 		return cmp.Or(err, pace(ctx, sentBytes))
 	})
-	if errors.Is(err, store.ErrCompacted) {
+	// The other end will give up its slots, so this one must be able to send them whole.
+	if errors.Is(err, store.ErrCompacted) && request.Slots.Minus(r.Routes().served).Empty() {
 		_ = stream.Send(nil) // If that fails, the other end has gone.
 	}
 }

@@ -64,6 +64,9 @@ func (d *disk) announce() {
 
 // withdraw stops serving or filling the slots. The caller has the turn.
 func (d *disk) withdraw(slots ident.SlotSet) error {
+	if !slots.Intersect(d.held.Whole.Union(d.held.lacking())).Empty() {
+		d.withdrawals.Add(1)
+	}
 	d.held.Whole, d.held.Partial = d.held.Whole.Minus(slots), d.held.Partial.Union(slots)
 	d.filling = d.filling.Minus(slots)
 	d.held.forget(slots, func(tuple.Revision) bool { return true })
@@ -78,15 +81,13 @@ func (d *disk) begin(ctx context.Context, slots ident.SlotSet) error {
 	})
 }
 
-// enrol records that the node has been a member.
-func (d *disk) enrol(ctx context.Context) error {
-	return d.inTurn(ctx, func() error {
-		if d.held.Enrolled {
-			return nil
-		}
-		d.held.Enrolled = true
-		return d.save()
-	})
+// markEnrolled records that the node has been a member. The caller has the turn.
+func (d *disk) markEnrolled() error {
+	if d.held.Enrolled {
+		return nil
+	}
+	d.held.Enrolled = true
+	return d.save()
 }
 
 // Enrolled reports whether this disk has ever served a member. If so and the placement lacks the node, it has left.
@@ -98,10 +99,11 @@ func (r *Replica) Enrolled(ctx context.Context) (enrolled bool, err error) {
 	return enrolled, err
 }
 
-// tidy empties the given slots and every partial one that cannot be mended. No fill may be in progress.
-func (d *disk) tidy(ctx context.Context, slots ident.SlotSet) error {
+// tidy empties every partial slot that cannot be mended. No fill may be in progress.
+func (d *disk) tidy(ctx context.Context) error {
+	var slots ident.SlotSet
 	err := d.inTurn(ctx, func() error {
-		slots = slots.Union(d.held.Partial.Minus(d.held.lacking()))
+		slots = d.held.Partial.Minus(d.held.lacking())
 		return nil
 	})
 	if err != nil || slots.Empty() {

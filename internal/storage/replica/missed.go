@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -61,24 +63,38 @@ func (d *disk) postpone(missing *store.MissingShareError) error {
 	return nil
 }
 
-// firstMissed returns what should be fetched next, having given up the slots that are not wanted.
-func (d *disk) firstMissed(ctx context.Context, wanted ident.SlotSet) (first missed, err error) {
-	err = d.inTurn(ctx, func() (err error) {
-		if surplus := d.held.lacking().Minus(wanted); !surplus.Empty() {
-			err = d.withdraw(surplus)
+// firstMissed returns what should be fetched next, for any but the skipped slots.
+func (d *disk) firstMissed(ctx context.Context, skipped ident.SlotSet) (first missed, err error) {
+	err = d.inTurn(ctx, func() error {
+		for _, m := range d.held.Missed {
+			if slots := m.Slots.Minus(skipped); !slots.Empty() {
+				first = missed{slots, slices.Clone(m.Revisions)}
+				break
+			}
 		}
-		if len(d.held.Missed) > 0 {
-			first = missed{d.held.Missed[0].Slots, slices.Clone(d.held.Missed[0].Revisions)}
-		}
-		return err
+		return nil
 	})
 	return first, err
 }
 
-// unserved returns the wanted slots that are neither whole nor waiting to be mended.
-func (d *disk) unserved(ctx context.Context, wanted ident.SlotSet) (slots ident.SlotSet, err error) {
+// holds returns the slots that are whole, and those that wait to be mended.
+func (d *disk) holds(ctx context.Context) (whole, lacking ident.SlotSet, err error) {
 	err = d.inTurn(ctx, func() error {
-		slots = wanted.Minus(d.held.Whole).Minus(d.held.lacking())
+		whole, lacking = d.held.Whole, d.held.lacking()
+		return nil
+	})
+	return whole, lacking, err
+}
+
+// givable returns the slots that have all of some imports, whatever others they lack. The disk must have applied them.
+func (d *disk) givable(ctx context.Context, revisions []tuple.Revision) (slots ident.SlotSet, err error) {
+	err = d.inTurn(ctx, func() error {
+		slots = d.held.Whole.Union(d.held.lacking())
+		for _, m := range d.held.Missed {
+			if slices.ContainsFunc(m.Revisions, func(revision tuple.Revision) bool { return slices.Contains(revisions, revision) }) {
+				slots = slots.Minus(m.Slots)
+			}
+		}
 		return nil
 	})
 	return slots, err
@@ -100,60 +116,77 @@ func (d *disk) mended(ctx context.Context, slots ident.SlotSet, revisions []tupl
 // errCannotGive is a peer's final word: it serves the slots, and can no longer tell which rows an import brought.
 var errCannotGive = errors.New("it can no longer pick out the rows of the import")
 
-// mend fetches the imports that the wanted slots have missed. It gives up, to be copied whole, the slots for which
-// some peer says that it cannot give them and no other does give them. Slots that no peer answers for are left to wait.
-func (r *Replica) mend(ctx context.Context, routes *Routes, wanted ident.SlotSet) error {
-	for r.Routes().Placement == routes.Placement {
-		first, err := r.disk.firstMissed(ctx, wanted)
+// mend fetches the imports that slots have missed. It gives up, to be copied whole, the slots for which some peer says
+// that it cannot give them and no other does give them. Slots that no peer answers for are left to wait.
+func (r *Replica) mend(ctx context.Context, routes *Routes) (failure error) {
+	var waiting ident.SlotSet
+	for placed := r.Routes().Placement; r.Routes().Placement == placed; {
+		first, err := r.disk.firstMissed(ctx, waiting)
 		if err != nil || first.Slots.Empty() {
-			return err
+			return cmp.Or(err, failure)
 		}
 		if err := r.AwaitDisk(ctx, slices.Max(first.Revisions)); err != nil {
 			return err
 		}
 		gap := r.store.Lacking(first.Slots, first.Revisions)
 		if had := first.Slots.Minus(gap.Slots); !had.Empty() {
-			err = r.disk.mended(ctx, had, gap.Revisions)
-		} else {
-			err = r.fillGap(ctx, routes, gap)
+			if err := r.disk.mended(ctx, had, gap.Revisions); err != nil {
+				return err
+			}
+			continue
 		}
-		if err != nil {
-			return err
+		left, err := r.fillGap(ctx, routes, gap)
+		if !left.Empty() && len(gap.Revisions) > 1 {
+			// Each of the imports is on some node, but no one node need have them all.
+			left, err = r.fillGap(ctx, routes, r.store.Lacking(left, gap.Revisions[:1]))
 		}
+		waiting, failure = waiting.Union(left), cmp.Or(failure, err)
 	}
 	return nil
 }
 
-// fillGap asks the nearest owners first.
-func (r *Replica) fillGap(ctx context.Context, routes *Routes, gap store.Gap) error {
+// fillGap returns the slots whose gap is still open, and an error if there are any.
+func (r *Replica) fillGap(ctx context.Context, routes *Routes, gap store.Gap) (left ident.SlotSet, _ error) {
 	var refused ident.SlotSet
 	failure := errors.New("no node could send the rows of an import that this one missed")
-	for _, table := range slices.Concat(routes.copyTables()...) {
-		for peer, slots := range table.Split(gap.Slots) {
-			if peer == routes.Self {
-				continue
+	for peer, slots := range routes.suppliers(&gap.Slots) {
+		offered, err := r.fetchGap(ctx, peer, store.Gap{Slots: slots, Revisions: gap.Revisions, Held: gap.Held}, gentleRate(1, nodesOnMachine(routes)))
+		switch {
+		case errors.Is(err, errCannotGive):
+			refused = refused.Union(offered)
+		case err != nil:
+			failure = errors.Join(failure, err)
+		case !offered.Empty():
+			r.logger.Info("fetched missed imports", "imports", len(gap.Revisions), "slots", offered.Len(), "from", peer.Name)
+			if err := r.disk.mended(ctx, offered, gap.Revisions); err != nil {
+				return gap.Slots, err
 			}
-			offered, err := r.fetchGap(ctx, peer, store.Gap{Slots: *slots, Revisions: gap.Revisions, Held: gap.Held}, gentleRate(1, nodesOnMachine(routes)))
-			switch {
-			case errors.Is(err, errCannotGive):
-				refused = refused.Union(offered)
-			case err != nil:
-				failure = errors.Join(failure, err)
-			case !offered.Empty():
-				r.logger.Info("fetched missed imports", "imports", len(gap.Revisions), "slots", offered.Len(), "from", peer.Name)
-				if err := r.disk.mended(ctx, offered, gap.Revisions); err != nil {
-					return err
-				}
-				gap.Slots = gap.Slots.Minus(offered)
-			}
+			gap.Slots = gap.Slots.Minus(offered)
 		}
 	}
 	if lost := gap.Slots.Intersect(refused); !lost.Empty() {
 		r.logger.Warn("no node can give the rows of a missed import, so the slots will be copied whole", "revision", gap.Revisions[0], "slots", lost.Len())
-		return r.disk.inTurn(ctx, func() error { return r.disk.withdraw(lost) })
+		if err := r.disk.inTurn(ctx, func() error { return r.disk.withdraw(lost) }); err != nil {
+			return gap.Slots, err
+		}
+		gap.Slots = gap.Slots.Minus(lost)
 	}
 	if gap.Slots.Empty() {
-		return nil
+		return gap.Slots, nil
 	}
-	return failure
+	return gap.Slots, failure
+}
+
+// mendWhileBehind mends slots whose rows crowd the delta of a node that is replaying the log. They cannot be merged
+// until then, and the replay waits for that. The node's own placement is one of the past, so it takes the log's.
+func (r *Replica) mendWhileBehind(ctx context.Context) error {
+	checkpoint, err := r.log.Checkpoint(ctx)
+	if err != nil {
+		return err
+	}
+	p, err := placement.Decode(checkpoint.Placement)
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.mend(ctx, newRoutes(r.config.Self, p, checkpoint.PlacementRevision)), r.disk.tidy(ctx))
 }

@@ -39,7 +39,14 @@ func (r *Replica) maintain(ctx context.Context) error {
 		routes := r.Routes()
 		// While the node replays the log, its placement is one of the past.
 		if !r.Fresh() || !r.log.Fresh(r.DiskRevision()) || routes != r.Routes() {
-			if !pause.For(ctx, retryPause/4) {
+			wait := retryPause / 4
+			if r.store.NeedsMending() {
+				if err := r.mendWhileBehind(ctx); err != nil && ctx.Err() == nil {
+					r.logger.Warn("this node cannot catch up with the log until it has the imports that it missed", "error", err)
+					wait = time.Second
+				}
+			}
+			if !pause.For(ctx, wait) {
 				return ctx.Err()
 			}
 			continue
@@ -64,26 +71,35 @@ func (r *Replica) maintain(ctx context.Context) error {
 
 func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus bool) error {
 	if routes.Placement.Member(routes.Self.Name) != nil {
-		if err := r.disk.enrol(ctx); err != nil {
+		if err := r.disk.inTurn(ctx, r.disk.markEnrolled); err != nil {
 			return err
 		}
 	}
 	wanted := routes.Placement.Slots(routes.Self.Name)
-	var surplus ident.SlotSet
-	if dropSurplus {
-		surplus = routes.served.Minus(wanted)
+	whole, lacking, err := r.disk.holds(ctx)
+	if err != nil {
+		return err
 	}
-	mendErr := r.mend(ctx, routes, wanted)
-	if err := r.disk.tidy(ctx, surplus); err != nil {
+	surplus := lacking.Minus(wanted)
+	if dropSurplus {
+		surplus = surplus.Union(whole.Minus(wanted))
+	}
+	if err := r.release(ctx, routes, surplus); err != nil {
+		return err
+	}
+	mendErr := r.mend(ctx, routes)
+	if err := r.disk.tidy(ctx); err != nil {
 		return err
 	}
 	timelineErr := r.fillTimeline(ctx, routes)
-	missing, err := r.disk.unserved(ctx, wanted)
-	if !missing.Empty() {
+	if whole, lacking, err = r.disk.holds(ctx); err != nil {
+		return err
+	}
+	if missing := wanted.Minus(whole).Minus(lacking); !missing.Empty() {
 		return errors.Join(mendErr, r.fill(ctx, routes, missing))
 	}
-	if err := cmp.Or(mendErr, err); err != nil {
-		return err
+	if mendErr != nil {
+		return mendErr
 	}
 	return errors.Join(timelineErr, r.collect(ctx, routes))
 }
@@ -110,6 +126,13 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 				return nil
 			}
 		}
+	}
+	// A member that is to own a slot, or did, may have its only copy.
+	for _, peer := range routes.others() {
+		f.copyShare(ctx, peer, slices.Collect(f.missing.Minus(f.tried[peer]).All()), gentleRate(1, nodesOnMachine(routes)))
+	}
+	if f.missing.Empty() {
+		return nil
 	}
 	return errors.Join(fmt.Errorf("no node could send %d of its slots", f.missing.Len()), f.firstErr)
 }

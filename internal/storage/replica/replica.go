@@ -4,7 +4,7 @@
 // Four loops do the work, each in its own file. follow.go takes records from the log, shows them to the
 // store's readers and to observers, and publishes the head. disk.go writes them to the store from a bounded queue, so that a slow
 // disk does not delay the head. refill.go makes the slots on disk match the placement, and history.go
-// gives up old snapshots.
+// gives up old snapshots. custody.go says when a copy may be counted or dropped.
 //
 // Invariant: a read of a slot at revision r succeeds only if the slot was served from before the read began
 // until after it ended, and oldest <= r <= disk revision <= head. Otherwise it fails; it never sees less.
@@ -108,6 +108,7 @@ func Open(config Config) (*Replica, error) {
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.importedLocal)
 	mesh.Handle(config.Endpoint, edgesMethod, r.edgesLocal)
+	mesh.Handle(config.Endpoint, vouchMethod, r.serveVouch)
 	config.Endpoint.HandleStream(gapService, r.serveGap)
 	config.Endpoint.HandleStream(exportService, r.export)
 	return r, nil

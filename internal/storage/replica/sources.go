@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -25,6 +26,31 @@ func (r *Routes) copyTables() [][]*placement.Table {
 	near := nearestTables(r.Placement.Region(r.Self.Region), r.Self.Cell, all)
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	return [][]*placement.Table{near, r.remoteTables(all)}
+}
+
+// suppliers yields whom to ask for slots, and for which: their owners, nearest first, and then every other member,
+// since one that is to own a slot, or did, may have its only copy. The caller takes what it gets from missing.
+func (r *Routes) suppliers(missing *ident.SlotSet) iter.Seq2[*placement.Member, ident.SlotSet] {
+	return func(yield func(*placement.Member, ident.SlotSet) bool) {
+		for _, table := range slices.Concat(r.copyTables()...) {
+			for owner, slots := range table.Split(*missing) {
+				if owner != r.Self && !yield(owner, *slots) {
+					return
+				}
+			}
+		}
+		for _, m := range r.others() {
+			if slots := missing.Minus(r.Placement.CellOf(m).Current().Slots(m)); !slots.Empty() && !yield(m, slots) {
+				return
+			}
+		}
+	}
+}
+
+// others returns every other member, this region's first.
+func (r *Routes) others() []*placement.Member {
+	far := slices.DeleteFunc(slices.Clone(r.Placement.Members()), func(m *placement.Member) bool { return m.Region == r.Self.Region })
+	return slices.DeleteFunc(slices.Concat(r.Region(), far), func(m *placement.Member) bool { return m == r.Self })
 }
 
 // chooseSources spreads the slots evenly over their owners in as few of the first tables as span maxSources

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -13,7 +14,7 @@ import (
 //	at 1      shards are merged, with the cores that checks leave
 //	from 1.25 the node asks the log for fewer writes: half as many for each further sixteenth
 //	at 1.75   merges no longer give way. It comes to that only on a node that is much slower than the others
-//	at 3      the node stops following the log, until it has merged some
+//	at 3      the node stops following the log, until it has merged some. Here slots that wait to be mended count too
 const (
 	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.25, 1.75, 3
 	halvingDebt                                        = 1.0 / 16
@@ -33,10 +34,18 @@ const (
 )
 
 // debt returns the size of the delta that merges could take, as a multiple of its budget.
-func (s *Store) debt(v *Layers) float64 {
-	all, mergeable := v.rows.Size(allSlots), v.rows.Size(v.mergeable())
+func (s *Store) debt(v *Layers) float64 { return s.debtOf(v, v.mergeable()) }
+
+func (s *Store) debtOf(v *Layers, slots ident.SlotSet) float64 {
+	all, part := v.rows.Size(allSlots), v.rows.Size(slots)
 	budget := max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
-	return float64(v.editBytes()+all.MemoryBytes) * float64(mergeable.Rows) / float64(max(all.Rows, 1)) / float64(budget)
+	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(budget)
+}
+
+// NeedsMending reports whether slots that lack an import, and so cannot be merged, have filled the delta's budget.
+func (s *Store) NeedsMending() bool {
+	v := s.layers.Load()
+	return s.debtOf(v, v.missedImport) > neededDebt
 }
 
 // WriteLimit returns the weight of the writes that the node can take each second, or zero if it sets no limit.
@@ -50,7 +59,7 @@ func (s *Store) WriteLimit() int {
 
 // AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of updates.
 func (s *Store) AwaitRoom(ctx context.Context) error {
-	for s.debt(s.layers.Load()) > stoppingDebt {
+	for v := s.layers.Load(); s.debtOf(v, v.mergeable().Union(v.missedImport)) > stoppingDebt; v = s.layers.Load() {
 		if !pause.For(ctx, debtPause) {
 			return ctx.Err()
 		}

@@ -44,6 +44,13 @@ func (s *Store) Postpone(missing *MissingShareError) {
 	s.linked[missing.Revision] = result
 }
 
+// StillLacking tells a store that has just been opened which slots had postponed imports.
+func (s *Store) StillLacking(slots ident.SlotSet) {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.change(func(v *Layers) { v.missedImport = slots })
+}
+
 // Lacking returns the first gap among some postponed imports. It leaves out the slots that have its rows after all.
 func (s *Store) Lacking(slots ident.SlotSet, revisions []tuple.Revision) Gap {
 	gap := Gap{Slots: slots, Revisions: revisions}
