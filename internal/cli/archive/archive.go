@@ -19,6 +19,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -184,8 +185,9 @@ func (r *run) rewind() bool {
 // readSchema finds the cluster's schema, and returns the cluster's name.
 func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	var reply *v1.ReadSchemaResponse
+	var header metadata.MD
 	err = anyReady(r.Nodes, func(node grpc.ClientConnInterface) (err error) {
-		reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+		reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{}, grpc.Header(&header))
 		return err
 	})
 	if status.Code(err) == codes.NotFound {
@@ -196,7 +198,10 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	if r.schema, err = schema.Compile(reply.GetSchemaText()); err != nil {
 		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
-	return token.Issuer(reply.GetReadAt().GetToken())
+	if name := header.Get(loading.ClusterHeader); len(name) > 0 {
+		return []byte(name[0]), nil
+	}
+	return token.Issuer(reply.GetReadAt().GetToken()) // A node that names none has no epochs.
 }
 
 func (r *run) openLedger(ctx context.Context, cluster []byte) (err error) {

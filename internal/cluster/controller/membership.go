@@ -88,7 +88,7 @@ func (s *Controller) enrol(ctx context.Context, routes *replica.Routes, listed b
 
 // answersElsewhere reports whether a process other than this one answers as the member.
 func (s *Controller) answersElsewhere(ctx context.Context, m *placement.Member) bool {
-	r := s.ask(ctx, new(*m), nil)
+	r, _ := s.ask(ctx, new(*m), nil)
 	return r != nil && r.Addr != s.config.Self.Addr
 }
 

@@ -60,11 +60,13 @@ const (
 	Nowhere
 )
 
-// NodeStatus is the state of one node. Only Member and Cover are set unless it is Alive.
+// NodeStatus is the state of one node. Only Member, Cover and Stranger are set unless it is Alive.
 type NodeStatus struct {
 	Member placement.Member
 	Cover  Cover
 	Alive  bool
+	// Stranger is set if another process answers at its address.
+	Stranger *mesh.StrangerError
 	// Fresh says that the node can prove its data recent enough to answer checks.
 	Fresh bool
 	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
@@ -140,27 +142,34 @@ func (s *Controller) regionStatus(ctx context.Context, routes *replica.Routes, r
 	if region.Name == routes.Self.Region {
 		return s.describeRegion(ctx, routes, region.Name)
 	}
-	if contact := s.contact(ctx, region); contact != nil {
+	contact, strangers := s.contact(ctx, region)
+	if contact != nil {
 		if contact.Format == 0 { // It would leave out which of its neighbours have been upgraded.
 			return s.describeRegion(ctx, routes, region.Name)
 		}
 		ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
 		defer cancel()
-		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, routes.Placement.Member(contact.Name).Addr, regionMethod, struct{}{})
+		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, mesh.Named(contact.Name, routes.Placement.Member(contact.Name).Addr), regionMethod, struct{}{})
 		if err == nil && status.Name == region.Name {
 			return status
 		}
 	}
 	status := RegionStatus{Name: region.Name, Uncovered: ident.AllSlots()}
 	for _, m := range region.Members {
-		status.Nodes = append(status.Nodes, NodeStatus{Member: *m})
+		status.Nodes = append(status.Nodes, NodeStatus{Member: *m, Stranger: strangers[m.Name]})
 	}
 	return status
 }
 
 // contact returns the report of the first fresh node to answer from among a few of the region's, or else any that answers.
 // It prefers the region's first controller, because any other would have to connect to all its nodes as well.
-func (s *Controller) contact(ctx context.Context, region *placement.Region) (contact *report) {
+func (s *Controller) contact(ctx context.Context, region *placement.Region) (contact *report, strangers map[string]*mesh.StrangerError) {
+	type answer struct {
+		name     string
+		report   *report
+		stranger *mesh.StrangerError
+	}
+	strangers = map[string]*mesh.StrangerError{}
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -168,25 +177,28 @@ func (s *Controller) contact(ctx context.Context, region *placement.Region) (con
 	n := min(contacts, len(region.Members))
 	firstAsked, askOthers := context.WithCancel(ctx)
 	defer askOthers()
-	answers := make(chan *report, n)
+	answers := make(chan answer, n)
 	for i := range n {
 		m := region.Members[i*len(region.Members)/n]
 		asking.Go(func() {
 			if i > 0 {
 				pause.For(firstAsked, headStart)
 			}
-			answers <- s.ask(ctx, m, nil)
+			r, stranger := s.ask(ctx, m, nil)
+			answers <- answer{m.Name, r, stranger}
 		})
 	}
 	for range n {
-		if r := <-answers; r != nil {
+		a := <-answers
+		strangers[a.name] = a.stranger
+		if r := a.report; r != nil {
 			if contact = r; r.Fresh {
 				break
 			}
 		}
 		askOthers()
 	}
-	return contact
+	return contact, strangers
 }
 
 func (s *Controller) surveyForOthers(ctx context.Context, _ struct{}) (RegionStatus, error) {
@@ -204,7 +216,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 		Durable: survey.durable(), Retention: survey.retention(), Uncovered: survey.uncovered(),
 	}
 	for _, m := range survey.region.Members {
-		node := NodeStatus{Member: *m}
+		node := NodeStatus{Member: *m, Stranger: survey.strangers[m.Name]}
 		if r := survey.reports[m.Name]; r != nil {
 			node = NodeStatus{
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,

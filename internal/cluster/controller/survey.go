@@ -78,8 +78,8 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 	}, err
 }
 
-// ask returns a member's report, or nil if it gives none in time.
-func (s *Controller) ask(ctx context.Context, m *placement.Member, a *advice) *report {
+// ask returns a member's report, or nil if it gives none in time. The error is set if another process answers in its place.
+func (s *Controller) ask(ctx context.Context, m *placement.Member, a *advice) (*report, *mesh.StrangerError) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var r *report
@@ -87,13 +87,13 @@ func (s *Controller) ask(ctx context.Context, m *placement.Member, a *advice) *r
 	if m == s.replica.Routes().Self {
 		r, err = s.report(ctx, a)
 	} else {
-		r, err = mesh.Call[*advice, *report](ctx, s.config.Endpoint, m.Addr, reportMethod, a)
+		r, err = mesh.Call[*advice, *report](ctx, s.config.Endpoint, mesh.Named(m.Name, m.Addr), reportMethod, a)
 	}
 	if err != nil || r == nil || r.Name != m.Name {
-		return nil
+		return nil, mesh.Stranger(err)
 	}
 	r.heardAt = time.Now()
-	return r
+	return r, nil
 }
 
 // survey is what the nodes of one region reported at about one moment. Its methods only compute.
@@ -101,21 +101,24 @@ type survey struct {
 	region    *placement.Region
 	placement tuple.Revision
 	reports   map[string]*report
+	strangers map[string]*mesh.StrangerError
 }
 
 func (s *Controller) survey(ctx context.Context, routes *replica.Routes, region string, a *advice) *survey {
-	result := &survey{region: routes.Placement.Region(region), placement: routes.Revision, reports: map[string]*report{}}
+	result := &survey{region: routes.Placement.Region(region), placement: routes.Revision, reports: map[string]*report{}, strangers: map[string]*mesh.StrangerError{}}
 	reports := make([]*report, len(result.region.Members))
+	strangers := make([]*mesh.StrangerError, len(reports))
 	var asking sync.WaitGroup
 	wave := max(surveyWave, 1+len(reports)/int(surveySpread/waveGap))
 	for i, m := range result.region.Members {
 		if i > 0 && i%wave == 0 {
 			pause.For(ctx, waveGap)
 		}
-		asking.Go(func() { reports[i] = s.ask(ctx, m, a) })
+		asking.Go(func() { reports[i], strangers[i] = s.ask(ctx, m, a) })
 	}
 	asking.Wait()
 	for i, m := range result.region.Members {
+		result.strangers[m.Name] = strangers[i]
 		if reports[i] != nil {
 			result.reports[m.Name] = reports[i]
 		}

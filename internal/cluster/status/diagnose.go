@@ -94,7 +94,7 @@ func diagnose(r *Report) []string {
 		return []string{fmt.Sprintf("The log works, but most voters take over %v to answer %s: its network is slow, or it is overloaded. "+
 			"What it shows as not answering may be well, so ask another node.", voterTimeout, r.SeenFrom)}
 	}
-	problems := append(diagnoseLog(r), slices.Concat(diagnoseSchema(r.schema), diagnoseKeys(r))...)
+	problems := append(diagnoseLog(r), slices.Concat(diagnoseStrangers(r), diagnoseSchema(r.schema), diagnoseKeys(r))...)
 	if r.restoring {
 		problems = append(problems, "A restore has not finished, so every other call is refused. If `pemba restore` has stopped, run it again with --resume.")
 	}

@@ -104,6 +104,9 @@ func nodeOf(n controller.NodeStatus, surveyedAt time.Time) Node {
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
 		progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
 	}
+	if n.Stranger != nil {
+		node.Stranger = n.Stranger.Error()
+	}
 	if n.Alive {
 		node.Program = Program{cmp.Or(n.Version, silentVersion), n.Format}
 	}

@@ -121,6 +121,8 @@ type Node struct {
 	meter.Load
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string `json:"key_errors,omitempty"`
+	// Stranger says what answers at its address, if that is another process.
+	Stranger string `json:"stranger,omitempty"`
 
 	progress progress
 	cover    controller.Cover

@@ -44,7 +44,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	cluster       atomic.Pointer[clusterName] // the first that any upstream named
+	following     following
 	voters        *voters
 	subscriptions *subscriptions
 	standby       standby
@@ -66,6 +66,8 @@ func Connect(config Config) *Client {
 	}
 	c := &Client{endpoint: config.Endpoint, logger: config.Logger}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.following.current.Store(new(history))
+	c.following.lost, c.following.stop = context.WithCancelCause(context.Background())
 	for lane := range voter.Lanes {
 		c.lanes[lane] = semaphore.NewWeighted(int64(lane.WindowBytes()))
 	}
@@ -131,8 +133,20 @@ func (c *Client) insist(ctx context.Context, method string, req request) (r repl
 
 func errStopping() error { return fault.Unavailable("this node is stopping") }
 
+// call asks one voter, once. A reply is of the node's history.
 func (c *Client) call(ctx context.Context, addr, method string, req request) (reply, error) {
 	req.Cluster = c.clusterName()
+	r, err := c.exchange(ctx, addr, method, req)
+	if isForeign(err) && c.inquire(ctx, addr) == nil && req.Cluster != c.clusterName() {
+		return c.call(ctx, addr, method, req)
+	}
+	if err != nil || method == pingMethod { // A ping tells of no revision, and is answered during an election.
+		return r, err
+	}
+	return r, c.admit(ctx, addr, r.Cluster, r.Revision)
+}
+
+func (c *Client) exchange(ctx context.Context, addr, method string, req request) (reply, error) {
 	var r reply
 	var err error
 	if method == readMethod || method == archiveMethod {
@@ -140,35 +154,5 @@ func (c *Client) call(ctx context.Context, addr, method string, req request) (re
 	} else {
 		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)
 	}
-	if err != nil {
-		return reply{}, err
-	}
-	return r, c.admit(addr, r.Cluster)
-}
-
-func (c *Client) clusterName() clusterName {
-	if name := c.cluster.Load(); name != nil {
-		return *name
-	}
-	return clusterName{}
-}
-
-// admit refuses an upstream whose revisions count another log than the one that this node began with,
-// as after the voters were replaced by empty ones.
-func (c *Client) admit(addr string, name clusterName) error {
-	if name == (clusterName{}) {
-		return fault.Unavailable("%s has no log yet", addr)
-	}
-	if c.cluster.Load() == nil {
-		first := name
-		c.cluster.CompareAndSwap(nil, &first)
-	}
-	if name != c.clusterName() {
-		return errForeign(addr)
-	}
-	return nil
-}
-
-func errForeign(addr string) error {
-	return fault.Unavailable("%s belongs to another cluster than the node that called it, or its log has lost records: restart the node", addr)
+	return r, err
 }

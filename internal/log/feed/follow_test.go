@@ -45,7 +45,7 @@ func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
 func TestAnotherClustersLogIsRefused(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		n := c.nodes[0]
-		n.cluster.Store(&clusterName{1})
+		n.following.current.Store(&history{name: clusterName{1}, cluster: [8]byte{1}})
 		time.Sleep(time.Second)
 		head := n.head()
 		time.Sleep(5 * time.Second)

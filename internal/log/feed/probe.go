@@ -53,6 +53,7 @@ func (c *Client) prove(addr string) {
 		c.proofs.add(proofOf(asked, r.Revision, r.lag()))
 		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
+		c.following.reassure()
 		c.voters.learn(addr, r.Voters)
 	}
 	if time.Since(asked) <= patience { // A later answer does not say how the voter is now.

@@ -74,6 +74,9 @@ func (c *Client) ProposeTo(only *voter.Voter) {
 func (c *Client) send(ctx context.Context, p *change.Proposal, busy bool) (_ change.Receipt, resent bool, _ error) {
 	if only := c.beside.Load(); only != nil {
 		receipt, err := only.Propose(ctx, *p)
+		if err == nil {
+			err = c.admit(ctx, c.voters.current().addr, only.Lineage(), receipt.Revision)
+		}
 		return receipt, false, err
 	}
 	req := request{Proposal: change.AppendProposal(nil, p)}

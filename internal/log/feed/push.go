@@ -96,7 +96,8 @@ func push(ctx context.Context, s *mesh.Stream, from *window, cluster func() clus
 
 // sharedFrame is the frame of a large batch. It is made once for all subscribers, and lasts while one is sending it.
 type sharedFrame struct {
-	mu     sync.Mutex // guards packed
+	mu     sync.Mutex // guards both fields
+	name   clusterName
 	packed weak.Pointer[mesh.Packed]
 }
 
@@ -104,10 +105,10 @@ func (f *sharedFrame) pack(cluster clusterName, b batch) *mesh.Packed {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	packed := f.packed.Value()
-	if packed == nil {
+	if packed == nil || f.name != cluster {
 		packed = new(mesh.Packed)
 		packed.Set(appendFrame(nil, cluster, b))
-		f.packed = weak.Make(packed)
+		f.name, f.packed = cluster, weak.Make(packed)
 	}
 	return packed
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
@@ -42,6 +43,8 @@ type Server struct {
 	standing merger[voter.Confirmed]
 	audience audience
 	progress progress
+	// confirmed is set once a majority has confirmed this voter's log.
+	confirmed atomic.Bool
 }
 
 // Serve offers a log on an endpoint until Close. It uses countNodes to learn from a placement how large the cluster is.
@@ -64,6 +67,10 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
 	})
 	s.running.Go(s.pump)
+	s.running.Go(func() { // So that no proposal need wait for it later.
+		for s.confirmOnce(s.ctx) != nil && pause.For(s.ctx, retryPause) {
+		}
+	})
 	s.running.Go(func() {
 		for pause.For(s.ctx, gatherTime) {
 			least, limits := s.progress.sum()
@@ -82,6 +89,11 @@ func (s *Server) Close() {
 
 func (s *Server) handle(method string, answer func(context.Context, request) (reply, error)) {
 	mesh.Handle(s.endpoint, method, func(ctx context.Context, req request) (reply, error) {
+		if method == proposeMethod || method == trimMethod {
+			if err := s.confirmOnce(ctx); err != nil {
+				return reply{}, err
+			}
+		}
 		name := s.log.Lineage()
 		switch {
 		case s.ctx.Err() != nil || name == clusterName{}:
@@ -90,9 +102,24 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 			return reply{}, errForeign(s.endpoint.Addr())
 		}
 		r, err := answer(ctx, req)
-		r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
+		if r.Checkpoint == nil {
+			r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
+		}
 		return r, err
 	})
+}
+
+// confirmOnce waits for the first leader since this voter started, who may begin an epoch. Until then the voter's
+// lineage does not show whether a node has prepared its request from records that the log has lost.
+func (s *Server) confirmOnce(ctx context.Context) error {
+	if s.confirmed.Load() {
+		return nil
+	}
+	_, err := s.probes.ask(ctx, 0)
+	if err == nil {
+		s.confirmed.Store(true)
+	}
+	return err
 }
 
 // pump moves committed records into the window: at once when the log is idle, and in batches when it is busy.
@@ -204,8 +231,8 @@ func (s *Server) checkpoint(ctx context.Context, _ request) (reply, error) {
 	if _, err := s.probes.ask(ctx, 0); err != nil {
 		return reply{}, err
 	}
-	checkpoint := s.log.Checkpoint()
-	return reply{Checkpoint: &checkpoint}, nil
+	name, checkpoint := s.log.History()
+	return reply{Cluster: name, Revision: checkpoint.Revision, Checkpoint: &checkpoint}, nil
 }
 
 func (s *Server) trim(ctx context.Context, req request) (reply, error) {

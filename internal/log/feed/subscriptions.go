@@ -210,7 +210,7 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 		if b.last == 0 {
 			continue // The upstream has nothing yet.
 		}
-		if err := c.admit(addr, cluster); err != nil {
+		if err := c.admit(ctx, c.voters.current().addr, cluster, b.last); err != nil {
 			return err
 		}
 		c.window.add(b)

@@ -3,6 +3,7 @@ package voter
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -21,6 +22,8 @@ type applied struct {
 	appliedIndex, appliedTerm uint64
 	// batchTerm is the term of the last batch. A leader's first batch brings the log's time up to date.
 	batchTerm uint64
+	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
+	warm bool
 	// markedIndex is the last entry for which a mark has been written.
 	markedIndex uint64
 }
@@ -93,6 +96,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		return err
 	}
 	c.batchTerm = e.GetTerm()
+	c.warm = c.warm || c.leader != raft.None && c.batchTerm == c.term
 	if c.sequencer == nil && len(batch.IDs) > 0 {
 		c.noteLogTime(batch.Time)
 	}

@@ -133,7 +133,7 @@ func (c *core) batchGap() time.Duration {
 // fillBatch makes a batch whose records bear the time now, which was read just after began.
 func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
-	before := s.Revision()
+	before, first := s.Revision(), c.batchedAt.IsZero()
 	c.noteLogTime(now)
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
@@ -142,6 +142,9 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 	}
 	if c.lossAccepted && c.recordedAt.IsZero() {
 		s.Break()
+	}
+	if first && before != 0 && c.mayHaveLostRecords() {
+		s.BeginEpoch(newEpochID())
 	}
 	for lane := range Lanes {
 		c.fillFrom(lane)

@@ -178,7 +178,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
-		Format: c.config.Format.Reads(), Limits: c.nodesLimits(),
+		Format: c.config.Format.Reads(), Limits: c.nodesLimits(), Cold: !c.warm,
 	}
 }
 

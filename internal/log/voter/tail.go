@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sort"
 	"sync"
@@ -113,16 +112,6 @@ func (v *Voter) Checkpoint() change.Checkpoint {
 	v.tail.mu.Lock()
 	defer v.tail.mu.Unlock()
 	return v.tail.state.Checkpoint
-}
-
-// Lineage names the history that the log's revisions count, or is zero before the first record. It is the cluster's
-// name until an operator accepts a loss of records. Then it changes, so that no running node follows on from a
-// record that the log has lost.
-func (v *Voter) Lineage() (name [8]byte) {
-	v.tail.mu.Lock()
-	defer v.tail.mu.Unlock()
-	binary.BigEndian.PutUint64(name[:], binary.BigEndian.Uint64(v.tail.state.Cluster.Name[:])^uint64(v.tail.state.BrokenAt))
-	return name
 }
 
 // Read returns the encoded records that follow a revision, and the revision of the last. They take at most

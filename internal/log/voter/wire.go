@@ -74,6 +74,8 @@ type report struct {
 	Hauling bool
 	// Format is the highest level that the voter reads.
 	Format format.Level
+	// Cold is set until it has applied a sitting leader's batch in this run. See epoch.go.
+	Cold bool
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {

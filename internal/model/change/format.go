@@ -1,9 +1,12 @@
 package change
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 )
 
 // Format returns the level that is in force from a Placement record on, and zero for any other kind.
@@ -17,12 +20,49 @@ func (b *Body) Format() format.Level {
 // Format returns the level in force.
 func (c *Checkpoint) Format() format.Level { return formatOf(c.Placement) }
 
-// formatOf reads the one byte of a placement that the log interprets.
+// formatOf reads the first byte of a placement.
 func formatOf(placement []byte) format.Level {
 	if len(placement) == 0 {
 		return 0
 	}
 	return format.Level(placement[0])
+}
+
+// From format.Level3 on, the log puts its epochs in each placement, after the first byte, since every checkpoint and
+// disk has the placement. Each is this mark, with which no list of members begins, and the epoch.
+const epochMark = 0
+
+// SplitPlacement returns the log's epochs as of a stored placement, and the members that were proposed.
+func SplitPlacement(stored []byte) (_ token.Epochs, members []byte) {
+	var epochs []byte
+	members = stored[min(1, len(stored)):]
+	for len(members) > token.EpochBytes && members[0] == epochMark {
+		epochs, members = append(epochs, members[1:][:token.EpochBytes]...), members[1+token.EpochBytes:]
+	}
+	return token.Epochs(epochs), members
+}
+
+// MarkPlacement returns a placement as the log stores it with the given epochs, in place of any that it has.
+func MarkPlacement(placement []byte, epochs token.Epochs) []byte {
+	if epochs == "" {
+		return placement
+	}
+	_, members := SplitPlacement(placement)
+	stored := bytes.Clone(placement[:1])
+	for epoch := range slices.Chunk([]byte(epochs), token.EpochBytes) {
+		stored = append(append(stored, epochMark), epoch...)
+	}
+	return append(stored, members...)
+}
+
+// LostAdvice is for the operator of a node that holds records which the log has lost.
+const LostAdvice = "If the voters' newer data exists, put it back. Otherwise empty this node's directory, to follow the log as it is; " +
+	"but first make sure that other nodes run and hold its slots. If none does, keep the directory, and restore a backup into a new cluster"
+
+// Epochs returns those that have begun.
+func (c *Checkpoint) Epochs() token.Epochs {
+	epochs, _ := SplitPlacement(c.Placement)
+	return epochs
 }
 
 // level2Mark ends the Text of every Schema record from format.Level2 on, so that the record alone says how its

@@ -20,6 +20,8 @@ const (
 	Level2
 	// Level3 is that of the fourth. It adds:
 	//   - a version of the log's entries at which a voter of the third release stops.
+	//   - epochs, in placements and in tokens.
+	//   - the refusal of a node whose greeting proves neither its name nor its history.
 	Level3
 
 	// Newest is the highest level that this program reads.

@@ -6,10 +6,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 )
 
-// Encode returns the placement as the log stores it: a byte for the cluster's format, then the members in CBOR.
+// Encode returns the placement as it is proposed: a byte for the cluster's format, then the members in CBOR.
 // The format also covers this encoding, and the way that tables are derived from members.
 func (p *Placement) Encode() ([]byte, error) {
 	members, err := cbor.Marshal(p.members)
@@ -27,7 +28,8 @@ func Decode(data []byte) (*Placement, error) {
 			level, format.Newest)
 	}
 	var members []Member
-	if err := cbor.Unmarshal(data[1:], &members); err != nil {
+	_, encoded := change.SplitPlacement(data)
+	if err := cbor.Unmarshal(encoded, &members); err != nil {
 		return nil, fmt.Errorf("decode the placement: %w", err)
 	}
 	return build(level, members)

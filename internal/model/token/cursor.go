@@ -48,8 +48,9 @@ func (m Mode) String() string {
 
 // Cursor is a place in the results of one query.
 type Cursor struct {
-	// Revision is the snapshot that the position was found in.
+	// Revision and Epoch name the snapshot that the position was found in.
 	Revision tuple.Revision
+	Epoch    EpochID
 	// Mode is that of the request that the cursor came from.
 	Mode  Mode
 	Query Query
@@ -57,10 +58,13 @@ type Cursor struct {
 	Position []byte
 }
 
+// Stamp returns that of the cursor's snapshot.
+func (cur Cursor) Stamp() Stamp { return Stamp{Revision: cur.Revision, Epoch: cur.Epoch} }
+
 // Encode returns the cursor as clients see it.
 func (cur Cursor) Encode(c *ident.Cluster) string {
 	var raw [192]byte
-	b := binary.BigEndian.AppendUint64(appendHeader(raw[:0], cursorFormat+byte(cur.Mode), c, cur.Revision), uint64(cur.Query))
+	b := binary.BigEndian.AppendUint64(appendHeader(raw[:0], cursorFormat+byte(cur.Mode), c, cur.Stamp()), uint64(cur.Query))
 	var text [256]byte
 	return string(encoding.AppendEncode(text[:0], sign(c, append(b, cur.Position...))))
 }
@@ -78,14 +82,14 @@ func DecodeCursor(c *ident.Cluster, text string, query Query) (Cursor, error) {
 		return invalid(errGarbled)
 	}
 	mode := min(Mode(raw[0]-cursorFormat), FullyConsistent) // verify refuses any other format.
-	rev, body, err := verify(c, cursorFormat+byte(mode), raw)
+	at, body, err := verify(c, cursorFormat+byte(mode), raw)
 	if err != nil {
 		return invalid(err)
 	}
 	if Query(binary.BigEndian.Uint64(body)) != query {
 		return Cursor{}, unfit("the cursor came from a different request; repeat that request's fields")
 	}
-	return Cursor{Revision: rev, Mode: mode, Query: query, Position: body[queryBytes:]}, nil
+	return Cursor{Revision: at.Revision, Epoch: at.Epoch, Mode: mode, Query: query, Position: body[queryBytes:]}, nil
 }
 
 // Meets returns an error unless the cursor's snapshot may answer a request in the given mode, whose

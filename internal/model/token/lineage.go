@@ -13,7 +13,8 @@ import (
 )
 
 // Lineage lists the snapshots that a cluster was restored from, oldest first: its own backup's is the last. Each is
-// the revision and the cluster's name from its token. For most clusters it is empty.
+// the revision and the cluster's name from its token. For most clusters it is empty. The end of
+// each epoch before a backup counts as such a snapshot.
 //
 // Tokens go on counting from the last, so that whoever keeps the later of two tokens never prefers one from before
 // the restore. The same offset alters the cluster's name in them, so no token is ever read with the wrong offset.
@@ -28,6 +29,19 @@ func (l Lineage) Then(snapshot string) (Lineage, error) {
 		return "", err
 	}
 	return l + Lineage(raw[1:headerBytes]), nil
+}
+
+// Name returns the cluster's name as it is in the tokens of its first epoch.
+func (l Lineage) Name(c *ident.Cluster) [8]byte { return l.issuer(c).Name }
+
+// With returns the lineage of a backup, short of its own snapshot, given the epochs up to that.
+func (l Lineage) With(c *ident.Cluster, epochs Epochs) Lineage {
+	issuer, all := l.issuer(c), []byte(l)
+	for i := range epochs.count() {
+		end := Stamp{Revision: epochs.at(i).First - 1 + l.offset(), Epoch: epochs.at(i - 1).ID}
+		all = append(all, appendHeader(nil, tokenFormat, &issuer, end)[1:]...)
+	}
+	return Lineage(all)
 }
 
 // MarshalText returns the lineage in hexadecimal, as backups and the log store it.
@@ -70,7 +84,7 @@ func (l Lineage) refusalOf(raw []byte) error {
 			return errBeforeRestore
 		default:
 			return fault.New(codes.InvalidArgument, "", "invalid token: it names writes that were lost, since it is of revision %d and "+
-				"this cluster was restored from a backup of revision %d; make those writes again, and replace the token", revision, l.offset())
+				"this cluster was restored from a backup that reaches revision %d; make those writes again, and replace the token", revision, l.offset())
 		}
 	}
 	return nil

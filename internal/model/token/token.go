@@ -5,7 +5,8 @@
 //	format (1 byte) | revision (8, big-endian) | cluster name (8) | body | SipHash of all that (8)
 //
 // A token has no body. The name tells another cluster's token from a forged one, and the MAC keeps a
-// client from making a node wait for a revision that was never written.
+// client from making a node wait for a revision that was never written. The ID of the revision's Epoch is XORed
+// into the first half of the name.
 package token
 
 import (
@@ -31,6 +32,7 @@ const (
 	cursorFormat = 0x81
 
 	nameAt      = 9
+	issuerAt    = nameAt + 4
 	headerBytes = 17
 	macBytes    = 8
 	tokenBytes  = headerBytes + macBytes
@@ -52,20 +54,21 @@ var (
 	errForged  = errors.New("its signature is wrong, so it was altered or forged")
 )
 
-// Encode returns the token of a revision.
-func (l Lineage) Encode(c *ident.Cluster, rev tuple.Revision) string {
+// Encode returns the token of a stamp.
+func (l Lineage) Encode(c *ident.Cluster, at Stamp) string {
 	var text [tokenChars]byte
-	return string(l.Append(text[:0], c, rev))
+	return string(l.Append(text[:0], c, at))
 }
 
-// Append appends the token of a revision to dst.
-func (l Lineage) Append(dst []byte, c *ident.Cluster, rev tuple.Revision) []byte {
+// Append appends the token of a stamp to dst.
+func (l Lineage) Append(dst []byte, c *ident.Cluster, at Stamp) []byte {
 	var raw [tokenBytes]byte
 	issuer := l.issuer(c)
-	return encoding.AppendEncode(dst, sign(&issuer, appendHeader(raw[:0], tokenFormat, &issuer, rev+l.offset())))
+	at.Revision += l.offset()
+	return encoding.AppendEncode(dst, sign(&issuer, appendHeader(raw[:0], tokenFormat, &issuer, at)))
 }
 
-// Issuer returns the name of the cluster that a token claims to come from, for tools that lack its keys.
+// Issuer returns the name that a token bears, for tools that lack the cluster's keys. Its last half is the same in every epoch.
 func Issuer(text string) ([]byte, error) {
 	raw, err := unverified(text)
 	if err != nil {
@@ -82,8 +85,9 @@ func unverified(text string) ([]byte, error) {
 	return raw, nil
 }
 
-// Decode returns the revision of one of this cluster's tokens. It allocates only to say why one is invalid.
-func (l Lineage) Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
+// Decode returns the stamp of one of this cluster's tokens. It allocates only to say why one is invalid.
+// Whether the log still has that record is for Epochs.Has to say.
+func (l Lineage) Decode(c *ident.Cluster, text string) (Stamp, error) {
 	text = strings.TrimSpace(text)
 	cause := errGarbled
 	if len(text) == tokenChars {
@@ -91,33 +95,42 @@ func (l Lineage) Decode(c *ident.Cluster, text string) (tuple.Revision, error) {
 		var raw [tokenBytes]byte
 		copy(chars[:], text)
 		if n, err := encoding.Decode(raw[:], chars[:]); err == nil {
-			if err := l.refusalOf(raw[:n]); err != nil {
-				return 0, err
-			}
-			var rev tuple.Revision
 			issuer := l.issuer(c)
-			if rev, _, cause = verify(&issuer, tokenFormat, raw[:n]); cause == nil {
-				return rev - l.offset(), nil
+			if !bears(raw[:], &issuer) {
+				if err := l.refusalOf(raw[:n]); err != nil {
+					return Stamp{}, err
+				}
+			}
+			var at Stamp
+			if at, _, cause = verify(&issuer, tokenFormat, raw[:n]); cause == nil {
+				at.Revision -= l.offset()
+				return at, nil
 			}
 		}
 	}
 	if isSpiceDB(text) {
-		return 0, ErrSpiceDB
+		return Stamp{}, ErrSpiceDB
 	}
-	return 0, fault.New(codes.InvalidArgument, "", "invalid token: %v", cause)
+	return Stamp{}, fault.New(codes.InvalidArgument, "", "invalid token: %v", cause)
 }
 
 // AtLeast is Decode for at_least_as_fresh. Any snapshot will do for a token that a backup holds.
-func (l Lineage) AtLeast(c *ident.Cluster, text string) (tuple.Revision, error) {
-	rev, err := l.Decode(c, text)
+func (l Lineage) AtLeast(c *ident.Cluster, text string) (Stamp, error) {
+	at, err := l.Decode(c, text)
 	if errors.Is(err, errBeforeRestore) {
-		return 0, nil
+		return Stamp{}, nil
 	}
-	return rev, err
+	return at, err
 }
 
-func appendHeader(b []byte, format byte, c *ident.Cluster, rev tuple.Revision) []byte {
-	return append(binary.BigEndian.AppendUint64(append(b, format), uint64(rev)), c.Name[:]...)
+func appendHeader(b []byte, format byte, c *ident.Cluster, at Stamp) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, format), uint64(at.Revision))
+	return binary.BigEndian.AppendUint64(b, binary.BigEndian.Uint64(c.Name[:])^uint64(at.Epoch)<<32)
+}
+
+// bears reports whether a header has a cluster's name, in any epoch.
+func bears(header []byte, c *ident.Cluster) bool {
+	return bytes.Equal(header[issuerAt:headerBytes], c.Name[issuerAt-nameAt:])
 }
 
 func mac(c *ident.Cluster, b []byte) uint64 {
@@ -126,21 +139,22 @@ func mac(c *ident.Cluster, b []byte) uint64 {
 
 func sign(c *ident.Cluster, b []byte) []byte { return binary.BigEndian.AppendUint64(b, mac(c, b)) }
 
-// verify returns the revision and body of a signed value, or the cause for refusing it.
-func verify(c *ident.Cluster, format byte, raw []byte) (tuple.Revision, []byte, error) {
+// verify returns the stamp and body of a signed value, or the cause for refusing it.
+func verify(c *ident.Cluster, format byte, raw []byte) (Stamp, []byte, error) {
 	if len(raw) < tokenBytes {
-		return 0, nil, errGarbled
+		return Stamp{}, nil, errGarbled
 	}
 	signed := raw[:len(raw)-macBytes]
 	switch name := signed[nameAt:headerBytes]; {
 	case signed[0] != format:
-		return 0, nil, fmt.Errorf("its format (%d) is unknown, so it is garbled or from a newer version of Pemba", signed[0])
-	case !bytes.Equal(name, c.Name[:]):
-		return 0, nil, fmt.Errorf("another cluster (%x) issued it; this is cluster %x", [8]byte(name), c.Name)
+		return Stamp{}, nil, fmt.Errorf("its format (%d) is unknown, so it is garbled or from a newer version of Pemba", signed[0])
+	case !bears(signed, c):
+		return Stamp{}, nil, fmt.Errorf("another cluster (%x) issued it; this is cluster %x", [8]byte(name), c.Name)
 	case mac(c, signed) != binary.BigEndian.Uint64(raw[len(signed):]):
-		return 0, nil, errForged
+		return Stamp{}, nil, errForged
 	}
-	return tuple.Revision(binary.BigEndian.Uint64(signed[1:])), signed[headerBytes:], nil
+	epoch := EpochID(binary.BigEndian.Uint32(signed[nameAt:]) ^ binary.BigEndian.Uint32(c.Name[:]))
+	return Stamp{Revision: tuple.Revision(binary.BigEndian.Uint64(signed[1:])), Epoch: epoch}, signed[headerBytes:], nil
 }
 
 // isSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message. After an optional version

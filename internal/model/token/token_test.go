@@ -17,21 +17,21 @@ import (
 
 var (
 	ours       = &ident.Cluster{Name: [8]byte{1}, TokenKey: [16]byte{2}}
-	theirs     = &ident.Cluster{Name: [8]byte{3}, TokenKey: [16]byte{4}}
+	theirs     = &ident.Cluster{Name: [8]byte{7: 3}, TokenKey: [16]byte{4}}
 	unrestored Lineage
 )
 
 func TestLayoutIsWhatToolsRelyOn(t *testing.T) {
-	raw, err := base64.RawURLEncoding.DecodeString(unrestored.Encode(ours, 0x0102030405060708))
+	raw, err := base64.RawURLEncoding.DecodeString(unrestored.Encode(ours, Stamp{Revision: 0x0102030405060708}))
 	if err != nil || raw[0] != 1 || binary.BigEndian.Uint64(raw[1:9]) != 0x0102030405060708 {
 		t.Errorf("got %x, %v", raw, err)
 	}
 }
 
 func TestDecodeDoesNotAllocate(t *testing.T) {
-	text := unrestored.Encode(ours, 42) + "\n"
+	text := unrestored.Encode(ours, Stamp{Revision: 42}) + "\n"
 	allocations := testing.AllocsPerRun(100, func() {
-		if rev, err := unrestored.Decode(ours, text); rev != 42 || err != nil {
+		if rev, err := unrestored.Decode(ours, text); rev != (Stamp{Revision: 42}) || err != nil {
 			t.Errorf("got %d, %v", rev, err)
 		}
 	})
@@ -41,16 +41,16 @@ func TestDecodeDoesNotAllocate(t *testing.T) {
 }
 
 func TestRefusalsNameTheCause(t *testing.T) {
-	good := unrestored.Encode(ours, 42)
+	good := unrestored.Encode(ours, Stamp{Revision: 42})
 	for text, cause := range map[string]string{
-		"":                            "garbled",
-		"not a token":                 "garbled",
-		good[:30]:                     "garbled",
-		good + "AA":                   "garbled",
-		"Ag" + good[2:]:               "newer version",
-		unrestored.Encode(theirs, 42): "another cluster",
-		unrestored.Encode(&ident.Cluster{Name: ours.Name}, 42): "forged",
-		Cursor{Revision: 42}.Encode(ours):                      "garbled",
+		"":              "garbled",
+		"not a token":   "garbled",
+		good[:30]:       "garbled",
+		good + "AA":     "garbled",
+		"Ag" + good[2:]: "newer version",
+		unrestored.Encode(theirs, Stamp{Revision: 42}):                          "another cluster",
+		unrestored.Encode(&ident.Cluster{Name: ours.Name}, Stamp{Revision: 42}): "forged",
+		Cursor{Revision: 42}.Encode(ours):                                       "garbled",
 	} {
 		_, err := unrestored.Decode(ours, text)
 		if err == nil || fault.From(err).Code != codes.InvalidArgument || !strings.Contains(err.Error(), cause) {
@@ -60,7 +60,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 }
 
 func TestEveryChangedCharacterIsRefused(t *testing.T) {
-	token, cursor := unrestored.Encode(ours, 42), Cursor{Revision: 42, Query: 7, Position: []byte("place")}.Encode(ours)
+	token, cursor := unrestored.Encode(ours, Stamp{Revision: 42}), Cursor{Revision: 42, Query: 7, Position: []byte("place")}.Encode(ours)
 	for i := range cursor {
 		for c := byte('!'); c <= '~'; c++ {
 			change := func(s string) string { return s[:i] + string(rune(c)) + s[i+1:] }
@@ -108,7 +108,7 @@ func TestCursorBelongsToItsQuery(t *testing.T) {
 }
 
 func TestFirstFormatStillOpens(t *testing.T) {
-	if rev, err := unrestored.Decode(ours, "AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g"); rev != 42 || err != nil {
+	if rev, err := unrestored.Decode(ours, "AQAAAAAAAAAqAQAAAAAAAADH-zmj-4zY7g"); rev != (Stamp{Revision: 42}) || err != nil {
 		t.Errorf("the token gave %d, %v", rev, err)
 	}
 	cursor, err := DecodeCursor(ours, "gQAAAAAAAAAqAQAAAAAAAAD5jTDYAgdibnBsYWNlyCDAV-Se7jU", QueryOf(ours, "read", "doc"))
@@ -134,11 +134,11 @@ func TestFirstFormatStillOpens(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(unrestored.Encode(ours, 42))
+	f.Add(unrestored.Encode(ours, Stamp{Revision: 42}))
 	f.Add(Cursor{Revision: 42, Position: []byte("place")}.Encode(ours))
 	f.Add("GgQKAmFi")
 	f.Fuzz(func(t *testing.T, text string) {
-		if rev, err := unrestored.Decode(ours, text); err == nil && rev != 42 {
+		if rev, err := unrestored.Decode(ours, text); err == nil && rev != (Stamp{Revision: 42}) {
 			t.Errorf("%q is a token for revision %d, which was never issued", text, rev)
 		}
 		if cursor, err := DecodeCursor(ours, text, 0); err == nil && string(cursor.Position) != "place" {

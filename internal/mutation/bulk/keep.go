@@ -64,7 +64,7 @@ func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, 
 			continue
 		}
 		calls.Go(func() {
-			reply, err := mesh.Call[keeping, inventory](ctx, im.Endpoint, m.Addr, keepMethod, k)
+			reply, err := mesh.Call[keeping, inventory](ctx, im.Endpoint, mesh.Named(m.Name, m.Addr), keepMethod, k)
 			if err == nil && reply.Name != "" && reply.Name != m.Name {
 				err = fmt.Errorf("node %s answers at its address", reply.Name)
 			}

@@ -104,7 +104,7 @@ func openFanOut(ctx context.Context, endpoint *mesh.Endpoint, orders []order) *f
 		f.branches = append(f.branches, &branch{order: o, slots: o.slots(), patience: o.patience()})
 	}
 	f.each(func(b *branch) {
-		if b.stream, b.err = endpoint.OpenStream(ctx, b.order.Targets[0].Addr, stageService); b.err == nil {
+		if b.stream, b.err = endpoint.OpenStream(ctx, mesh.Named(b.order.Targets[0].Name, b.order.Targets[0].Addr), stageService); b.err == nil {
 			b.release = context.AfterFunc(ctx, b.stream.Close)
 			b.step(func() error { return b.stream.SendValue(b.order) })
 		}

@@ -50,7 +50,7 @@ func (im *Importer) unstageAt(ctx context.Context, orders []order) {
 	var calls sync.WaitGroup
 	for _, o := range orders {
 		calls.Go(func() {
-			if _, err := mesh.Call[order, struct{}](ctx, im.Endpoint, o.Targets[0].Addr, unstageMethod, o); err != nil {
+			if _, err := mesh.Call[order, struct{}](ctx, im.Endpoint, mesh.Named(o.Targets[0].Name, o.Targets[0].Addr), unstageMethod, o); err != nil {
 				im.Logger.Debug("import: shares are left to expire", "node", o.Targets[0].Name, "error", err)
 			}
 		})

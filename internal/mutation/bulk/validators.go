@@ -86,7 +86,7 @@ func (a *validators) exchange(ctx context.Context, i int, patience time.Duration
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if a.streams[i] == nil {
-		if a.streams[i], err = a.Endpoint.OpenStream(ctx, a.nodes[i].Addr, validationService); err != nil {
+		if a.streams[i], err = a.Endpoint.OpenStream(ctx, mesh.Named(a.nodes[i].Name, a.nodes[i].Addr), validationService); err != nil {
 			return err
 		}
 	}

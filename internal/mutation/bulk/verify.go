@@ -48,7 +48,7 @@ func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error
 	for i, m := range verifiers {
 		calls.Go(func() {
 			q := question{ID: s.id, Slots: m.Slots, At: snap.Revision, Now: snap.Time}
-			verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, m.Addr, verifyMethod, q)
+			verdicts[i], errs[i] = mesh.Call[question, verdict](bounded, tx.Endpoint, mesh.Named(m.Name, m.Addr), verifyMethod, q)
 		})
 	}
 	calls.Wait()

@@ -32,6 +32,15 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	return reply, nil
 }
 
+// strangerCall is the failure of a call that reached a stranger.
+type strangerCall struct {
+	fault    *fault.Error
+	stranger *StrangerError
+}
+
+func (e strangerCall) Error() string   { return e.fault.Message }
+func (e strangerCall) Unwrap() []error { return []error{e.fault, e.stranger} }
+
 // idleTimeout is how long a connection for calls is kept without any, so that a peer that was needed
 // once does not cost heartbeats for ever.
 const idleTimeout = time.Minute
@@ -128,7 +137,11 @@ func (c *caller) call(ctx context.Context, request *message) ([]byte, error) {
 			}
 			return reply.Body, nil
 		case <-c.ctx.Done():
-			return nil, fault.Unavailable("%s: %v", request.Method, context.Cause(c.ctx))
+			lost := fault.Unavailable("%s: %v", request.Method, context.Cause(c.ctx))
+			if stranger := Stranger(context.Cause(c.ctx)); stranger != nil {
+				return nil, strangerCall{lost, stranger}
+			}
+			return nil, lost
 		case <-ctx.Done():
 			c.forget(request.ID)
 			select {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,8 +24,10 @@ const (
 	// maxGreeting bounds the connections that have yet to show credentials.
 	maxGreeting = 1024
 	acceptPause = 50 * time.Millisecond
-	// protocol is offered in the TLS handshake. A peer of the first release names none.
-	protocol = "pemba.2"
+	// protocol is offered in the TLS handshake. A peer of the first release names none, and one of the next two
+	// names oldProtocol, in which a greeting is only the name of a service.
+	protocol    = "pemba.3"
+	oldProtocol = "pemba.2"
 )
 
 // Credentials prove that a process belongs to the cluster.
@@ -42,11 +45,12 @@ type Endpoint struct {
 	cancel      context.CancelCauseFunc
 	running     sync.WaitGroup
 
-	mu       sync.Mutex // guards the maps, and orders additions to running before Close
+	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
 	services map[string]func(context.Context, *Stream)
 	methods  map[string]method
 	streams  map[*Stream]struct{}
 	callers  map[route]*caller
+	identity identity
 }
 
 // Listen returns an endpoint at addr or, if addr is empty, one that only reaches out.
@@ -102,11 +106,12 @@ func (e *Endpoint) HandleStream(service string, handler func(context.Context, *S
 	e.services[service] = handler
 }
 
-// OpenStream connects to a service at addr. The context bounds only the opening; the caller closes the stream.
+// OpenStream connects to a service at addr, which may be Named. The context bounds only the opening; the caller closes the stream.
 func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
+	name, addr := splitNamed(addr)
 	raw, err := e.network.Dial(ctx, addr)
 	if err != nil {
 		// Not wrapped: that this took too long must not look as if the caller's own deadline had passed.
@@ -115,12 +120,25 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	s := e.track(raw, true)
 	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
 	defer stop()
-	if err := s.Send([]byte(service)); err != nil {
+	if secured, ok := s.conn.(*tls.Conn); ok {
+		if err := secured.HandshakeContext(s.ctx); err != nil {
+			return nil, s.fail(err)
+		}
+	}
+	g, err := e.greetingFor(s, name, addr, service)
+	if err != nil {
+		return nil, s.closeWith(err)
+	}
+	if err := s.Send(g.encode()); err != nil {
 		return nil, err
 	}
 	refusal, err := s.Recv()
 	if err != nil {
 		return nil, err
+	}
+	if cause, stranger := strings.CutPrefix(string(refusal), strangerMark); stranger {
+		s.Close()
+		return nil, &StrangerError{addr, cause}
 	}
 	if len(refusal) > 0 {
 		s.Close()
@@ -135,7 +153,7 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 	conn := raw
 	if e.credentials != nil {
 		config := e.credentials.TLS().Clone()
-		config.NextProtos = []string{protocol}
+		config.NextProtos = []string{protocol, oldProtocol}
 		if opener {
 			conn = tls.Client(raw, config)
 		} else {
@@ -184,17 +202,20 @@ func (e *Endpoint) accept() {
 // greet returns the handler of the service that a new stream asks for, or nil.
 func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	defer time.AfterFunc(openTimeout, s.Close).Stop()
-	service, err := s.Recv()
+	frame, err := s.Recv()
 	if err != nil {
 		return nil
 	}
 	s.noteProtocol()
+	g := decodeGreeting(frame)
 	e.mu.Lock()
-	handler := e.services[string(service)]
+	handler, misfit := e.services[g.service], e.misfit(s, g)
 	e.mu.Unlock()
 	var refusal []byte
-	if handler == nil {
-		refusal = fmt.Appendf(nil, "it does not serve %.64q now", service)
+	if misfit != "" {
+		handler, refusal = nil, []byte(strangerMark+misfit)
+	} else if handler == nil {
+		refusal = fmt.Appendf(nil, "it does not serve %.64q now", g.service)
 	}
 	if s.Send(refusal) != nil {
 		return nil
@@ -202,11 +223,15 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	return handler
 }
 
-// noteProtocol is called after the handshake. Without one, both ends are in this process.
-func (s *Stream) noteProtocol() {
-	secured, ok := s.conn.(*tls.Conn)
-	s.current.Store(!ok || secured.ConnectionState().NegotiatedProtocol == protocol)
+// protocol is called after the handshake. Without one, both ends are in this process.
+func (s *Stream) protocol() string {
+	if secured, ok := s.conn.(*tls.Conn); ok {
+		return secured.ConnectionState().NegotiatedProtocol
+	}
+	return protocol
 }
+
+func (s *Stream) noteProtocol() { s.current.Store(s.protocol() != "") }
 
 // beat tends all streams together, so that an idle process wakes once for them.
 func (e *Endpoint) beat() {

@@ -49,8 +49,10 @@ type Stream struct {
 	raw    net.Conn
 	conn   net.Conn // raw, or TLS on top of it
 	opener bool
-	// current is set once the peer is known to speak this release's protocol.
+	// current is set once the peer is known to be newer than the first release.
 	current atomic.Bool
+	// history is the opener's, if it dialled a Named address. The endpoint's mutex guards it.
+	history *History
 
 	// sending and receiving are locks. They are channels because they are held across network waits.
 	sending, receiving chan struct{}

@@ -49,7 +49,7 @@ const (
 // link carries this node's requests to one peer.
 type link struct {
 	fetcher *Fetcher
-	addr    string
+	peer    peer
 	far     bool
 	state   atomic.Int32
 	// silent is set while a frame has been unanswered for regionPatience.
@@ -71,12 +71,17 @@ type link struct {
 	wasSlow   bool
 }
 
+// peer is a node, at one address.
+type peer struct{ name, addr string }
+
+func peerOf(m *placement.Member) peer { return peer{m.Name, m.Addr} }
+
 // link returns the link to a member, and reconnects it if it is time to.
 func (f *Fetcher) link(m, self *placement.Member) *link {
-	found, ok := f.links.Load(m.Addr)
+	found, ok := f.links.Load(peerOf(m))
 	if !ok {
-		l := &link{fetcher: f, addr: m.Addr, far: m.Region != self.Region, wake: make(chan struct{}, 1)}
-		found, _ = f.links.LoadOrStore(m.Addr, l)
+		l := &link{fetcher: f, peer: peerOf(m), far: m.Region != self.Region, wake: make(chan struct{}, 1)}
+		found, _ = f.links.LoadOrStore(peerOf(m), l)
 	}
 	l := found.(*link)
 	if !ok || l.health() == down {
@@ -87,7 +92,7 @@ func (f *Fetcher) link(m, self *placement.Member) *link {
 
 // Trusts reports whether a peer has lately been neither slow nor down.
 func (f *Fetcher) Trusts(peer *placement.Member) bool {
-	l, ok := f.links.Load(peer.Addr)
+	l, ok := f.links.Load(peerOf(peer))
 	return !ok || l.(*link).health() == good
 }
 
@@ -119,7 +124,7 @@ func (l *link) connect() {
 // to need it, however long after its return, would find the link down and go to another region.
 func (l *link) revive() {
 	f := l.fetcher
-	isPeer := func(m *placement.Member) bool { return m.Addr == l.addr }
+	isPeer := func(m *placement.Member) bool { return peerOf(m) == l.peer }
 	if pause.For(f.ctx, reviveTime) && slices.ContainsFunc(f.replica.Routes().Region(), isPeer) {
 		l.connect()
 	}
@@ -173,7 +178,7 @@ func (l *link) makeDue(now time.Time) {
 func (l *link) run() error {
 	f := l.fetcher
 	dialing, cancel := context.WithTimeout(f.ctx, dialTime)
-	stream, err := f.endpoint.OpenStream(dialing, l.addr, service)
+	stream, err := f.endpoint.OpenStream(dialing, mesh.Named(l.peer.name, l.peer.addr), service)
 	cancel()
 	if err != nil {
 		return err
@@ -287,6 +292,6 @@ func (l *link) fail(cause error) {
 	l.pending, l.outbox, l.unanswered = pending{}, requestFrame{}, nil
 	l.mu.Unlock()
 	for _, r := range lost.all() {
-		l.fetcher.missed(r.flight, fmt.Errorf("its owner at %s: %w", l.addr, cause))
+		l.fetcher.missed(r.flight, fmt.Errorf("its owner at %s: %w", l.peer.addr, cause))
 	}
 }

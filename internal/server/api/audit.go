@@ -72,7 +72,7 @@ func (c *auditCall) open() (err error) {
 	}
 	for revision, text := range map[*tuple.Revision]string{&s.First: r.First, &s.Last: r.Last} {
 		if text != "" && err == nil {
-			*revision, err = c.revisionOf(&v1.ZedToken{Token: text})
+			*revision, err = c.revisionOf(c.ctx, &v1.ZedToken{Token: text})
 		}
 	}
 	if err == nil && (s.Last != 0 && s.Last < s.First || s.Until != 0 && s.Until < s.Since) {

@@ -15,8 +15,8 @@ import (
 // consistency is what a request asks of its snapshot.
 type consistency struct {
 	mode token.Mode
-	// revision is that of the request's token, or zero.
-	revision tuple.Revision
+	// Stamp is that of the request's token, or zero.
+	token.Stamp
 }
 
 func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
@@ -27,14 +27,14 @@ func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
 		}
 		return consistency{mode: token.FullyConsistent}, nil
 	case *v1.Consistency_AtExactSnapshot:
-		rev, err := s.revisionOf(r.AtExactSnapshot)
-		return consistency{token.AtExactSnapshot, rev}, err
+		at, err := s.stampOf(r.AtExactSnapshot)
+		return consistency{token.AtExactSnapshot, at}, err
 	case *v1.Consistency_AtLeastAsFresh:
-		rev, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
+		at, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
 		if errors.Is(err, token.ErrSpiceDB) {
 			return consistency{mode: token.FullyConsistent}, nil // It was issued before the data moved here.
 		}
-		return consistency{token.AtLeastAsFresh, rev}, err
+		return consistency{token.AtLeastAsFresh, at}, err
 	default:
 		return consistency{mode: token.MinimizeLatency}, nil
 	}
@@ -55,20 +55,43 @@ func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot
 	case token.FullyConsistent:
 		return s.latest(ctx)
 	case token.AtExactSnapshot:
-		return s.exactly(ctx, want.revision)
+		if _, err := s.holding(ctx, want.Stamp); err != nil {
+			return nil, err
+		}
+		return s.exactly(ctx, want.Revision)
 	default:
-		return s.atLeast(ctx, want.revision)
+		return s.atLeast(ctx, want.Stamp)
 	}
 }
 
-func (s *Server) atLeast(ctx context.Context, rev tuple.Revision) (*replica.Snapshot, error) {
+func (s *Server) atLeast(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {
 	if !s.Replica.Fresh() {
 		return nil, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
 	}
-	if head := s.Replica.Head(); head.Revision >= rev {
-		return head, head.Usable()
+	return s.holding(ctx, at)
+}
+
+// holding returns the head once it holds the record that a token names, or refuses the token if the log has lost that.
+func (s *Server) holding(ctx context.Context, at token.Stamp) (head *replica.Snapshot, err error) {
+	head = s.Replica.Head()
+	if at.Revision > head.Revision && s.Feed.Epochs().Has(at) {
+		head, err = await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, at.Revision) })
 	}
-	return await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, rev) })
+	if err == nil && !s.holds(head, at) {
+		head, err = s.latest(ctx) // The token may be of an epoch that this node has yet to hear of.
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !s.holds(head, at):
+		return nil, token.ErrLost
+	}
+	return head, head.Usable()
+}
+
+// holds reports whether a snapshot holds the record that a token names, and not merely one with its revision.
+func (s *Server) holds(snapshot *replica.Snapshot, at token.Stamp) bool {
+	return at.Revision <= snapshot.Revision && s.Feed.Epochs().Has(at)
 }
 
 func (s *Server) exactly(ctx context.Context, rev tuple.Revision) (*replica.Snapshot, error) {
@@ -94,11 +117,23 @@ func await(ctx context.Context, goal string, wait func(context.Context) (*replic
 }
 
 func (s *Server) token(rev tuple.Revision) *v1.ZedToken {
-	return &v1.ZedToken{Token: s.Replica.Head().Lineage.Encode(s.Replica.Cluster(), rev)}
+	return &v1.ZedToken{Token: s.Replica.Head().Lineage.Encode(s.Replica.Cluster(), s.stamp(rev))}
 }
 
-// revisionOf returns exactly the revision that a token names.
-func (s *Server) revisionOf(t *v1.ZedToken) (tuple.Revision, error) {
+// stamp names a revision that the log has given this node.
+func (s *Server) stamp(rev tuple.Revision) token.Stamp { return s.Feed.Epochs().Stamp(rev) }
+
+// revisionOf returns exactly the revision that a token names, once the head holds it.
+func (s *Server) revisionOf(ctx context.Context, t *v1.ZedToken) (tuple.Revision, error) {
+	at, err := s.stampOf(t)
+	if err == nil {
+		_, err = s.holding(ctx, at)
+	}
+	return at.Revision, err
+}
+
+// stampOf returns what a token says, which may be of a record that the log has lost.
+func (s *Server) stampOf(t *v1.ZedToken) (token.Stamp, error) {
 	return s.Replica.Head().Lineage.Decode(s.Replica.Cluster(), t.GetToken())
 }
 
@@ -120,7 +155,7 @@ type view struct {
 // a call with the same query: the call's name and the fields that decide its results.
 func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
 	return s.openWith(ctx, c, cursor, query, func(from token.Cursor, want consistency) (consistency, error) {
-		return consistency{token.AtExactSnapshot, from.Revision}, from.Meets(want.mode, want.revision)
+		return consistency{token.AtExactSnapshot, from.Stamp()}, from.Meets(want.mode, want.Revision)
 	})
 }
 
@@ -132,11 +167,15 @@ func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cur
 	}
 	v := &view{server: s, next: token.Cursor{Mode: want.mode, Query: token.QueryOf(s.Replica.Cluster(), query...)}}
 	if cursor != nil {
-		from, err := token.DecodeCursor(s.Replica.Cluster(), cursor.GetToken(), v.next.Query)
+		from, err := s.decodeCursor(ctx, cursor, v.next.Query)
 		if err != nil {
 			return nil, err
 		}
+		asked := want.Stamp
 		if want, err = resume(from, want); err != nil {
+			return nil, err
+		}
+		if _, err := s.holding(ctx, asked); err != nil {
 			return nil, err
 		}
 		v.after, v.resumes = string(from.Position), from.Revision
@@ -152,5 +191,19 @@ func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cur
 func (v *view) cursor(position []byte) *v1.Cursor {
 	next := v.next
 	next.Position = position
-	return &v1.Cursor{Token: next.Encode(v.server.Replica.Cluster())}
+	return &v1.Cursor{Token: v.server.encodeCursor(next)}
+}
+
+func (s *Server) encodeCursor(c token.Cursor) string {
+	c.Epoch = s.stamp(c.Revision).Epoch
+	return c.Encode(s.Replica.Cluster())
+}
+
+// decodeCursor returns a cursor once the head holds its snapshot.
+func (s *Server) decodeCursor(ctx context.Context, c *v1.Cursor, query token.Query) (token.Cursor, error) {
+	from, err := token.DecodeCursor(s.Replica.Cluster(), c.GetToken(), query)
+	if err == nil {
+		_, err = s.holding(ctx, from.Stamp())
+	}
+	return from, err
 }

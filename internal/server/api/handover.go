@@ -64,8 +64,8 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if fresh == nil {
 		return false
 	}
-	revision, err := s.revisionOf(fresh)
-	routes := s.Replica.Routes()
+	at, err := s.stampOf(fresh)
+	revision, routes := at.Revision, s.Replica.Routes()
 	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false
 	}
@@ -78,7 +78,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	}
 	for _, peer := range s.helpersFor(routes, checks[0].Resource) {
 		bounded, cancel := context.WithTimeout(ctx, handoverTimeout)
-		reply, err := mesh.Call[handover, []byte](bounded, s.Endpoint, peer.Addr, handoverMethod, call)
+		reply, err := mesh.Call[handover, []byte](bounded, s.Endpoint, mesh.Named(peer.Name, peer.Addr), handoverMethod, call)
 		cancel()
 		if err == nil && proto.Unmarshal(reply, resp) == nil {
 			s.helpers.helpedAt.Store(new(time.Now()))

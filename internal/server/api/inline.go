@@ -131,8 +131,8 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
 		return 0, usable
 	}
-	revision, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
-	return revision, err == nil && revision <= snapshot.Revision
+	at, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
+	return at.Revision, err == nil && s.holds(snapshot, at)
 }
 
 // prepare decodes a check's context, and reports whether the check is valid.
@@ -202,7 +202,7 @@ func appendField[T string | []byte](b []byte, number protowire.Number, value T) 
 
 func (c *inlineCall) encode() error {
 	var text, field [64]byte
-	checkedAt := appendField(field[:0], tokenField, c.snapshot.Lineage.Append(text[:0], c.server.Replica.Cluster(), c.snapshot.Revision))
+	checkedAt := appendField(field[:0], tokenField, c.snapshot.Lineage.Append(text[:0], c.server.Replica.Cluster(), c.server.stamp(c.snapshot.Revision)))
 	c.reply = appendField(c.reply[:0], checkedAtField, checkedAt)
 	for i := range c.outcomes {
 		o := &c.outcomes[i]

@@ -44,7 +44,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 		revision, err := m.write(authored(ctx, key), request)
 		if failure = status.Convert(err); err == nil {
 			var text, field [64]byte
-			writtenAt := appendField(field[:0], tokenField, s.Replica.Head().Lineage.Append(text[:0], s.Replica.Cluster(), revision))
+			writtenAt := appendField(field[:0], tokenField, s.Replica.Head().Lineage.Append(text[:0], s.Replica.Cluster(), s.stamp(revision)))
 			reply = appendField(nil, writtenAtField, writtenAt)
 		}
 		m.meter.Observe(failure.Code(), time.Since(began))

@@ -106,7 +106,7 @@ func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, 
 	}
 	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded), func(from token.Cursor, want consistency) (consistency, error) {
 		// An older snapshot than the cursor's could lack what has been allowed since before the first page.
-		return consistency{want.mode, max(want.revision, from.Revision)}, from.Continues(want.mode, want.revision)
+		return consistency{want.mode, s.stamp(max(want.Revision, from.Revision))}, from.Continues(want.mode, want.Revision)
 	})
 }
 

@@ -126,8 +126,8 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		wantError(t, check(func(r *v1.CheckPermissionRequest) { r.Context = blob(4096) }), invalid, "", "4096")
 		wantError(t, withToken(""), invalid, "", "garbled")
 		wantError(t, withToken(good.Token[:20]), invalid, "", "garbled")
-		wantError(t, withToken(token.Lineage("").Encode(&ident.Cluster{Name: ours.Name}, 1<<40)), invalid, "", "forged")
-		wantError(t, withToken(token.Lineage("").Encode(&ident.Cluster{}, 1)), invalid, "", "another cluster")
+		wantError(t, withToken(token.Lineage("").Encode(&ident.Cluster{Name: ours.Name}, token.Stamp{Revision: 1 << 40})), invalid, "", "forged")
+		wantError(t, withToken(token.Lineage("").Encode(&ident.Cluster{}, token.Stamp{Revision: 1})), invalid, "", "another cluster")
 
 		_, err = c.CheckBulkPermissions(ctx, &v1.CheckBulkPermissionsRequest{Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{{}}, 10_001)})
 		wantError(t, err, invalid, "UNSPECIFIED", "10001")

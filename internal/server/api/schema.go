@@ -4,11 +4,14 @@ import (
 	"context"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // ReadSchema returns the newest schema, as it was written.
@@ -20,6 +23,8 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 	if !snap.HasSchema() {
 		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
 	}
+	name := snap.Lineage.Name(s.Replica.Cluster())
+	_ = grpc.SetHeader(ctx, metadata.Pairs(loading.ClusterHeader, string(name[:]))) // A call over HTTP has no such header.
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 

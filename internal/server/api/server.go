@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -36,6 +37,7 @@ import (
 type Log interface {
 	write.Log
 	audit.Log
+	Epochs() token.Epochs
 }
 
 // DefaultSlowCheck is ten times what a check should take.

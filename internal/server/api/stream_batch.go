@@ -55,7 +55,7 @@ func (c *checkStream) startBatch(key *auth.Key, message []byte) error {
 	c.expect(len(c.queries))
 	fresh := c.Replica.Fresh()
 	head := c.Checker.Snapshot(c.Replica.Head(), 0)
-	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: head.Lineage.Encode(c.Replica.Cluster(), head.Revision)}
+	b := &streamBatch{checkStream: c, key: key, arrived: time.Now(), token: head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))}
 	b.asked, b.unanswered = make([]asked, len(c.queries)), len(c.queries)
 	batch := c.Checker.NewBatch()
 	defer batch.Flush()

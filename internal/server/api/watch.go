@@ -113,7 +113,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 // start returns the revision to watch from, once the filters are known to fit the schema.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
 	if cursor.GetToken() != "" {
-		if after, err = w.server.revisionOf(cursor); err != nil {
+		if after, err = w.server.revisionOf(ctx, cursor); err != nil {
 			return 0, err
 		}
 		if w.fits(w.server.Replica.Head()) == nil {

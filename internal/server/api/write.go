@@ -82,7 +82,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 		if deletion.Limit == 0 || !deletion.AllowPartial {
 			return nil, invalidf("a deletion with a cursor needs optional_limit and optional_allow_partial_deletions")
 		}
-		from, err := token.DecodeCursor(s.Replica.Cluster(), req.GetOptionalCursor().GetToken(), query)
+		from, err := s.decodeCursor(ctx, req.GetOptionalCursor(), query)
 		if err != nil {
 			return nil, err
 		}
@@ -99,7 +99,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deleted.Partial {
 		response.DeletionProgress = v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
 		if deletion.Limit != 0 && s.Replica.Head().Format >= format.Level2 { // An older node would refuse the field.
-			response.AfterResultCursor = &v1.Cursor{Token: token.Cursor{Revision: deleted.Revision, Query: query}.Encode(s.Replica.Cluster())}
+			response.AfterResultCursor = &v1.Cursor{Token: s.encodeCursor(token.Cursor{Revision: deleted.Revision, Query: query})}
 		}
 	}
 	return response, nil

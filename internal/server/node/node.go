@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -96,10 +97,12 @@ func (n *Node) assemble(c Config) error {
 	if err != nil {
 		return err
 	}
+	endpoint.SetName(c.Self.Name)
 	n.Feed = feed.Connect(feed.Config{
 		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
+	n.failWith(n.Feed.Done(), n.Feed.Err)
 
 	n.Meter = new(meter.Meter)
 	n.Meter.Sample()
@@ -113,6 +116,7 @@ func (n *Node) assemble(c Config) error {
 		return err
 	}
 	n.own(n.Replica.Close)
+	endpoint.RequireProof(func() bool { return n.Replica.Head().Format >= format.Level3 })
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)
 

@@ -58,7 +58,7 @@ func (r *Replica) release(ctx context.Context, routes *Routes, surplus ident.Slo
 	for _, table := range routes.copyTables()[0] {
 		for owner, slots := range table.Split(kept) {
 			asking, cancel := context.WithTimeout(ctx, connectTimeout)
-			reply, err := mesh.Call[tuple.Revision, pledge](asking, r.config.Endpoint, owner.Addr, vouchMethod, routes.Revision)
+			reply, err := mesh.Call[tuple.Revision, pledge](asking, r.config.Endpoint, mesh.Named(owner.Name, owner.Addr), vouchMethod, routes.Revision)
 			cancel()
 			if err == nil && reply.Name == owner.Name {
 				kept = kept.Minus(slots.Intersect(reply.Slots))

@@ -94,9 +94,12 @@ func (f *follower) resume(ctx context.Context) error {
 			return err
 		}
 		if committed < onDisk.Revision {
-			return fmt.Errorf("the data in %s is at revision %d, but the log ends at %d, so the log has lost records: "+
-				"restore the voters' data, or empty this directory to follow the log as it is", f.config.Dir, onDisk.Revision, committed)
+			return fmt.Errorf("the data in %s is at revision %d, but the log ends at %d, so the log has lost records. %s",
+				f.config.Dir, onDisk.Revision, committed, change.LostAdvice)
 		}
+	}
+	if inLog.Epochs().Through(onDisk.Revision) != onDisk.Epochs() {
+		return f.errDiverged(onDisk)
 	}
 	if err := f.matchLog(ctx, onDisk); err != nil {
 		return err
@@ -106,7 +109,7 @@ func (f *follower) resume(ctx context.Context) error {
 }
 
 // matchLog checks that the disk's last record is the log's, and not one that the log lost before it used the
-// revision again. Two such records never bear the same time.
+// revision again. Two such records never bear the same time. It covers the losses that no epoch marks.
 func (f *follower) matchLog(ctx context.Context, onDisk change.Checkpoint) error {
 	matches, err := persist(ctx, func(ctx context.Context) (matches bool, _ error) {
 		errSeen := errors.New("the record has been seen")
@@ -116,7 +119,7 @@ func (f *follower) matchLog(ctx context.Context, onDisk change.Checkpoint) error
 		})
 		switch {
 		case errors.Is(err, change.ErrTrimmed):
-			return true, nil // The disk is at the trim, where the log was durable, or is about to be discarded.
+			return true, nil // The epochs alone speak for a disk at the trim, and an older one is about to be discarded.
 		case errors.Is(err, errSeen):
 			return matches, nil
 		default:
@@ -124,10 +127,14 @@ func (f *follower) matchLog(ctx context.Context, onDisk change.Checkpoint) error
 		}
 	})
 	if err == nil && !matches {
-		return fmt.Errorf("the data in %s ends with a revision %d that is not the log's, so the log has lost records: "+
-			"restore the voters' data, or empty this directory to follow the log as it is", f.config.Dir, onDisk.Revision)
+		return f.errDiverged(onDisk)
 	}
 	return err
+}
+
+func (f *follower) errDiverged(onDisk change.Checkpoint) error {
+	return fmt.Errorf("the data in %s ends with a revision %d that is not the log's, so the log has lost records. %s",
+		f.config.Dir, onDisk.Revision, change.LostAdvice)
 }
 
 // startOver discards the disk, which the log has moved past, and follows from the log's present.

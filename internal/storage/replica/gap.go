@@ -28,7 +28,7 @@ type gapRequest struct {
 func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap, gentleRate int) (offered ident.SlotSet, _ error) {
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, gapService)
+	stream, err := r.config.Endpoint.OpenStream(opening, mesh.Named(peer.Name, peer.Addr), gapService)
 	if err != nil {
 		return offered, err
 	}

@@ -45,7 +45,7 @@ func (r *Replica) Get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key)
 		if m == nil {
 			a.found, err = r.getLocal(ctx, request)
 		} else {
-			a.found, err = mesh.Call[getRequest, []Found](ctx, r.config.Endpoint, m.Addr, getMethod, request)
+			a.found, err = mesh.Call[getRequest, []Found](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), getMethod, request)
 		}
 		if err == nil && len(a.found) != len(a.indexes) {
 			err = fmt.Errorf("asked about %d relationships, and was told of %d", len(a.indexes), len(a.found))

@@ -33,7 +33,7 @@ func readPages[Request any](
 			if m == nil {
 				return local(ctx, request(slots, after))
 			}
-			return mesh.Call[Request, rowsPage](ctx, r.config.Endpoint, m.Addr, method, request(slots, after))
+			return mesh.Call[Request, rowsPage](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), method, request(slots, after))
 		})
 		if err != nil {
 			return err

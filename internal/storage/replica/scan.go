@@ -123,7 +123,7 @@ func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*sour
 		if m == nil {
 			return r.scanLocal(ctx, request)
 		}
-		return mesh.Call[scanRequest, scanPage](ctx, r.config.Endpoint, m.Addr, scanMethod, request)
+		return mesh.Call[scanRequest, scanPage](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), scanMethod, request)
 	})
 	if err != nil {
 		return nil, err

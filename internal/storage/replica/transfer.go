@@ -45,7 +45,7 @@ type startTransfer func(ingest func(receiver) (store.Span, error)) error
 func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exportRequest, accept func(exportOffer, startTransfer) error) error {
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	stream, err := r.config.Endpoint.OpenStream(opening, peer.Addr, exportService)
+	stream, err := r.config.Endpoint.OpenStream(opening, mesh.Named(peer.Name, peer.Addr), exportService)
 	if err != nil {
 		return err
 	}

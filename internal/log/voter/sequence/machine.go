@@ -7,6 +7,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -21,6 +22,8 @@ type State struct {
 	Uptime time.Duration
 	// FormatRevision is that of the last placement that raised the format, or zero.
 	FormatRevision tuple.Revision
+	// Epoch is the last of the Checkpoint's epochs.
+	Epoch token.EpochID
 	// OldestKey is the revision of the oldest key that is remembered, or zero. It may differ a little between voters.
 	OldestKey tuple.Revision
 }
@@ -46,6 +49,7 @@ func (s *State) advance(r *change.Record) (plain bool) {
 			s.FormatRevision = r.Revision
 		}
 		s.PlacementRevision, s.Placement = r.Revision, r.Data
+		s.Epoch = s.Epochs().Last().ID
 	default:
 		return true
 	}

@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -26,6 +27,8 @@ type Sequencer struct {
 	batch         Batch
 	// now is the time of the batch's records.
 	now tuple.Time
+	// owedEpoch, if set, is to begin with the next placement whose format allows it.
+	owedEpoch token.EpochID
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
@@ -157,6 +160,9 @@ func (s *Sequencer) add(p *Prepared) {
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
 	if r.Kind == change.Schema {
 		r.Text = change.MarkSchema(r.Text, s.state.Format())
+	}
+	if r.Kind == change.Placement {
+		s.markEpochs(&r)
 	}
 	s.batch.Plain = s.state.advance(&r) && s.batch.Plain
 	s.resolver.add(r.Revision, p)

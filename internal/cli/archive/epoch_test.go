@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+// beginEpoch restarts every voter at once.
+func beginEpoch(cluster *testcluster.Cluster) {
+	before := cluster.Nodes[0].Node.Feed.Epochs()
+	for _, do := range []func(*testcluster.Process){(*testcluster.Process).Stop, (*testcluster.Process).Start} {
+		for _, v := range cluster.Voters {
+			do(v)
+		}
+	}
+	cluster.Await("an epoch", func() bool { return cluster.Nodes[0].Node.Feed.Epochs() != before })
+	time.Sleep(5 * time.Second)
+}
+
+func TestTokensOfEveryEpochOutliveARestore(t *testing.T) {
+	const row = "doc:a#viewer@user:ana"
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		var saved []*v1.ZedToken
+		for range 3 {
+			saved = append(saved, f.client.MustWrite(testcluster.Touch(row)))
+			beginEpoch(cluster)
+		}
+		saved = append(saved, f.client.MustWrite(testcluster.Touch(row)))
+		dir := f.backup()
+		lost := f.client.MustWrite(testcluster.Delete(row))
+		restored := start(f.T, "").mustRestore(dir)
+		for _, token := range saved {
+			if _, err := restored.check(wire.AtLeast(token), row); err != nil {
+				f.Error(err)
+			}
+		}
+		if _, err := restored.check(wire.AtLeast(lost), row); err == nil || !strings.Contains(err.Error(), "writes that were lost") {
+			f.Errorf("a token from after the backup gave %v", err)
+		}
+	})
+}
+
+func TestAnImportResumesInALaterEpoch(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		rows := viewers(400)
+		if _, err := f.load(slices.Insert(slices.Clone(rows), 200, "doc:x viewer ana")); err == nil {
+			f.Fatal("a bad row was imported")
+		}
+		beginEpoch(cluster)
+		f.Resume = true
+		if totals := f.mustLoad(rows); totals.Resumed == 0 {
+			f.Errorf("%+v", totals)
+		}
+	})
+}

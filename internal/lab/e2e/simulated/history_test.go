@@ -1,0 +1,335 @@
+package simulated
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+const quiet = slog.LevelError + 1
+
+// copyDisks returns a function that stops the processes, and starts them again from their disks as they are now.
+func copyDisks(processes ...*testcluster.Process) (putBack func()) {
+	var copies []*vfs.MemFS
+	for _, p := range processes {
+		copies = append(copies, p.CopyDisk())
+	}
+	return func() {
+		for _, p := range processes {
+			p.Crash()
+		}
+		for i, p := range processes {
+			p.Disk = copies[i]
+			p.Start()
+		}
+	}
+}
+
+// cutFromVoters parts a node from the log, and leaves it in touch with the other nodes.
+func cutFromVoters(cluster *testcluster.Cluster, node *testcluster.Process) (heal func()) {
+	each := func(do func(from, to string)) {
+		for _, v := range cluster.Voters {
+			do(v.Name, node.Name)
+			do(node.Name, v.Name)
+		}
+	}
+	each(cluster.Network.Cut)
+	return func() { each(cluster.Network.Heal) }
+}
+
+func wantStopped(t *testing.T, cluster *testcluster.Cluster, p *testcluster.Process, cause string) {
+	t.Helper()
+	cluster.Await(p.Name+" to stop", func() bool { return p.Node.Err() != nil })
+	if err := p.Node.Err(); !strings.Contains(err.Error(), cause) {
+		t.Errorf("%s stopped with %v", p.Name, err)
+	}
+}
+
+func wantProblem(t *testing.T, asked *testcluster.Process, part string) {
+	t.Helper()
+	if problems := strings.Join(asked.Node.Status.Report(t.Context()).Problems, "\n"); !strings.Contains(problems, part) {
+		t.Errorf("the status lacks %q:\n%s", part, problems)
+	}
+}
+
+func TestATokenOfALostWriteIsRefused(t *testing.T) {
+	for _, regions := range []int{1, 3} {
+		t.Run(fmt.Sprint(regions, " regions"), func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Regions: regions}, func(t *testing.T, cluster *testcluster.Cluster) {
+				c := cluster.Nodes[0].Client()
+				c.MustWriteSchema(testcluster.LedgerSchema)
+				var kept, lost []*v1.ZedToken
+				for round := range 3 {
+					kept = append(kept, c.MustWrite(testcluster.Touch(sharedPlan)))
+					time.Sleep(3 * time.Second)
+					putBack := copyDisks(cluster.Processes()...)
+					time.Sleep(10 * time.Second)
+					lost = append(lost, c.MustWrite(testcluster.Delete(sharedPlan)))
+					putBack()
+					cluster.AwaitServing()
+					c = cluster.Nodes[0].Client()
+					wantLost(t, c, lost...)
+					for i := range 40 { // The revisions are given out again.
+						c.MustWrite(testcluster.Touch(fmt.Sprintf("doc:%d#viewer@user:%d", round, i)))
+					}
+					wantLost(t, c, lost...)
+					for _, token := range kept {
+						if !c.MustAllow(wire.AtLeast(token), sharedPlan) || !c.MustAllow(wire.Exactly(token), sharedPlan) {
+							t.Errorf("round %d: the token of a write that was kept denies", round)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func wantLost(t *testing.T, c *testcluster.Client, lost ...*v1.ZedToken) {
+	t.Helper()
+	shared := tuple.MustParse(sharedPlan)
+	q := reference.Query{Resource: shared.Resource, Permission: shared.Relation, Subject: shared.Subject}
+	for _, token := range lost {
+		_, _, fresh := c.Check(t.Context(), wire.AtLeast(token), q)
+		_, _, exact := c.Check(t.Context(), wire.Exactly(token), q)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		changes, watch := c.Watch(ctx, &v1.WatchRequest{OptionalStartCursor: token})
+		if watch == nil {
+			_, watch = changes.Recv()
+		}
+		cancel()
+		for _, err := range []error{fresh, exact, watch} {
+			if status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "writes that were lost") {
+				t.Fatalf("the token of a lost revocation gave %v", err)
+			}
+		}
+	}
+}
+
+func TestACursorOfALostSnapshotIsRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		page := func(after *v1.Cursor) (*v1.ReadRelationshipsResponse, error) {
+			return must(cluster.Nodes[0].Client().ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{
+				Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}, OptionalLimit: 1, OptionalCursor: after,
+			})).Recv()
+		}
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		c.MustWrite(testcluster.Touch("doc:a#viewer@user:ana", "doc:b#viewer@user:ana"))
+		kept := must(page(nil)).GetAfterResultCursor()
+		time.Sleep(3 * time.Second)
+		putBack := copyDisks(cluster.Processes()...)
+		c.MustWrite(testcluster.Delete("doc:b#viewer@user:ana"))
+		lost := must(page(nil)).GetAfterResultCursor()
+		putBack()
+		cluster.AwaitServing()
+		time.Sleep(5 * time.Second)
+		if row, err := page(lost); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("the cursor of a lost snapshot gave %v, %v", row, err)
+		}
+		for _, cursor := range []*v1.Cursor{kept, must(page(nil)).GetAfterResultCursor()} {
+			must(page(cursor))
+		}
+	})
+}
+
+func TestTokensFromBeforeEpochsStayValidAndThoseLostAreRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		kept := c.MustWrite(testcluster.Touch(sharedPlan))
+		putBack := copyDisks(cluster.Processes()...)
+		time.Sleep(20 * time.Second)
+		lost := c.MustWrite(testcluster.Delete(sharedPlan))
+		putBack()
+		cluster.AwaitServing()
+		cluster.RaiseFormat()
+		time.Sleep(30 * time.Second)
+		c = cluster.Nodes[0].Client()
+		if wantLost(t, c, lost); !c.MustAllow(wire.AtLeast(kept), sharedPlan) {
+			t.Error("the token of a write that was kept denies")
+		}
+	})
+}
+
+func TestATokenOfAWriteWhoseLossWasAcceptedIsRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		survivor, writer := cluster.Nodes[0], cluster.Nodes[1].Client()
+		writer.MustWriteSchema(testcluster.LedgerSchema)
+		kept := writer.MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(3 * time.Second)
+		survivor.Stop()
+		cluster.Voters[0].Stop()
+		lost := writer.MustWrite(testcluster.Delete(sharedPlan))
+		for _, p := range slices.Concat(cluster.Nodes[1:], cluster.Voters[1:]) {
+			p.Crash()
+			p.Disk = vfs.NewCrashableMem()
+		}
+		for _, p := range cluster.Processes() {
+			p.Start()
+		}
+		time.Sleep(6 * time.Second)
+		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
+		defer endpoint.Close()
+		must(voter.Admin{Endpoint: endpoint, Addrs: []string{cluster.Voters[0].Addr}}.Override(t.Context(), true))
+		cluster.AwaitServing() // The nodes were started before the loss was accepted.
+		time.Sleep(time.Minute)
+		if wantLost(t, survivor.Client(), lost); !survivor.Client().MustAllow(wire.AtLeast(kept), sharedPlan) {
+			t.Error("the token of a write that was kept denies")
+		}
+	})
+}
+
+func TestNodesThatRunOnWhileTheVotersArePutBackStop(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		ahead := cluster.Nodes[0]
+		ahead.Client().MustWriteSchema(testcluster.LedgerSchema)
+		putBack := copyDisks(cluster.Voters...)
+		time.Sleep(10 * time.Second)
+		ahead.Client().MustWrite(testcluster.Touch(sharedPlan))
+		putBack()
+		for _, p := range cluster.Nodes {
+			wantStopped(t, cluster, p, "the log has lost records")
+		}
+	})
+}
+
+// The log no longer has the disk's last record to compare it with.
+func TestADivergedDiskAtTheTrimIsRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		sound, diverged := cluster.Nodes[0], cluster.Nodes[1]
+		sound.Client().MustWriteSchema(testcluster.LedgerSchema)
+		time.Sleep(3 * time.Second)
+		putBack := copyDisks(cluster.Voters[0], sound)
+		sound.Client().MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(5 * time.Second)
+		store := diverged.Node.Replica.Store()
+		diverged.Stop()
+		putBack()
+		cluster.AwaitServing()
+		time.Sleep(20 * time.Second)
+		if err := sound.Node.Feed.Trim(t.Context(), store.Applied(), sound.Node.Replica.Routes().Revision); err != nil {
+			t.Fatal(err)
+		}
+		diverged.Start()
+		wantStopped(t, cluster, diverged, "the log has lost records")
+	})
+}
+
+// A node misses a restore, or the return of old disks, and runs on where the others can reach it.
+func TestANodeOfAnotherHistoryAnswersNoOtherNode(t *testing.T) {
+	for name, cause := range map[string]string{"another cluster": "the voters are now those of cluster", "old disks": "lost records"} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+				asked, left := cluster.Nodes[0], cluster.Nodes[1]
+				others := slices.Concat(cluster.Nodes[:1], cluster.Nodes[2:], cluster.Voters)
+				asked.Client().MustWriteSchema(testcluster.LedgerSchema)
+				time.Sleep(3 * time.Second)
+				putBack := copyDisks(others...)
+				var rows []string
+				for i := range 40 {
+					rows = append(rows, fmt.Sprintf("doc:%d#viewer@user:ana", i))
+				}
+				asked.Client().MustWrite(testcluster.Touch(rows...))
+				time.Sleep(time.Minute)
+
+				heal := cutFromVoters(cluster, left)
+				if name == "old disks" {
+					putBack()
+				} else {
+					for _, p := range others {
+						p.Crash()
+						p.Disk = vfs.NewCrashableMem()
+					}
+					for _, p := range others {
+						p.Start()
+					}
+				}
+				cluster.Await("the others to serve", asked.Node.API.Serving)
+				c := asked.Client()
+				if name == "another cluster" {
+					c.MustWriteSchema(testcluster.LedgerSchema)
+				}
+				time.Sleep(10 * time.Second)
+				for _, row := range rows {
+					if c.MustAllow(wire.Latest(), row) {
+						t.Fatalf("%s, which only the other history has, is allowed", row)
+					}
+				}
+				read := must(c.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
+				if row, err := read.Recv(); !errors.Is(err, io.EOF) {
+					t.Errorf("a read of no rows gave %v, %v", row, err)
+				}
+				wantProblem(t, asked, left.Name+" has the data of another cluster, or of another history")
+				heal()
+				wantStopped(t, cluster, left, cause)
+			})
+		})
+	}
+}
+
+func TestANodeAtAnothersAddressIsNotThatNode(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		asked, dead, squatter := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+		dead.Stop()
+		squatter.Stop()
+		squatter.Addr = dead.Addr
+		squatter.Start()
+		cluster.Await("the new address to be known", func() bool { return asked.Node.Replica.Routes().Placement.Member(squatter.Name).Addr == dead.Addr })
+		wantProblem(t, asked, "is "+squatter.Name+", and not "+dead.Name)
+
+		endpoint := must(mesh.Listen(cluster.Network.Host("caller"), "", nil))
+		defer endpoint.Close()
+		if _, err := endpoint.OpenStream(t.Context(), mesh.Named(dead.Name, dead.Addr), "any"); mesh.Stranger(err) == nil {
+			t.Errorf("a stream to the dead node gave %v", err)
+		}
+	})
+}
+
+func TestOnlyAColdStartBeginsAnEpoch(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		n := cluster.Nodes[0]
+		n.Client().MustWriteSchema(testcluster.LedgerSchema)
+		for _, down := range []time.Duration{0, 5 * time.Second} {
+			for _, v := range cluster.Voters {
+				v.Crash()
+				time.Sleep(down)
+				v.Start()
+				time.Sleep(15 * time.Second)
+			}
+		}
+		if epochs := n.Node.Feed.Epochs(); epochs != "" {
+			t.Errorf("crashes of one voter at a time began epochs %x", epochs)
+		}
+		before := n.Client().MustWrite(testcluster.Touch(sharedPlan))
+		copyDisks(cluster.Voters...)()
+		after := n.Client().MustWrite(testcluster.Delete(sharedPlan))
+		if n.Node.Feed.Epochs() == "" {
+			t.Error("a cold start of the voters began no epoch")
+		}
+		time.Sleep(5 * time.Second)
+		for _, p := range cluster.Nodes {
+			if c := p.Client(); c.MustAllow(wire.AtLeast(after), sharedPlan) || !c.MustAllow(wire.Exactly(before), sharedPlan) {
+				t.Errorf("%s, which ran on, answers wrongly", p.Name)
+			}
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package token
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// EpochID tells apart the records that have borne one revision. It is random, and zero until a log's first cold start.
+type EpochID uint32
+
+// Epoch is a stretch of the log that begins at a cold start.
+//
+// Voters that all start again cannot tell whether their disks are old copies, and so whether the next revisions have
+// been given out before. They begin an epoch, and a token names its epoch as well as its revision.
+type Epoch struct {
+	First tuple.Revision
+	ID    EpochID
+}
+
+// EpochBytes is the size of an encoded Epoch.
+const EpochBytes = 12
+
+// Epochs lists a log's epochs in order, encoded. The one with which the log began is left out.
+type Epochs string
+
+// Then returns the list with one more.
+func (e Epochs) Then(next Epoch) Epochs {
+	return e + Epochs(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(next.First)), uint32(next.ID)))
+}
+
+func (e Epochs) count() int { return len(e) / EpochBytes }
+
+// at returns the log's first epoch for an index of -1.
+func (e Epochs) at(i int) Epoch {
+	if i < 0 {
+		return Epoch{}
+	}
+	raw := []byte(e[i*EpochBytes:][:EpochBytes])
+	return Epoch{First: tuple.Revision(binary.BigEndian.Uint64(raw)), ID: EpochID(binary.BigEndian.Uint32(raw[8:]))}
+}
+
+// Last returns the newest epoch.
+func (e Epochs) Last() Epoch { return e.at(e.count() - 1) }
+
+// Stamp is what a token says: a revision, and which of the records that have borne it is meant.
+type Stamp struct {
+	Revision tuple.Revision
+	Epoch    EpochID
+}
+
+// Stamp returns that of a revision, supposing that no further epoch begins before it.
+func (e Epochs) Stamp(revision tuple.Revision) Stamp {
+	return Stamp{Revision: revision, Epoch: e.Through(revision).Last().ID}
+}
+
+// Has reports whether a stamp is of this history, supposing that no further epoch begins before its revision.
+func (e Epochs) Has(at Stamp) bool { return e.Stamp(at.Revision) == at }
+
+// Through returns the epochs that had begun by a revision.
+func (e Epochs) Through(revision tuple.Revision) Epochs {
+	if revision >= e.Last().First {
+		return e
+	}
+	return e[:EpochBytes*sort.Search(e.count(), func(i int) bool { return e.at(i).First > revision })]
+}
+
+// ErrLost refuses a token or a cursor whose stamp is not the log's.
+var ErrLost error = fault.New(codes.InvalidArgument, "", "invalid token: it names writes that were lost, since the cluster's "+
+	"data was put back from an older copy; make those writes again, and replace the token")

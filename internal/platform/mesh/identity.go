@@ -1,0 +1,125 @@
+package mesh
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// History names the log whose revisions a node counts. It is zero until the node has reached the log.
+type History = [8]byte
+
+// Named returns an address at which only the named node may answer, and only while it has the caller's History.
+// Whatever sends or asks for a revision's data must use one, since any process may have taken over a plain address.
+func Named(name, addr string) string { return name + "@" + addr }
+
+func splitNamed(named string) (name, addr string) {
+	at := strings.LastIndexByte(named, '@')
+	return named[:max(at, 0)], named[at+1:]
+}
+
+// StrangerError reports that another process than the one that was named answers at an address.
+type StrangerError struct{ Addr, Cause string }
+
+func (e *StrangerError) Error() string { return fmt.Sprintf("the process at %s %s", e.Addr, e.Cause) }
+
+// Stranger returns the StrangerError in an error's chain, or nil.
+func Stranger(err error) *StrangerError {
+	stranger, _ := errors.AsType[*StrangerError](err)
+	return stranger
+}
+
+// strangerMark begins the refusal of a greeting that was meant for another.
+const strangerMark = "\x00"
+
+// identity is what an endpoint proves to those who dial it by name.
+type identity struct {
+	name    string
+	history History
+	// required reports whether a peer that is too old to check a greeting must be refused.
+	required func() bool
+}
+
+// SetName makes the endpoint that of a node.
+func (e *Endpoint) SetName(name string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.identity.name = name
+}
+
+// RequireProof refuses nodes of earlier releases while required is true. Otherwise they are taken at their address.
+func (e *Endpoint) RequireProof(required func() bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.identity.required = required
+}
+
+// SetHistory changes the node's history, and closes each stream whose other end is not known to have the new one.
+func (e *Endpoint) SetHistory(history History) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.identity.history = history
+	for s := range e.streams {
+		if s.history != nil && *s.history != history {
+			_ = s.closeWith(errors.New("this node has learned of a new start of the log"))
+		}
+	}
+}
+
+// greeting is the first frame of a stream.
+type greeting struct {
+	service string
+	// name, if set, is the node that the opener wants, and history the opener's.
+	name    string
+	history History
+}
+
+func (g greeting) encode() []byte {
+	if g.name == "" {
+		return []byte(g.service)
+	}
+	return fmt.Appendf(nil, "%s\x00%s%s", g.service, g.history[:], g.name)
+}
+
+func decodeGreeting(frame []byte) (g greeting) {
+	var rest string
+	g.service, rest, _ = strings.Cut(string(frame), "\x00")
+	g.name = rest[copy(g.history[:], rest):]
+	return g
+}
+
+// greetingFor returns what a stream that has had its handshake must be opened with, to reach a named node or any process.
+func (e *Endpoint) greetingFor(s *Stream, name, addr, service string) (greeting, error) {
+	g := greeting{service: service}
+	if name == "" {
+		return g, nil
+	}
+	e.mu.Lock()
+	own := e.identity
+	s.history = &own.history
+	e.mu.Unlock()
+	if s.protocol() == protocol {
+		g.name, g.history = name, own.history
+	} else if own.required != nil && own.required() {
+		return g, &StrangerError{addr, "runs a version that is too old for this cluster, or belongs to another"}
+	}
+	return g, nil
+}
+
+// misfit says how this endpoint differs from the one that a greeting was meant for, or returns "". The caller holds the mutex.
+//
+// A node with no history yet has no revision to answer from, and none to ask for. Its streams are judged when it gets one.
+func (e *Endpoint) misfit(s *Stream, g greeting) string {
+	switch own := e.identity; {
+	case g.name == "":
+		return ""
+	case own.name == "":
+		return fmt.Sprintf("is not %.64s", g.name)
+	case own.name != g.name:
+		return fmt.Sprintf("is %s, and not %.64s", own.name, g.name)
+	case own.history != g.history && own.history != History{} && g.history != History{}:
+		return "has the data of another cluster, or of another history of this one"
+	}
+	s.history = &g.history
+	return ""
+}

@@ -1,0 +1,36 @@
+# The token of a lost write allowed, once its revision had been used again
+
+State: fixed, but for the cases at the end. X2.
+
+Found by earlier tests and a reading of the journal and documents.
+
+**How it showed.** Copy the directory of `pemba serve`, revoke, put the copy back and write a few times: a check with the revocation's token allowed. So it did after every voter was put back, and after `--accept-loss`.
+A node that ran on meanwhile counted as fresh, and missed every new write up to its own head. A diverged disk passed if the log was trimmed at exactly its revision.
+
+**Cause.** A token, a subscription and a disk each named only a revision.
+
+**Fix.** A leader begins an *epoch* unless at least half of the voters have followed a leader since they started. The list of epochs is in the placement, so it is in every checkpoint and on every disk.
+An epoch's 32 random bits are XORed into the cluster's name in tokens, cursors, calls to voters, pushed records and greetings between nodes. Old tokens are those of epoch zero.
+A node takes a new name only from a checkpoint that a majority confirmed, and only if the epoch began after every revision that it has been told of. Otherwise it stops. A starting node compares its disk's epochs with the log's.
+A backup lists the end of each epoch as it lists ancestors, so its format did not change.
+
+The token's layout and the place of the list come from [the design that was not shipped](../unshipped/epochs.md). The rest differs:
+
+- That one kept the epochs in the node's head. A write's token is made before the head has the write, so it needed conflicts at each epoch and a special case in Watch. Here the feed holds them, and it has them before it passes on any revision.
+- It checked only probes. A relay or a peer could still serve the lost history.
+- It began an epoch if any one voter had restarted. Each epoch now closes the streams between nodes, so an ordinary failover must begin none.
+
+A starting node used to keep the first name that any voter gave, which after `--accept-loss` could be the old one. It now waits for a confirmed one.
+The advice to a node that is ahead of the log no longer says to empty it without asking who else has its slots.
+
+**Cost.** 13 bytes of the placement for each cold start, for ever. A check with a lost token costs a trip to a quorum before it is refused. A Watch from a token that the node has not reached waits up to 5 s for it, and is then refused.
+`pemba import --resume` of an earlier release does not find its note after a cold start, since it names the cluster by a token.
+
+**Tests.** `TestATokenOfALostWriteIsRefused`, `TestACursorOfALostSnapshotIsRefused`, `TestATokenOfAWriteWhoseLossWasAcceptedIsRefused`, `TestNodesThatRunOnWhileTheVotersArePutBackStop` and `TestADivergedDiskAtTheTrimIsRefused` fail if no epoch is begun.
+`TestOnlyAColdStartBeginsAnEpoch`, `TestTokensOfEveryEpochOutliveARestore` and `TestAnImportResumesInALaterEpoch` guard what epochs could break.
+
+**Not covered.**
+
+- A snapshot of a machine that includes its memory, put back on most voters. No process starts, so nothing can tell.
+- A copy that holds records which were not yet committed, and which a later election replaced. If it is put back, they are committed in the old epoch, and the tokens of their replacements pass. Only an epoch at every election would close that, at the price of every stream between nodes at every failover.
+- A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart.
