@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -91,8 +92,12 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 	if f.threads > 0 {
 		runtime.GOMAXPROCS(f.threads)
 	}
+	dir, err := f.dataDir(file, name)
+	if err != nil {
+		return node.Host{}, err
+	}
 	host := node.Host{
-		FS: vfs.Default, Dir: cmp.Or(f.data, filepath.Join(cmp.Or(file.Data, "pemba-data"), name)),
+		FS: vfs.Default, Dir: dir,
 		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address),
 		Logger: f.log.logger(cmd, "name", name),
 	}
@@ -100,6 +105,25 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 		host.Network = mesh.Proxied{Proxy: file.Proxy, Caller: name}
 	}
 	return host, nil
+}
+
+// dataDir returns the named process's folder. The default is beside the config file, so that it is the same from any
+// working directory. Earlier releases put it in that directory, and data that is there must not be passed over.
+func (f *memberFlags) dataDir(file config.Cluster, name string) (string, error) {
+	if f.data != "" || file.Data != "" {
+		return cmp.Or(f.data, filepath.Join(file.Data, name)), nil
+	}
+	here := filepath.Join("pemba-data", name)
+	dir := filepath.Join(filepath.Dir(f.configFile), here)
+	found, err := os.Stat(here)
+	if err != nil {
+		return dir, nil //nolint:nilerr // There is nothing to pass over.
+	}
+	if meant, err := os.Stat(dir); err != nil || !os.SameFile(found, meant) {
+		return "", fmt.Errorf("the working directory has data in %s, but the default is %s, beside the config file: "+
+			"set `data` in that file to the folder that holds the newest", here, dir)
+	}
+	return dir, nil
 }
 
 // operate returns an endpoint from which an operator's command calls the cluster's processes.
