@@ -89,14 +89,21 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 			return fmt.Errorf("the voter at %s is %s, not %s", r.Add.Addr, s.Name, r.Add.Name)
 		}
 	}
+	if err := a.checkOneCluster(ctx); err != nil {
+		return err
+	}
 	for first := true; ; first = false {
 		leader, err := a.awaitLeader(ctx)
 		if err != nil {
 			return err
 		}
 		leaving := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Remove })
-		if first && !leaving && r.Add == nil {
+		switch absent := first && !leaving && r.Remove != ""; {
+		case absent && r.Add == nil:
 			return fmt.Errorf("there is no voter named %s", r.Remove)
+		case absent && !leader.Reseated:
+			return fmt.Errorf("the log that %s leads has never had a voter named %s, so do not retire that one. If %s was started with no voter of "+
+				"the old log in its list, it has founded another cluster: list both, and start it again with an empty disk", leader.Name, r.Remove, r.Add.Name)
 		}
 		if !leaving && (r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })) {
 			return nil
@@ -106,6 +113,24 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 		}
 		time.Sleep(adminPause)
 	}
+}
+
+func (a Admin) checkOneCluster(ctx context.Context) error {
+	if one, other, found := TwoClusters(a.Survey(ctx)); found {
+		return fmt.Errorf("voters %s and %s have the data of different clusters: start the one that is new with an empty disk", one, other)
+	}
+	return nil
+}
+
+// TwoClusters names two of the voters that belong to different clusters, if any do.
+func TwoClusters(voters []Status) (one, other string, found bool) {
+	voters = slices.DeleteFunc(slices.Clone(voters), func(s Status) bool { return s.Cluster == [8]byte{} })
+	for _, s := range voters {
+		if s.Cluster != voters[0].Cluster {
+			return voters[0].Name, s.Name, true
+		}
+	}
+	return "", "", false
 }
 
 // Override lets the voters that answer start without those that do not, and waits until they have a leader.

@@ -128,7 +128,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 	if err := proto.Unmarshal(e.GetData(), &confChange); err != nil {
 		return err
 	}
-	next := roster{Index: e.GetIndex()}
+	next := roster{Index: e.GetIndex(), Term: e.GetTerm()}
 	if err := decode(confChange.GetContext(), &next.Seats); err != nil {
 		return err
 	}
@@ -137,6 +137,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 	if c.raft != nil {
 		c.reconfigure(previous, next)
 		c.adoptRoster(next)
+		c.writeNote() // This syncs the commit, so that a restart does not wait for a voter that has left.
 	}
 	return nil
 }

@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -43,6 +41,8 @@ type core struct {
 
 	applied
 	peering
+	identifying
+	noting
 	recovering
 	proposing
 	leading
@@ -52,10 +52,8 @@ type core struct {
 }
 
 func newCore(v *Voter, self Member) *core {
-	var random [8]byte
-	rand.Read(random[:])
 	return &core{
-		Voter: v, self: self, id: self.id(), incarnation: binary.BigEndian.Uint64(random[:]), started: time.Now(),
+		Voter: v, self: self, id: self.id(), started: time.Now(),
 		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
 		peering:   peering{peers: map[uint64]*peer{}},
 		proposing: proposing{pending: map[change.RequestID]*pending{}, limit: NoLimit},
@@ -68,6 +66,9 @@ func (c *core) start() {
 	c.readClock()
 	c.suspect()
 	c.adoptRoster(rosterOf(c.config.Members))
+	for _, m := range c.config.Members {
+		c.meet(m)
+	}
 	c.survey()
 	c.publishStatus()
 }
@@ -117,6 +118,7 @@ func (c *core) tick() {
 	c.tickLimit()
 	c.survey()
 	if c.raft != nil {
+		c.checkRoster()
 		c.tickElection()
 		c.tickRequests()
 		c.tickReads()

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -32,12 +34,16 @@ type host struct {
 	member   Member
 	disk     *vfs.MemFS
 	wrap     func(vfs.FS) vfs.FS
+	private  bool
 	history  time.Duration
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
 	// sent counts the bytes that it has sent to the other voters.
 	sent atomic.Int64
 }
+
+// machine is the host's name on the network, which is its voter's unless it has replaced another.
+func (h *host) machine() string { return strings.TrimSuffix(h.member.Addr, ":1") }
 
 // withGroup runs a test against n voters that have elected a leader.
 func withGroup(t *testing.T, n int, test func(*group)) {
@@ -70,8 +76,8 @@ func (g *group) addHost(name, region string) *host {
 	h := &host{member: Member{Name: name, Region: region, Addr: name + ":1"}, disk: vfs.NewCrashableMem()}
 	for _, other := range g.hosts {
 		delay := netem.RoundTrip(region, other.member.Region) / 2
-		g.network.Delay(name, other.member.Name, delay)
-		g.network.Delay(other.member.Name, name, delay)
+		g.network.Delay(name, other.machine(), delay)
+		g.network.Delay(other.machine(), name, delay)
 	}
 	g.hosts = append(g.hosts, h)
 	return h
@@ -81,17 +87,21 @@ func (g *group) start(hosts ...*host) {
 	g.Helper()
 	for _, h := range hosts {
 		var err error
-		h.endpoint, err = mesh.Listen(metered{g.network.Host(h.member.Name), &h.sent}, h.member.Addr, nil)
+		h.endpoint, err = mesh.Listen(metered{g.network.Host(h.machine()), &h.sent}, h.member.Addr, nil)
 		g.must(err)
+		members := slices.Clone(g.members)
+		if i := slices.IndexFunc(members, func(m Member) bool { return m.Name == h.member.Name }); i >= 0 {
+			members[i] = h.member
+		}
 		config := Config{
-			Name: h.member.Name, Members: g.members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history,
+			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, Private: h.private,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		}
 		if h.wrap != nil {
 			config.FS = h.wrap(h.disk)
 		}
 		if os.Getenv("PEMBA_TEST_LOG") != "" {
-			config.Logger = slog.New(slog.NewTextHandler(g.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", h.member.Name)
+			config.Logger = slog.New(slog.NewTextHandler(g.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("at", h.machine())
 		}
 		h.Voter, err = Open(config)
 		g.must(err)
@@ -120,8 +130,8 @@ func (g *group) cut(side, other []*host) (heal func()) {
 	each := func(do func(from, to string)) {
 		for _, a := range side {
 			for _, b := range other {
-				do(a.member.Name, b.member.Name)
-				do(b.member.Name, a.member.Name)
+				do(a.machine(), b.machine())
+				do(b.machine(), a.machine())
 			}
 		}
 	}

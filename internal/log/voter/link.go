@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,10 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hel
 			err = l.carry(ctx, stream)
 			l.up.Store(false)
 		}
+		var refused *refusal
+		if errors.As(err, &refused) {
+			v.post(ctx, func(c *core) { c.hearRefusal(refused) })
+		}
 		v.config.Logger.Debug("no link to a voter", "voter", greeting.To, "cause", err)
 	}
 }
@@ -62,7 +67,12 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting hello) (*mesh.St
 	if err := stream.Send(encode(greeting)); err != nil {
 		return nil, err
 	}
-	if _, err := stream.Recv(); err != nil {
+	answer, err := stream.Recv()
+	if err == nil && len(answer) > 0 {
+		refused := new(refusal)
+		err = errors.Join(refused, decode(answer, refused))
+	}
+	if err != nil {
 		stream.Close()
 		return nil, err
 	}
@@ -73,10 +83,16 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	var packed mesh.Packed
+	var told *identity
 	for {
 		select {
 		case e := <-l.queue:
 			l.queuedBytes.Add(-int64(e.bytes))
+			if e.Identity == told {
+				e.Identity = nil
+			} else {
+				told = e.Identity
+			}
 			frame, err := encodeEnvelope(e)
 			if err != nil {
 				return err
@@ -99,6 +115,7 @@ type inbound struct {
 	stream      *mesh.Stream
 	peer        *peer
 	incarnation uint64
+	cluster     [8]byte
 	epoch       int
 }
 
@@ -110,8 +127,12 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	if frame, err := stream.Recv(); err != nil || decode(frame, &greeting) != nil {
 		return
 	}
-	in := &inbound{stream: stream, incarnation: greeting.Incarnation}
+	in := &inbound{stream: stream, incarnation: greeting.Incarnation, cluster: greeting.Cluster}
 	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
+	var refused *refusal
+	if errors.As(err, &refused) && greeting.Generation != 0 && stream.Send(encode(refused)) == nil {
+		stream.Finish()
+	}
 	if err != nil || stream.Send([]byte{}) != nil {
 		return
 	}

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -18,16 +17,17 @@ const maxGuessBytes = 64 << 10
 
 // greet accepts a stream from another voter.
 func (c *core) greet(h hello, in *inbound) error {
-	own, unknown := c.machine.Cluster.Name, [8]byte{}
-	if h.To != c.self.Name || h.From.Name == c.self.Name || h.Cluster != own && h.Cluster != unknown && own != unknown {
-		err := fmt.Errorf("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
+	if refused := c.judge(h); refused != nil {
 		if c.ticks >= c.quietUntil {
 			c.quietUntil = c.ticks + complainTicks
-			c.config.Logger.Error("refused a voter", "cause", err)
+			c.config.Logger.Error("refused a voter", "cause", refused)
 		}
-		return err
+		return refused
 	}
 	in.peer = c.connect(h.From)
+	if h.Generation != 0 {
+		c.hearClaim(h.claim())
+	}
 	c.hearOf(in.peer, h.Incarnation)
 	in.epoch = in.peer.epoch
 	return nil
@@ -47,6 +47,11 @@ func (c *core) hearOf(p *peer, run uint64) {
 		c.setRun(p, run)
 	}
 	p.pastRuns = append(p.pastRuns[max(len(p.pastRuns)+1-maxPastRuns, 0):], run)
+	c.forgetRun(p)
+}
+
+// forgetRun ends the streams from a peer, and withdraws what it has said on them.
+func (c *core) forgetRun(p *peer) {
 	p.epoch++
 	p.report = nil
 	c.discount(p.id)
@@ -61,9 +66,17 @@ func (c *core) setRun(p *peer, run uint64) {
 // open acts on an envelope from a peer.
 func (c *core) open(in *inbound, e *envelope) {
 	p := in.peer
-	if in.epoch != p.epoch {
+	if e.Identity != nil {
+		in.cluster = e.Identity.Cluster
+	}
+	if in.epoch != p.epoch || c.foreign(in.cluster) {
 		in.stream.Close()
 		return
+	}
+	if e.Identity != nil {
+		for _, heard := range e.Identity.Claims {
+			c.hearClaim(heard)
+		}
 	}
 	p.activeAt = c.uptime()
 	c.setRun(p, in.incarnation)
@@ -71,6 +84,9 @@ func (c *core) open(in *inbound, e *envelope) {
 		if other := c.peers[i.Voter]; other != nil {
 			c.hearOf(other, i.Run)
 		}
+	}
+	if p.diverged() {
+		e.messages = nil
 	}
 	for _, m := range e.messages {
 		if err := c.admit(m); err != nil {
@@ -146,7 +162,7 @@ func (c *core) flushLink(p *peer, l *link) {
 	if e == nil {
 		return
 	}
-	l.filling, e.Runs = nil, c.runs
+	l.filling, e.Runs, e.Identity = nil, c.runs, c.identity()
 	if !l.send(e) && l == p.bulk && c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}

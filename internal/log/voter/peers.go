@@ -120,9 +120,14 @@ func (c *core) adoptRoster(r roster) {
 		if i := slices.IndexFunc(c.config.Members, func(m Member) bool { return m.Name == s.Name }); i >= 0 {
 			s.Member = c.config.Members[i]
 		}
-		if s.id() != c.id && c.peers[s.id()] == nil {
-			c.connect(s.Member)
-		}
+		c.meet(s.Member)
+	}
+}
+
+// meet connects to another voter, unless it is known already.
+func (c *core) meet(m Member) {
+	if m.id() != c.id && c.peers[m.id()] == nil {
+		c.connect(m)
 	}
 }
 
@@ -137,17 +142,23 @@ func (c *core) connect(m Member) *peer {
 	} else {
 		p.disconnect()
 	}
-	ctx, cancel := context.WithCancel(c.running)
-	p.Member, p.disconnect, p.distance = m, cancel, distance{}
-	p.control = c.openLink(ctx, m, func(c *core) { c.ping(p) })
-	p.bulk = c.openLink(ctx, m, func(c *core) { c.lostEntries(p) })
-	p.heavy = c.openLink(ctx, m, func(c *core) { c.lostRequests(p, p.heavy) })
+	p.Member, p.distance = m, distance{}
+	c.openLinks(p)
 	return p
+}
+
+func (c *core) openLinks(p *peer) {
+	ctx, cancel := context.WithCancel(c.running)
+	p.disconnect = cancel
+	p.control = c.openLink(ctx, p.Member, func(c *core) { c.ping(p) })
+	p.bulk = c.openLink(ctx, p.Member, func(c *core) { c.lostEntries(p) })
+	p.heavy = c.openLink(ctx, p.Member, func(c *core) { c.lostRequests(p, p.heavy) })
 }
 
 func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
 	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
-	if greeting := (hello{From: c.self, To: to.Name, Incarnation: c.incarnation}); c.config.Endpoint != nil {
+	greeting := hello{From: c.self, To: to.Name, Incarnation: c.incarnation, Generation: c.claims.of(c.id).Generation}
+	if c.config.Endpoint != nil {
 		c.workers.Go(func() { c.keepOpen(ctx, l, to.Addr, greeting, opened) })
 	}
 	return l
@@ -158,7 +169,7 @@ func (c *core) tickPeers() {
 		return
 	}
 	for id, p := range c.peers {
-		if _, seated := c.roster.seat(id); !seated && c.uptime()-p.activeAt > unseatedTime {
+		if _, seated := c.roster.seat(id); !seated && c.raft != nil && c.uptime()-p.activeAt > unseatedTime {
 			p.disconnect()
 			p.epoch++
 			delete(c.peers, id)
@@ -170,12 +181,16 @@ func (c *core) tickPeers() {
 }
 
 func (c *core) ping(p *peer) {
-	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.incarnation, Uptime: c.uptime()}
+	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.incarnation, Uptime: c.uptime(), Applied: c.lastApplied()}
 }
 
 func (c *core) answerPing(p *peer, asked ping) {
+	if !c.claimIsSynced(p.id) {
+		return
+	}
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
+		Applied: c.lastApplied(), Diverged: c.contradicts(asked.Applied),
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 		Format: c.config.Format.Reads(), Limits: c.nodesLimits(), Cold: !c.warm,
@@ -194,7 +209,12 @@ func (c *core) hearReport(p *peer, r *report) {
 	}
 	if c.standing == recovery.Suspect && c.lastPosition().Before(r.Saw) {
 		c.standing = recovery.Lossy
+		c.takeNote()
 		c.config.Logger.Warn("this voter's disk is older than another voter last saw it", "witness", p.Name)
 	}
 	c.adoptRoster(r.Roster)
+	r.Diverged = r.Diverged || c.contradicts(r.Applied)
+	if r.Diverged {
+		c.checkHistory()
+	}
 }

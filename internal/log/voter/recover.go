@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,15 +33,15 @@ type recovering struct {
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
 	lossAccepted   bool
 	acceptedInTerm uint64
-	// noted is the last note given to the disk.
-	noted []byte
 }
 
 func (c *core) suspect() {
-	c.standing = recovery.Suspect
-	if c.recall().Lossy || c.lastPosition().Index == 0 {
+	recalled := c.recall()
+	c.standing, c.claims = recovery.Suspect, recalled.Claims
+	if recalled.Lossy || c.lastPosition().Index == 0 {
 		c.standing = recovery.Lossy
 	}
+	c.claimAbove(c.claims.of(c.id))
 	c.adoptRoster(c.members)
 }
 
@@ -58,7 +59,8 @@ func (c *core) gather() recovery.Survey {
 	s := recovery.Survey{Self: c.ownReport(), Voters: c.roster.voters(), IsVoter: c.roster.votes(c.id)}
 	for _, p := range c.healthyVoters() {
 		// Voters that were configured with different lists must not found a group between them.
-		if p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster) {
+		sameGroup := p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster)
+		if sameGroup && !p.diverged() {
 			s.Others = append(s.Others, p.report.Report)
 		}
 	}
@@ -71,12 +73,11 @@ func (c *core) survey() {
 	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy {
 		return
 	}
-	c.takeNote()
 	s := c.gather()
 	overridden := c.overridden && s.Present() >= s.Quorum() && (c.lossAccepted || !risksLoss(s))
 	c.overridden = false
 	switch term, floor := s.Floor(); {
-	case s.Verdict() == recovery.Wait && !overridden:
+	case !overridden && (!c.vouched(s) || c.listening()):
 		if c.ticks%complainTicks == complainTicks-1 {
 			c.complain()
 		}
@@ -88,9 +89,23 @@ func (c *core) survey() {
 	c.checkCaughtUp()
 }
 
+func (c *core) vouched(s recovery.Survey) bool {
+	return s.Verdict() != recovery.Wait && len(c.unheard()) == 0
+}
+
+// stranded reports whether this voter needs one that is missing, or else an override, to recover.
+func (c *core) stranded() bool {
+	if c.standing == recovery.Sound || c.overridden || c.leader != raft.None {
+		return false
+	}
+	s := c.gather()
+	_, longest := s.Floor()
+	return !c.vouched(s) && (c.raft == nil || longest.Before(c.floor))
+}
+
 func (c *core) complain() {
 	problem := c.problem()
-	if c.raft == nil && c.uptime() >= StartingTime {
+	if c.stranded() && c.uptime() >= StartingTime {
 		problem += "; start or reconnect the others. " + OverrideAdvice
 	}
 	c.config.Logger.Warn(problem)
@@ -142,7 +157,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (c *core) checkCaughtUp() {
-	if c.standing == recovery.Sound || c.raft == nil || c.lastPosition().Before(c.floor) {
+	if c.standing == recovery.Sound || c.raft == nil || c.lastPosition().Before(c.floor) || c.outgrown() {
 		return
 	}
 	c.standing = recovery.Sound
@@ -209,6 +224,10 @@ func (c *core) admit(m *raftpb.Message) error {
 	case raftpb.MsgHeartbeat:
 		// This commit index rests on what the leader believes that we hold. Appends carry one that is checked.
 		m.Commit = nil
+	case raftpb.MsgApp:
+		if err := c.checkAppend(m); err != nil {
+			return err
+		}
 	case raftpb.MsgSnap:
 		s, err := decodeSnapshot(m.GetSnapshot().GetData())
 		if err != nil {
@@ -247,8 +266,15 @@ func (c *core) discount(id uint64) {
 func (c *core) problem() string {
 	_, seated := c.roster.seat(c.id)
 	switch s := c.gather(); {
+	case c.raft == nil && c.rival != "" && c.uptime()-c.rivalAt < healthyTime:
+		return c.rival
 	case !seated:
 		return fmt.Sprintf("voter %s is not a member of the log; `pemba voter add` makes it one", c.self.Name)
+	case len(c.unheard()) > 0:
+		return fmt.Sprintf("voter %s is the only one that its disk names, which may be an old copy, so it must hear from %s, or be started without them in its list",
+			c.self.Name, strings.Join(c.unheard(), ", "))
+	case c.raft == nil && c.roster.onlyVoter(c.id):
+		return fmt.Sprintf("voter %s is starting", c.self.Name)
 	case c.raft == nil && c.appliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
 		return fmt.Sprintf("voter %s has no data, and a first start needs all %d voters, with the same list of voters, but %d answer",
 			c.self.Name, s.Voters, s.Present())

@@ -35,6 +35,8 @@ type seat struct {
 // roster is the group as of a Raft entry. It is immutable. Index is zero if it comes only from configuration.
 type roster struct {
 	Index uint64
+	// Term is the entry's. It is zero in the first roster, and in one that an earlier release has kept.
+	Term  uint64
 	Seats []seat
 }
 
@@ -66,6 +68,8 @@ func (r roster) voters() (n int) {
 	}
 	return n
 }
+
+func (r roster) onlyVoter(id uint64) bool { return r.voters() == 1 && r.votes(id) }
 
 func (r roster) quorum() int { return r.voters()/2 + 1 }
 

@@ -13,6 +13,8 @@ import (
 type Status struct {
 	// Member is the voter itself.
 	Member
+	// Cluster is the name of its cluster, or zero if it does not know one yet.
+	Cluster [8]byte
 	Version string
 	// Format is the highest level that it reads.
 	Format format.Level
@@ -37,6 +39,8 @@ type Status struct {
 	HeadStart time.Duration
 	// Hauling is set while a large record is on its way to the nodes, which makes everything behind it late.
 	Hauling bool
+	// Reseated is set once the members have ever changed.
+	Reseated bool
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
 }
@@ -64,8 +68,9 @@ func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.raft == nil && !c.overridden && c.gather().Verdict() == recovery.Wait, Testimony: c.ownReport(),
+		Unvouched: c.stranded(), Testimony: c.ownReport(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
+		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

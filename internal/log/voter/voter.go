@@ -39,6 +39,8 @@ type Config struct {
 	Dir     string
 	// Endpoint reaches the other voters. A lone voter needs none.
 	Endpoint *mesh.Endpoint
+	// Private says that no other voter can ever reach the endpoint, so a restart need not listen for any.
+	Private bool
 	// History is how long records stay on disk after they are trimmed, for ReadArchive. See archive.go.
 	History time.Duration
 	// Clock is the wall clock. The default is time.Now.

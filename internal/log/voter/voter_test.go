@@ -20,6 +20,7 @@ import (
 func TestLoneVoterServesAtOnceAndSurvivesPowerLoss(t *testing.T) {
 	withHosts(t, 1, func(g *group) {
 		h, began := g.hosts[0], time.Now()
+		h.private = true
 		g.start(h)
 		revision := g.write(h, "a")
 		cluster := h.Checkpoint().Cluster

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -16,13 +17,19 @@ import (
 const raftService = "raft/1"
 
 // hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
-// them were sent after the receiver heard the hello.
+// them were sent after the receiver heard the hello. Any other frame is a refusal.
 type hello struct {
 	From        Member
 	To          string
 	Incarnation uint64
+	// Generation is that of the sender's claim. Earlier releases make none, and would take a refusal for a welcome.
+	Generation uint64
 	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
 	Cluster [8]byte
+}
+
+func (h hello) claim() claim {
+	return claim{Voter: h.From.id(), Generation: h.Generation, Run: h.Incarnation}
 }
 
 // envelope is one frame from a voter to another.
@@ -33,6 +40,8 @@ type envelope struct {
 	Requests []request     `cbor:"3,keyasint,omitempty"`
 	Ping     *ping         `cbor:"4,keyasint,omitempty"`
 	Report   *report       `cbor:"5,keyasint,omitempty"`
+	// Identity is sent only if it has changed since the stream's last envelope.
+	Identity *identity `cbor:"6,keyasint,omitempty"`
 
 	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
 	messages []*raftpb.Message
@@ -51,6 +60,8 @@ type incarnation struct {
 type ping struct {
 	Incarnation uint64
 	Uptime      time.Duration
+	// Applied is the asker's last record.
+	Applied token.Stamp
 }
 
 // report answers a ping.
@@ -58,10 +69,13 @@ type report struct {
 	Ping ping
 	recovery.Report
 	// Saw is how far the asker's log reached when it was last seen to be sound.
-	Saw    recovery.Position
-	Roster roster
-	Clock  tuple.Time
-	Cost   time.Duration
+	Saw recovery.Position
+	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
+	Applied  token.Stamp
+	Diverged bool
+	Roster   roster
+	Clock    tuple.Time
+	Cost     time.Duration
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.

@@ -52,6 +52,9 @@ type VoterConfig struct {
 	History time.Duration
 	// Clock is the wall clock. Nil means the machine's.
 	Clock func() time.Time
+
+	// private is voter.Config.Private.
+	private bool
 }
 
 // Voter is a running member of the log, and its service to nodes.
@@ -83,7 +86,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 	v.Log, err = voter.Open(voter.Config{
 		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
 		History: cmp.Or(c.History, replica.DefaultHistory),
-		Format:  c.Format, MemoryBytes: c.VoterBytes, Version: c.Version,
+		Format:  c.Format, MemoryBytes: c.VoterBytes, Version: c.Version, Private: c.private,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"quillhouse.example/pemba/internal/model/token"
+)
+
+// greetingTime is how long a lone voter that restarts listens for others, which call many times a second.
+const greetingTime = time.Second
+
+// unheard names the voters that a lone voter must hear from before it leads. Nobody vouches for it, so only they can
+// tell it that its disk is a copy from before the log grew. They are those that are listed, or that have called.
+func (c *core) unheard() (names []string) {
+	if c.raft != nil || !c.roster.onlyVoter(c.id) {
+		return nil
+	}
+	for _, p := range c.peers {
+		if p.report == nil {
+			names = append(names, p.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// listening reports whether a lone voter is still giving others the time to call.
+func (c *core) listening() bool {
+	reachable := c.config.Endpoint != nil && !c.config.Private
+	return reachable && c.raft == nil && c.roster.Index > 0 && c.roster.onlyVoter(c.id) && c.uptime() < greetingTime
+}
+
+// outgrown reports whether Raft would let this voter lead alone, although the members are known to have changed since.
+func (c *core) outgrown() bool { return c.members.onlyVoter(c.id) && c.roster.Index > c.members.Index }
+
+// checkRoster acts on a change of members that another voter has applied, and this one has not.
+func (c *core) checkRoster() {
+	switch {
+	case c.roster.Index <= c.members.Index:
+	case c.outgrown() && (c.leader == c.id || c.appliedIndex >= c.roster.Index):
+		c.stop(fmt.Errorf("voter %s has led alone from an old copy of its disk, but the log has had other voters since. "+
+			"What it acknowledged meanwhile is not in the log: list all the voters, and start it with an empty disk", c.self.Name))
+	case c.leader == raft.None && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady():
+		c.commitRoster()
+	}
+}
+
+// commitRoster commits the entry of the newest roster, if this voter holds it. A leader that has removed itself sends
+// nothing more, and its followers might otherwise wait for ever for its vote, which its longer log makes it refuse.
+func (c *core) commitRoster() {
+	status := c.raft.BasicStatus()
+	if term, err := c.log.Term(c.roster.Index); err == nil && term == c.roster.Term && status.GetCommit() < c.roster.Index {
+		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(c.id), Term: new(status.GetTerm()), Commit: new(c.roster.Index)})
+	}
+}
+
+// checkAppend fails if the leader's log contradicts what this voter has applied. Raft takes that for impossible, and
+// would let both go on, but it follows from an accepted loss, or from more old disks than the log can survive.
+func (c *core) checkAppend(m *raftpb.Message) error {
+	differs := func(index, term uint64) bool {
+		if index > c.appliedIndex {
+			return false
+		}
+		own, err := c.log.Term(index)
+		return err == nil && own != term
+	}
+	contradicts := differs(m.GetIndex(), m.GetLogTerm()) ||
+		slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) })
+	if !contradicts || m.GetTerm() < c.raft.BasicStatus().GetTerm() {
+		return nil
+	}
+	return c.errDiverged()
+}
+
+func (c *core) lastApplied() token.Stamp { return c.machine.Epochs().Stamp(c.machine.Revision) }
+
+// contradicts reports whether another voter's last record is not in this one's history. Only the one that is ahead can tell.
+func (c *core) contradicts(theirs token.Stamp) bool {
+	return theirs.Revision <= c.machine.Revision && !c.machine.Epochs().Has(theirs)
+}
+
+// diverged reports whether a peer is known to have another history, so that nothing it says in Raft may count.
+func (p *peer) diverged() bool { return p.report != nil && p.report.Diverged }
+
+// checkHistory stops this voter if a majority has another history. Terms may not show that, since both may have used one.
+func (c *core) checkHistory() {
+	against := slices.DeleteFunc(c.healthyVoters(), func(p *peer) bool { return !p.diverged() })
+	if len(against) >= c.roster.quorum() {
+		c.stop(c.errDiverged())
+	}
+}
+
+func (c *core) errDiverged() error {
+	return fmt.Errorf("voter %s has committed records that the log does not have: keep its disk if you need those, and start it with an empty one", c.self.Name)
+}

@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// claim is one run's title to a voter's name. Of two processes with one name, only the later claim counts.
+//
+// A run greets the others with its claim. Each keeps the latest that it has heard of for every name, passes those on
+// ahead of its other messages, and takes nothing more from a run with an earlier one. It vouches for a run only once
+// that run's claim is on its disk. So every majority that could include a replaced run includes a voter that refuses
+// it, and that has told the leader or the candidate. A generation is a time only so that a first guess is seldom too
+// low: a run that has not been vouched for claims again, above the one that it was refused for.
+type claim struct {
+	_                      struct{} `cbor:",toarray"`
+	Voter, Generation, Run uint64
+}
+
+func (a claim) before(b claim) bool {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Run, b.Run)) < 0
+}
+
+// claims holds the latest claim to each name. It is replaced, never changed, since envelopes share it.
+type claims []claim
+
+func (all claims) of(voter uint64) claim {
+	if i := slices.IndexFunc(all, func(c claim) bool { return c.Voter == voter }); i >= 0 {
+		return all[i]
+	}
+	return claim{Voter: voter}
+}
+
+func (all claims) with(latest claim) claims {
+	return append(slices.DeleteFunc(slices.Clone(all), func(c claim) bool { return c.Voter == latest.Voter }), latest)
+}
+
+// identity is what a stream's receiver must know before it acts on an envelope. It is immutable.
+type identity struct {
+	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
+	Cluster [8]byte
+	Claims  claims
+}
+
+// refusal answers a hello that is not accepted.
+type refusal struct {
+	Reason string
+	// Later is set if another run has a later claim to the name, and Running if another is being heard from.
+	Later   *claim
+	Running bool
+}
+
+func (r *refusal) Error() string { return r.Reason }
+
+// identifying is what a voter knows of who holds each name.
+type identifying struct {
+	claims claims
+	// sharedIdentity is the last that was sent, or nil if the claims have changed since.
+	sharedIdentity *identity
+	// rival says where another process with this voter's name was running, as of the uptime rivalAt.
+	rival   string
+	rivalAt time.Duration
+}
+
+func (c *core) identity() *identity {
+	if c.sharedIdentity == nil || c.sharedIdentity.Cluster != c.machine.Cluster.Name {
+		c.sharedIdentity = &identity{Cluster: c.machine.Cluster.Name, Claims: c.claims}
+	}
+	return c.sharedIdentity
+}
+
+// foreign reports whether a cluster is known not to be this voter's.
+func (c *core) foreign(cluster [8]byte) bool {
+	own, unknown := c.machine.Cluster.Name, [8]byte{}
+	return cluster != own && cluster != unknown && own != unknown
+}
+
+// judge returns why a hello must be refused, or nil.
+func (c *core) judge(h hello) *refusal {
+	refuse := func(format string, args ...any) *refusal { return &refusal{Reason: fmt.Sprintf(format, args...)} }
+	p, held := c.peers[h.From.id()], c.claims.of(h.From.id())
+	switch {
+	case h.To != c.self.Name || h.From.Name == c.self.Name || c.foreign(h.Cluster):
+		return refuse("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
+	case h.Generation == 0 && c.machine.Format() >= format.Level3:
+		return refuse("voter %s is too old for the cluster's format: upgrade it", h.From.Name)
+	case h.Incarnation == held.Run:
+		return nil
+	case p != nil && p.Addr != h.From.Addr && c.healthy(p):
+		r := refuse("another voter named %s is running at %s", p.Name, p.Addr)
+		r.Running = true
+		return r
+	case h.Generation != 0 && h.claim().before(held):
+		r := refuse("voter %s at %s has been replaced by a later process of that name", h.From.Name, h.From.Addr)
+		r.Later = &held
+		return r
+	}
+	return nil
+}
+
+// hearRefusal acts on the answer to a hello of this run.
+func (c *core) hearRefusal(r *refusal) {
+	switch {
+	case r.Later != nil:
+		c.hearClaim(*r.Later)
+	case !r.Running || c.raft != nil: // Those that have vouched for this run will tell the others.
+	case c.uptime() >= StartingTime:
+		c.stop(fmt.Errorf("%w: stop one of the two for good", r))
+	default:
+		c.rival, c.rivalAt = r.Reason, c.uptime()
+	}
+}
+
+// hearClaim takes a claim if it is later than the one known.
+func (c *core) hearClaim(heard claim) {
+	switch {
+	case !c.claims.of(heard.Voter).before(heard):
+	case heard.Voter != c.id:
+		c.setClaim(heard)
+		if p := c.peers[heard.Voter]; p != nil {
+			c.forgetRun(p)
+		}
+	case c.raft == nil:
+		c.claimAbove(heard)
+	default:
+		c.stop(fmt.Errorf("a later process named %s has taken its place in the log, so this one must stay stopped", c.self.Name))
+	}
+}
+
+// claimAbove begins a new run, for which nobody has vouched yet.
+func (c *core) claimAbove(earlier claim) {
+	var random [8]byte
+	rand.Read(random[:])
+	now := uint64(max(c.config.Clock().UnixMicro(), 0))
+	c.incarnation = binary.BigEndian.Uint64(random[:])
+	c.setClaim(claim{Voter: c.id, Generation: max(earlier.Generation+1, now), Run: c.incarnation})
+	for _, p := range c.peers {
+		p.report = nil
+		p.disconnect()
+		c.openLinks(p)
+	}
+}
+
+func (c *core) setClaim(latest claim) {
+	c.claims, c.sharedIdentity = c.claims.with(latest), nil
+	c.takeNote()
+}

@@ -1,0 +1,263 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// addTwin returns a host with an empty disk that has another's name, at a new address.
+func (g *group) addTwin(of *host) *host {
+	twin := g.addHost(of.member.Name+"-twin", of.member.Region)
+	twin.member.Name = of.member.Name
+	return twin
+}
+
+func (g *group) mustStop(h *host, why string) {
+	g.Helper()
+	g.eventually(h.machine()+" stops", func() bool { return h.Err() != nil })
+	if !strings.Contains(h.Err().Error(), why) {
+		g.Fatalf("%s stopped with: %v", h.machine(), h.Err())
+	}
+}
+
+func (g *group) mustNotWrite(hosts ...*host) {
+	g.Helper()
+	for i, h := range hosts {
+		if _, err := h.Propose(g.within(8*time.Second), touch(h, fmt.Sprint("split", i))); err == nil {
+			g.Fatalf("%s acknowledged a write", h.machine())
+		}
+	}
+}
+
+// A voter is cut off and replaced under its name. Then it finds enough of the others to make a majority with it.
+func TestReplacedVoterNeverCountsAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters        int
+		restart, slow bool
+	}{
+		"of three":                   {voters: 3},
+		"of five":                    {voters: 5},
+		"after its witness restarts": {voters: 3, restart: true},
+		"by one with a slow clock":   {voters: 3, slow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, c.voters, func(g *group) {
+				old, others := g.hosts[0], slices.Clone(g.hosts[1:])
+				near, far := others[:c.voters/2], others[c.voters/2:]
+				twin := g.addTwin(old)
+				g.cut([]*host{old}, append([]*host{twin}, far...))
+				heal := g.cut([]*host{old}, near)
+				if c.slow {
+					twin.skew.Store(int64(-time.Hour))
+				}
+				g.start(twin)
+				g.awaitServing(twin)
+
+				mend := g.cut(near, append([]*host{twin}, far...))
+				if c.restart {
+					g.kill(near...)
+					g.start(near...)
+				}
+				heal()
+				revision := g.write(twin, "kept")
+				g.mustNotWrite(near...)
+				g.mustStop(old, "has taken its place")
+				mend()
+				g.mustHold(near[0], revision, "kept")
+			})
+		})
+	}
+}
+
+func TestOldMachineThatBootsLeavesItsReplacementAlone(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		old := g.hosts[2]
+		g.kill(old)
+		twin := g.addTwin(old)
+		g.start(twin)
+		g.awaitServing(twin)
+		g.start(old)
+		g.mustStop(old, "is running at "+twin.member.Addr)
+		g.mustHold(twin, g.write(g.hosts[0], "kept"), "kept")
+
+		// With the replacement gone, its disk is just an old one.
+		g.kill(old, twin)
+		g.start(old)
+		g.mustHold(old, g.write(g.hosts[0], "later"), "later")
+	})
+}
+
+// grow adds voters in the next regions.
+func (g *group) grow(to int) {
+	g.Helper()
+	for _, region := range netem.Regions()[len(g.hosts):to] {
+		h := g.addHost(region, region)
+		g.members = append(g.members, h.member)
+		g.start(h)
+		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &h.member}))
+	}
+}
+
+// putBackLoneDisk grows a log of one to three, and gives the first voter its disk from before, which lacks a write.
+func (g *group) putBackLoneDisk() (first *host, mustHaveWrite func()) {
+	first = g.hosts[0]
+	old := first.copyDisk()
+	g.grow(3)
+	g.kill(first)
+	first.disk = old
+	revision := g.write(g.hosts[1], "kept")
+	return first, func() { g.mustHold(first, revision, "kept") }
+}
+
+func TestDiskOfALoneVoterDoesNotLeadAGrownLog(t *testing.T) {
+	t.Run("it is told of the others, and cut off", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			first, mustHaveWrite := g.putBackLoneDisk()
+			heal := g.cut(g.hosts[:1], g.hosts[1:])
+			g.start(first)
+			g.mustStayDown(first)
+			heal()
+			mustHaveWrite()
+		})
+	})
+	t.Run("its list of voters is as old", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			first, mustHaveWrite := g.putBackLoneDisk()
+			g.members = g.members[:1]
+			g.start(first)
+			mustHaveWrite()
+		})
+	})
+	t.Run("it is both, and stops once it learns", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			first, mustHaveWrite := g.putBackLoneDisk()
+			heal := g.cut(g.hosts[:1], g.hosts[1:])
+			g.members = g.members[:1]
+			g.start(first)
+			time.Sleep(10 * time.Second)
+			heal()
+			g.mustStop(first, "has led alone")
+			g.kill(first)
+			g.start(first)
+			g.mustStop(first, "has led alone")
+			g.kill(first)
+			wipe(first)
+			g.members = append(g.members, g.hosts[1].member, g.hosts[2].member)
+			g.start(first)
+			mustHaveWrite()
+		})
+	})
+}
+
+// An operator has accepted a loss, and the voter that has the lost write returns. Without epochs, only its terms show that.
+func TestVoterThatHoldsALostWriteStops(t *testing.T) {
+	for name, c := range map[string]struct {
+		level          format.Level
+		laterElections int
+	}{
+		"from an earlier term": {format.Level2, 0},
+		"from a later term":    {format.Level3, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				holder, emptied, ignorant := g.hosts[0], g.hosts[1], g.hosts[2]
+				_, err := holder.Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(c.level)}}})
+				g.must(err)
+				time.Sleep(2 * time.Second)
+				old := ignorant.copyDisk()
+				for range c.laterElections {
+					g.kill(g.hosts...)
+					g.start(g.hosts...)
+					g.awaitServing(g.hosts...)
+				}
+				time.Sleep(2 * time.Second)
+				g.write(holder, "lost")
+				time.Sleep(2 * time.Second)
+				g.kill(g.hosts...)
+				emptied.disk, ignorant.disk = vfs.NewCrashableMem(), old
+				g.start(emptied, ignorant)
+				time.Sleep(time.Second)
+				_, err = g.admin().Override(g.within(time.Minute), true)
+				g.must(err)
+				time.Sleep(time.Second)
+				revision := g.write(ignorant, "kept")
+				g.start(holder)
+				g.mustStop(holder, "that the log does not have")
+				g.mustHold(emptied, revision, "kept")
+			})
+		})
+	}
+}
+
+func TestReplacingALoneVoter(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		old := g.hosts[0]
+		revision := g.write(old, "kept")
+		fresh := g.addHost("fresh", netem.Regions()[1])
+		swap := Reseat{Add: &fresh.member, Remove: old.member.Name}
+		g.members = []Member{fresh.member}
+		g.start(fresh)
+		time.Sleep(time.Second)
+		if err := g.admin().Reseat(g.within(time.Minute), swap); err == nil {
+			g.Fatal("a voter that founded a log of its own was said to have replaced the old one")
+		}
+		g.members = []Member{fresh.member, old.member}
+		if err := g.admin().Reseat(g.within(time.Minute), swap); err == nil || !strings.Contains(err.Error(), "different clusters") {
+			g.Fatalf("a swap between two clusters gave %v", err)
+		}
+
+		g.kill(fresh)
+		wipe(fresh)
+		g.start(fresh)
+		for range 2 {
+			g.must(g.admin().Reseat(g.within(time.Minute), swap))
+		}
+		g.kill(old, fresh)
+		g.members = g.members[:1]
+		g.start(fresh)
+		g.mustHold(fresh, revision, "kept")
+	})
+}
+
+// The followers get the leader's removal, and then nothing more of what it sent while it led.
+func TestLogGoesOnIfNobodyHearsThatTheLeadersRemovalIsCommitted(t *testing.T) {
+	for _, voters := range []int{2, 4} {
+		withGroup(t, voters, func(g *group) {
+			time.Sleep(6 * time.Second)
+			leader, others := g.split()
+			if voters == 4 {
+				g.kill(others[2])
+				others = others[:2]
+				time.Sleep(healthyTime)
+			}
+			inLeader := func(step func(*core) error) {
+				_, err := leader.await(g.Context(), func(c *core, w waiter) { w.answer(0, step(c)) })
+				g.must(err)
+			}
+			carryEntries := func(carry bool) {
+				inLeader(func(c *core) error {
+					for _, p := range c.peers {
+						p.bulk.up.Store(carry)
+					}
+					return nil
+				})
+			}
+			inLeader(func(c *core) error { return c.reseat(Reseat{Remove: leader.member.Name}) })
+			time.Sleep(time.Millisecond)
+			carryEntries(false)
+			_, _ = leader.Propose(g.within(2*batchInterval), touch(leader, "unsent")) // It makes the leader's log the longest.
+			g.eventually("the removal", func() bool { return len(leader.Status().Peers) < voters })
+			carryEntries(true)
+			g.write(others[0], "after")
+		})
+	}
+}

@@ -1,0 +1,24 @@
+# A voter that had been replaced still counted
+
+State: fixed. X48.
+
+Found by an independent tester (a model), working on the operator's tools.
+
+**How it showed.** A voter that was only cut off was replaced under its name, as the manual says. When the cut moved, the old process and its replacement each made a majority.
+Two leaders acknowledged writes with one token, and status said that nothing was wrong. In a second script, the old machine booted for 5 s, and the leader went on dialling it in place of its replacement.
+
+**Cause.** A greeting was accepted from any process with the name. Runs had random ids with no order, so a voter could tell that a run was new to it, but not which of two was the later.
+
+**Fix.** Each run makes a claim to its name, and claims are ordered (`voter/identity.go`). A voter syncs a claim before it vouches for that run, tells the others of it ahead of any vote or acknowledgement, and refuses earlier runs.
+A run that is outranked claims again if nobody has vouched for it yet, and otherwise stops. A process at another address is refused while the holder answers, so an old machine that boots cannot unseat its replacement.
+The cluster's name is now checked for as long as a stream is open, and not only in its greeting. Status reports two leaders, and voters of two clusters.
+
+Putting the claim in the log was considered. A cold start has no log to commit it to, and needs the rule as much.
+
+**Cost.** One sync on each other voter at a start. A voter that moves to another address waits up to 2 s. Greetings and envelopes have new fields, which earlier releases ignore:
+such a voter fences nobody, so the rule holds once every voter is upgraded. From format 3 on, its greeting is refused.
+
+**Not closed.** Both of these were read in the code, and neither was shown. A leader that has just been deposed with the replacement's help may still count the old run's answer towards one probe that is already out.
+In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.
+
+**Tests.** `TestReplacedVoterNeverCountsAgain` and `TestOldMachineThatBootsLeavesItsReplacementAlone` failed before the fix. `TestTwoLeadersShow` covers status.
