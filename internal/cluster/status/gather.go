@@ -31,6 +31,8 @@ type Config struct {
 	Head       func() *replica.Snapshot
 	// Voters are the first to ask. A voter that has been swapped since is learned from the others.
 	Voters []voter.Member
+	// Followed returns the addresses of the voters that the node follows, in case all of the first have gone.
+	Followed func() []string
 }
 
 // Gatherer makes reports on request. Requests at the same time share one.
@@ -70,7 +72,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	surveying.Wait()
 
 	report := &Report{
-		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema, restoring: head.Restoring,
+		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
 		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
@@ -119,6 +121,9 @@ type Log struct {
 	Leader string
 	// Voters is keyed by region. Of a voter and the one that is replacing it, it has the first.
 	Voters map[string]*Voter
+
+	// split says how the voters show that they keep more than one log, or is empty.
+	split string
 }
 
 // Log asks the voters alone, which is cheap enough for every scrape of every node.
@@ -127,21 +132,52 @@ func (g *Gatherer) Log(ctx context.Context) Log {
 	members := g.voters
 	g.mu.Unlock()
 	log, current := g.askVoters(ctx, members)
-	if current == nil || sameMembers(current, members) {
-		return log
+	if current == nil {
+		current = g.discover(ctx, members)
 	}
-	g.mu.Lock()
-	g.voters = current
-	g.mu.Unlock()
-	log, _ = g.askVoters(ctx, current)
+	if current != nil && !sameMembers(current, members) {
+		g.mu.Lock()
+		g.voters = current
+		g.mu.Unlock()
+		members = current
+		log, _ = g.askVoters(ctx, members)
+	}
+	if log.split != "" { // During a handover, two voters may each have led when it was asked.
+		log, _ = g.askVoters(ctx, members)
+	}
 	return log
 }
 
-// askVoters also returns the members that the most advanced voter knows, or nil if none serves.
-func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
+// discover returns the members as told by the voters that the node follows but knows no name for, or nil.
+func (g *Gatherer) discover(ctx context.Context, known []voter.Member) (current []voter.Member) {
+	var unknown []voter.Member
+	for _, addr := range g.config.Followed() {
+		if !slices.ContainsFunc(known, func(m voter.Member) bool { return m.Addr == addr && m.Name != "" }) {
+			unknown = append(unknown, voter.Member{Addr: addr})
+		}
+	}
+	var newest *voter.Status
+	answers, _ := g.fetch(ctx, unknown)
+	for _, s := range answers {
+		if s != nil && (newest == nil || s.Revision > newest.Revision) {
+			newest, current = s, membersOf(s)
+		}
+	}
+	return current
+}
+
+func membersOf(s *voter.Status) (members []voter.Member) {
+	for _, peer := range s.Peers {
+		members = append(members, peer.Member)
+	}
+	return members
+}
+
+// fetch returns the status of whichever voter answers at each member's address, or nil.
+func (g *Gatherer) fetch(ctx context.Context, members []voter.Member) (answers []*voter.Status, heardAt []time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
 	defer cancel()
-	answers, heardAt := make([]*voter.Status, len(members)), make([]time.Time, len(members))
+	answers, heardAt = make([]*voter.Status, len(members)), make([]time.Time, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
@@ -151,23 +187,29 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 		})
 	}
 	asking.Wait()
+	return answers, heardAt
+}
 
-	log.Voters = map[string]*Voter{}
+// askVoters also returns the members that the most advanced voter knows, or nil if none serves.
+func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
+	answers, heardAt := g.fetch(ctx, members)
+	log.Voters, log.split = map[string]*Voter{}, describeSplit(answers)
 	var newest *voter.Status
 	for i, m := range members {
 		v := &Voter{Name: m.Name, Address: m.Addr}
 		log.Voters[m.Region] = cmp.Or(log.Voters[m.Region], v)
 		if s := answers[i]; s != nil {
-			v.describe(s, heardAt[i])
+			if s.Name == m.Name || m.Name == "" {
+				v.describe(s, heardAt[i])
+			}
 			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
 				newest = s
 			}
 		}
 	}
 	if newest != nil {
-		log.Leader = newest.Leader
+		log.Leader, current = newest.Leader, membersOf(newest)
 		for _, peer := range newest.Peers {
-			current = append(current, peer.Member)
 			if v := log.Voters[peer.Region]; v != nil && v.Name == peer.Name {
 				v.Learner = peer.Learner
 			}

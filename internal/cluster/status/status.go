@@ -30,6 +30,7 @@ type Report struct {
 	logMoves  bool
 	schema    *schema.Schema
 	restoring bool
+	split     string
 }
 
 // Program is what a process runs. It is unknown unless the process answers.

@@ -63,6 +63,8 @@ type Cluster struct {
 	logger  *slog.Logger
 	voters  []voter.Member
 	initial []placement.Member
+	// unlisted holds the voters that others have replaced, which may still run.
+	unlisted []*Process
 	// held is set while new processes start as outdated ones.
 	held bool
 }
@@ -126,7 +128,7 @@ func (c *Cluster) CrashAll() {
 
 func (c *Cluster) each(do func(*Process)) {
 	var all sync.WaitGroup
-	for _, p := range c.Processes() {
+	for _, p := range append(c.Processes(), c.unlisted...) {
 		all.Go(func() { do(p) })
 	}
 	all.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -24,6 +25,8 @@ const version = "0.0.0-test"
 // Process is a voter or a node, across its restarts. Its methods are for one goroutine at a time.
 type Process struct {
 	placement.Member
+	// Seat is a voter as the log knows it. Its name is the process's, unless that has taken another's place.
+	Seat voter.Member
 	// Node or Voter is set while the process runs.
 	Node  *node.Node
 	Voter *node.Voter
@@ -40,6 +43,8 @@ type Process struct {
 	cluster *Cluster
 	isVoter bool
 	plug    *plug
+	// lastVoters is set once a voter has been replaced.
+	lastVoters []voter.Member
 }
 
 func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
@@ -51,6 +56,7 @@ func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
 		}
 	}
 	p := &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
+	p.Seat = voter.Member{Name: m.Name, Region: m.Region, Addr: m.Addr}
 	p.Outdated.Store(c.held)
 	return p
 }
@@ -70,7 +76,7 @@ func (p *Process) Start() {
 	var err error
 	if p.isVoter {
 		host.FS = storefault.Slow(p.Disk, &p.SyncDelay)
-		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Name, Voters: c.voters, Clock: p.clock, Version: version})
+		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Seat.Name, Voters: p.listedVoters(), Clock: p.clock, Version: version})
 	} else {
 		p.Node, err = p.startNode(host)
 	}

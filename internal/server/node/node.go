@@ -138,7 +138,9 @@ func (n *Node) assemble(c Config) error {
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
-	n.Status = status.NewGatherer(status.Config{Name: c.Self.Name, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters})
+	n.Status = status.NewGatherer(status.Config{
+		Name: c.Self.Name, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
+	})
 	n.HTTP = console.New(console.Config{
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
 		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
@@ -146,6 +148,7 @@ func (n *Node) assemble(c Config) error {
 	n.run(n.Replica.Run)
 	n.run(n.Controller.Run)
 	answerAsSeed(endpoint, c.Self.Region, n.Feed.Voters)
+	n.parts.Go(func() { c.keepIntroduced(n.ctx, n.Feed.Voters) })
 	n.parts.Go(func() { n.tend(c.Logger) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil

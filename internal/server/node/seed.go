@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const (
@@ -55,6 +57,26 @@ func (h Host) Introduce(ctx context.Context, seed string) (Introduction, error) 
 	}
 	h.Logger.Warn("the seed did not answer, so the voters are taken from an earlier start", "seed", seed, "error", err)
 	return introduction, nil
+}
+
+// keepIntroduced keeps a joined node's introduction up to date until the context ends, since every voter may be replaced.
+func (h Host) keepIntroduced(ctx context.Context, voters func() []string) {
+	kept, err := h.kept()
+	if err != nil {
+		return
+	}
+	sorted := func(addrs []string) []string { return slices.Sorted(slices.Values(addrs)) }
+	for pause.For(ctx, time.Second) {
+		next := Introduction{Format: kept.Format, Region: kept.Region, Voters: voters()}
+		if slices.Equal(sorted(next.Voters), sorted(kept.Voters)) {
+			continue
+		}
+		if err := h.keep(next); err != nil {
+			h.Logger.Warn("the new voters could not be written down, so the next start may need a seed", "error", err)
+			continue
+		}
+		kept = next
+	}
 }
 
 func (h Host) keep(introduction Introduction) error {

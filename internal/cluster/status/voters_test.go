@@ -1,0 +1,62 @@
+package status_test
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+func TestNodesKnowTheVotersOnceAllTheFirstAreGone(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		joined, seed := cluster.Nodes[1], cluster.Voters[0].Addr
+		host := node.Host{FS: joined.Disk, Dir: testcluster.Dir, Network: cluster.Network.Host(joined.Name), Logger: slog.New(slog.DiscardHandler)}
+		joined.Stop()
+		must.Get(host.Introduce(t.Context(), seed))
+		joined.Start()
+		for _, old := range cluster.Voters {
+			fresh := cluster.ListVoter(old.Name+"2", old.Name+"2", old.Region, old)
+			fresh.Start()
+			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat, Remove: old.Name}))
+			old.Stop()
+			time.Sleep(5 * time.Second)
+		}
+		report(t, cluster.Nodes[0], "Nothing is wrong", cluster.Voters[0].Name)
+		joined.Stop()
+		if kept := must.Get(host.Introduce(t.Context(), seed)); !slices.Contains(kept.Voters, cluster.Voters[0].Addr) {
+			t.Errorf("a node that joined would start again with the voters %v", kept.Voters)
+		}
+	})
+}
+
+// A lone voter's disk and config are put back after the log has grown, where only the node can reach it.
+func TestTwoLeadersShow(t *testing.T) {
+	simulate(t, testcluster.Options{LogLevel: slog.LevelError + 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		first := cluster.Voters[0]
+		old := first.CopyDisk()
+		for _, region := range []string{"us-west", "eu-west"} {
+			fresh := cluster.ListVoter(region+"-log", region+"-log", region, nil)
+			fresh.Start()
+			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat}))
+		}
+		report(t, cluster.Nodes[0], "Nothing is wrong")
+		first.Stop()
+		for _, other := range cluster.Voters[1:] {
+			cluster.Network.Cut(first.Name, other.Name)
+			cluster.Network.Cut(other.Name, first.Name)
+		}
+		time.Sleep(5 * time.Second)
+		alone := must.Get(node.StartVoter(node.VoterConfig{
+			Host: node.Host{FS: old, Dir: testcluster.Dir, Network: cluster.Network.Host(first.Name), Bind: first.Addr, Logger: slog.New(slog.DiscardHandler)},
+			Name: first.Name, Voters: []voter.Member{first.Seat},
+		}))
+		defer alone.Close()
+		time.Sleep(2 * time.Second)
+		report(t, cluster.Nodes[0], "more than one leader")
+	})
+}
