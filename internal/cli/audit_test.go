@@ -79,3 +79,30 @@ TIME  TOKEN  job  write  {"pemba_undo":{"key":"job","object":"doc:plan","since":
 		t.Error("the undo did not restore just the one document")
 	}
 }
+
+func TestTheTrailBeginsAtARestore(t *testing.T) {
+	const ban = "doc:plan#viewer@user:eve"
+	old, restored := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0], testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
+	old.Client().MustWriteSchema(testcluster.LedgerSchema)
+	old.Client().MustWrite(testcluster.Touch(ban))
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	dir := filepath.Join(t.TempDir(), "backup")
+	for _, c := range []struct {
+		node          *testcluster.Process
+		command, want string
+	}{
+		{old, "backup " + dir, "Saved"},
+		{restored, "restore " + dir, "Imported"},
+		{restored, "audit --since 2h", "The trail begins at"},
+		{restored, "undo --since 2h --object doc#viewer --apply", "does not reach back that far"},
+	} {
+		var out strings.Builder
+		Main(append(strings.Fields(c.command), "--endpoint", c.node.API, "--key", testcluster.Key), &out, &out)
+		if !strings.Contains(out.String(), c.want) {
+			t.Errorf("%s gave %s", c.command, &out)
+		}
+	}
+	if !restored.Client().MustAllow(wire.Latest(), ban) {
+		t.Error("the undo removed a row of the backup")
+	}
+}

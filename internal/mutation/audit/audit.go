@@ -80,7 +80,7 @@ func exampleOf(f, other tuple.Filter) tuple.Key {
 type Change struct {
 	// Record has only the updates that the selection picks. An import has some only if the selection has a filter.
 	change.Record
-	// Gap marks the oldest record that is kept, if the selection begins before it, or an import whose rows are gone.
+	// Gap marks the oldest record that is kept, if the selection begins before it, the start of a restore, or an import whose rows are gone.
 	Gap bool
 }
 
@@ -94,7 +94,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 	}
 	filtered := s.Filter != tuple.Filter{}
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
-		if !whole {
+		if !whole || beginsRestore(r) && !s.endsBefore(r) {
 			whole = true
 			if err := visit(Change{Record: change.Record{Time: r.Time}, Gap: true}); err != nil {
 				return err
@@ -126,6 +126,11 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		return nil
 	}
 	return err
+}
+
+func beginsRestore(r *change.Record) bool {
+	origin, _, _ := change.SplitSchema(r.Text) // Every node has applied it.
+	return r.Kind == change.Schema && origin.Restoring
 }
 
 // start returns the revision to read after, and whether nothing that the selection picks is lost before it.

@@ -31,6 +31,13 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		case !picked && bytes.Equal(r.Metadata, u.metadata): // A part of this undo, perhaps from an earlier try.
 			return nil
 		}
+		if r.Kind == change.Import && picked {
+			// A restore's rows were there before it, in another cluster.
+			before, err := u.Replica.At(ctx, r.Revision-1)
+			if err != nil || before.Restoring {
+				return cmp.Or(err, errForgotten())
+			}
+		}
 		round, err := u.roundOf(ctx, r, picked)
 		if err == nil && picked {
 			u.First, u.Last = cmp.Or(u.First, r.Revision), r.Revision
