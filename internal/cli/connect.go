@@ -9,12 +9,15 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -82,12 +85,18 @@ func (f *clientFlags) tlsConfig() (*tls.Config, error) {
 }
 
 // dial returns a connection to --endpoint that sends the key with every call.
-func (f *clientFlags) dial() (*grpc.ClientConn, error) {
+func (f *clientFlags) dial(more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options, err := f.dialOptions(f.endpoint)
 	if err != nil {
 		return nil, err
 	}
-	return grpc.NewClient(f.endpoint, options...)
+	return grpc.NewClient(f.endpoint, slices.Concat(options, more, []grpc.DialOption{leaveFrozenNodes()})...)
+}
+
+// leaveFrozenNodes fails a connection's calls with UNAVAILABLE once its node has stopped answering pings.
+// A node that is only busy, as with the commit of a large import, still answers them.
+func leaveFrozenNodes() grpc.DialOption {
+	return grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 20 * time.Second})
 }
 
 // dialOptions returns the transport security and the credentials for one endpoint.

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/cli/archive"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+)
+
+func TestACommandLeavesANodeThatFreezes(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+		links := []*testcluster.Deafness{{Node: cluster.Nodes[0]}, {Node: cluster.Nodes[1]}}
+		var nodes []grpc.ClientConnInterface
+		for _, link := range links {
+			flags := clientFlags{endpoint: "127.0.0.1:1", key: testcluster.Key}
+			conn := must.Get(flags.dial(grpc.WithContextDialer(link.Dial)))
+			defer conn.Close()
+			conn.Connect()
+			nodes = append(nodes, conn)
+		}
+		time.Sleep(time.Second)
+		links[0].On.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		if _, err := archive.Backup(ctx, nodes, filepath.Join(t.TempDir(), "backup"), time.Time{}, func(int) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}
