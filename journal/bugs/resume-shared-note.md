@@ -12,4 +12,4 @@ State: fixed. X72.
 
 **Cost.** A resumed run without such a note makes one more call. The rows that 4706286 imported cannot be recognised once their note is gone, since it hashed a random nonce into the name.
 
-**Test.** `TestAnotherJobsNoteCommitsNoRunTwice`, `TestAJobLeavesTheNoteOfOneThatIsRunning` and `TestTheNoteOfAReleasedProgramCommitsNoRunTwice` fail without the fix. `resume-shared-note` and `resume-after-upgrade` pass.
+**Test.** `TestAnotherJobsNoteCommitsNoRunTwice` and `TestTheNoteOfAReleasedProgramCommitsNoRunTwice` fail without the fix. `TestAJobLeavesTheNoteOfOneThatIsRunning` covers the lock. `resume-shared-note` and `resume-after-upgrade` pass.

@@ -21,7 +21,7 @@ func TestBadKeyLineShows(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	save("web read-only hunter2")
+	save("web read-only hunter2\n")
 	keys, err := auth.NewKeyring(testcluster.Key, path)
 	if err != nil {
 		t.Fatal(err)

@@ -77,11 +77,13 @@ type Config struct {
 // Importer coordinates the imports that clients send to a node, and takes part in those of other nodes.
 type Importer struct {
 	Config
+	// unwritten is how an error says that it changed nothing.
+	unwritten string
 }
 
 // New returns an importer that serves other nodes until the endpoint is closed.
 func New(config Config) *Importer {
-	im := &Importer{Config: config}
+	im := &Importer{Config: config, unwritten: "nothing was imported"}
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	mesh.Handle(im.Endpoint, verifyMethod, im.serveVerify)
 	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
@@ -93,9 +95,9 @@ func New(config Config) *Importer {
 // Import creates all the relationships that next returns before io.EOF, or none. It returns their
 // number and the revision at which they appear.
 func (im *Importer) Import(ctx context.Context, key write.IdempotencyKey, next func() ([]tuple.Tuple, error)) (uint64, tuple.Revision, error) {
-	digest := sha256.New()
+	rows := &hashed{read: next, digest: sha256.New()}
 	if key.Key != "" {
-		next = hashing(next, digest)
+		next, im = rows.next, &Importer{Config: im.Config, unwritten: key.OfImport(nil).Unwritten()}
 	}
 	var first []tuple.Tuple
 	held := budget.Part{Grant: budget.FromContext(ctx)}
@@ -117,23 +119,46 @@ func (im *Importer) Import(ctx context.Context, key write.IdempotencyKey, next f
 	held.Release()
 	var revision tuple.Revision
 	count, err := im.withSpool(ctx, first, next, true, func(tx *transaction) (err error) {
-		revision, err = tx.commit(ctx, key.OfImport(digest.Sum(nil)))
+		revision, err = tx.commit(ctx, key.OfImport(rows.digest.Sum(nil)))
 		return err
 	})
-	return uint64(count), revision, err
+	if err == nil || key.Key == "" || fault.From(err).Code == codes.Unavailable || !rows.readRest() {
+		return uint64(count), revision, err
+	}
+	// What refuses this try may be the effect of an earlier one, or any change since.
+	revision, recallErr := im.recall(ctx, key.OfImport(rows.digest.Sum(nil)))
+	if recallErr != nil || revision != 0 {
+		return uint64(rows.count), revision, recallErr
+	}
+	return 0, 0, err
 }
 
-// hashing adds the relationships that next returns to a digest, however they are divided into batches.
-func hashing(next func() ([]tuple.Tuple, error), digest hash.Hash) func() ([]tuple.Tuple, error) {
-	var encoded []byte
-	return func() ([]tuple.Tuple, error) {
-		batch, err := next()
-		for i := range batch {
-			encoded = tuple.AppendUpdate(encoded[:0], tuple.Update{Tuple: batch[i]})
-			digest.Write(encoded)
-		}
-		return batch, err
+// hashed adds the relationships of a stream to a digest, however they are divided into batches.
+type hashed struct {
+	read    func() ([]tuple.Tuple, error)
+	digest  hash.Hash
+	count   int
+	encoded []byte
+	// end is why the stream has no more.
+	end error
+}
+
+func (h *hashed) next() (batch []tuple.Tuple, _ error) {
+	batch, h.end = h.read()
+	h.count += len(batch)
+	for i := range batch {
+		h.encoded = tuple.AppendUpdate(h.encoded[:0], tuple.Update{Tuple: batch[i]})
+		h.digest.Write(h.encoded)
 	}
+	return batch, h.end
+}
+
+// readRest reports whether the stream is whole, and short enough to have been committed.
+func (h *hashed) readRest() bool {
+	for h.end == nil && h.count <= MaxRelationships {
+		_, _ = h.next() // It keeps the error.
+	}
+	return errors.Is(h.end, io.EOF)
 }
 
 func sizeOf(batch []tuple.Tuple) (bytes int) {

@@ -53,7 +53,7 @@ func (im *Importer) persist(ctx context.Context, attempt func() error) (err erro
 		}
 		im.Logger.Info("import: trying again", "cause", err)
 	}
-	return fault.Unavailable("nothing was imported, after %d attempts: %v", maxAttempts, err)
+	return fault.Unavailable("%s, after %d attempts: %v", im.unwritten, maxAttempts, err)
 }
 
 func (tx *transaction) commit(ctx context.Context, named change.Idempotency) (tuple.Revision, error) {
@@ -66,14 +66,7 @@ func (tx *transaction) commit(ctx context.Context, named change.Idempotency) (tu
 		revision, err = tx.attempt(ctx, named)
 		return err
 	})
-	if err == nil {
-		return revision, nil
-	}
-	// If another copy of the stream landed meanwhile, that is why the rows exist.
-	if revision, _ = tx.recall(ctx, named); revision != 0 {
-		return revision, nil
-	}
-	return 0, err
+	return revision, err
 }
 
 // recall returns the revision at which the log committed a request with this key, or zero.
@@ -139,6 +132,9 @@ func (tx *transaction) attempt(ctx context.Context, named change.Idempotency) (t
 // commitRecord proposes a record. The Until of an Import must not be later than its shares expire: the log's time can step.
 // Any error but an againError may leave the outcome unknown.
 func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
+	if err := change.Permitted(ctx); err != nil {
+		return 0, err
+	}
 	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}
@@ -163,7 +159,7 @@ func (im *Importer) sync(ctx context.Context) (*replica.Snapshot, error) {
 	defer cancel()
 	snap, err := im.Replica.Sync(bounded)
 	if err != nil && ctx.Err() == nil {
-		return nil, fault.Unavailable("nothing was imported: this node could not catch up with the log: %v", err)
+		return nil, fault.Unavailable("%s: this node could not catch up with the log: %v", im.unwritten, err)
 	}
 	return snap, err
 }

@@ -109,6 +109,9 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 }
 
 func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
+	if err := change.Permitted(ctx); err != nil {
+		return change.Receipt{}, err
+	}
 	_, _ = cryptorand.Read(p.ID[:]) // It never fails.
 	receipt, err := w.log.Commit(ctx, p)
 	if !p.Keyed() {

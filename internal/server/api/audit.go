@@ -61,7 +61,8 @@ func (c *auditCall) open() (err error) {
 	f.ResourceType, f.ResourceID, f.Relation = splitPattern(r.Object)
 	f.SubjectType, f.SubjectID, f.SubjectRelation = splitPattern(r.Subject)
 	f.HasSubjectRelation = f.SubjectRelation != ""
-	if err := cmp.Or(c.permitted(), invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
+	_, err = callerOf(c.ctx).require(c.permittedTo)
+	if err := cmp.Or(err, invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
 		return err
 	}
 	if c.head, err = c.latest(c.ctx); err != nil {
@@ -102,14 +103,9 @@ func checkPattern(text string) error {
 	return nil
 }
 
-// permitted is asked again for each entry, since the key may change.
-func (c *auditCall) permitted() error {
-	key, err := c.authorize(c.ctx, trail.ListMethod)
-	if err == nil && c.request.Apply {
-		err = key.Require(auth.Write)
-	}
-	if err != nil {
-		return err
+func (c *auditCall) permittedTo(key *auth.Key) error {
+	if c.request.Apply && !key.May(auth.Write) {
+		return key.Require(auth.Write)
 	}
 	return key.RequireType(c.selection.Filter.ResourceType)
 }
@@ -233,7 +229,7 @@ func (c *auditCall) send(head trail.Entry, updates []tuple.Update, skipped []aud
 			entry.Skipped, sizeBytes = append(entry.Skipped, skip), sizeBytes+len(skip.Relationship)+len(skip.Reason)
 		}
 		message, err := loading.Encode(entry)
-		if err = cmp.Or(err, c.permitted()); err == nil {
+		if err == nil {
 			err = c.stream.SendMsg(message)
 		}
 		if err != nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime/debug"
@@ -15,7 +16,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -57,11 +57,14 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 		if err != nil {
 			return nil, err
 		}
-		resp, err = handler(impl, authored(ctx, key), func(request any) error {
+		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method)
+		resp, err = handler(impl, ctx, func(request any) error {
 			if err := decode(request); err != nil {
 				return err
 			}
-			return permit(key, method, request)
+			now, err := caller.ask(request)
+			key = cmp.Or(now, key)
+			return err
 		}, interceptor)
 		if err != nil {
 			return nil, conceal(key, method, err)
@@ -81,17 +84,13 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if err != nil {
 			return err
 		}
-		err = desc.Handler(impl, s.keyed(authored(ctx, key), stream, method, desc))
+		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method)
+		err = desc.Handler(impl, &keyedStream{ServerStream: stream, ctx: ctx, caller: caller, desc: desc})
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
 		return conceal(key, method, err)
 	}
-}
-
-// authored names the caller to whatever the call proposes.
-func authored(ctx context.Context, key *auth.Key) context.Context {
-	return change.WithAuthor(ctx, key.Name)
 }
 
 // observe begins to time and trace a call.

@@ -64,7 +64,7 @@ func TestEveryCallNeedsTheRightKey(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	save("web read-only reader")
+	save("web read-only reader\n")
 	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keyFile)) }}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, writer *testcluster.Client) {
 		connect := func(key string) *testcluster.Client {

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"path"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -15,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -40,7 +43,10 @@ func batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 	received := 0
 	return func() ([]tuple.Tuple, error) {
 		var batch v1.ImportBulkRelationshipsRequest
-		if err := stream.RecvMsg(&batch); err != nil {
+		switch err := stream.RecvMsg(&batch); {
+		case errors.Is(err, io.EOF):
+			return nil, cmp.Or(front.ConfirmEnd(stream.Context()), err)
+		case err != nil:
 			return nil, err
 		}
 		received += len(batch.GetRelationships())
@@ -99,7 +105,11 @@ func (s *Server) stagePart(stream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
-	reply, err := loading.Encode(loading.ID(part))
+	mask, err := s.partMaskOf(stream.Context())
+	if err != nil {
+		return err
+	}
+	reply, err := loading.Encode(mask.shown(part)[0])
 	if err != nil {
 		return err
 	}
@@ -107,7 +117,11 @@ func (s *Server) stagePart(stream grpc.ServerStream) error {
 }
 
 func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
-	return struct{}{}, s.Importer.Keep(ctx, convertIDs[store.ImportID](request.Parts), convertIDs[store.ImportID](request.Abandoned))
+	mask, err := s.partMaskOf(ctx)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.Importer.Keep(ctx, mask.stored(request.Parts), mask.stored(request.Abandoned))
 }
 
 func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loading.Outcome, error) {
@@ -117,31 +131,25 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if err != nil || request.Load == (loading.ID{}) || (rows > 0) == (len(request.Parts) > 0) || rows > loading.SmallRelationships {
 		return loading.Outcome{}, fault.New(codes.InvalidArgument, "", "a load needs a name, and either parts or 1 to %d relationships", loading.SmallRelationships)
 	}
-	key, err := s.authorize(ctx, loading.CommitMethod)
-	if err == nil {
-		err = permit(key, loading.CommitMethod, &batch)
-	}
-	if err != nil {
+	if _, err := callerOf(ctx).ask(&batch); err != nil {
 		return loading.Outcome{}, err
 	}
-	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load), Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: request.Overwrite}
+	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load)}, Overwrite: request.Overwrite}
 	if load.Small, err = importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
-	return s.commit(ctx, load)
+	return s.commit(ctx, load, request.Parts)
 }
 
-func (s *Server) commit(ctx context.Context, load bulk.Load) (loading.Outcome, error) {
+func (s *Server) commit(ctx context.Context, load bulk.Load, parts []loading.ID) (loading.Outcome, error) {
+	mask, err := s.partMaskOf(ctx)
+	if err != nil {
+		return loading.Outcome{}, err
+	}
+	load.Parts = mask.stored(parts)
 	rev, repeated, err := s.Importer.Commit(ctx, load)
 	if lost, ok := errors.AsType[*bulk.LostError](err); ok {
-		return loading.Outcome{Lost: convertIDs[loading.ID](lost.Parts)}, nil
+		return loading.Outcome{Lost: mask.shown(lost.Parts...)}, nil
 	}
 	return loading.Outcome{WrittenAt: s.token(rev).GetToken(), Repeated: repeated}, err
-}
-
-func convertIDs[To, From ~[16]byte](ids []From) (converted []To) {
-	for _, id := range ids {
-		converted = append(converted, To(id))
-	}
-	return converted
 }

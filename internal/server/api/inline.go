@@ -82,7 +82,7 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		return true
 	}
 	c := m.calls.Get().(*inlineCall)
-	c.key = m.server.Keys.Named(call.Client())
+	c.key, _ = m.server.Keys.Authorize(call.Authorization(), "") // The ordinary handler says why not.
 	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
 		m.calls.Put(c)
 		return false

@@ -28,20 +28,24 @@ const writeMethod = v1.PermissionsService_WriteRelationships_FullMethodName
 
 func (m inlineWrites) start(call *front.Call, message string) bool {
 	s, began := m.server, time.Now()
-	key, head := s.Keys.Named(call.Client()), s.Replica.Head()
-	if key == nil || !key.May(auth.Write) || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 ||
+	header, head := call.Authorization(), s.Replica.Head()
+	key, err := s.Keys.Authorize(header, writeMethod)
+	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 ||
 		call.HasHeader(string(requestmeta.RequestServerVersion)) || s.Tracer != nil && call.HasHeader("traceparent") {
 		return false
 	}
 	var request write.Request
 	var ok bool
-	var err error
 	request.Updates, request.Creates, ok = wire.ScanWrite(message)
 	if request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key); !ok || err != nil || !permitsAll(key, request.Updates) {
 		return false
 	}
 	refusal := call.Go(func(ctx context.Context) (reply []byte, failure *status.Status) {
-		revision, err := m.write(authored(ctx, key), request)
+		ctx, caller := s.withCaller(ctx, key, header, writeMethod)
+		caller.needs = []need{func(key *auth.Key) error {
+			return requireTypes(key, request.Updates, func(u tuple.Update) string { return u.Resource.Type })
+		}}
+		revision, err := m.write(ctx, request)
 		if failure = status.Convert(err); err == nil {
 			var text, field [64]byte
 			writtenAt := appendField(field[:0], tokenField, s.Replica.Head().Lineage.Append(text[:0], s.Replica.Cluster(), s.stamp(revision)))

@@ -25,7 +25,7 @@ func TestRemovingAKeyEndsItsOpenStreams(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	save("old read-write leaked")
+	save("old read-write leaked\n")
 	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		rows := numbered("doc:"+strings.Repeat("x", 1000)+"%d#viewer@user:ana", 2000) // More than a window holds.

@@ -12,7 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // unlessRestoring refuses the calls of applications while a restore is unfinished. A node that has no schema to
@@ -65,5 +64,5 @@ func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestor
 		return loading.Outcome{}, invalidf("a restore needs the snapshot of its backup, and at least one part")
 	}
 	// Nothing else has been written, so no row need be looked for.
-	return s.commit(ctx, bulk.Load{Load: store.Load{Parts: convertIDs[store.ImportID](request.Parts)}, Overwrite: true, Backup: request.Backup})
+	return s.commit(ctx, bulk.Load{Overwrite: true, Backup: request.Backup}, request.Parts)
 }

@@ -112,7 +112,7 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 
 // start returns the revision to watch from, once the filters are known to fit the schema.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
-	if cursor.GetToken() != "" {
+	if cursor != nil {
 		if after, err = w.server.revisionOf(ctx, cursor); err != nil {
 			return 0, err
 		}
@@ -144,10 +144,7 @@ func (w *watcher) wants(k tuple.Key) bool {
 }
 
 // authorize is repeated because a watch may outlive the key that began it.
-func (w *watcher) authorize() error {
-	_, err := w.server.authorize(w.stream.Context(), v1.WatchService_Watch_FullMethodName)
-	return err
-}
+func (w *watcher) authorize() error { return callerOf(w.stream.Context()).check() }
 
 func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
 	if err := w.authorize(); err != nil {

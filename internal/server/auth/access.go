@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -148,6 +149,11 @@ func (a *access) May(calls Calls) bool { return a.calls&calls == calls }
 
 // Limited reports whether the key has only some types.
 func (a *access) Limited() bool { return len(a.types)+len(a.prefixes) > 0 }
+
+// Scope returns a text that is the same for keys with the same types.
+func (a *access) Scope() string {
+	return strings.Join(slices.Sorted(slices.Values(a.types)), ",") + ":" + strings.Join(slices.Sorted(slices.Values(a.prefixes)), ",")
+}
 
 // Covers reports whether the key has a resource type. Only a key for all types has the empty one.
 func (a *access) Covers(resourceType string) bool {

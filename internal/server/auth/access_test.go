@@ -7,7 +7,7 @@ import (
 )
 
 func TestNoCutOfTheFileMakesANewKey(t *testing.T) {
-	const secret = "s3cr3t-of-some-length"
+	const secret = "s3cr3t-of-a-length-that-is-usual"
 	const text = "web check:docs/*,doc " + secret
 	keys, err := NewKeyring("", save(t, filepath.Join(t.TempDir(), "keys"), text))
 	if err != nil {
@@ -18,7 +18,7 @@ func TestNoCutOfTheFileMakesANewKey(t *testing.T) {
 			t.Errorf("on a reload, %q gave a key", text[:cut])
 		}
 		_, err := NewKeyring("", save(t, keys.path, text[:cut]))
-		if guessable := cut-len(text)+len(secret) < minUnendedSecretBytes; guessable && err == nil {
+		if guessable := cut-len(text)+len(secret) < 24; guessable && err == nil {
 			t.Errorf("at a start, %q gave a key", text[:cut])
 		}
 	}

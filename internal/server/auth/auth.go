@@ -13,7 +13,7 @@ import (
 
 // Key is one client credential. It is immutable, and is replaced when the key file changes.
 type Key struct {
-	// Name identifies the key in logs and metrics.
+	// Name identifies the key in logs and metrics. Keys that share one are the same client.
 	Name string
 	access
 	secret string
@@ -25,17 +25,16 @@ func (k *Key) String() string { return k.Name }
 // table finds a key by a hash of its secret under a random seed, so that the time taken depends neither
 // on the number of keys nor on how nearly right a guess is.
 type table struct {
-	seed  maphash.Seed
-	keys  map[uint64]*Key
-	named map[string]*Key
+	seed maphash.Seed
+	keys map[uint64]*Key
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, named: map[string]*Key{}}
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}}
 }
 
 func (t *table) add(key *Key) {
-	t.keys[maphash.String(t.seed, key.secret)], t.named[key.Name] = key, key
+	t.keys[maphash.String(t.seed, key.secret)] = key
 }
 
 func (t *table) find(secret string) *Key {
@@ -62,9 +61,6 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 	}
 	return key, nil
 }
-
-// Named returns the key that has a name now, or nil.
-func (r *Keyring) Named(name string) *Key { return r.table.Load().named[name] }
 
 // Require refuses a kind of call that the key does not have.
 func (k *Key) Require(kind Calls) error {

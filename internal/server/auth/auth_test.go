@@ -37,7 +37,7 @@ func expect(t *testing.T, keys *Keyring, header, method string, want codes.Code)
 
 func TestAuthorize(t *testing.T) {
 	keys, err := NewKeyring("direct", save(t, filepath.Join(t.TempDir(), "keys"),
-		"\ufeff# Who may call.\r\n\r\n  web \t read-only  reader \r\nadmin read-write writer"))
+		"\ufeff# Who may call.\r\n\r\n  web \t read-only  reader \r\nadmin read-write writer\nlast check "+strings.Repeat("k", minUnendedSecretBytes)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,19 +54,19 @@ func TestAuthorize(t *testing.T) {
 
 func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 	for text, cause := range map[string]string{
-		"hunter2":                                   "line 1: expected",
-		"\nweb hunter2 read-only":                   "line 2: expected",
-		"a read-only hunter2\na read-only x\n":      "same name",
-		"a read-only hunter2\nb read-write hunter2": "same secret",
-		"a read-write s":                            "cut short",
-		"a check: hunter2\n":                        "expected types",
-		"a check:* hunter2\n":                       "expected types",
-		"a check:doc, hunter2\n":                    "expected types",
-		"a check:doc, user hunter2\n":               "no space",
-		"a check,hunter2 x\n":                       "list of calls",
-		"a write-schema:doc hunter2\n":              "write-schema",
-		"# nothing":                                 "no client key",
-		strings.Repeat("\n", maxFileBytes+1):        "larger than",
+		"hunter2":                 "line 1: expected",
+		"\nweb hunter2 read-only": "line 2: expected",
+		"a read-only hunter2\nb read-write hunter2\n": "same secret",
+		"a read-write s":                       "cut short",
+		"a read-write production-6f1c0e4b9d2a": "cut short",
+		"a check: hunter2\n":                   "expected types",
+		"a check:* hunter2\n":                  "expected types",
+		"a check:doc, hunter2\n":               "expected types",
+		"a check:doc, user hunter2\n":          "no space",
+		"a check,hunter2 x\n":                  "list of calls",
+		"a write-schema:doc hunter2\n":         "write-schema",
+		"# nothing":                            "no client key",
+		strings.Repeat("\n", maxFileBytes+1):   "larger than",
 	} {
 		_, err := NewKeyring("", save(t, filepath.Join(t.TempDir(), "keys"), text))
 		if err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "hunter2") {
@@ -106,19 +106,19 @@ func TestRemovalTakesEffectWhateverElseIsWrong(t *testing.T) {
 		text, cause string
 		stays       codes.Code
 	}{
-		"a typo elsewhere":  {"new read-wirte hunter2\n" + stays, "line 1: expected", codes.OK},
-		"a wrong comment":   {stays + "// old read-write hunter2", "line 2: expected", codes.OK},
-		"a misspelt demote": {stays + "old readonly hunter2", "line 2: expected", codes.OK},
-		"a repeated name":   {stays + "web read-write hunter2", "same name", codes.OK},
-		"a repeated secret": {stays + "new read-write stays\n", "same secret", codes.OK},
-		"many bad lines":    {stays + strings.Repeat("x\n", 1000), "line 4: expected", codes.OK},
-		"CR line ends":      {"# Keys.\rweb read-only stays\rx", "line 3: expected", codes.OK},
-		"too large":         {stays + strings.Repeat("\n", maxFileBytes), "larger than", codes.PermissionDenied},
-		"deleted":           {"", "no such file", codes.PermissionDenied},
+		"a typo elsewhere":   {"new read-wirte hunter2\n" + stays, "line 1: expected", codes.OK},
+		"a wrong comment":    {stays + "// old read-write hunter2", "line 2: expected", codes.OK},
+		"a misspelt demote":  {stays + "old readonly hunter2", "line 2: expected", codes.OK},
+		"a secret cut short": {stays + "old read-write hunter", "cut short", codes.OK},
+		"a repeated secret":  {stays + "new read-write stays\n", "same secret", codes.OK},
+		"many bad lines":     {stays + strings.Repeat("x\n", 1000), "line 4: expected", codes.OK},
+		"CR line ends":       {"# Keys.\rweb read-only stays\rx", "line 3: expected", codes.OK},
+		"too large":          {stays + strings.Repeat("\n", maxFileBytes), "larger than", codes.PermissionDenied},
+		"deleted":            {"", "no such file", codes.PermissionDenied},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				path := save(t, filepath.Join(t.TempDir(), "keys"), stays+"old read-write hunter2")
+				path := save(t, filepath.Join(t.TempDir(), "keys"), stays+"old read-write hunter2\n")
 				keys, err := NewKeyring("direct", path)
 				if err != nil {
 					t.Fatal(err)

@@ -17,8 +17,9 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// describedErrors bounds how many of a file's errors are spelt out.
 	describedErrors = 3
-	// minUnendedSecretBytes is the shortest new secret that is believed with nothing after it.
-	minUnendedSecretBytes = 6
+	// minUnendedSecretBytes is the shortest new secret that is believed with nothing after it. It may be
+	// what is left of a longer one, so it must be too long to guess, even if that began with a few plain words.
+	minUnendedSecretBytes = 24
 )
 
 // Keyring holds the keys that a node accepts. It is safe for concurrent use.
@@ -27,8 +28,8 @@ type Keyring struct {
 	path   string
 	// first is the file at the start; Run tracks it from there.
 	first keyFile
-	// secrets holds the last secret that the file gave each name. Only load uses it.
-	secrets map[string]string
+	// secrets holds all those that the file has given. Only load uses it.
+	secrets map[string]bool
 	table   atomic.Pointer[table]
 	errors  atomic.Pointer[FileErrors]
 }
@@ -56,8 +57,9 @@ func (e *FileErrors) add(description string) {
 // It fails on any error in the file.
 //
 // Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
+// A name may have several lines, so that its secret can be replaced.
 func NewKeyring(secret, path string) (*Keyring, error) {
-	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]string{}}
+	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]bool{}}
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -135,20 +137,25 @@ func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
 	switch key.access, err = parseAccess(fields[1]); {
 	case err != nil:
 		return err
-	case unended && strings.HasSuffix(line, key.secret) && r.looksCut(key):
+	case unended && strings.HasSuffix(line, key.secret) && r.looksCut(key.secret):
 		return errors.New("the file seems to be cut short inside this secret; if the secret is whole, end the line")
-	case to.named[key.Name] != nil:
-		return errors.New("another key has the same name")
 	case to.find(key.secret) != nil:
 		return errors.New("another key has the same secret")
 	}
 	to.add(key)
-	r.secrets[key.Name] = key.secret
+	r.secrets[key.secret] = true
 	return nil
 }
 
-// looksCut judges a secret at the very end of the file: it is short enough to guess, or a part of the last that the key had.
-func (r *Keyring) looksCut(key *Key) bool {
-	rest, isPart := strings.CutPrefix(r.secrets[key.Name], key.secret)
-	return isPart && rest != "" || !isPart && len(key.secret) < minUnendedSecretBytes
+// looksCut judges a new secret at the very end of the file: it is short enough to guess, or a part of an earlier one.
+func (r *Keyring) looksCut(secret string) bool {
+	if r.secrets[secret] {
+		return false
+	}
+	for earlier := range r.secrets {
+		if strings.HasPrefix(earlier, secret) {
+			return true
+		}
+	}
+	return len(secret) < minUnendedSecretBytes
 }

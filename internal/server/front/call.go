@@ -69,6 +69,9 @@ type Call struct {
 // Client returns the name that Identify gave the caller.
 func (call *Call) Client() string { return call.client }
 
+// Authorization returns that header.
+func (call *Call) Authorization() string { return call.authorization }
+
 // ReadAt returns when the call was read from its socket.
 func (call *Call) ReadAt() time.Time { return call.readAt }
 

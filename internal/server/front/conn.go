@@ -252,6 +252,7 @@ func (c *conn) handle(frame http2.Frame) error {
 		if !f.IsAck() {
 			return c.framer.WritePing(true, f.Data)
 		}
+		c.confirmed(f.Data)
 		if f.Data == backlogPing {
 			c.backlog.answered(time.Now())
 		}

@@ -43,6 +43,8 @@ type stream struct {
 	// bufferBytes is the grant's share for data that the handler has yet to take. It is kept if reserved.
 	bufferBytes int
 	reserved    bool
+	// pinged is told of the answer to the last ping of ConfirmEnd.
+	pinged chan struct{}
 	// failure is set once the client has sent more than is kept, or has gone idle.
 	failure error
 }
@@ -55,6 +57,7 @@ func (call *Call) startHandler(handle func(*stream) error) {
 		return
 	}
 	s.ctx, s.cancel = call.newContext()
+	s.ctx = context.WithValue(s.ctx, streamKey{}, s)
 	call.leaveInline()
 	call.stage, call.stream = ordinary, s
 	c.handlers.Go(func() {
