@@ -3,6 +3,7 @@ package main
 
 import (
 	"os"
+	_ "time/tzdata" // A container may have no time zones of its own, for TZ to name.
 
 	"quillhouse.example/pemba/internal/cli"
 )

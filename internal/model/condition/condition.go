@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	_ "time/tzdata" // A container may have no time zones of its own.
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/checker"
@@ -31,6 +30,8 @@ const (
 	pausingWork = 100_000
 	// maxValueSize is more than the elements of any one value, since the API bounds contexts in bytes.
 	maxValueSize = 32 << 10
+	// A longer expression is not prepared for a caller that must not be held up.
+	quickSourceBytes = 1 << 10
 )
 
 // Parameter is one named input of a condition.
@@ -45,75 +46,6 @@ type Outcome struct {
 	// Missing names, in sorted order, the parameters that the value depends on and that were not given.
 	Missing []string
 }
-
-// Compiled is a condition that is ready to be evaluated from any goroutine.
-type Compiled struct {
-	name       string
-	parameters []Parameter
-	unknowns   []ref.Val // what stands for each parameter when it is missing
-	unused     []string
-	expression string
-	program    cel.Program
-	work       workTable
-}
-
-// SyntaxError is a mistake in an expression, at a line and column counted from 1.
-type SyntaxError struct {
-	Line, Column int
-	Message      string
-}
-
-func (e *SyntaxError) Error() string { return e.Message }
-
-// Compile checks a boolean expression over the parameters.
-func Compile(name string, parameters []Parameter, expression string) (*Compiled, error) {
-	c := &Compiled{name: name, parameters: parameters}
-	options := library()
-	for i, p := range parameters {
-		options = append(options, cel.Variable(p.Name, p.Type.declared()))
-		c.unknowns = append(c.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(p.Name)))
-	}
-	env, err := cel.NewEnv(options...)
-	if err != nil {
-		return nil, err
-	}
-	ast, issues := env.Compile(expression)
-	if issues.Err() != nil {
-		first := issues.Errors()[0]
-		return nil, &SyntaxError{max(first.Location.Line(), 1), max(first.Location.Column()+1, 1), first.Message}
-	}
-	if !ast.OutputType().IsExactType(cel.BoolType) {
-		return nil, fmt.Errorf("the expression must be true or false, but its type is %s", ast.OutputType())
-	}
-	if c.expression, err = cel.AstToString(ast); err != nil {
-		return nil, err
-	}
-	used := map[string]bool{}
-	for _, reference := range ast.NativeRep().ReferenceMap() {
-		used[reference.Name] = true
-	}
-	for _, p := range parameters {
-		if !used[p.Name] {
-			c.unused = append(c.unused, p.Name)
-		}
-	}
-	// Metering costs more than most expressions do, so it is left out where no input can reach the limit.
-	var extras []cel.ProgramOption
-	if cost, err := env.EstimateCost(ast, largestInputs{}); err != nil || cost.Max > costLimit {
-		extras = append(extras, cel.CostLimit(costLimit), cel.CostTracking(prices{}))
-	}
-	if c.work = newWorkTable(ast.NativeRep(), parameters); c.work.of(maxValueSize) > pausingWork {
-		extras = append(extras, cel.CustomDecoratorV2(addCheckpoints))
-	}
-	c.program, err = env.Program(ast, extras...)
-	return c, err
-}
-
-// String returns the expression in a standard layout, without comments.
-func (c *Compiled) String() string { return c.expression }
-
-// Unused returns the parameters that the expression never mentions.
-func (c *Compiled) Unused() []string { return c.unused }
 
 // Eval evaluates the condition on a relationship's stored context, in the form of tuple.Payload,
 // and a request's, in the form of decoded JSON. Where both give a parameter, the stored value wins.
@@ -134,6 +66,9 @@ var ErrCostly = errors.New("the condition may take more work than is allowed")
 // EvalWithin is Eval for a caller that must not be held up. It takes from the budget the most work
 // that the evaluation can be, or returns ErrCostly if there is not that much.
 func (c *Compiled) EvalWithin(budget *Work, stored string, request map[string]any) (Outcome, error) {
+	if len(c.source) > quickSourceBytes && !c.prepared.Load() {
+		return Outcome{}, ErrCostly
+	}
 	return c.eval(budget, nil, stored, request)
 }
 
@@ -146,14 +81,18 @@ func spend(budget *Work, work Work) bool {
 }
 
 func (c *Compiled) eval(budget *Work, pause func() error, stored string, request map[string]any) (Outcome, error) {
-	if !spend(budget, c.work.of(0)+len(stored)/storedBytesPerWork) {
+	program, err := c.program()
+	if err != nil {
+		return Outcome{}, c.evaluationError(err)
+	}
+	if !spend(budget, program.work.of(0)+len(stored)/storedBytesPerWork) {
 		return Outcome{}, ErrCostly
 	}
 	fields, err := decode(stored)
 	if err != nil {
 		return Outcome{}, err
 	}
-	args, size := &arguments{parameters: c.parameters, values: slices.Clone(c.unknowns), pause: pause}, 0
+	args, size := &arguments{parameters: c.parameters, values: slices.Clone(program.unknowns), pause: pause}, 0
 	for i, p := range c.parameters {
 		value, given := request[p.Name]
 		if field, ok := fields[p.Name]; ok {
@@ -162,8 +101,8 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 		if !given {
 			continue
 		}
-		paid := c.work.of(size)
-		if size += SizeOf(value, itemSize); !spend(budget, c.work.of(size)-paid) {
+		paid := program.work.of(size)
+		if size += SizeOf(value, itemSize); !spend(budget, program.work.of(size)-paid) {
 			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
 			return Outcome{}, ErrCostly
 		}
@@ -171,7 +110,7 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			return Outcome{}, c.parameterError(p, err)
 		}
 	}
-	value, _, err := c.program.Eval(args)
+	value, _, err := program.Eval(args)
 	if args.stopped != nil {
 		return Outcome{}, args.stopped
 	}
@@ -186,8 +125,12 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 		slices.Sort(missing)
 		return Outcome{Missing: missing}, nil
 	}
-	return Outcome{}, fault.New(codes.InvalidArgument, "CAVEAT_EVALUATION_ERROR",
-		"caveat `%s` could not be evaluated: %v", c.name, err).With("caveat_name", c.name)
+	return Outcome{}, c.evaluationError(err)
+}
+
+func (c *Compiled) evaluationError(cause error) error {
+	return fault.New(codes.InvalidArgument, "CAVEAT_EVALUATION_ERROR",
+		"caveat `%s` could not be evaluated: %.500v", c.name, cause).With("caveat_name", c.name)
 }
 
 // CheckStored reports why the context may not be stored with a relationship.
@@ -232,6 +175,8 @@ type arguments struct {
 	// pause may be nil. stopped is its error.
 	pause   func() error
 	stopped error
+	// allocated is the size of what the evaluation has built, and measured counts the values that it has looked at for that.
+	allocated, measured int
 }
 
 func (a *arguments) ResolveName(name string) (any, bool) {
@@ -248,7 +193,15 @@ func (a *arguments) ResolveName(name string) (any, bool) {
 
 func (a *arguments) Parent() cel.Activation { return nil }
 
-// largestInputs is a checker.CostEstimator that assumes the worst of every value.
+func mayPassCostLimit(env *cel.Env, tree *cel.Ast) bool {
+	if !tree.IsChecked() || loopsOverComputedValues(tree.NativeRep()) {
+		return true
+	}
+	cost, err := env.EstimateCost(tree, largestInputs{})
+	return err != nil || cost.Max > costLimit
+}
+
+// largestInputs is a checker.CostEstimator that takes every value for the largest that a context can hold.
 type largestInputs struct{}
 
 func (largestInputs) EstimateSize(checker.AstNode) *checker.SizeEstimate {
@@ -263,7 +216,10 @@ func (largestInputs) EstimateCallCost(string, string, *checker.AstNode, []checke
 // which takes a tenth as long, and so would refuse to compare two lists that fit in their contexts.
 type prices struct{}
 
-func (prices) CallCost(_, overload string, args []ref.Val, _ ref.Val) *uint64 {
+func (prices) CallCost(function, overload string, args []ref.Val, _ ref.Val) *uint64 {
+	if function == inOrder || function == gathered {
+		return new(uint64(0))
+	}
 	if overload != overloads.InList {
 		return nil
 	}

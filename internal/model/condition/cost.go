@@ -158,8 +158,8 @@ func (e *estimator) call(call ast.CallExpr, s scope) bound {
 		b.work = unbounded // Ten bytes of pattern can take seconds, and to find that out can too.
 	case overloads.TypeConvertString:
 		b.size += scalarSize
-	case overloads.TimeGetFullYear, overloads.TimeGetMonth, overloads.TimeGetDayOfYear, overloads.TimeGetDate, overloads.TimeGetDayOfMonth,
-		overloads.TimeGetDayOfWeek, overloads.TimeGetHours, overloads.TimeGetMinutes, overloads.TimeGetSeconds, overloads.TimeGetMilliseconds:
+	}
+	if takesZone(call.FunctionName()) {
 		b.work += zoneWork * len(call.Args())
 	}
 	return b

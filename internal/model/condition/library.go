@@ -22,6 +22,9 @@ func library() []cel.EnvOption {
 			[]*cel.Type{addressType, cel.StringType}, cel.BoolType, cel.BinaryBinding(inCIDR))),
 		cel.Function("isSubtreeOf", cel.MemberOverload("map_is_subtree_of",
 			[]*cel.Type{anyMap, anyMap}, cel.BoolType, cel.BinaryBinding(isSubtree))),
+		cel.Function(inOrder, cel.Overload("in_order", []*cel.Type{cel.DynType}, cel.DynType, cel.UnaryBinding(keysInOrder))),
+		cel.Function(gathered, cel.Overload("gathered", []*cel.Type{cel.DynType}, cel.DynType,
+			cel.UnaryBinding(func(result ref.Val) ref.Val { return result }))),
 	}
 }
 

@@ -5,9 +5,11 @@ import (
 	"strings"
 	"sync"
 
+	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 	"cel.dev/cel-go/interpreter"
 )
 
@@ -31,20 +33,27 @@ func (a *arguments) checkpoint() {
 }
 
 // addCheckpoints decorates a program with one at each call, and at each character that a regular
-// expression reads. CEL's own interrupts reach only comprehensions.
+// expression reads. CEL's own interrupts reach only comprehensions. It also has each new value measured.
 func addCheckpoints(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
+	if literal, ok := step.(interpreter.InterpretableConstructor); ok {
+		return &measuredLiteral{literal, len(literal.InitVals())}, nil
+	}
 	call, ok := step.(interpreter.InterpretableCall)
 	if !ok {
 		return step, nil
 	}
 	p := &pausingCall{InterpretableCall: call}
+	switch call.Function() {
+	case operators.Add, overloads.TypeConvertString, overloads.TypeConvertBytes, gathered:
+		p.builds = true
+	}
 	if call.Function() != overloads.Matches {
 		return p, nil
 	}
-	p.compile = regexp.Compile
+	p.compile = compilePattern
 	if literal, ok := call.Args()[1].(interpreter.InterpretableConst); ok {
 		if pattern, ok := literal.Value().(types.String); ok {
-			once := sync.OnceValues(func() (*regexp.Regexp, error) { return regexp.Compile(string(pattern)) })
+			once := sync.OnceValues(func() (*regexp.Regexp, error) { return compilePattern(string(pattern)) })
 			p.compile = func(string) (*regexp.Regexp, error) { return once() }
 		}
 	}
@@ -53,6 +62,8 @@ func addCheckpoints(step interpreter.InterpretableV2) (interpreter.Interpretable
 
 type pausingCall struct {
 	interpreter.InterpretableCall
+	// builds is set if its result may take new memory, or be larger than its arguments.
+	builds bool
 	// compile is set for a call of matches.
 	compile func(pattern string) (*regexp.Regexp, error)
 }
@@ -63,11 +74,16 @@ func (p *pausingCall) Eval(vars interpreter.Activation) ref.Val {
 
 func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 	args := argumentsOf(frame)
-	if args.checkpoint(); p.compile == nil {
-		return p.InterpretableCall.Exec(frame)
+	args.checkpoint()
+	if p.compile != nil {
+		return replaced(p, func(values ...ref.Val) ref.Val { return p.match(args, values[0], values[1]) }).Exec(frame)
 	}
-	match := func(values ...ref.Val) ref.Val { return p.match(args, values[0], values[1]) }
-	return interpreter.NewCall(p.ID(), p.Function(), p.OverloadID(), p.Args(), match).Exec(frame)
+	result := p.InterpretableCall.Exec(frame)
+	// A loop's growing result is measured once, at the end.
+	if _, growing := result.(traits.MutableLister); !p.builds || growing && p.Function() != gathered {
+		return result
+	}
+	return args.built(result, 0)
 }
 
 func (p *pausingCall) match(args *arguments, textValue, patternValue ref.Val) ref.Val {

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/big"
 	"net/netip"
 	"time"
@@ -108,6 +109,10 @@ func (t Type) fromNumber(n float64) ref.Val {
 	switch {
 	case t.Name == "double":
 		return types.Double(n)
+	case t.Name == "int" && n == math.MaxInt64: // As a double, it has been rounded up and out of range.
+		return types.Int(math.MaxInt64)
+	case t.Name == "uint" && n == math.MaxUint64:
+		return types.Uint(math.MaxUint64)
 	case t.Name == "int" && n >= -(1<<63) && n < 1<<63 && float64(int64(n)) == n:
 		return types.Int(n)
 	case t.Name == "uint" && n >= 0 && n < 1<<64 && float64(uint64(n)) == n:
@@ -133,7 +138,7 @@ func (t Type) fromText(text string) ref.Val {
 		}
 	case "timestamp":
 		if at, err := time.Parse(time.RFC3339, text); err == nil {
-			return types.Timestamp{Time: at}
+			return withFixedOffset(at)
 		}
 	case "ipaddress":
 		if ip, err := netip.ParseAddr(text); err == nil {

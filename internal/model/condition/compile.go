@@ -1,0 +1,159 @@
+package condition
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/common/types/ref"
+)
+
+// Compiled is a condition that is ready to be evaluated from any goroutine.
+//
+// CEL takes long to prepare an expression, and keeps much. So that is left until the first evaluation, and a node that
+// applies a schema of thousands of caveats does nothing for those that it never meets.
+type Compiled struct {
+	name       string
+	parameters []Parameter
+	source     string
+	unused     []string
+
+	expression func() string
+	program    func() (*program, error)
+	prepared   atomic.Bool
+}
+
+// program is a condition as CEL runs it.
+type program struct {
+	cel.Program
+	unknowns []ref.Val // what stands for each parameter when it is missing
+	work     workTable
+}
+
+// SyntaxError is a mistake in an expression, at a line and column counted from 1.
+type SyntaxError struct {
+	Line, Column int
+	Message      string
+}
+
+func (e *SyntaxError) Error() string { return e.Message }
+
+func firstError(issues *cel.Issues) error {
+	if issues.Err() == nil {
+		return nil
+	}
+	first := issues.Errors()[0]
+	return &SyntaxError{max(first.Location.Line(), 1), max(first.Location.Column()+1, 1), first.Message}
+}
+
+var baseEnv = sync.OnceValues(func() (*cel.Env, error) { return cel.NewEnv(library()...) })
+
+// Load returns a condition that some release's Compile has accepted. If it is not one, its evaluations fail.
+func Load(name string, parameters []Parameter, expression string) *Compiled {
+	c := &Compiled{name: name, parameters: parameters, source: expression}
+	c.program = sync.OnceValues(c.prepare)
+	c.expression = sync.OnceValue(c.layOut)
+	return c
+}
+
+// Compile checks a boolean expression over the parameters.
+func Compile(name string, parameters []Parameter, expression string) (*Compiled, error) {
+	c := Load(name, parameters, expression)
+	env, tree, err := c.parse()
+	if err != nil {
+		return nil, err
+	}
+	if !isCheckable(tree.NativeRep(), parameters) {
+		return nil, errComplex
+	}
+	if tree, err = check(env, tree); err != nil {
+		return nil, err
+	}
+	if _, err := cel.AstToString(tree); err != nil {
+		return nil, err
+	}
+	used := map[string]bool{}
+	for _, reference := range tree.NativeRep().ReferenceMap() {
+		used[reference.Name] = true
+	}
+	for _, p := range parameters {
+		if !used[p.Name] {
+			c.unused = append(c.unused, p.Name)
+		}
+	}
+	_, err = env.Program(tree)
+	return c, err
+}
+
+func (c *Compiled) parse() (*cel.Env, *cel.Ast, error) {
+	env, err := baseEnv()
+	if err != nil {
+		return nil, nil, err
+	}
+	var variables []cel.EnvOption
+	for _, p := range c.parameters {
+		variables = append(variables, cel.Variable(p.Name, p.Type.declared()))
+	}
+	if env, err = env.Extend(variables...); err != nil {
+		return nil, nil, err
+	}
+	tree, issues := env.Parse(c.source)
+	return env, tree, firstError(issues)
+}
+
+func check(env *cel.Env, tree *cel.Ast) (*cel.Ast, error) {
+	tree, issues := env.Check(tree)
+	if err := firstError(issues); err != nil {
+		return nil, err
+	}
+	if !tree.OutputType().IsExactType(cel.BoolType) {
+		return nil, fmt.Errorf("the expression must be true or false, but its type is %s", tree.OutputType())
+	}
+	return tree, nil
+}
+
+// prepare makes the program. An expression that is too complex to check is one that an earlier release has checked,
+// and CEL runs it without its types.
+func (c *Compiled) prepare() (*program, error) {
+	defer c.prepared.Store(true)
+	env, tree, err := c.parse()
+	if err == nil && isCheckable(tree.NativeRep(), c.parameters) {
+		tree, err = check(env, tree)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters)}
+	for i, parameter := range c.parameters {
+		p.unknowns = append(p.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(parameter.Name)))
+	}
+	options := []cel.ProgramOption{cel.CustomDecoratorV2(pinZones)}
+	// Metering costs more than most expressions do, so it is left out where no input can reach the limit.
+	if mayPassCostLimit(env, tree) {
+		options = append(options, cel.CostLimit(costLimit), cel.CostTracking(prices{}))
+	}
+	long := p.work.of(maxValueSize) > pausingWork
+	if long {
+		options = append(options, cel.CustomDecoratorV2(addCheckpoints))
+	}
+	rewriteLoops(tree.NativeRep(), long)
+	p.Program, err = env.Program(tree, options...)
+	return p, err
+}
+
+func (c *Compiled) layOut() string {
+	if _, tree, err := c.parse(); err == nil {
+		if text, err := cel.AstToString(tree); err == nil {
+			return text
+		}
+	}
+	return c.source
+}
+
+// String returns the expression in a standard layout, without comments.
+func (c *Compiled) String() string { return c.expression() }
+
+// Unused returns the parameters that Compile found the expression never to mention.
+func (c *Compiled) Unused() []string { return c.unused }

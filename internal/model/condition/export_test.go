@@ -1,0 +1,3 @@
+package condition
+
+var LoadZone = loadZone
