@@ -2,7 +2,6 @@ package plan
 
 import (
 	"hash/crc32"
-	"slices"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -15,7 +14,7 @@ const leastTag, shortTags = 1 << 7, 1 << 14
 // Load returns the plan of a schema as the log stores it, which says in what format its lists are laid out.
 func Load(stored string) (*Plan, error) {
 	text, level := change.UnmarkSchema(stored)
-	s, err := schema.Compile(text)
+	s, err := schema.Load(text)
 	if err != nil {
 		return nil, err
 	}
@@ -41,31 +40,49 @@ func compile(s *schema.Schema, level format.Level) *Plan {
 			relations, sources = append(relations, r), append(sources, source)
 		}
 	}
+	taken := takenTags{}
 	for i, r := range relations {
 		for _, allowed := range sources[i].Allowed {
-			p.addKind(r, allowed)
+			p.addKind(r, allowed, taken)
 		}
 	}
+	arrows := newArrows(relations)
 	for i, r := range relations {
-		r.Expr = compileExpr(r.Type, sources[i].Expr)
+		r.Expr = compileExpr(r.Type, sources[i].Expr, arrows)
 	}
-	p.Relations = relations
-	p.chooseHomes(relations, level)
+	p.Relations, p.Arrows = relations, arrows.distinct
+	p.chooseHomes(level)
 	p.Fingerprint = p.fingerprint()
 	return p
 }
 
-func (p *Plan) addKind(r *Relation, a schema.Allowed) {
-	if r.Kind(a.Type, a.Relation, a.Wildcard) != nil {
-		return // The same subjects, with another condition.
+// takenTags leads from each tag that is in use to a higher one, below which none is free.
+type takenTags map[Tag]Tag
+
+// take returns the first free tag from the given one on. Trying each in turn would be quadratic once the short ones run out.
+func (t takenTags) take(from Tag) Tag {
+	free := from
+	for t[free] != 0 {
+		free = t[free]
 	}
+	for from != free {
+		next := t[from]
+		t[from], from = free+1, next
+	}
+	t[free] = free + 1
+	return free
+}
+
+func (p *Plan) addKind(r *Relation, a schema.Allowed, taken takenTags) {
 	subject := p.types[a.Type]
 	k := &Kind{Index: uint32(len(p.Kinds)), Relation: r, Subject: subject, Userset: subject.Relation(a.Relation), Wildcard: a.Wildcard}
-	k.Walked = k.Wildcard || k.Userset != nil
-	for k.Tag = leastTag + Tag(crc32.ChecksumIEEE([]byte(k.String()))%(shortTags-leastTag)); p.tags[k.Tag] != nil; {
-		k.Tag++
+	name := k.String()
+	if p.byName[name] != nil {
+		return // The same subjects, with another condition.
 	}
-	p.byName[k.String()] = k
+	k.Walked = k.Wildcard || k.Userset != nil
+	k.Tag = taken.take(leastTag + Tag(crc32.ChecksumIEEE([]byte(name))%(shortTags-leastTag)))
+	p.byName[name] = k
 	p.Kinds, p.tags[k.Tag], p.quickTags[uint8(k.Tag)] = append(p.Kinds, k), k, k
 	if k.Userset != nil {
 		r.Usersets = append(r.Usersets, k)
@@ -74,7 +91,7 @@ func (p *Plan) addKind(r *Relation, a schema.Allowed) {
 	}
 }
 
-func compileExpr(t *Type, source *schema.Expr) *Expr {
+func compileExpr(t *Type, source *schema.Expr, arrows *arrows) *Expr {
 	if source == nil {
 		return nil
 	}
@@ -83,17 +100,10 @@ func compileExpr(t *Type, source *schema.Expr) *Expr {
 	case schema.OpRef:
 		e.Ref = t.Relation(source.Name)
 	case schema.OpArrow, schema.OpArrowAll:
-		via := t.Relation(source.Name)
-		for _, k := range slices.Concat(via.Direct, via.Usersets) {
-			// A subject whose type lacks the target adds nothing to .any(), but it spoils .all().
-			if target := k.Subject.Relation(source.Target); target != nil || source.Op == schema.OpArrowAll {
-				k.Walked = true
-				e.Steps = append(e.Steps, Step{Kind: k, Target: target})
-			}
-		}
+		e.Steps = arrows.steps(arrow{t.Relation(source.Name), source.Target, source.Op})
 	default:
 		for _, arg := range source.Args {
-			e.Args = append(e.Args, compileExpr(t, arg))
+			e.Args = append(e.Args, compileExpr(t, arg, arrows))
 		}
 	}
 	return e
@@ -113,18 +123,11 @@ func (e *Expr) Walk(visit func(*Expr)) {
 // chooseHomes gives the subject's list the direct members of every set that many objects can
 // share: those that a userset names (groups), and those at the end of an arrow (folders).
 // format.Level1 leaves out the types that inherit from their own kind.
-func (p *Plan) chooseHomes(relations []*Relation, level format.Level) {
-	var steps []Step
+func (p *Plan) chooseHomes(level format.Level) {
 	inherits := map[*Type]bool{}
-	for _, r := range relations {
-		r.Expr.Walk(func(e *Expr) {
-			for _, s := range e.Steps {
-				if s.Target != nil {
-					steps = append(steps, s)
-					inherits[r.Type] = inherits[r.Type] || s.Target.Type == r.Type
-				}
-			}
-		})
+	for s := range p.Leads() {
+		from := s.Kind.Relation.Type
+		inherits[from] = inherits[from] || s.Target.Type == from
 	}
 	shared := map[*Relation]bool{}
 	var share func(*Relation)
@@ -138,7 +141,7 @@ func (p *Plan) chooseHomes(relations []*Relation, level format.Level) {
 		}
 		r.Expr.Walk(func(e *Expr) { share(e.Ref) })
 	}
-	for _, s := range steps {
+	for s := range p.Leads() {
 		s.Target.Type.Inner = true
 		if level > format.Level1 || !inherits[s.Target.Type] {
 			share(s.Target)

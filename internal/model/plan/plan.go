@@ -17,6 +17,8 @@ type Plan struct {
 	// Relations includes the permissions.
 	Relations []*Relation
 	Kinds     []*Kind
+	// Arrows holds the Steps of all expressions. Arrows that are alike share theirs, which are here once.
+	Arrows [][]Step
 	// Fingerprint is equal for two plans only if they lay out lists alike, and mean the same by each index.
 	// Whatever leaves the process and depends on the plan must carry it: another release may plan differently.
 	Fingerprint uint64

@@ -1,6 +1,12 @@
 package schema
 
-import "io/fs"
+import (
+	"context"
+	"io/fs"
+
+	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/format"
+)
 
 // Limits on a schema.
 const (
@@ -12,16 +18,64 @@ const (
 	MaxCaveats = 5000
 )
 
-// Compile parses and checks a schema. Its errors are *fault.Error, and give the line, column and cause.
+// Compile parses and checks a new schema. Its errors are *fault.Error, and give the line, column and cause.
 func Compile(text string) (*Schema, error) { return CompileWithImports(text, nil) }
 
 // CompileWithImports is Compile for a schema that may import the given files. The result's Text leaves them out.
-func CompileWithImports(text string, files fs.FS) (_ *Schema, err error) {
-	source := &file{partials: map[string]*block{}, imported: map[string]bool{}}
-	if err := (&parser{files: files, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
+func CompileWithImports(text string, files fs.FS) (*Schema, error) {
+	return compileNew(text, files, condition.Compile)
+}
+
+// CompileInTurns is Compile for a server. Each caveat, which may take a second, waits for a place in turns, and the
+// context's end stops the work there.
+func CompileInTurns(ctx context.Context, text string, turns chan struct{}) (*Schema, error) {
+	s, err := compileNew(text, nil, func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
+		select {
+		case turns <- struct{}{}:
+			defer func() { <-turns }()
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		return condition.Compile(name, parameters, body)
+	})
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s, err
+}
+
+func compileNew(text string, files fs.FS, caveats caveatCompiler) (*Schema, error) {
+	s, err := compile(text, files, caveats)
+	if err == nil {
+		err = s.CheckParts(MaxParts)
+	}
+	if err == nil {
+		err = s.checkAnnotations()
+	}
+	if err != nil {
 		return nil, err
 	}
-	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
+	return s, nil
+}
+
+// Load reads a schema that some release's Compile has accepted, in time that is linear in its size. It leaves out the
+// limits that earlier releases lacked, and the checks of caveats and annotations.
+func Load(text string) (*Schema, error) {
+	return compile(text, nil, func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
+		return condition.Load(name, parameters, body), nil
+	})
+}
+
+type caveatCompiler func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error)
+
+func compile(text string, files fs.FS, caveats caveatCompiler) (_ *Schema, err error) {
+	source := &file{partials: map[string]*block{}, imported: map[string]bool{}}
+	if err := (&parser{files: files, caveats: caveats, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
+		return nil, err
+	}
+	s := &Schema{Text: source.text, Format: max(source.format, format.Level1), Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
 	if s.Definitions, err = expandPartials(source); err != nil {
 		return nil, err
 	}

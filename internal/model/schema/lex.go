@@ -4,6 +4,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 type tokenKind uint8
@@ -44,6 +46,8 @@ type lexer struct {
 	// mended is the text before the offset mendedTo, with its repairs.
 	mended   []byte
 	mendedTo int
+	// format is set if the text has something that only the programs of that level read.
+	format format.Level
 }
 
 // mend replaces a part of the text, beyond all earlier repairs. We accept no-break spaces, and
@@ -128,26 +132,41 @@ func (l *lexer) skipSpace() (string, error) {
 	return "", nil
 }
 
-// body consumes CEL up to, but without, the brace that closes the one just read.
+// body consumes CEL up to, but without, the brace that closes the one just read. CEL has no block comments, so it
+// gives spaces in their place.
 func (l *lexer) body() (string, error) {
 	rest := l.rest()
+	var body strings.Builder
+	copied := 0
 	for i, depth := 0, 0; i < len(rest); i++ {
 		switch c := rest[i]; {
 		case c == '{':
 			depth++
 		case c == '}' && depth == 0:
-			return l.take(i), nil
+			return body.String() + l.take(i)[copied:], nil
 		case c == '}':
 			depth--
 		case strings.HasPrefix(rest[i:], "//"):
 			line, _, _ := strings.Cut(rest[i:], "\n")
 			i += len(line)
+		case strings.HasPrefix(rest[i:], "/*"):
+			inside, _, _ := strings.Cut(rest[i+2:], "*/")
+			body.WriteString(rest[copied:i] + strings.Map(blank, "/*"+inside+"*/"))
+			copied, l.format = i+len(inside)+4, format.Level3
+			i = copied - 1
 		case c == '"' || c == '\'':
 			raw := i > 0 && (rest[i-1] == 'r' || rest[i-1] == 'R')
 			i += quotedSize(rest[i:], raw) - 1
 		}
 	}
 	return "", parseError(l.at, "{", "this caveat is never closed with `}`; look for an unclosed brace or quote")
+}
+
+func blank(r rune) rune {
+	if r == '\n' {
+		return r
+	}
+	return ' '
 }
 
 // quotedSize returns the size in bytes of the CEL string literal that opens text.

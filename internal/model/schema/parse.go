@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 var (
@@ -17,11 +18,16 @@ var (
 	caveatName   = regexp.MustCompile(`^[a-zA-Z0-9_/]+$`)
 )
 
-const maxNameBytes = 128
+const (
+	maxNameBytes = 128
+	// lastMemberEnd is put after a member that its block's closing brace follows on the same line.
+	lastMemberEnd = "; "
+)
 
 // file is a parsed schema, before its partials are expanded.
 type file struct {
 	text        string
+	format      format.Level
 	definitions []*block
 	partials    map[string]*block
 	caveats     []*Caveat
@@ -48,17 +54,20 @@ type member struct {
 // parser descends recursively. Its first error sticks: from then on it sees only the end of the
 // text, so every loop stops and the rules need not check for errors.
 type parser struct {
-	lexer lexer
-	token token
-	err   error
-	files fs.FS           // is nil if nothing may be imported
-	flags map[string]bool // from `use` lines
-	names map[string]bool // of definitions, caveats and partials, which share one space
+	lexer   lexer
+	token   token
+	err     error
+	caveats caveatCompiler
+	files   fs.FS           // is nil if nothing may be imported
+	flags   map[string]bool // from `use` lines
+	names   map[string]bool // of definitions, caveats and partials, which share one space
 }
 
 // parse adds the declarations of one file to f.
 func (p *parser) parse(name, text string, f *file) error {
-	if f.sizeBytes += len(text); f.sizeBytes > MaxSizeBytes {
+	// What mending has added is not counted, so that a schema at the limit can be read back, and restored.
+	f.sizeBytes += len(text) - len(lastMemberEnd)*strings.Count(text, lastMemberEnd+"}")
+	if f.sizeBytes > MaxSizeBytes {
 		return fault.New(codes.InvalidArgument, "", "the schema has %d bytes, over the limit of %d", f.sizeBytes, MaxSizeBytes)
 	}
 	if p.lexer.at = (position{1, 1, name}); !utf8.ValidString(text) {
@@ -88,7 +97,7 @@ func (p *parser) parse(name, text string, f *file) error {
 			p.fail(start, "expected `definition` or `caveat`, found %s", start)
 		}
 	}
-	f.text = p.lexer.strictText()
+	f.text, f.format = p.lexer.strictText(), p.lexer.format
 	return p.err
 }
 
@@ -230,7 +239,7 @@ func (p *parser) member() member {
 	}
 	m.sizeBytes = p.token.offset - start.offset
 	if p.token.text == "}" {
-		p.lexer.mend(p.token.offset, 0, "; ")
+		p.lexer.mend(p.token.offset, 0, lastMemberEnd)
 	} else if !p.acceptTerminator() {
 		p.fail(p.token, "expected the end of the line, found %s", p.token)
 	}
@@ -255,8 +264,7 @@ func (p *parser) allowed() Allowed {
 		a.Wildcard = true
 	} else if p.accept("#") {
 		if p.token.text == "..." {
-			p.lexer.mayEndThere = true
-			p.advance()
+			p.afterEllipsis()
 		} else {
 			a.Relation = p.relationName("a relation's name")
 		}
@@ -275,4 +283,17 @@ func (p *parser) allowed() Allowed {
 	p.expect("expiration")
 	a.Expiration = true
 	return a
+}
+
+// afterEllipsis moves past the `...` of a subject. A line feed there ends the relation, unless the next line goes on with it.
+func (p *parser) afterEllipsis() {
+	ahead := p.lexer
+	ahead.mended = nil
+	next, _ := ahead.next() // An error is found again.
+	if next.text != "|" && next.text != "with" {
+		p.lexer.mayEndThere = true
+	} else if next.at.line > p.token.at.line {
+		p.lexer.format = format.Level3
+	}
+	p.advance()
 }

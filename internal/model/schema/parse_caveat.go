@@ -31,7 +31,7 @@ func (p *parser) caveat(start token) *Caveat {
 		p.stop(err)
 		return c
 	}
-	if c.Compiled, err = condition.Compile(c.Name, c.Parameters, body); err != nil {
+	if c.Compiled, err = p.caveats(c.Name, c.Parameters, body); err != nil {
 		p.stop(parseError(within(bodyAt, err), strings.TrimSpace(body), "caveat `%s`: %.300v", c.Name, err))
 	}
 	p.advance()

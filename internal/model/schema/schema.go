@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // Schema is a compiled, well-typed schema.
@@ -17,6 +18,8 @@ type Schema struct {
 	Text        string
 	Definitions []*Definition
 	Caveats     []*Caveat
+	// Format is the first level whose programs can parse the source.
+	Format format.Level
 
 	definitions map[string]*Definition
 	caveats     map[string]*Caveat

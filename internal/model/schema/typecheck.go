@@ -25,8 +25,17 @@ func (s *Schema) typecheck() error {
 		}
 	}
 	c := &typechecker{Schema: s, public: s.publicRelations(), grounded: map[*Relation]bool{}}
-	for _, rule := range []func(*Definition, *Relation) *fault.Error{c.subjects, c.operands, c.aliases, c.annotation} {
-		for _, d := range s.Definitions {
+	return c.apply(c.subjects, c.operands, c.aliases)
+}
+
+func (s *Schema) checkAnnotations() error {
+	c := &typechecker{Schema: s}
+	return c.apply(c.annotation)
+}
+
+func (c *typechecker) apply(rules ...func(*Definition, *Relation) *fault.Error) error {
+	for _, rule := range rules {
+		for _, d := range c.Definitions {
 			for _, r := range d.Relations {
 				if err := rule(d, r); err != nil {
 					return err.With("definition_name", d.Name).With("relation_or_permission_name", r.Name)
@@ -121,7 +130,8 @@ func (c *typechecker) annotation(d *Definition, r *Relation) *fault.Error {
 	}
 	for _, member := range c.Sources(Member{d.Name, r.Name}) {
 		relation := c.Member(member)
-		if c.steps += 1 + len(relation.Allowed)*len(r.annotation); c.steps > maxAnnotationSteps {
+		c.steps += 1 + len(relation.Allowed)*len(r.annotation) + c.Definition(member.Type).partsOf(relation.Expr)
+		if c.steps > maxAnnotationSteps {
 			return typeError(r.at, r.Name, "the type annotations take more than %d steps to check", maxAnnotationSteps)
 		}
 		for _, a := range relation.Allowed {

@@ -10,14 +10,18 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// Schema replaces the whole schema, unless that would leave a relationship without a meaning.
+// Schema replaces the whole schema, unless that would leave a relationship without a meaning. The caller has
+// compiled it.
 func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (tuple.Revision, error) {
-	next, err := schema.Compile(text)
+	next, err := schema.Load(text)
 	if err != nil {
 		return 0, err
 	}
 	var safeAt *replica.Snapshot
 	receipt, err := w.commit(ctx, key.of(describeSchema(text)), func(a *attempt) error {
+		if err := next.CheckFormat(a.snap.Format); err != nil {
+			return err
+		}
 		strands, err := schema.Stranded(a.snap.Schema, next)
 		if err != nil {
 			return err

@@ -6,6 +6,8 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // deprecated serves the calls of ExperimentalService that became stable under other names. Each one's
@@ -31,6 +33,9 @@ func recode[T any, P message[T]](from proto.Message) (P, error) {
 	return to, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(wire, to)
 }
 
+// recodedBytes is about the memory that recode takes for each byte of the wire form. Parts that a message shares are copied apart.
+const recodedBytes = 10
+
 // forward answers a deprecated call with its successor.
 func forward[Old, Req any, POld message[Old], PReq message[Req], Resp proto.Message](
 	ctx context.Context, old proto.Message, successor func(context.Context, PReq) (Resp, error),
@@ -41,6 +46,9 @@ func forward[Old, Req any, POld message[Old], PReq message[Req], Resp proto.Mess
 	}
 	resp, err := successor(ctx, req)
 	if err != nil {
+		return nil, err
+	}
+	if err := budget.FromContext(ctx).Await(ctx, budget.Excess(recodedBytes*proto.Size(resp))); err != nil {
 		return nil, err
 	}
 	return recode[Old, POld](resp)

@@ -30,7 +30,7 @@ func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1
 	if err := chargeSchema(ctx, req.GetComparisonSchema()); err != nil {
 		return nil, err
 	}
-	next, err := schema.Compile(req.GetComparisonSchema())
+	next, err := schema.CompileInTurns(ctx, req.GetComparisonSchema(), s.turns.diffs)
 	if err != nil {
 		return nil, err
 	}
@@ -38,7 +38,11 @@ func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1
 	if err != nil {
 		return nil, err
 	}
-	return &v1.DiffSchemaResponse{Diffs: describe.Diff(snap.Schema, next), ReadAt: s.token(snap.Revision)}, nil
+	diffs := describe.Diff(snap.Schema, next)
+	if err := describe.CheckSize(diffs); err != nil {
+		return nil, err
+	}
+	return &v1.DiffSchemaResponse{Diffs: diffs, ReadAt: s.token(snap.Revision)}, nil
 }
 
 // ComputablePermissions returns the permissions and relations that depend on a relation.

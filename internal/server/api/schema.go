@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"runtime"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -36,7 +37,7 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	if err := chargeSchema(ctx, req.GetSchema()); err != nil {
 		return nil, err
 	}
-	compiled, err := schema.Compile(req.GetSchema())
+	compiled, err := schema.CompileInTurns(ctx, req.GetSchema(), s.turns.writes)
 	if err == nil {
 		err = compiled.CheckArrows()
 	}
@@ -52,6 +53,14 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 		return nil, err
 	}
 	return &v1.WriteSchemaResponse{WrittenAt: s.token(rev)}, nil
+}
+
+// schemaTurns holds compiling caveats to a part of the cores. Writes have their own, since a read-only key can ask for diffs.
+type schemaTurns struct{ writes, diffs chan struct{} }
+
+func newSchemaTurns() schemaTurns {
+	places := max(1, runtime.GOMAXPROCS(0)/4)
+	return schemaTurns{writes: make(chan struct{}, places), diffs: make(chan struct{}, places)}
 }
 
 // schemaBytes is about what each byte of a schema's text becomes, once it is compiled or described.

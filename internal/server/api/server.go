@@ -77,6 +77,7 @@ type Server struct {
 	lookups *lookup.Engine
 	helpers helpers
 	slow    slowLog
+	turns   schemaTurns
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -91,7 +92,7 @@ func New(cfg Config) *Server {
 		cfg.Meter = new(meter.Meter)
 	}
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
-	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace()}
+	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), pace: newPace(), turns: newSchemaTurns()}
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, s.pace.page, cfg.Replica.Store().Busy)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)

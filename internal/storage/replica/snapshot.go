@@ -177,7 +177,8 @@ type cachedSchema struct {
 	plan     *plan.Plan
 }
 
-const cachedSchemas = 8
+// A plan takes some fifty times the memory of its text. So past cachedSchemaBytes of text, only two are kept.
+const cachedSchemas, cachedSchemaBytes = 8, 1 << 20
 
 // noPlan is that of revision 0.
 var noPlan = plan.Compile(nil)
@@ -210,6 +211,16 @@ func (c *schemaCache) compile(revision tuple.Revision, stored string) (*plan.Pla
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.recent = append(c.recent[max(0, len(c.recent)+1-cachedSchemas):], cachedSchema{revision, p})
+	c.recent = append(c.recent, cachedSchema{revision, p})
+	for len(c.recent) > cachedSchemas || len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes {
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
 	return p, nil
+}
+
+func (c *schemaCache) textBytes() (sum int) {
+	for _, s := range c.recent {
+		sum += len(s.plan.Schema.Text)
+	}
+	return sum
 }

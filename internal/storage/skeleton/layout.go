@@ -99,18 +99,17 @@ func (l *layout) take(into *lane, t *plan.Type, d direction) bool {
 
 // link turns the steps of covered sets into moves along lanes.
 func (l *layout) link() {
-	move := func(from setIndex, d direction, along lane, to setIndex) {
-		moves := &l.sets[from].moves[d]
-		*moves = append(*moves, make([][]setIndex, max(0, int(along)+1-len(*moves)))...)
-		(*moves)[along] = append((*moves)[along], to)
+	add := func(from setIndex, d direction, along lane, to setIndex) {
+		l.sets[from].moves[d] = append(l.sets[from].moves[d], move{along, []setIndex{to}})
 	}
 	for i, s := range l.sets {
 		if !s.covered {
 			continue
 		}
 		for _, way := range s.steps {
-			if move(setIndex(i), down, l.kinds[way.kind.Index].down, way.to); s.nested {
-				move(way.to, up, l.kinds[way.kind.Index].up, setIndex(i))
+			add(setIndex(i), down, l.kinds[way.kind.Index].down, way.to)
+			if s.nested {
+				add(way.to, up, l.kinds[way.kind.Index].up, setIndex(i))
 			}
 		}
 		for _, k := range s.barKinds {
@@ -122,13 +121,23 @@ func (l *layout) link() {
 			}
 		}
 	}
+	for i := range l.sets {
+		for d, loose := range l.sets[i].moves {
+			l.sets[i].moves[d] = loose.joined()
+		}
+	}
 }
 
 // tables returns the kinds that the graph holds, by the type of their resource. Nesting comes first.
 func (l *layout) tables() [][]*plan.Kind {
 	var nesting, others [][]*plan.Kind
-	for _, t := range l.plan.Types {
-		kinds := slices.DeleteFunc(slices.Clone(l.plan.Kinds), func(k *plan.Kind) bool { return k.Relation.Type != t || !l.kinds[k.Index].held })
+	byType := make([][]*plan.Kind, len(l.plan.Types))
+	for _, k := range l.plan.Kinds {
+		if t := k.Relation.Type.Index; l.kinds[k.Index].held {
+			byType[t] = append(byType[t], k)
+		}
+	}
+	for _, kinds := range byType {
 		if slices.ContainsFunc(kinds, func(k *plan.Kind) bool { return l.kinds[k.Index].nests }) {
 			nesting = append(nesting, kinds)
 		} else if len(kinds) > 0 {

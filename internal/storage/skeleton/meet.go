@@ -179,10 +179,8 @@ func (r *Reader) climb(next, effort int) int {
 func (r *Reader) appendParents(parents []membership, of setIndex, links Links) []membership {
 	moves := r.layout.sets[of].moves[up]
 	add := func(e Edge, conditional bool) {
-		if l := r.graph.lane(e); int(l) < len(moves) {
-			for _, to := range moves[l] {
-				parents = append(parents, membership{state{r.graph.target(e), to}, conditional})
-			}
+		for _, to := range moves.along(r.graph.lane(e)) {
+			parents = append(parents, membership{state{r.graph.target(e), to}, conditional})
 		}
 	}
 	for _, e := range links.Plain {

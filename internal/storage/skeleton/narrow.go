@@ -133,9 +133,9 @@ func (r *Reader) warmTargets(edges []Edge) {
 
 // narrowRuns is Narrow for each run of a searched set's links. They last until r.searched is reset.
 func (r *Reader) narrowRuns(from *set, links Links, visit func(Links)) {
-	for l, targets := range from.moves[down] {
-		run := r.graph.run(links, lane(l))
-		if !slices.ContainsFunc(targets, func(to setIndex) bool { return !r.layout.sets[to].bounded }) && r.isWorthNarrowing(run.Len()) {
+	for _, m := range from.moves[down] {
+		run := r.graph.run(links, m.lane)
+		if !slices.ContainsFunc(m.to, func(to setIndex) bool { return !r.layout.sets[to].bounded }) && r.isWorthNarrowing(run.Len()) {
 			run = r.selectTargets(&r.searched, run)
 		}
 		visit(run)

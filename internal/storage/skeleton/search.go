@@ -59,8 +59,8 @@ func (r *Reader) AppendTrail(trail []Vertex) []Vertex {
 	for _, s := range slices.Backward(r.led[:len(r.led)-1]) {
 		words, at := r.graph.entry(s.vertex, down)
 		links := r.searched.read(words, at, r.revision)
-		for l, targets := range r.layout.sets[s.set].moves[down] {
-			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(lane(l), trail[len(trail)-1])); leads && targets != nil {
+		for _, m := range r.layout.sets[s.set].moves[down] {
+			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(m.lane, trail[len(trail)-1])); leads {
 				trail = append(trail, s.vertex)
 				break
 			}
@@ -185,10 +185,10 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 	states = r.expandPlain(states, from, links.Plain)
 	for _, link := range links.Guarded {
 		l, v := g.lane(link.Edge), g.target(link.Edge)
-		if int(l) >= len(moves) || link.ExpiredAt(r.time) {
+		if link.ExpiredAt(r.time) {
 			continue
 		}
-		for _, to := range moves[l] {
+		for _, to := range moves.along(l) {
 			if s := &r.layout.sets[to]; link.Caveat == "" {
 				states = r.reach(states, state{v, to})
 			} else if s.everyone == r.subjectType || s.relation != nil && !r.rulesOut(state{v, to}) {
@@ -202,10 +202,8 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 func (r *Reader) expandPlain(states []state, from *set, edges []Edge) []state {
 	g, moves := r.graph, from.moves[down]
 	for _, e := range edges {
-		if l := g.lane(e); int(l) < len(moves) {
-			for _, to := range moves[l] {
-				states = r.reach(states, state{g.target(e), to})
-			}
+		for _, to := range moves.along(g.lane(e)) {
+			states = r.reach(states, state{g.target(e), to})
 		}
 	}
 	return states

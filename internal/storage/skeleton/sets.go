@@ -1,11 +1,11 @@
 package skeleton
 
 import (
+	"cmp"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
-	"quillhouse.example/pemba/internal/model/schema"
 )
 
 type setIndex uint32
@@ -33,14 +33,52 @@ type set struct {
 	direct []*plan.Kind
 	// reads has bit Tag%64 for each kind of the subject's list that a search of it, or of its bounds, may read.
 	reads uint64
-	// moves holds, for each direction and lane, the sets of the far end that a link leads to.
-	moves [2][][]setIndex
+	// moves has one entry for each direction.
+	moves [2]moves
 	steps []step
 }
 
 type step struct {
 	kind *plan.Kind
 	to   setIndex
+}
+
+// moves says, in the order of lanes, to which sets of the far end a set's links lead.
+type moves []move
+
+type move struct {
+	lane lane
+	to   []setIndex
+}
+
+// joined sorts moves, and makes one of those that share a lane.
+func (m moves) joined() (joined moves) {
+	slices.SortStableFunc(m, func(a, b move) int { return cmp.Compare(a.lane, b.lane) })
+	for _, next := range m {
+		if last := len(joined) - 1; last >= 0 && joined[last].lane == next.lane {
+			joined[last].to = append(joined[last].to, next.to...)
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}
+
+// along returns the sets that a link of the given lane leads to.
+func (m moves) along(l lane) []setIndex {
+	for len(m) > 4 {
+		if half := len(m) / 2; l < m[half].lane {
+			m = m[:half]
+		} else {
+			m = m[half:]
+		}
+	}
+	for i := range m {
+		if m[i].lane == l {
+			return m[i].to
+		}
+	}
+	return nil
 }
 
 // reach holds the kinds that a check walks from an object that it has come to, and finds the sets that can be searched.
@@ -51,31 +89,22 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	for _, k := range l.plan.Kinds {
 		reached[k.Userset] = true
 	}
-	for _, r := range l.plan.Relations {
-		r.Expr.Walk(func(e *plan.Expr) {
-			for _, s := range e.Steps {
-				reached[s.Target] = true
-			}
-		})
+	for s := range l.plan.Leads() {
+		reached[s.Target] = true
 	}
-	for _, r := range l.plan.Relations {
-		if reached[r] {
-			bounds[r] = boundsOf(&plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
-		}
+	those := func(chosen func(*plan.Relation) bool) []*plan.Relation {
+		return slices.DeleteFunc(slices.Clone(l.plan.Relations), func(r *plan.Relation) bool { return !chosen(r) })
 	}
+	f := newFlattener(l)
+	f.each(those(func(r *plan.Relation) bool { return reached[r] }), func(r *plan.Relation) { bounds[r] = f.boundsOf(r) })
 	for _, some := range bounds {
 		for _, bound := range some {
 			reached[bound] = true
 		}
 	}
-	for i, r := range l.plan.Relations {
-		if s := &l.sets[i]; reached[r] && !l.omitted[r.Type.Name] {
-			l.hold(r)
-			s.covered = l.flatten(s, &plan.Expr{Op: schema.OpRef, Ref: r}, map[*plan.Relation]bool{})
-			s.searched = s.covered && !s.loose
-			s.union = s.searched && !s.excludes
-		}
-	}
+	roots := those(func(r *plan.Relation) bool { return reached[r] && !l.omitted[r.Type.Name] })
+	f.each(roots, func(r *plan.Relation) { l.sets[r.Index] = f.flatten(r) })
+	l.hold(roots)
 	l.spread(func(user, from *set) bool {
 		spoils := user.covered && !from.covered || user.searched && !from.searched || user.union && !from.union
 		user.covered, user.searched, user.union = user.covered && from.covered, user.searched && from.searched, user.union && from.union
@@ -132,121 +161,29 @@ func (l *layout) gatherReads(bounds map[*plan.Relation][]*plan.Relation) {
 	l.spread(take)
 }
 
-// boundsOf returns relations of the same object that between them hold everyone whom an expression does, or nil.
-// One with a wildcard would bound nothing.
-func boundsOf(e *plan.Expr, within map[*plan.Relation]bool) (bounds []*plan.Relation) {
-	switch r := e.Ref; {
-	case r != nil && r.Expr == nil && !slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Wildcard }):
-		return []*plan.Relation{r}
-	case r != nil && r.Expr != nil && !within[r]:
-		within[r] = true // Any second way to it goes without, which keeps this linear.
-		return boundsOf(r.Expr, within)
-	case e.Op == schema.OpExclude:
-		return boundsOf(e.Args[0], within)
-	case e.Op == schema.OpIntersect:
-		for i := 0; i < len(e.Args) && bounds == nil; i++ {
-			bounds = boundsOf(e.Args[i], within)
+// hold holds the kinds that some relations walk from their own objects.
+func (l *layout) hold(pending []*plan.Relation) {
+	done, followed := make([]bool, len(l.plan.Relations)), map[*plan.Step]bool{}
+	for ; len(pending) > 0; pending = pending[1:] {
+		r := pending[0]
+		if done[r.Index] {
+			continue
 		}
-	case e.Op == schema.OpUnion:
-		for _, arg := range e.Args {
-			more := boundsOf(arg, within)
-			if bounds = append(bounds, more...); more == nil {
-				return nil
-			}
+		done[r.Index] = true
+		for _, k := range slices.Concat(r.Direct, r.Usersets) {
+			l.kinds[k.Index].held = k.Wildcard || k.Userset != nil || l.kinds[k.Index].held
 		}
-	}
-	return bounds
-}
-
-// eachPart visits an expression and all of its parts, and those of the relations that it names on the same object.
-func eachPart(e *plan.Expr, visit func(*plan.Expr)) {
-	seen := map[*plan.Relation]bool{}
-	for pending := []*plan.Expr{e}; len(pending) > 0; pending = pending[1:] {
-		pending[0].Walk(func(e *plan.Expr) {
-			if visit(e); e.Ref != nil && !seen[e.Ref] {
-				seen[e.Ref], pending = true, append(pending, e.Ref.Expr)
+		r.Expr.Walk(func(e *plan.Expr) {
+			if e.Ref != nil {
+				pending = append(pending, e.Ref)
+			} else if len(e.Steps) > 0 && !followed[&e.Steps[0]] {
+				followed[&e.Steps[0]] = true
+				for _, way := range e.Steps {
+					l.kinds[way.Kind.Index].held = true
+				}
 			}
 		})
 	}
-}
-
-// hold holds the kinds that a relation walks from its own object.
-func (l *layout) hold(r *plan.Relation) {
-	eachPart(&plan.Expr{Op: schema.OpRef, Ref: r}, func(e *plan.Expr) {
-		for _, way := range e.Steps {
-			l.kinds[way.Kind.Index].held = true
-		}
-		if e.Ref != nil {
-			for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
-				l.kinds[k.Index].held = k.Wildcard || k.Userset != nil || l.kinds[k.Index].held
-			}
-		}
-	})
-}
-
-// flatten gathers the parts of a set on its own object, and reports whether they cover it.
-func (l *layout) flatten(s *set, e *plan.Expr, seen map[*plan.Relation]bool) bool {
-	walk := func(k *plan.Kind, to setIndex) {
-		if !slices.Contains(s.steps, step{k, to}) {
-			s.steps = append(s.steps, step{k, to})
-		}
-	}
-	switch e.Op {
-	case schema.OpRef:
-		if seen[e.Ref] {
-			return true
-		}
-		seen[e.Ref] = true
-		for _, k := range e.Ref.Direct {
-			if k.Wildcard {
-				walk(k, setIndex(len(l.plan.Relations))+setIndex(k.Subject.Index))
-			} else if s.direct = append(s.direct, k); !k.Held {
-				return false
-			}
-		}
-		for _, k := range e.Ref.Usersets {
-			walk(k, setIndex(k.Userset.Index))
-		}
-		return e.Ref.Expr == nil || l.flatten(s, e.Ref.Expr, seen)
-	case schema.OpArrow, schema.OpArrowAll:
-		s.loose = s.loose || e.Op == schema.OpArrowAll
-		for _, way := range e.Steps {
-			if way.Target != nil {
-				walk(way.Kind, setIndex(way.Target.Index))
-			}
-		}
-	case schema.OpUnion:
-		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !l.flatten(s, arg, seen) })
-	case schema.OpExclude:
-		s.loose = !s.bar(e.Args[1]) || s.loose
-		return l.flatten(s, e.Args[0], seen)
-	case schema.OpIntersect:
-		s.loose = true
-		return l.flatten(s, e.Args[0], seen)
-	case schema.OpSelf:
-		return false
-	case schema.OpNil:
-	}
-	return true
-}
-
-// bar notes the kinds without which an excluded expression is empty. It reports false if a search cannot tell that, or
-// seldom would, because the expression has an arrow.
-func (s *set) bar(excluded *plan.Expr) (ok bool) {
-	s.excludes, ok = true, true
-	eachPart(excluded, func(e *plan.Expr) {
-		if ok = ok && e.Steps == nil && e.Op != schema.OpSelf; e.Ref == nil {
-			return
-		}
-		for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
-			if k.Wildcard || k.Userset != nil {
-				s.barKinds = append(s.barKinds, k)
-			} else {
-				s.bars, ok = append(s.bars, k), ok && k.Held
-			}
-		}
-	})
-	return ok
 }
 
 // nest marks the unions that a userset names, which is what groups are, those that bound others, and all below them.

@@ -2,8 +2,11 @@ package describe
 
 import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 )
 
@@ -34,6 +37,22 @@ func Diff(old, next *schema.Schema) []*v1.ReflectionSchemaDiff {
 			cs.add(&change{Diff: &v1.ReflectionSchemaDiff_CaveatAdded{CaveatAdded: caveat(c)}})
 		}, cs.caveats)
 	return cs
+}
+
+// maxRepeatedBytes bounds the relations in a diff. Each change to a relation's subjects holds all of them, so those grow as the square.
+const maxRepeatedBytes = 64 << 20
+
+// CheckSize refuses a diff that would take too long even to measure.
+func CheckSize(diffs []*v1.ReflectionSchemaDiff) error {
+	total := 0
+	for _, d := range diffs {
+		total += proto.Size(d.GetRelationSubjectTypeAdded()) + proto.Size(d.GetRelationSubjectTypeRemoved())
+		if total > maxRepeatedBytes {
+			return fault.New(codes.ResourceExhausted, "", "the changes to relations' subjects, each of which repeats its relation, "+
+				"are over the limit of %d bytes; compare the schemas' texts instead", maxRepeatedBytes)
+		}
+	}
+	return nil
 }
 
 // compare pairs the items of two lists by key.

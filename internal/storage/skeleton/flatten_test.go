@@ -1,0 +1,62 @@
+package skeleton
+
+import (
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+)
+
+// repeated gives a line for each number from 1, with that in place of $, and the one before in place of <.
+func repeated(count int, line string) string {
+	var text strings.Builder
+	for i := range count {
+		text.WriteString(strings.ReplaceAll(strings.ReplaceAll(line, "$", strconv.Itoa(i+1)), "<", strconv.Itoa(i)))
+	}
+	return text.String()
+}
+
+func TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups(t *testing.T) {
+	const (
+		groups = "definition user {}\ndefinition group { relation member: user | group#member }\n"
+		dir    = "definition dir { relation parent: dir\n relation p_0: user\n"
+		// mostBytes counts all that is allocated. Each shape takes gigabytes if it grows as the square.
+		mostBytes = 400 << 20
+	)
+	chained := func(line string) string { return dir + repeated(12_000, line) + "}" }
+	wide := repeated(2000, "definition t_$ { relation viewer: user }\n") + "definition doc { relation parent: doc" + repeated(2000, " | t_$") + "\n"
+	for shape, text := range map[string]string{
+		"chain":          chained("permission p_$ = p_< + parent->p_$\n"),
+		"exclusions":     chained("permission p_$ = parent->p_$ - p_<\n"),
+		"wildcards":      dir + repeated(12_000, "relation r_$: user:*\n permission p_$ = r_$ + parent->p_$\n") + "}",
+		"definitions":    repeated(20_000, "definition t_$ { relation viewer: user | t_$#viewer }\n"),
+		"arrows":         wide + repeated(20_000, "permission p_$ = parent->viewer\n") + "}",
+		"spoiled arrows": wide + repeated(20_000, "permission p_$ = parent.all(none_$)\n") + "}",
+		"caveats":        repeated(5000, "caveat c$(x int) { [x]"+strings.Repeat(".map(a, {a: a})", 5)+".size() > 0 }\n"),
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		l := newLayout(must.Get(plan.Load(groups+text)), &ident.Cluster{}, nil)
+		l.tables()
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; took > mostBytes {
+			t.Errorf("%s took %d MiB", shape, took>>20)
+		}
+		if !l.sets[l.plan.Type("group").Relation("member").Index].nested {
+			t.Errorf("%s: groups are not searched beside it", shape)
+		}
+	}
+}
+
+func TestALargeUnionIsSearchedAmongManySmallOnes(t *testing.T) {
+	l := newLayout(must.Get(plan.Load("definition user {}\n"+repeated(5000, "definition t_$ { relation member: user | t_$#member }\n")+
+		"definition org { relation all: org#staff\n"+repeated(2000, "relation r_$: user\n")+"permission staff = nil"+repeated(2000, " + r_$")+"}")),
+		&ident.Cluster{}, nil)
+	if !l.sets[l.plan.Type("org").Relation("staff").Index].nested {
+		t.Error("it is not")
+	}
+}
