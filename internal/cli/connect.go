@@ -26,6 +26,8 @@ const (
 	defaultEndpoint = "127.0.0.1:50051"
 	// keyVariable holds the key when it should not appear in the list of processes.
 	keyVariable = "PEMBA_KEY"
+	// maxReplyBytes has room for the largest schema as JSON, in which a byte may take six.
+	maxReplyBytes = 32 << 20
 )
 
 // clientFlags are the flags of every command that calls a running service.
@@ -116,6 +118,7 @@ func (f *clientFlags) dialOptions(endpoint string) ([]grpc.DialOption, error) {
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),
 		grpc.WithPerRPCCredentials(wire.Bearer(key)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 	}, nil
 }
 

@@ -195,7 +195,7 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	} else if err != nil {
 		return nil, plain(err)
 	}
-	if r.schema, err = schema.Compile(reply.GetSchemaText()); err != nil {
+	if r.schema, err = schema.Load(reply.GetSchemaText()); err != nil {
 		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
 	if name := header.Get(loading.ClusterHeader); len(name) > 0 {

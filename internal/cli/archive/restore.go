@@ -33,7 +33,7 @@ func (im *Importer) Restore(ctx context.Context, dir string, m Manifest) (Totals
 	overwriting.Overwrite = true // As the cluster will, having nothing else.
 	overwriting.Backslashes = Literal
 	r := &run{Importer: &overwriting, files: []File{{Name: file.Name(), Reader: file}}, backup: backup}
-	if r.schema, err = schema.Compile(string(text)); err != nil {
+	if r.schema, err = schema.Load(string(text)); err != nil {
 		return Totals{}, fmt.Errorf("the backup's schema: %w", err)
 	}
 	var begun loading.Begun

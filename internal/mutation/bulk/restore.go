@@ -8,6 +8,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 )
 
@@ -16,7 +17,14 @@ import (
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
 func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage) (finished bool, _ error) {
-	err := im.persist(ctx, func() error {
+	restored, err := schema.Load(schemaText)
+	if err == nil {
+		err = restored.CheckParts(schema.MaxRestoredParts)
+	}
+	if err != nil {
+		return false, err
+	}
+	err = im.persist(ctx, func() error {
 		snap, err := im.sync(ctx)
 		switch {
 		case err != nil:
@@ -29,6 +37,9 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
 		case snap.Format < format.Level2:
 			return fault.Unavailable("a restore needs every voter and node to run this release; finish the upgrade first")
+		}
+		if err := restored.CheckFormat(snap.Format); err != nil {
+			return err
 		}
 		body := change.Origin{Lineage: backup, Restoring: true}.Schema(schemaText)
 		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: body})

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -50,9 +49,6 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 	}
 	text := string(request.Schema)
 	if err := chargeSchema(ctx, text); err != nil {
-		return loading.Begun{}, err
-	}
-	if _, err := schema.Compile(text); err != nil {
 		return loading.Begun{}, err
 	}
 	finished, err := s.Importer.BeginRestore(ctx, text, request.Backup)
