@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
@@ -125,6 +126,26 @@ func TestUpgradeRefusesKeysWhileAVoterWouldStopAtThem(t *testing.T) {
 	must(t, err)
 	u.restart(u.nodes()...)
 	u.awaitFormat(format.Newest)
+}
+
+func retryThroughANodeOfTheFirstRelease(t *testing.T) {
+	u := startRelease(t, *release, "--nodes", "1", "--cells", "1")
+	u.clients[0].MustWriteSchema(smallSchema)
+	u.restart(append(u.voters(), u.nodes()[0])...)
+	keyed := metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", "k")
+	_, err := u.clients[0].Write(keyed, testcluster.Touch(viewer(1, 1)))
+	must(t, err)
+	u.clients[0].MustWrite(testcluster.Delete(viewer(1, 1)))
+	if _, err := u.clients[1].Write(keyed, testcluster.Touch(viewer(1, 1))); u.clients[0].MustAllow(wire.Latest(), viewer(1, 1)) {
+		t.Errorf("the retry undid a revocation, and gave %v", err)
+	}
+}
+
+func TestUpgradeLetsNoOldNodeRepeatAKeyedWrite(t *testing.T) {
+	if *release == "" {
+		t.Skip("it needs a release's binary: run .ci/upgrade")
+	}
+	knownbug.Expect(t, "first-release-upgrade", "the retry undid a revocation", retryThroughANodeOfTheFirstRelease)
 }
 
 func TestUpgradeOfASingleNodeRaisesItsFormat(t *testing.T) { fromLaterReleases(t, upgradeASingleNode) }

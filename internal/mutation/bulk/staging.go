@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -203,9 +204,11 @@ func (s *staging) note(targets []target, r receipt, failures map[string]int) {
 	}
 }
 
-// recordData returns the Data of an Import record that commits the staging, in a form that every holder can apply.
+// recordData returns the Data of an Import record that commits the staging, in a form that every node can apply.
+// Below format.Level2, one that has not answered may be of the first release.
 func (s *staging) recordData(touched []byte) []byte {
-	if s.outdated != "" {
+	p := s.routes.Placement
+	if s.outdated != "" || p.Format() < format.Level2 && len(s.holders) < len(p.Members()) {
 		return s.id.RecordData()
 	}
 	return store.Load{Parts: []store.ImportID{s.id}, Touched: touched}.RecordData()

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -139,6 +140,12 @@ func TestTheRecordSuitsTheOldestHolder(t *testing.T) {
 	if err != nil || load.Name() != s.id || string(load.Touched) != "lists" {
 		t.Errorf("with a current holder and an absent node, the record is %+v, %v", load, err)
 	}
+	newest := s.routes.Placement
+	s.routes.Placement = newest.WithFormat(format.Level1)
+	if got := s.recordData([]byte("lists")); !slices.Equal(got, s.id.RecordData()) {
+		t.Errorf("with an absent node that may be of the first release, the record is %x", got)
+	}
+	s.routes.Placement = newest
 	s.note(targets, receipt{"a1": {}}, map[string]int{})
 	if got := s.recordData([]byte("lists")); !slices.Equal(got, s.id.RecordData()) {
 		t.Errorf("with a holder of the first release, the record is %x", got)
