@@ -8,7 +8,7 @@ State: fixed. X52.
 
 **Cause.** The receiver of an order took its first target to be itself, and signed the receipt with that name. A load's survey filed each reply under the name that it had dialled.
 
-**Fix.** A node refuses an order for another name, and names itself in its inventory. Joining at a dead member's address stays legal, since addresses are reused.
+**Fix.** A node refuses an order for another name, and names itself in its inventory. Joining at a dead member's address stays legal, since addresses are reused. [Every greeting between nodes](old-node-in-new-cluster.md) now names the node too, so such an order is not even delivered.
 
 **Cost.** None.
 

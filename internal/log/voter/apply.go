@@ -91,8 +91,12 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	uptime := c.machine.Uptime
 	turned, err := c.machine.Apply(batch)
 	if err != nil {
+		return err
+	}
+	if err := c.keys.Add(batch, uptime, &c.machine.State); err != nil {
 		return err
 	}
 	c.batchTerm = e.GetTerm()

@@ -36,6 +36,7 @@ type host struct {
 	wrap     func(vfs.FS) vfs.FS
 	private  bool
 	history  time.Duration
+	memory   int
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
 	// sent counts the bytes that it has sent to the other voters.
@@ -94,7 +95,7 @@ func (g *group) start(hosts ...*host) {
 			members[i] = h.member
 		}
 		config := Config{
-			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, Private: h.private,
+			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, MemoryBytes: h.memory, Private: h.private,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		}
 		if h.wrap != nil {

@@ -17,7 +17,7 @@ import (
 )
 
 // FullMemoryBytes is all that a voter has use for: a third to find conflicts, a sixth for idempotency keys, a sixth for
-// recent proposals' ids, and five buffers of the log.
+// recent proposals' ids, and five buffers of the log. The keys on disk have half a buffer beside.
 const FullMemoryBytes = 480 << 20
 
 func (c Config) bufferBytes() int { return c.MemoryBytes / 15 }
@@ -77,8 +77,13 @@ func (v *Voter) load(self Member) (c *core, err error) {
 	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.bufferBytes(), v.config.Logger); err != nil {
 		return nil, err
 	}
+	if err := v.openKeys(); err != nil {
+		v.log.Close()
+		return nil, err
+	}
 	c = newCore(v, self)
 	if err := c.replay(); err != nil {
+		v.closeKeys()
 		v.log.Close()
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter/keyindex"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -58,8 +59,11 @@ type Voter struct {
 	config Config
 	log    *raftlog.Log
 	tail   tail
-	status atomic.Pointer[Status]
-	inbox  chan func(*core)
+	keys   *keyindex.Index
+	// keySource is the address of the voter whose keys are being copied, if it has them all.
+	keySource atomic.Pointer[string]
+	status    atomic.Pointer[Status]
+	inbox     chan func(*core)
 	// onwardTrip is a time.Duration. See SetOnwardTrip.
 	onwardTrip atomic.Int64
 	// followed is a tuple.Revision. See SetFollowed.
@@ -96,6 +100,7 @@ func Open(config Config) (*Voter, error) {
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
+	v.startKeys()
 	if config.History != 0 {
 		v.workers.Go(v.ageArchive)
 	}
@@ -111,6 +116,7 @@ func (v *Voter) Close() {
 	v.closed.Do(func() {
 		v.stop(errStopped)
 		v.workers.Wait()
+		v.closeKeys()
 		v.log.Close()
 		// Damage that was met while running might not be met by the next start, until it stopped the voter again.
 		if cause := v.log.Err(); v.refillable(cause) {
@@ -158,6 +164,11 @@ func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte)
 	}
 	if p.Kind <= change.Genesis || p.ID == (change.RequestID{}) {
 		return change.Receipt{}, fault.New(codes.InvalidArgument, "", "the log takes no proposal of kind %d with the id %x", p.Kind, p.ID)
+	}
+	if p.Keyed() {
+		if first, err := v.findKey(ctx, p); err != nil || first.Revision != 0 {
+			return first, err
+		}
 	}
 	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
 	r.isWrite = p.Kind == change.Write

@@ -20,6 +20,7 @@ const (
 	Level2
 	// Level3 is that of the fourth. It adds:
 	//   - a version of the log's entries at which a voter of the third release stops.
+	//   - idempotency keys on the voters' disks, which they look up and copy from each other.
 	//   - epochs, in placements and in tokens.
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
 	Level3

@@ -11,7 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// IdempotencyKey makes a request safe to repeat for change.KeyWindow. The zero value is none.
+// IdempotencyKey makes a request safe to repeat for a day. The zero value is none.
 type IdempotencyKey struct {
 	// Client names whoever chose the key. The keys of different clients never meet.
 	Client string

@@ -24,8 +24,8 @@ const (
 	// maxGreeting bounds the connections that have yet to show credentials.
 	maxGreeting = 1024
 	acceptPause = 50 * time.Millisecond
-	// protocol is offered in the TLS handshake. A peer of the first release names none, and one of the next two
-	// names oldProtocol, in which a greeting is only the name of a service.
+	// protocol is offered in the TLS handshake. A peer of an earlier release names oldProtocol, in which a greeting
+	// is only the name of a service, and the very first programs named none.
 	protocol    = "pemba.3"
 	oldProtocol = "pemba.2"
 )

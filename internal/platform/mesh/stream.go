@@ -49,7 +49,7 @@ type Stream struct {
 	raw    net.Conn
 	conn   net.Conn // raw, or TLS on top of it
 	opener bool
-	// current is set once the peer is known to be newer than the first release.
+	// current is set once the peer is known to have named a protocol.
 	current atomic.Bool
 	// history is the opener's, if it dialled a Named address. The endpoint's mutex guards it.
 	history *History

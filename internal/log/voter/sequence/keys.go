@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// A key is kept for at least minKeyAge. Both ages leave a margin for a leader whose clock runs 6% fast.
+	// Memory keeps a key for at least minKeyAge. Both ages leave a margin for a leader whose clock runs 6% fast.
 	minKeyAge = (change.KeyWindow + change.KeyGrace) * 106 / 100
-	// It is then kept until usualKeyAge, while there are at most usualKeys, which take 80 MB, and at most
-	// usualLogBytes have been logged since, which a voter must read when it starts.
-	usualKeyAge   = 24 * time.Hour * 106 / 100
+	// KeyAge is how long a key counts. Memory keeps it that long while there are at most usualKeys, which take 80 MB, and at most
+	// usualLogBytes have been logged since, which a voter must read when it starts. Package keyindex has the rest.
+	KeyAge        = 24 * time.Hour * 106 / 100
 	usualKeys     = 1 << 22
 	usualLogBytes = 512 << 20
 	keyBytes      = 20
@@ -130,7 +130,7 @@ func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
 // no leader may refuse a proposal for a key whose late copy the next leader would accept.
 func (k *keys) hasExpired(c *cohort, now *State) bool {
 	age := now.Uptime - c.ended
-	return age >= usualKeyAge ||
+	return age >= KeyAge ||
 		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys) || k.logBytes-c.logBytes > usualLogBytes)
 }
 
@@ -145,7 +145,7 @@ func (k *keys) expire(now *State) tuple.Revision {
 		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
 	}
 	if len(k.cohorts) == 0 {
-		*k = keys{}
+		*k = keys{fewerKeys: k.fewerKeys}
 		return 0
 	}
 	if k.count < before {

@@ -1,0 +1,251 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/keyindex"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// The leader's memory has every idempotency key of the last minutes, and rejects a proposal whose snapshot is older
+// than the moment at which it forgot one. So the voter that takes a proposal need only look in its index as of that
+// snapshot, and between them they miss no key. That is done outside the core, and spread over the voters.
+//
+// A voter that is refilled from a snapshot copies the index of another, and has that one look meanwhile.
+
+const (
+	keysFolder    = "keys"
+	findKeyMethod = "voter.findKey"
+	keyPageMethod = "voter.keyPage"
+	// keyPause separates two looks for a voter to copy keys from, and keyTimeout bounds one call to it.
+	keyPause   = 250 * time.Millisecond
+	keyTimeout = 30 * time.Second
+	// keySurveyTimeout is how long the voters have to say what their indexes hold.
+	keySurveyTimeout = 2 * time.Second
+)
+
+// keyQuestion is put to another voter's index, which must have reached a revision of the same history.
+type keyQuestion struct {
+	Lineage [8]byte
+	AsOf    tuple.Revision
+	// Key is what findKeyMethod looks for. Without one it only says whether the index is complete.
+	Key change.Idempotency
+	// From is the position of a page.
+	From []byte
+}
+
+type pageQuestion keyQuestion
+
+// ExpectsBulk implements mesh.BulkyReply.
+func (pageQuestion) ExpectsBulk() {}
+
+type keyAnswer struct {
+	Incomplete bool
+	Receipt    change.Receipt
+	Rows       []keyindex.Row
+	Next       []byte
+}
+
+func (v *Voter) keysDir() string { return v.config.FS.PathJoin(v.config.Dir, keysFolder) }
+
+// openKeys discards a corrupt index, if there are others to copy from.
+func (v *Voter) openKeys() (err error) {
+	config := keyindex.Config{FS: v.config.FS, Dir: v.keysDir(), MemoryBytes: v.config.bufferBytes() / 2, Logger: v.config.Logger}
+	v.keys, err = keyindex.Open(config)
+	if v.refillable(err) {
+		if err = v.discardKeys(err); err == nil {
+			v.keys, err = keyindex.Open(config)
+		}
+	}
+	return v.adviseOnKeys(err)
+}
+
+func (v *Voter) adviseOnKeys(err error) error {
+	if disk.IsCorrupt(err) && !v.refillable(err) {
+		// Not wrapped: the log itself is sound.
+		return fmt.Errorf("%s; to go on without the older idempotency keys, remove %s", err.Error(), v.keysDir())
+	}
+	return err
+}
+
+func (v *Voter) discardKeys(cause error) error {
+	v.config.Logger.Error("discarding the idempotency keys, to copy those of another voter", "cause", cause)
+	return v.config.FS.RemoveAll(v.keysDir())
+}
+
+func (v *Voter) closeKeys() {
+	v.keys.Close()
+	if cause := v.keys.Err(); v.refillable(cause) {
+		if err := v.discardKeys(cause); err != nil {
+			v.config.Logger.Error("the damaged idempotency keys could not be removed", "cause", err)
+		}
+	}
+}
+
+// startKeys keeps the index, and offers it to the other voters.
+func (v *Voter) startKeys() {
+	v.workers.Go(func() {
+		if err := v.keys.Run(v.running); err != nil {
+			v.stop(v.adviseOnKeys(err))
+		}
+	})
+	v.workers.Go(v.completeKeys)
+	if v.config.Endpoint == nil {
+		return
+	}
+	mesh.Handle(v.config.Endpoint, findKeyMethod, func(ctx context.Context, q keyQuestion) (a keyAnswer, err error) {
+		a.Incomplete, err = v.keysAsOf(ctx, q)
+		if err == nil && !a.Incomplete && q.Key.Keyed() {
+			a.Receipt, err = v.keys.Find(ctx, q.Key)
+		}
+		return a, err
+	})
+	mesh.Handle(v.config.Endpoint, keyPageMethod, func(ctx context.Context, q keyQuestion) (a keyAnswer, err error) {
+		if a.Incomplete, err = v.keysAsOf(ctx, q); err == nil {
+			a.Rows, a.Next, err = v.keys.Page(ctx, q.From)
+		}
+		return a, err
+	})
+}
+
+// keysAsOf waits until the index can answer another voter.
+func (v *Voter) keysAsOf(ctx context.Context, q keyQuestion) (incomplete bool, _ error) {
+	if err := v.reachKeys(ctx, q.AsOf); err != nil {
+		return false, err
+	}
+	if v.Lineage() != q.Lineage {
+		return false, fault.Unavailable("voter %s has another history than the one that asks it for keys", v.config.Name)
+	}
+	return v.keys.Incomplete() != 0, nil
+}
+
+// reachKeys waits until the index has been given a revision, or all that is committed.
+func (v *Voter) reachKeys(ctx context.Context, revision tuple.Revision) error {
+	if v.keys.Reached() >= revision {
+		return nil
+	}
+	head, err := v.Confirm(ctx)
+	if err == nil && v.keys.Reached() < head.Revision { // It has come by a snapshot, and no batch has followed yet.
+		return fault.Unavailable("voter %s is being refilled", v.config.Name)
+	}
+	return err
+}
+
+// findKey returns the receipt of an earlier request with a proposal's key, or none if the leader must judge.
+func (v *Voter) findKey(ctx context.Context, p *change.Proposal) (change.Receipt, error) {
+	if err := v.reachKeys(ctx, p.ReadAt); err != nil {
+		return change.Receipt{}, err
+	}
+	// Before that, another voter would accept a late copy of what this one refuses.
+	if checkpoint := v.Checkpoint(); checkpoint.Format() < format.Level3 {
+		return change.Receipt{}, nil
+	}
+	for v.keys.Incomplete() != 0 {
+		if source := v.keySource.Load(); source != nil {
+			a, err := v.askForKey(ctx, *source, keyQuestion{AsOf: p.ReadAt, Key: p.Idempotency})
+			if errors.Is(change.Restore(err), change.ErrKeyReused) || err == nil && !a.Incomplete {
+				return a.Receipt, change.Restore(err)
+			}
+		}
+		if !pause.For(ctx, keyPause) {
+			return change.Receipt{}, ctx.Err()
+		}
+		if v.running.Err() != nil {
+			return change.Receipt{}, errStopped
+		}
+	}
+	return v.keys.Find(ctx, p.Idempotency)
+}
+
+func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyAnswer, error) {
+	ctx, cancel := context.WithTimeout(ctx, keySurveyTimeout)
+	defer cancel()
+	q.Lineage = v.Lineage()
+	return mesh.Call[keyQuestion, keyAnswer](ctx, v.config.Endpoint, addr, findKeyMethod, q)
+}
+
+// completeKeys copies the keys that this voter never applied, whenever there are any.
+func (v *Voter) completeKeys() {
+	for v.keys.AwaitIncomplete(v.running) {
+		missed := v.keys.Incomplete()
+		if err := v.copyKeys(missed); err != nil {
+			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
+			pause.For(v.running, keyPause)
+		} else {
+			v.keys.Complete(missed)
+		}
+		v.keySource.Store(nil)
+	}
+}
+
+// copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,
+// it takes what a majority has.
+func (v *Voter) copyKeys(through tuple.Revision) error {
+	peers := slices.Clone(v.Status().Peers)
+	slices.SortStableFunc(peers, comparePeers)
+	var partial []string
+	for _, p := range peers {
+		if p.Name == v.config.Name {
+			continue
+		}
+		switch a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through}); {
+		case err != nil:
+		case a.Incomplete:
+			partial = append(partial, p.Addr)
+		default:
+			v.keySource.Store(&p.Addr)
+			return v.copyKeysFrom(p.Addr, through, true)
+		}
+	}
+	if len(peers) == 0 || 2*(len(partial)+1) <= len(peers) {
+		return errors.New("too few voters answer")
+	}
+	for _, addr := range partial {
+		if err := v.copyKeysFrom(addr, through, false); err != nil {
+			return err
+		}
+	}
+	v.config.Logger.Warn("no voter within reach has every idempotency key of the last day, so some may be forgotten")
+	return nil
+}
+
+// comparePeers puts the healthy first, and of those the nearest.
+func comparePeers(a, b Peer) int {
+	if a.Healthy == b.Healthy {
+		return cmp.Compare(a.RoundTrip, b.RoundTrip)
+	}
+	if a.Healthy {
+		return -1
+	}
+	return 1
+}
+
+func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) error {
+	for q := (pageQuestion{AsOf: through}); ; {
+		ctx, cancel := context.WithTimeout(v.running, keyTimeout)
+		q.Lineage = v.Lineage()
+		a, err := mesh.Call[pageQuestion, keyAnswer](ctx, v.config.Endpoint, addr, keyPageMethod, q)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if whole && a.Incomplete {
+			return fmt.Errorf("the voter at %s has lost its keys meanwhile", addr)
+		}
+		if err := v.keys.Merge(v.running, a.Rows); err != nil || len(a.Next) == 0 {
+			return err
+		}
+		q.From = a.Next
+	}
+}

@@ -1,0 +1,100 @@
+package voter
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// crowdedMemory holds fewer keys than crowd.
+const crowdedMemory, crowd = 512 << 10, 5000
+
+func (g *group) keyed(h *host, key int, digest byte) (change.Receipt, error) {
+	p := touch(h, "a")
+	binary.BigEndian.PutUint32(p.Key[:], uint32(key))
+	p.ID, p.Digest[0], p.Result = change.RequestID{}, digest, 7
+	return h.Propose(g.within(time.Minute), p)
+}
+
+// withForgottenKey runs a test once key 1 is in no voter's memory, and its record in no voter's log.
+func withForgottenKey(t *testing.T, voters int, test func(g *group, wantKept func(...*host))) {
+	withHosts(t, voters, func(g *group) {
+		for _, h := range g.hosts {
+			h.memory = crowdedMemory
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		time.Sleep(time.Second)
+		h := g.hosts[0]
+		placed, err := h.Propose(g.within(time.Minute), change.Proposal{
+			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}},
+		})
+		g.must(err)
+		first, err := g.keyed(h, 1, 0)
+		g.must(err)
+		time.Sleep(30 * time.Second)
+		var writers sync.WaitGroup
+		for i := range crowd {
+			writers.Go(func() {
+				if _, err := g.keyed(h, 2+i, 0); err != nil {
+					g.Error(err)
+				}
+			})
+		}
+		writers.Wait()
+		time.Sleep(8 * time.Minute)
+		g.must(h.Trim(g.within(time.Minute), h.Checkpoint().Revision, placed.Revision))
+		time.Sleep(30 * time.Second)
+		if _, state, _, _ := h.tail.read(0, 0); state.RebuiltFrom() <= first.Revision {
+			g.Fatal("the key is still in memory")
+		}
+		test(g, func(hosts ...*host) {
+			g.Helper()
+			for _, h := range hosts {
+				if again, err := g.keyed(h, 1, 0); err != nil || again != first {
+					g.Fatalf("the repeat at %s gave %+v (%v), want %+v", h.member.Name, again, err, first)
+				}
+				if _, err := g.keyed(h, 1, 1); !errors.Is(err, change.ErrKeyReused) {
+					g.Fatalf("another request with the key gave %v at %s", err, h.member.Name)
+				}
+			}
+		})
+	})
+}
+
+func TestAKeyThatMemoryHasNoRoomForOutlastsRestarts(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		withForgottenKey(t, voters, func(g *group, wantKept func(...*host)) {
+			wantKept(g.hosts...)
+			g.kill(g.hosts...)
+			g.start(g.hosts...)
+			g.awaitServing(g.hosts...)
+			wantKept(g.hosts...)
+		})
+	}
+}
+
+func TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		for i, h := range g.hosts { // In the end no voter has the index that took the key.
+			g.kill(h)
+			if i == 0 {
+				g.must(h.disk.RemoveAll(h.disk.PathJoin("log", keysFolder)))
+			} else {
+				h.disk = vfs.NewCrashableMem()
+			}
+			g.start(h)
+			g.awaitServing(h)
+			wantKept(h)
+			g.eventually("the keys to be copied", func() bool { return h.keys.Incomplete() == 0 })
+		}
+		wantKept(g.hosts...)
+	})
+}

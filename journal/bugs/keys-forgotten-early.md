@@ -1,0 +1,25 @@
+# An Idempotency-Key lasted six minutes past about 40 writes a second
+
+State: fixed, up to a rate that the voters' disks set. X7.
+
+Found by earlier tests and a reading of the journal and documents.
+
+**How it showed.** By reading: a voter forgot a key after six minutes once it had 4 million keys, or 512 MiB had been logged since. A later retry was applied again, and could undo a revocation.
+
+**Cause.** Keys were only in memory, and were rebuilt from the log. A day at 1,000 writes/s would be 1.7 GB of memory, and 13 GB of log to read at each start.
+
+**Fix.** Each voter also writes the keys to a Pebble database of their own (`keyindex`), in bulk and off the core. The voter that takes a proposal looks there first, and the leader's memory covers the last minutes as before.
+Rows go in two generations, and the older is dropped whole. A row names its epoch, so the key of a lost write is not taken for a saved one.
+A voter that is refilled from a snapshot copies another's index, and has that one look meanwhile. Lookups begin with `format.Level3`.
+
+The test also showed that a small voter's bound on keys in memory never applied: an empty table was reset together with its bound.
+
+**Considered.** Higher bounds in memory reach about 185 writes/s. Keeping a day of log uncut needs no copying of keys, but makes a refill as large as the day's writes, and ties the keys' life to the size of the writes.
+
+**Cost.** `BenchmarkIndex`, 8 million keys at 20,000 a second of the log's time, on four shared cores: 33 bytes a key, 20 µs a lookup, and 0.23 of a core on each of five voters. It holds 16 MiB more memory.
+A run of 36 million keys did not end within its 200 s, so the cost grows with the index, and we have not measured a whole day at that rate, nor the effect on a real cluster's peak.
+A day at 20,000 writes/s is 60 GB. One generation may take a tenth of the disk, so that rate has a day only on 600 GB, and on less a share of it. The docs give the figure beside the promise.
+
+**Tests.** `TestAKeyThatMemoryHasNoRoomForOutlastsRestarts` and `TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas` fail with the lookup taken out. `TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed` covers the day itself. There is no script.
+
+**Not covered.** If no voter within reach has a complete index, as when most lose their disks before one copy ends, a voter takes what a majority has and logs a warning.
