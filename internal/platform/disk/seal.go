@@ -7,17 +7,21 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// Seal returns the file system on which to open the database in dir, or ErrCorrupt if its manifest is damaged.
-// It keeps a small file at sealPath.
+// Seal returns the file system on which to open the database in dir, or ErrCorrupt if its manifest is damaged, or one of
+// its tables or journals is not the one that was written. It keeps a small file at sealPath.
 func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
-	sealing := sealingFS{FS: fs, sealPath: sealPath}
-	return sealing, sealing.verify(dir)
+	sealing := &sealingFS{FS: fs, sealPath: sealPath, listed: map[string]uint32{}}
+	if err := sealing.verify(dir); err != nil {
+		return nil, err
+	}
+	return sealing, sealing.verifyListed(dir)
 }
 
 // sealingFS notes the length and checksum of Pebble's manifest each time that it is synced.
@@ -26,27 +30,43 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 // knew of before that point. Rows would then be missing below the applied revision, and a missing ban
 // allows. The seal tells the two cases apart. It is replaced whole, so a crash cannot tear it, and an
 // unsound one is damage too. A crash may bring back an older one, which proves less, but nothing false.
+//
+// The seal also lists the tables and the journals (listed.go).
 type sealingFS struct {
 	vfs.FS
 	sealPath string
+
+	mu       sync.Mutex // guards the fields below, and orders writes of the seal
+	manifest manifestSeal
+	listed   map[string]uint32
 }
 
-func (fs sealingFS) Unwrap() vfs.FS { return fs.FS }
+type manifestSeal struct {
+	name     string
+	length   uint64
+	checksum uint32
+}
 
-func (fs sealingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
+func (fs *sealingFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *sealingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(path, category)
+	if err == nil && strings.HasSuffix(path, tableSuffix) {
+		return &listedFile{File: file, fs: fs, path: path}, nil
+	}
+	if err == nil && strings.HasSuffix(path, journalSuffix) {
+		return fs.beginJournal(file, path)
+	}
+	if err != nil || !strings.HasPrefix(fs.PathBase(path), "MANIFEST-") {
 		return file, err
 	}
-	return &sealedFile{File: file, fs: fs, name: fs.PathBase(name)}, nil
+	return &sealedFile{File: file, fs: fs, manifestSeal: manifestSeal{name: fs.PathBase(path)}}, nil
 }
 
 type sealedFile struct {
 	vfs.File
-	fs       sealingFS
-	name     string
-	length   uint64
-	checksum uint32
+	fs *sealingFS
+	manifestSeal
 }
 
 func (f *sealedFile) Write(p []byte) (int, error) {
@@ -58,20 +78,31 @@ func (f *sealedFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, f.name), f.length), uint64(f.checksum))
-	next := f.fs.sealPath + ".new"
-	file, err := CreateChecked(f.fs.FS, next, seal)
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.fs.manifest = f.manifestSeal
+	return f.fs.save()
+}
+
+// save replaces the seal. The caller holds mu.
+func (fs *sealingFS) save() error {
+	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, fs.manifest.name), fs.manifest.length), uint64(fs.manifest.checksum))
+	for name, sum := range fs.listed {
+		seal = binary.AppendUvarint(tuple.AppendString(seal, name), uint64(sum))
+	}
+	next := fs.sealPath + ".new"
+	file, err := CreateChecked(fs.FS, next, seal)
 	if err != nil {
 		return err
 	}
 	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return f.fs.Rename(next, f.fs.sealPath)
+	return fs.Rename(next, fs.sealPath)
 }
 
-// verify compares the manifest in Pebble's directory with its seal, if it has one.
-func (fs sealingFS) verify(dir string) error {
+// verify reads the seal, if there is one, and compares the manifest in Pebble's directory with it.
+func (fs *sealingFS) verify(dir string) error {
 	if _, err := fs.Stat(fs.sealPath); err != nil {
 		return IgnoreNotExist(err)
 	}
@@ -81,6 +112,14 @@ func (fs sealingFS) verify(dir string) error {
 	}
 	d := tuple.NewDecoder(string(seal))
 	name, length, checksum := d.Text(), d.Uvarint(), uint32(d.Uvarint())
+	fs.manifest = manifestSeal{name, length, checksum}
+	for d.Len() > 0 && d.Err() == nil {
+		file := d.Text()
+		fs.listed[file] = uint32(d.Uvarint())
+	}
+	if name == "" { // Pebble has not written its manifest since there has been a seal.
+		return nil
+	}
 	manifest, err := ReadFile(fs.FS, fs.PathJoin(dir, name))
 	if err != nil {
 		// A crash may have come before Pebble made this manifest its current one.
