@@ -20,7 +20,7 @@ const (
 // tendLog trims the log behind the tail, as far as a majority of regions could do without it.
 func (s *Controller) tendLog(ctx context.Context) {
 	head := s.replica.Head()
-	overflow := s.tail.mark(head.Revision, s.config.LogTail)
+	expired := s.tail.mark(head.Revision, s.config.LogTail)
 	routes := s.onDuty()
 	if routes == nil {
 		return
@@ -39,9 +39,8 @@ func (s *Controller) tendLog(ctx context.Context) {
 	s.remote = remote
 	s.mu.Unlock()
 
-	aged, err := s.replica.Store().RevisionAt(head.Time - tuple.Time(s.config.LogTail.Microseconds()))
-	through := min(max(aged, overflow), status.durableInMajority())
-	if err != nil || through <= s.tail.trimmed {
+	through := min(max(s.lastBefore(head.Time-tuple.Time(s.config.LogTail.Microseconds())), expired), status.durableInMajority())
+	if through <= s.tail.trimmed {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
@@ -53,11 +52,23 @@ func (s *Controller) tendLog(ctx context.Context) {
 	s.tail.trimmed = through
 }
 
+// lastBefore returns the last revision whose time is not after t, or zero if this node's history is too short to tell.
+func (s *Controller) lastBefore(t tuple.Time) tuple.Revision {
+	revision, err := s.replica.Store().RevisionAt(t)
+	if err != nil {
+		return 0
+	}
+	if at, err := s.replica.Store().TimeAt(revision); err != nil || at > t {
+		return 0
+	}
+	return revision
+}
+
 // tail measures how much the log has grown. All but changes belongs to the loop that trims.
 type tail struct {
-	changes atomic.Int64
-	marks   []mark
-	trimmed tuple.Revision
+	changes          atomic.Int64
+	marks            []mark
+	expired, trimmed tuple.Revision
 }
 
 type mark struct {
@@ -78,14 +89,12 @@ func (t *tail) Apply(records []list.Resolved, _ *replica.Snapshot) {
 // Reset needs to do nothing: what was missed makes the tail longer, until it ages out.
 func (*tail) Reset(*replica.Snapshot) {}
 
-// mark notes the head, and returns the last revision that has since fallen out of the tail by size, if any.
-func (t *tail) mark(head tuple.Revision, keep time.Duration) (overflow tuple.Revision) {
+// mark notes the head, and returns the last noted revision that has fallen out of the tail, by size or by age.
+func (t *tail) mark(head tuple.Revision, keep time.Duration) tuple.Revision {
 	now := mark{at: time.Now(), revision: head, changes: t.changes.Load()}
-	for t.marks = append(t.marks, now); ; t.marks = t.marks[1:] {
-		if oldest := t.marks[0]; now.changes-oldest.changes > maxTailChanges {
-			overflow = oldest.revision
-		} else if now.at.Sub(oldest.at) <= keep {
-			return overflow
-		}
+	t.marks = append(t.marks, now)
+	for now.changes-t.marks[0].changes > maxTailChanges || now.at.Sub(t.marks[0].at) > keep {
+		t.expired, t.marks = t.marks[0].revision, t.marks[1:]
 	}
+	return t.expired
 }
