@@ -99,14 +99,17 @@ type Files struct {
 }
 
 // Open reads the files of a directory, and removes any that the extents do not name. It returns their rows, less
-// most of those up to the revision that merged gives for their slot.
-func Open(fs vfs.FS, dir string, fileBytes int, extents []Extent, merged func(ident.Slot) tuple.Revision) (*Files, *Rows, error) {
+// most of those up to the revision that merged gives for their slot. It keeps fingerprints up to printBytes.
+func Open(fs vfs.FS, dir string, fileBytes, printBytes int, extents []Extent, merged func(ident.Slot) tuple.Revision) (*Files, *Rows, error) {
 	f := &Files{fs: fs, dir: dir, fileBytes: int64(fileBytes)}
 	scans := make([]scan, len(extents))
+	var room atomic.Int64
+	room.Store(int64(printBytes / 8))
 	var scanning errgroup.Group
 	scanning.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for i, extent := range extents {
 		next := f.chain(extent)
+		scans[i].room = &room
 		scanning.Go(func() error {
 			if err := scans[i].read(f, next, merged); err != nil {
 				return fmt.Errorf("%s: %w", f.path(next.Start), err)
@@ -213,7 +216,7 @@ func (f *Files) encode(slot ident.Slot, unwritten []byte, through tuple.Revision
 		if p.rows == 0 {
 			return made
 		}
-		p.sizeBytes = uint32(len(tail) - len(rest))
+		p.sizeBytes, p.printed = uint32(len(tail)-len(rest)), p.rows
 		p.offset = f.appendPiece(slot, tail[:p.sizeBytes])
 		made.pieces, made.sizeBytes = append(made.pieces, p), made.sizeBytes+int(p.sizeBytes)
 	}

@@ -63,8 +63,8 @@ func (r *Reader) Gather(sel Selection) error {
 	bits, mask := fingerprint(sel.Prefix)
 	matches := func(fingerprint uint64) bool { return fingerprint&mask == bits }
 	for _, p := range c.pieces {
-		fingerprints := c.fingerprints[:p.rows]
-		if c.fingerprints = c.fingerprints[p.rows:]; p.newest <= sel.After || !slices.ContainsFunc(fingerprints, matches) {
+		fingerprints := c.fingerprints[:p.printed]
+		if c.fingerprints = c.fingerprints[p.printed:]; p.newest <= sel.After || p.printed > 0 && !slices.ContainsFunc(fingerprints, matches) {
 			continue
 		}
 		for next := in.next.Load(); next != nil && next.Start <= p.offset; next = in.next.Load() {

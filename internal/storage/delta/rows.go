@@ -47,10 +47,10 @@ type slotRows struct {
 
 // contents are only appended to, so a copy can be read without a lock.
 type contents struct {
-	// fingerprints has one for each row of the pieces, and then of the tail.
-	fingerprints []uint64
-	pieces       []piece
-	fileBytes    int
+	// fingerprints has one for each printed row of the pieces, and then of the tail.
+	fingerprints         []uint64
+	pieces               []piece
+	fileBytes, unprinted int
 	// tail holds the rows that no file has yet, and tailBytes is the size of the one before.
 	tail      []byte
 	tailBytes int
@@ -59,9 +59,11 @@ type contents struct {
 // piece says where some rows of one slot are.
 type piece struct {
 	// offset counts from the start of the first file that there ever was.
-	offset          int64
-	sizeBytes, rows uint32
-	newest          tuple.Revision
+	offset    int64
+	sizeBytes uint32
+	// printed counts the rows that have fingerprints: all, or none if Open had no room for them.
+	rows, printed uint16
+	newest        tuple.Revision
 }
 
 // NewRows returns an empty set.
@@ -76,6 +78,7 @@ func NewRows() *Rows {
 
 func (c *contents) addPiece(p piece) {
 	c.pieces, c.fileBytes = append(c.pieces, p), c.fileBytes+headerBytes+int(p.sizeBytes)
+	c.unprinted += int(p.rows - p.printed)
 }
 
 func (s *slotRows) snapshot() contents {
@@ -193,10 +196,11 @@ func (r *Rows) Without(slots ident.SlotSet, through tuple.Revision) *Rows {
 		}
 		for len(kept.pieces) > 0 && kept.pieces[0].newest <= through {
 			kept.fileBytes -= headerBytes + int(kept.pieces[0].sizeBytes)
-			kept.fingerprints, kept.pieces = kept.fingerprints[kept.pieces[0].rows:], kept.pieces[1:]
+			kept.unprinted -= int(kept.pieces[0].rows - kept.pieces[0].printed)
+			kept.fingerprints, kept.pieces = kept.fingerprints[kept.pieces[0].printed:], kept.pieces[1:]
 		}
 		kept.fingerprints, kept.pieces = append([]uint64(nil), kept.fingerprints...), append([]piece(nil), kept.pieces...)
-		if next.slots[slot] = (&slotRows{contents: kept}); len(kept.fingerprints) > 0 {
+		if next.slots[slot] = (&slotRows{contents: kept}); len(kept.fingerprints)+kept.unprinted > 0 {
 			next.occupy(slot)
 		}
 	}
@@ -217,7 +221,7 @@ func (r *Rows) Size(slots ident.SlotSet) Size {
 	size := Size{Offset: math.MaxInt64}
 	for slot := range slots.Intersect(r.Occupied()).All() {
 		c := r.slots[slot].snapshot()
-		size.Rows, size.FileBytes = size.Rows+len(c.fingerprints), size.FileBytes+c.fileBytes
+		size.Rows, size.FileBytes = size.Rows+len(c.fingerprints)+c.unprinted, size.FileBytes+c.fileBytes
 		size.MemoryBytes += 8*cap(c.fingerprints) + cap(c.pieces)*int(unsafe.Sizeof(piece{}))
 		if len(c.pieces) > 0 {
 			size.Offset = min(size.Offset, c.pieces[0].offset)

@@ -42,7 +42,8 @@ func (r *rig) check(err error) {
 }
 
 func (r *rig) open() (err error) {
-	r.files, r.rows, err = Open(r.fs, "delta", testFileBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
+	const printBytes = 4 << 10 // Some pieces have fingerprints, and some none.
+	r.files, r.rows, err = Open(r.fs, "delta", testFileBytes, printBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
 	return err
 }
 

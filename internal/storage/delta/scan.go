@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -21,6 +23,8 @@ type scan struct {
 	pieces       []piece
 	fingerprints []uint64
 	tables       map[string]bool
+	// room is how many more fingerprints all the scans may keep.
+	room *atomic.Int64
 }
 
 func (s *scan) read(files *Files, f *file, merged func(ident.Slot) tuple.Revision) (err error) {
@@ -58,7 +62,7 @@ func (s *scan) add(slot ident.Slot, offset int64, rows []byte, merged tuple.Revi
 	p := piece{offset: offset, sizeBytes: uint32(len(rows))}
 	var r Row
 	for rest := rows; len(rest) > 0; p.rows++ {
-		if rest = r.cut(rest); row.AnchorLen(r.Position) == len(r.Position) || row.AnchorOf(r.Position).Slot() != slot {
+		if rest = r.cut(rest); row.AnchorLen(r.Position) == len(r.Position) || row.AnchorOf(r.Position).Slot() != slot || p.rows == math.MaxUint16 {
 			return false
 		}
 		p.newest = max(p.newest, r.Revision)
@@ -66,10 +70,15 @@ func (s *scan) add(slot ident.Slot, offset int64, rows []byte, merged tuple.Revi
 	if p.rows > 0 && p.newest <= merged {
 		return true
 	}
+	if s.room.Add(-int64(p.rows)) >= 0 {
+		p.printed = p.rows
+	}
 	for len(rows) > 0 {
 		rows = r.cut(rows)
-		bits, _ := fingerprint(r.Position)
-		s.fingerprints = append(s.fingerprints, bits)
+		if p.printed > 0 {
+			bits, _ := fingerprint(r.Position)
+			s.fingerprints = append(s.fingerprints, bits)
+		}
 		if table := r.Position[:row.TableLen(r.Position)]; !s.tables[string(table)] {
 			s.tables[string(table)] = true
 		}
@@ -91,8 +100,8 @@ func (s *scan) addTo(rows *Rows) {
 			continue
 		}
 		c.addPiece(p)
-		c.fingerprints = append(c.fingerprints, s.fingerprints[:p.rows]...)
-		s.fingerprints = s.fingerprints[p.rows:]
+		c.fingerprints = append(c.fingerprints, s.fingerprints[:p.printed]...)
+		s.fingerprints = s.fingerprints[p.printed:]
 		rows.occupy(slot)
 	}
 }

@@ -218,7 +218,7 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 
 // fillTimeline copies the times and schemas of the revisions from before this disk started, if it lacks them.
 func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
-	if r.hasTimeline() {
+	if r.store.HasTimeline() {
 		return nil
 	}
 	err := errors.New("there is no other node")
@@ -238,9 +238,4 @@ func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
 		}
 	}
 	return fmt.Errorf("copy the history of past snapshots: %w", err)
-}
-
-func (r *Replica) hasTimeline() bool {
-	_, err := r.store.TimeAt(max(1, r.store.Oldest()))
-	return err == nil
 }

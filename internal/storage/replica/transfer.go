@@ -86,7 +86,7 @@ func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
 		return err
 	}
 	routes := r.Routes()
-	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.hasTimeline()}
+	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.store.HasTimeline()}
 	if err := stream.SendValue(offer); err != nil {
 		return err
 	}
@@ -116,6 +116,9 @@ func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
 		_, err = r.store.ExportTimeline(ctx, sendFrame)
 	} else {
 		_, err = r.store.Export(ctx, offer.Slots, sendFrame)
+	}
+	if err != nil && ctx.Err() == nil {
+		r.logger.Warn("a copy could not be sent to another node", "slots", offer.Slots.Len(), "error", err)
 	}
 	return err
 }

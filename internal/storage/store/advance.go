@@ -2,9 +2,6 @@ package store
 
 import (
 	"fmt"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -158,62 +155,4 @@ func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*La
 			}
 		}
 	}
-}
-
-// loadDeltas reads back the edits that no base has, from the delta's rows.
-func (s *Store) loadDeltas() error {
-	var reading errgroup.Group
-	reading.SetLimit(2 * runtime.GOMAXPROCS(0))
-	var complete [shards]bool
-	for shard := range shards {
-		reading.Go(func() (err error) {
-			complete[shard], err = s.loadDelta(shard)
-			return err
-		})
-	}
-	err := reading.Wait()
-	s.headMu.Lock()
-	defer s.headMu.Unlock()
-	s.change(func(v *Layers) {
-		for shard := range v.deltas {
-			if !complete[shard] {
-				v.deltas[shard].since = s.advanced
-			}
-		}
-	})
-	return err
-}
-
-// loadDelta reports false if some rows are of a kind that the plan has dropped since. A base may still list what they remove.
-func (s *Store) loadDelta(shard int) (complete bool, _ error) {
-	v, complete := s.layers.Load(), true
-	var rows delta.Reader
-	rows.Open(s.files, v.rows)
-	defer rows.Close()
-	var entries entryReader
-	for slot := range slotsOfShard(shard).All() {
-		if err := rows.Gather(delta.Selection{Slot: slot, After: v.stacks[slot].base, Through: delta.Everything}); err != nil {
-			return false, err
-		}
-		for i := range rows.Len() {
-			r := rows.Row(i)
-			e := delta.Edit{Key: row.AnchorOf(r.Position), Revision: r.Revision}
-			if e.Remove = len(r.Value) == 0; row.Side(r.Position[0]) == row.BySubject {
-				e.Key = list.SubjectKey(e.Key)
-			}
-			listed, err := entries.read(&e.Entry, v.plan, v, r.Position, r.Value)
-			if err != nil {
-				return false, err
-			}
-			if entries.kind == nil {
-				complete = false
-				continue
-			}
-			d := &v.deltas[shard]
-			if d.written[entries.kind.Tag] = max(d.written[entries.kind.Tag], r.Revision); listed {
-				d.Add(&e)
-			}
-		}
-	}
-	return complete, nil
 }

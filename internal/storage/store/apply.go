@@ -89,6 +89,7 @@ func (s *Store) Reset(start change.Checkpoint) error {
 	defer s.interruptMerges()()
 	s.removeMu.Lock()
 	defer s.removeMu.Unlock()
+	s.timelineIsWhole.Store(false)
 	if err := s.empty(&start); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -309,28 +310,46 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 // gather finds the next row that has any version up to the cursor's revision, and all those, newest first.
 // A row of the history that nothing follows at once was deleted, and gets that deletion as a version.
 func (c *cursor) gather() bool {
+	found, _ := c.gatherSome(math.MaxInt)
+	return found
+}
+
+// gatherSome is gather, but takes only about so many bytes of the history. If it leaves any, it returns the revision
+// down to which the versions are complete.
+func (c *cursor) gatherSome(historyBytes int) (found bool, completeTo tuple.Revision) {
 	for s := c.first(c.prefix); s != nil; s = c.first(c.prefix) {
 		c.position, c.value, c.versions = append(c.position[:0], s.position...), c.value[:0], c.versions[:0]
-		for ; s != nil; s = c.first(c.position) {
-			if s.revision <= c.at {
-				start := len(c.value)
-				c.value = append(c.value, s.value...)
-				c.versions = append(c.versions, rankedVersion{version{revision: s.revision, value: c.value[start:]}, s.rank})
-			}
-			if s.until != 0 && s.until <= c.at {
-				c.versions = append(c.versions, rankedVersion{version{revision: s.until}, -1})
-			}
-			s.next()
-			c.moved()
-		}
-		if len(c.versions) > 1 {
-			c.versions = newestFirst(c.versions)
-		}
-		if len(c.versions) > 0 {
-			return c.err == nil
+		if completeTo = c.takeVersions(historyBytes); len(c.versions) > 0 {
+			return c.err == nil, completeTo
 		}
 	}
-	return false
+	return false, 0
+}
+
+// takeVersions adds to the versions of the row at the cursor's position, as gatherSome says.
+func (c *cursor) takeVersions(historyBytes int) (completeTo tuple.Revision) {
+	for s := c.first(c.position); s != nil && completeTo == 0; s = c.first(c.position) {
+		if s.revision <= c.at {
+			start := len(c.value)
+			c.value = append(c.value, s.value...)
+			c.versions = append(c.versions, rankedVersion{version{revision: s.revision, value: c.value[start:]}, s.rank})
+			if s.it != nil {
+				historyBytes -= len(s.position) + len(s.value)
+			}
+			if historyBytes < 0 {
+				completeTo = s.revision
+			}
+		}
+		if s.until != 0 && s.until <= c.at {
+			c.versions = append(c.versions, rankedVersion{version{revision: s.until}, -1})
+		}
+		s.next()
+		c.moved()
+	}
+	if len(c.versions) > 1 {
+		c.versions = newestFirst(c.versions)
+	}
+	return completeTo
 }
 
 // newestFirst sorts versions, and keeps one for each revision.

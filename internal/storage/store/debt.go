@@ -38,8 +38,11 @@ func (s *Store) debt(v *Layers) float64 { return s.debtOf(v, v.mergeable()) }
 
 func (s *Store) debtOf(v *Layers, slots ident.SlotSet) float64 {
 	all, part := v.rows.Size(allSlots), v.rows.Size(slots)
-	budget := max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
-	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(budget)
+	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(s.deltaBudget())
+}
+
+func (s *Store) deltaBudget() int {
+	return max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
 }
 
 // NeedsMending reports whether slots that lack an import, and so cannot be merged, have filled the delta's budget.

@@ -104,7 +104,7 @@ func (s *Store) openDelta() error {
 		return err
 	}
 	v := s.layers.Load()
-	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaFileBytes(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
+	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaFileBytes(), s.deltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
 	return err
 }
 

@@ -39,15 +39,22 @@ func (a *archiver) add(position row.Position, versions []rankedVersion) error {
 	if newest := &versions[0]; len(newest.value) > 0 && (newest.revision > a.oldest || !a.hasExpired(newest.value)) {
 		a.out.Add(position, newest.value, newest.revision)
 	}
+	return a.addOlder(position, versions)
+}
+
+// addOlder takes all but the first of a row's versions, which it has had.
+func (a *archiver) addOlder(position row.Position, versions []rankedVersion) error {
 	for i := 1; i < len(versions) && versions[i-1].revision > a.oldest; i++ {
 		a.key = appendVersion(append(append(a.key[:0], historyMark), position...), versions[i].revision)
 		a.value = append(binary.AppendUvarint(a.value[:0], uint64(versions[i-1].revision)), versions[i].value...)
-		a.rows = appendRow(a.rows, a.key, a.value)
+		if a.rows = appendRow(a.rows, a.key, a.value); len(a.rows) < historyBatchBytes {
+			continue
+		}
+		if err := a.flush(); err != nil {
+			return err
+		}
 	}
-	if len(a.rows) < historyBatchBytes {
-		return a.out.Err()
-	}
-	return a.flush()
+	return a.out.Err()
 }
 
 func (a *archiver) hasExpired(value []byte) bool {

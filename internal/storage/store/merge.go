@@ -115,15 +115,34 @@ func (c *cursor) divide(ctx context.Context, w *segment.Writer, a archiver, pace
 			err = cmp.Or(ctx.Err(), w.Err())
 		}
 		if err == nil && !c.copyAnchor(w) {
-			if more = c.gather(); more {
-				err = a.add(c.position, c.versions)
-			}
+			more, err = c.archiveRow(&a)
 		}
 	}
 	if err = cmp.Or(c.err, err); err != nil {
 		return err
 	}
 	return a.flush()
+}
+
+// archiveRow gives the next row to an archiver. Its history may be of any length, so that is read a piece at a time.
+func (c *cursor) archiveRow(a *archiver) (found bool, _ error) {
+	found, completeTo := c.gatherSome(historyBatchBytes)
+	if !found {
+		return false, nil
+	}
+	add := a.add
+	for completeTo != 0 && c.err == nil {
+		last := slices.IndexFunc(c.versions, func(v rankedVersion) bool { return v.revision == completeTo })
+		if err := add(c.position, c.versions[:last+1]); err != nil {
+			return true, err
+		}
+		// The versions that are left still refer to the old buffer.
+		add, c.versions, c.value = a.addOlder, slices.Delete(c.versions, 0, last), nil
+		given := completeTo
+		completeTo = c.takeVersions(historyBatchBytes)
+		c.versions = slices.DeleteFunc(c.versions, func(v rankedVersion) bool { return v.revision > given })
+	}
+	return true, cmp.Or(c.err, add(c.position, c.versions))
 }
 
 // largestSegment returns the one that most of the cursor's rows are in, among those whose rows can be copied as they are.

@@ -190,10 +190,13 @@ func (s *source) settle(valid bool) {
 	s.end(s.it.Error())
 }
 
-// sources is a heap, by position.
+// sources is a heap, by position. The history comes last among equals.
 type sources []*source
 
-func (h sources) less(i, j int) bool { return bytes.Compare(h[i].position, h[j].position) < 0 }
+func (h sources) less(i, j int) bool {
+	order := bytes.Compare(h[i].position, h[j].position)
+	return order < 0 || order == 0 && h[j].it != nil
+}
 
 // down is that of container/heap, without its calls through an interface.
 func (h sources) down(i int) {

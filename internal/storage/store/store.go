@@ -89,6 +89,8 @@ type Store struct {
 	durable atomic.Uint64
 	oldest  atomic.Uint64
 	layers  atomic.Pointer[Layers]
+	// timelineIsWhole is set once that has been seen, until a Reset. removeMu guards changes to it.
+	timelineIsWhole atomic.Bool
 
 	// The locks are taken in this order, after mergeTurn.
 	// removeMu keeps garbage collection from acting on rows that were dropped after it read them.

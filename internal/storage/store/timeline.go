@@ -63,6 +63,26 @@ func (s *Store) TimeAt(at tuple.Revision) (tuple.Time, error) {
 	return time, nil
 }
 
+// HasTimeline reports whether every revision that is kept is on the timeline. A copy that was cut short leaves a hole.
+func (s *Store) HasTimeline() bool {
+	if s.timelineIsWhole.Load() {
+		return true
+	}
+	s.removeMu.Lock()
+	defer s.removeMu.Unlock()
+	first, unseen := uint64(max(1, s.Oldest())), uint64(s.Applied())
+	if unseen < first {
+		return false
+	}
+	err := s.iterate(within(times.key(first), times.end()), func(it *pebble.Iterator) {
+		for valid := it.Last(); valid && numberOf(it.Key()) >= unseen; valid = it.Prev() {
+			unseen = min(unseen, numberOf(it.Key())-batchLen(it.Value()))
+		}
+	})
+	s.timelineIsWhole.Store(err == nil && unseen < first)
+	return s.timelineIsWhole.Load()
+}
+
 // maxOverlap bounds how far TimeAt looks ahead, in revisions, for a batch that reaches back.
 const maxOverlap = 1 << 16
 

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/ident"
+)
+
+func TestAStoreOpensWithinItsBudgetWhateverItsDelta(t *testing.T) {
+	const docs, viewers, budget = 200, 100, 256 << 10
+	s := groupsStore(t)
+	s.mergeRowsAtLeast = DefaultMergeRows
+	for doc := range docs {
+		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", doc), 0, viewers, false)
+	}
+	written := s.Layers().DeltaBytes()
+	must.Do(s.Close())
+	s = must.Get(Open(Config{FS: s.fs, Dir: s.dir, DeltaBytes: budget, MergeRows: 1}))
+	defer s.Close()
+	s.Hold(allSlots, ident.SlotSet{})
+	if loaded := s.Layers().DeltaBytes(); written < 4*budget || loaded > 2*budget {
+		t.Errorf("of a delta of %d bytes it loaded %d, with a budget of %d", written, loaded, budget)
+	}
+	writeRange(s, "doc:0#viewer@user:0", 0, 1, true)
+	inMemory := func() (lists int) {
+		must.Do(s.balance(t.Context(), overdue))
+		for doc := range docs {
+			l, _, found := s.Layers().Get(refOf(s, "doc", fmt.Sprint(doc)), s.Applied(), new(Scratch))
+			if !found {
+				continue
+			}
+			if lists++; l.Count() != viewers-1+min(doc, 1) {
+				t.Fatalf("document %d has %d viewers", doc, l.Count())
+			}
+		}
+		return lists
+	}
+	inMemory()
+	settle(t, s)
+	if rows, lists := must.Get(count(t, s)), inMemory(); rows != docs*viewers-1 || lists == 0 {
+		t.Errorf("after merges it has %d relationships, and %d lists in memory", rows, lists)
+	}
+}
