@@ -49,7 +49,11 @@ func Downgrade(ctx context.Context, fs vfs.FS, dir string) error {
 	if err == nil {
 		err = b.Commit(pebble.Sync)
 	}
-	return errors.Join(err, b.Close(), db.Close(), fs.RemoveAll(fs.PathJoin(dir, "segments")), fs.RemoveAll(fs.PathJoin(dir, "delta")))
+	err = errors.Join(err, b.Close(), db.Close())
+	for _, name := range []string{"segments", "delta", "seal"} { // The seal lists journals that are now gone.
+		err = errors.Join(err, fs.RemoveAll(fs.PathJoin(dir, name)))
+	}
+	return err
 }
 
 // version names one state of one row.
