@@ -12,7 +12,7 @@ import (
 )
 
 func TestANodeThatMissedAnImportReplaysTheLogWithinItsBudget(t *testing.T) {
-	const writes, rowsPerWrite = 200, 1000
+	const writes, rowsPerWrite = 70, 1000
 	options := testcluster.Options{Nodes: 2, Cells: 2, Configure: func(c *node.Config) {
 		if c.Self.Name == "us-east-2" {
 			c.MemoryBytes, c.MergeRows = 1<<20, 64
@@ -27,7 +27,7 @@ func TestANodeThatMissedAnImportReplaysTheLogWithinItsBudget(t *testing.T) {
 		for write := range writes {
 			rows := make([]string, rowsPerWrite)
 			for i := range rows {
-				rows[i] = fmt.Sprintf("doc:w%d-%d#viewer@user:w%[2]d", write, i)
+				rows[i] = fmt.Sprintf("doc:w%d-%0250d#viewer@user:w%[2]d", write, i) // Long, so that the replay takes several frames.
 			}
 			client.MustWrite(testcluster.Touch(rows...))
 		}
