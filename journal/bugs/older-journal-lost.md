@@ -4,12 +4,12 @@ State: fixed. It has no number.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 
-**How it showed.** With the older of two `*.log` files removed or emptied, a node started healthy, without an import of bans or with an earlier schema.
+**How it showed.** With the older of two `*.log` files removed or emptied, a node started healthy, without an import of bans or with an earlier schema. `pemba serve` without its newest journals forgot every write since its last flush (the script `serve-journals-lost`).
 
 **Cause.** Pebble replays whichever journals it finds. The applied revision is written again at every sync, so it was in the newer one, and what is written once was gone.
 
-**Fix.** The seal lists each journal from its creation, and has a checksum of its size and ends once the next one is begun. A journal is durably unlisted before Pebble removes or reuses it. A start that misses one, or finds it changed, reports corruption, for a node and for a voter. The last journal must exist but may be of any length, as after a crash; cutting it is putting the disk back in time.
+**Fix.** The seal lists each journal from its creation, and has a checksum of its size and ends once it is closed. A journal is durably unlisted before Pebble removes or reuses it. A start that misses one, or finds it changed, reports corruption, for a node and for a voter. After a crash the last journal must exist but may be of any length: cutting it then is putting the disk back in time.
 
-**Cost.** Two to four more syncs each time Pebble begins a journal, which is once for each write buffer. Removing a journal that Pebble had finished with, and kept for reuse, now counts as damage too.
+**Cost.** Four to six more syncs each time Pebble begins a journal, which is once for each write buffer. Removing a journal that Pebble had finished with, and kept for reuse, now counts as damage too.
 
 **Test.** `TestALostOrCutJournalIsCorruption` fails without the fix.

@@ -131,7 +131,7 @@ func (fs *sealingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 	return fs.beginJournal(file, to)
 }
 
-// beginJournal lists a new journal, and with it the checksum of the one before.
+// beginJournal lists a new journal.
 func (fs *sealingFS) beginJournal(file vfs.File, path string) (vfs.File, error) {
 	err := SyncDir(fs.FS, fs.PathDir(path))
 	fs.mu.Lock()
@@ -157,8 +157,13 @@ func (f *listedFile) Close() error {
 	if err := f.File.Close(); err != nil {
 		return err
 	}
-	// Pebble has synced it, unless it is a table that was given up.
-	return f.fs.list(f.path, strings.HasSuffix(f.path, tableSuffix))
+	// Pebble has synced it already, unless it gave the file up.
+	if err := f.fs.list(f.path, true); err != nil || strings.HasSuffix(f.path, tableSuffix) {
+		return err // A table is of no use until the manifest is synced, which saves the seal.
+	}
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	return f.fs.save()
 }
 
 // nonce is a property of a whole table, and of none of its blocks.

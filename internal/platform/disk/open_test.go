@@ -97,19 +97,18 @@ func TestALostOrCutJournalIsCorruption(t *testing.T) {
 	for i := range 1000 {
 		must.Do(db.Set(fmt.Append(nil, i), make([]byte, 1000), pebble.Sync))
 	}
+	crashed := sound.CrashClone(vfs.CrashCloneCfg{})
 	must.Do(db.Close())
+	must.Do(disk.SyncDir(sound, "db"))
 	journals := slices.DeleteFunc(slices.Sorted(slices.Values(must.Get(sound.List("db")))), func(name string) bool { return !strings.HasSuffix(name, ".log") })
 	if len(journals) < 2 {
 		t.Fatalf("the journals are %v", journals)
 	}
-	for i, name := range journals {
+	for _, name := range journals {
 		lost, cut := sound.CrashClone(vfs.CrashCloneCfg{}), sound.CrashClone(vfs.CrashCloneCfg{})
 		must.Do(lost.Remove("db/" + name))
 		if _, err := open(lost); !disk.IsCorrupt(err) {
 			t.Errorf("without %s it gave %v", name, err)
-		}
-		if i == len(journals)-1 {
-			break // A crash may cut the last one short.
 		}
 		overwrite(cut, "db/"+name, nil)
 		if _, err := open(cut); !disk.IsCorrupt(err) {
@@ -117,4 +116,8 @@ func TestALostOrCutJournalIsCorruption(t *testing.T) {
 		}
 	}
 	must.Do(must.Get(open(sound)).Close())
+	must.Do(crashed.Remove("db/" + journals[len(journals)-1]))
+	if _, err := open(crashed); !disk.IsCorrupt(err) {
+		t.Errorf("without the journal that was being written it gave %v", err)
+	}
 }
