@@ -7,6 +7,7 @@
 // seed 117, with checks that copy no lists and so ask their owners.
 // TestStorageSeeds runs it once more, with stores that merge all the time and faults that are aimed at them.
 // TestSkeletonSeeds runs the even seeds with a mesh of groups that takes the skeleton through all its paths.
+// TestVoterSeeds replaces voters, overrides them, and gives them old disks.
 //
 //	go test ./internal/lab/sim                            # a few seeds, which between them run every fault
 //	go test ./internal/lab/sim -first 100 -seeds 50       # seeds 100 to 149

@@ -76,6 +76,8 @@ type world struct {
 	storage *storage
 	// mesh is nil unless the run is aimed at the skeleton.
 	mesh *meshRun
+	// voterFaults is nil unless the run is aimed at the voters.
+	voterFaults []fault
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
@@ -98,6 +100,8 @@ func (w *world) simulate(t *testing.T) {
 	switch {
 	case w.mesh != nil:
 		w.runSkeletonFaults()
+	case w.voterFaults != nil:
+		w.runFaults(w.voterFaults, 2)
 	case w.storage == nil:
 		w.runFaults(faults, 4)
 	default:
@@ -116,6 +120,9 @@ func (w *world) startCluster() {
 	shape := pick(w.random, testcluster.Options{Nodes: 2, Cells: 1}, testcluster.Options{Nodes: 2, Cells: 2}, testcluster.Options{Nodes: 3, Cells: 1}, testcluster.Options{Nodes: 4, Cells: 2})
 	if w.mesh != nil {
 		shape.Nodes, shape.Cells = 2, 1
+	}
+	if w.voterFaults != nil {
+		shape.Nodes, shape.Cells = 1, 1
 	}
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	shape.Configure = func(c *node.Config) {
