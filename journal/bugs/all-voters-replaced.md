@@ -13,3 +13,4 @@ Found by an independent tester (a model), working on the voters and their recove
 **Cost.** None while the log works.
 
 **Test.** `TestNodesKnowTheVotersOnceAllTheFirstAreGone`.
+With the fix taken out, it fails on both counts. The script now passes, and so does `status-on-joined-node`.

@@ -14,3 +14,4 @@ With no config file there is nothing else to start from, so the default is still
 **Cost.** Whoever relied on the old default from another directory must set `data` before the upgrade.
 
 **Test.** `TestDefaultDataIsBesideTheConfigFile`.
+It fails with the old default put back. The script now passes.

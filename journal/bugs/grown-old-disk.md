@@ -19,3 +19,5 @@ Status reports the two leaders if its node reaches both.
 **Cost.** A cluster's lone voter takes a second longer to restart, though `pemba serve` does not. One whose config lists a voter that is down waits for it, a corrected file, or an override.
 
 **Tests.** `TestDiskOfALoneVoterDoesNotLeadAGrownLog` and `TestVoterThatHoldsALostWriteStops` failed before the fix. `TestLoneVoterServesAtOnceAndSurvivesPowerLoss` now starts its voter as `pemba serve` does.
+`TestLoneVoterThatIsPutBackWholeAndCutOffDoesNotLead` shows what is left, and is marked as expected to fail.
+With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.

@@ -14,3 +14,4 @@ Earlier releases ignore the row.
 **Cost.** Two more syncs in a refill.
 
 **Test.** `TestPartFilledVoterIsNotIntactAfterARestart` failed before the fix.
+With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.

@@ -13,3 +13,4 @@ Found by an independent tester (a model), working on the voters and their recove
 **Cost.** If the voter with the longest log fails just after an override, the others wait for it, or for a second override.
 
 **Test.** `TestOverrideEndsOnceItIsUsed` failed before the fix.
+With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.

@@ -13,3 +13,4 @@ Found by an independent tester (a model), working on the voters and their recove
 **Cost.** None.
 
 **Test.** `TestCutsTakeMemoryInProportion`: a read after 1,000 cuts allocated 58 MiB before the fix, and must now take under 4.
+The script, which takes 17 minutes, was not run again.

@@ -14,3 +14,4 @@ Handing over before the removal would not be enough, since a voter that is being
 **Cost.** One sync for each change of members.
 
 **Test.** `TestLogGoesOnIfNobodyHearsThatTheLeadersRemovalIsCommitted` fails with the call of `commitRoster` taken out.
+The script now passes. The simulation removes leaders, but its network cannot lose one message, so it does not find this.

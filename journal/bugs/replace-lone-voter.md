@@ -14,3 +14,4 @@ A repeat of a finished swap still succeeds. The manual now says to list both vot
 **Cost.** None.
 
 **Test.** `TestReplacingALoneVoter` failed before the fix. It also makes the swap in the way that the manual now gives.
+The script now passes.

@@ -17,3 +17,4 @@ Groups of one to four wait no more than before.
 
 **Tests.** `TestColdStartWaitsForTheOnlyDiskThatHasAWrite` failed before the fix. `TestFloorCoversEveryCommittedEntry` had excused exactly this case, and no longer does.
 Two cases of `TestColdStart`, and `TestNoOverrideIsAdvisedDuringAnOrdinaryRecovery`, expected four of five to resume. They now expect four to wait and say so, and five to resume.
+With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.

@@ -1,0 +1,33 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+)
+
+func TestBareMajorityResumesAfterARestart(t *testing.T) {
+	knownbug.Expect(t, "restart-in-a-bare-majority", "never happened: us-east serves", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			g.kill(g.hosts[2])
+			g.write(g.hosts[0], "kept")
+			g.kill(g.hosts[0])
+			g.start(g.hosts[0])
+			g.awaitServing(g.hosts[0])
+		})
+	})
+}
+
+func TestLoneVoterThatIsPutBackWholeAndCutOffDoesNotLead(t *testing.T) {
+	knownbug.Expect(t, "grown-old-disk", "us-east acknowledged a write", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			first, _ := g.putBackLoneDisk()
+			g.cut(g.hosts[:1], g.hosts[1:])
+			g.members = g.members[:1]
+			g.start(first)
+			time.Sleep(5 * time.Second)
+			g.mustNotWrite(first)
+		})
+	})
+}

@@ -1,0 +1,21 @@
+# With a bare majority left, one voter's restart stops the log
+
+State: no fix possible for a crash; open for a clean stop. X30.
+
+Found by earlier tests and a reading of the journal and documents.
+
+**How it shows.** With two of five voters down, or one of three, one of the rest restarts. Writes stop, and after 5 s checks do too, until a missing voter returns or the operator runs `pemba voter override`. Nothing is lost.
+
+**Cause.** It is the price of surviving an old disk. Take three voters, with C out of reach, and two runs that A and B cannot tell apart:
+
+1. C is dead. B crashes, and returns with its disk.
+2. C is alive, but cut off from A. While A hears nothing from B, B and C elect a leader and acknowledge a revocation. C is then cut off from B too, and B returns with a copy of its disk from before that.
+
+If A and B resumed in the first they would in the second, and lose an acknowledged write with only one old disk of three. Five voters are the same, with two in C's place.
+Nodes cannot settle it, since a write is acknowledged before any node that A can reach need have it.
+
+**What could be done.** A voter that stops cleanly could tell the others where its log ends, and be believed if it returns with just that. It is a new protocol, which helps no crash, and was not tried.
+
+**How to avoid it.** Restart a voter only when `pemba status --can-stop` allows it. Replace a lost voter soon, or remove it, and prefer five voters to three.
+
+**Test.** `TestBareMajorityResumesAfterARestart` shows it, and is marked as expected to fail. `TestWhetherAVoterCanStop` checks that status foretells it and names the override, and `TestForgetfulVoterCannotHelpLoseAWrite` that the wait keeps a write.
