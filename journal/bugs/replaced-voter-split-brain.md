@@ -22,4 +22,4 @@ such a voter fences nobody, so the rule holds once every voter is upgraded. From
 In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.
 
 **Tests.** `TestReplacedVoterNeverCountsAgain` and `TestOldMachineThatBootsLeavesItsReplacementAlone` failed before the fix. `TestTwoLeadersShow` covers status.
-With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script `replaced-voter-split-brain` now passes.
+With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. Both scripts now pass, `twin-voter` through all of its 25 boots.

@@ -196,8 +196,9 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log L
 	log.Voters, log.split = map[string]*Voter{}, describeSplit(answers)
 	var newest *voter.Status
 	for i, m := range members {
-		v := &Voter{Name: m.Name, Address: m.Addr}
-		log.Voters[m.Region] = cmp.Or(log.Voters[m.Region], v)
+		// A node that has joined knows only addresses, until a voter answers.
+		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
+		log.Voters[region] = cmp.Or(log.Voters[region], v)
 		if s := answers[i]; s != nil {
 			if s.Name == m.Name || m.Name == "" {
 				v.describe(s, heardAt[i])

@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -32,6 +33,29 @@ func TestNodesKnowTheVotersOnceAllTheFirstAreGone(t *testing.T) {
 			t.Errorf("a node that joined would start again with the voters %v", kept.Voters)
 		}
 	})
+}
+
+func TestAJoinedNodeNamesTheDeadVoters(t *testing.T) {
+	onlyAddresses := func(c *node.Config) {
+		c.Voters = slices.Clone(c.Voters)
+		for i, v := range c.Voters {
+			c.Voters[i] = voter.Member{Addr: v.Addr}
+		}
+	}
+	for _, dead := range []int{3, 5} {
+		t.Run(fmt.Sprint(dead), func(t *testing.T) {
+			simulate(t, testcluster.Options{Regions: 5, Configure: onlyAddresses}, func(t *testing.T, cluster *testcluster.Cluster) {
+				for _, v := range cluster.Voters[:dead] {
+					v.Crash()
+				}
+				time.Sleep(10 * time.Second)
+				r := report(t, cluster.Nodes[4], "0 voters of 5 work", "start or reconnect", "Voter us-east-log does not answer")
+				if dead < 5 && len(r.Regions) != 5 {
+					t.Errorf("the voters were not placed in their regions: %+v", r.Regions)
+				}
+			})
+		})
+	}
 }
 
 // A lone voter's disk and config are put back after the log has grown, where only the node can reach it.
