@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -77,4 +78,37 @@ func TestARejectedProposalWithATicketWinsTheNextTime(t *testing.T) {
 	l.elapsed = reservationLife / 2
 	expect("a later one", l.propose(attempt(5, 0), attempt(4, 0)), 0, 2)
 	expect("the end of the first", l.propose(), 1, 0)
+}
+
+// An entry that no frame holds could never reach the followers, and the log would stop.
+func TestReservationsThatEndTogetherOverfillNoBatch(t *testing.T) {
+	const reservations, sizeBytes = 5, maxHeldBytes - 1<<20
+	l, metadata := newPipeline(t), make([]byte, sizeBytes)
+	touch := func(id byte) *change.Proposal {
+		updates := []tuple.Update{{Tuple: tuple.MustParse(fmt.Sprintf("doc:d%d#viewer@user:ana", id%reservations))}}
+		return &change.Proposal{ID: change.RequestID{1, id}, Body: change.Body{Kind: change.Write, Updates: updates}}
+	}
+	for i := range byte(reservations) {
+		stale, held := touch(reservations+i), touch(2*reservations+i)
+		stale.Ticket, stale.Reads, held.Metadata = uint64(1+i), []tuple.Filter{stale.Updates[0].Filter()}, metadata
+		l.propose(touch(i), stale)
+		large := Prepare(held)
+		large.SizeBytes = sizeBytes
+		l.sequencer.Begin(l.now, 0)
+		l.sequencer.Propose(large)
+		if b := l.decode(l.sequencer.Finish()); len(b.IDs) > 0 {
+			t.Fatal("the large write was not held back")
+		}
+	}
+	l.elapsed = reservationLife
+	released := 0
+	for range reservations {
+		b := l.propose()
+		if released += len(b.IDs); len(b.Records) > change.MaxProposalBytes {
+			t.Errorf("a batch takes %d MiB", len(b.Records)>>20)
+		}
+	}
+	if released != reservations {
+		t.Errorf("%d of the %d writes were released", released, reservations)
+	}
 }

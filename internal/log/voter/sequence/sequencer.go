@@ -18,6 +18,8 @@ type Sequencer struct {
 	state    State
 	resolver resolver
 	reserved reservations
+	// overflow holds the proposals for which the last batch had no room.
+	overflow []waiting
 	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
 	unapplied map[change.RequestID]tuple.Revision
 	order     []change.RequestID
@@ -58,6 +60,11 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		delete(s.unappliedKeys, s.keyOrder[0].Key)
 	}
 	s.batch = Batch{After: s.state.Revision, Plain: true, Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
+	overflow := s.overflow
+	s.overflow = nil
+	for _, p := range overflow {
+		s.resolve(p)
+	}
 	s.age(elapsed)
 }
 
@@ -79,10 +86,22 @@ func (s *Sequencer) Break() { s.batch.Break = true }
 // Tick adds a record that only carries the time.
 func (s *Sequencer) Tick() { s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}})) }
 
-// Propose adds a proposal's record, or a verdict on it: now, or when the reservation that holds it back ends.
+// Propose adds a proposal's record, or a verdict on it: now, when the reservation that holds it back ends,
+// or in the next batch that has room.
 func (s *Sequencer) Propose(p *Prepared) { s.resolve(waiting{p, s.reserved.rankOf(p)}) }
 
+// fits reports whether the batch has room for a proposal. An entry must travel in one frame, however many
+// reservations end at once.
+func (s *Sequencer) fits(p *Prepared) bool {
+	size := len(s.batch.Records) + recordBytes*(len(s.batch.IDs)+len(s.batch.Verdicts))
+	return size == 0 || size+p.SizeBytes <= change.MaxProposalBytes
+}
+
 func (s *Sequencer) resolve(p waiting) {
+	if !s.fits(p.Prepared) {
+		s.overflow = append(s.overflow, p)
+		return
+	}
 	if s.state.Time < p.Until && p.Until <= s.now {
 		s.Tick() // It would expire by its own record's time. The log must get there, for the rejection to last.
 	}
