@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -52,7 +50,7 @@ type Client struct {
 	proofs        proofs
 	probes        merger[tuple.Revision]
 	proposals     atomic.Int32
-	lanes         [voter.Lanes]*semaphore.Weighted
+	doors         [voter.Lanes]*door
 	limit         atomic.Pointer[func() int]
 	beside        atomic.Pointer[voter.Voter]
 	applied       atomic.Pointer[func() tuple.Revision]
@@ -69,7 +67,7 @@ func Connect(config Config) *Client {
 	c.following.current.Store(new(history))
 	c.following.lost, c.following.stop = context.WithCancelCause(context.Background())
 	for lane := range voter.Lanes {
-		c.lanes[lane] = semaphore.NewWeighted(int64(lane.WindowBytes()))
+		c.doors[lane] = &door{lane: lane, applied: c.progress, queues: map[string]*keyQueue{}}
 	}
 	c.voters = newVoters(c.ctx, config)
 	c.subscriptions = newSubscriptions(c)

@@ -32,32 +32,37 @@ func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision
 // After change.ErrConflict or change.ErrTooOld the proposal has not been and never will be committed.
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
 func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
-	defer c.proposals.Add(-1)
-	inFlight := c.proposals.Add(1)
 	weight := voter.WeightBytes(&p)
 	lane := voter.LaneOf(weight)
 	bounded, cancel := context.WithTimeout(ctx, proposeTimeouts[lane])
 	defer cancel()
-	room := int64(min(weight, lane.WindowBytes()))
-	if c.lanes[lane].Acquire(bounded, room) != nil {
-		if ctx.Err() != nil {
-			return change.Receipt{}, ctx.Err()
-		}
-		return change.Receipt{}, fault.Unavailable("%s: other writes of this size kept this one waiting for %v", p.Unwritten(), proposeTimeouts[lane])
+	switch err := c.doors[lane].enter(bounded, p.Author, weight, p.Kind == change.Write); {
+	case err == nil:
+	case ctx.Err() != nil:
+		return change.Receipt{}, ctx.Err()
+	case errors.Is(err, change.ErrBusy):
+		return change.Receipt{}, err
+	default:
+		return change.Receipt{}, fault.Unavailable("%s: %v", p.Unwritten(), err)
 	}
-	defer c.lanes[lane].Release(room)
 	if p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	receipt, resent, err := c.send(bounded, &p, inFlight >= busyProposals)
+	sent := time.Now()
+	receipt, resent, err := c.send(bounded, &p)
+	if err == nil || definite(err) && !errors.Is(err, change.ErrBusy) {
+		c.doors[lane].deliver(weight, sent, receipt.Revision)
+	} else {
+		c.doors[lane].abandon(weight, sent)
+	}
 	switch {
 	case err == nil:
 		c.subscriptions.expect(receipt.Revision)
 		return receipt, nil
 	case ctx.Err() != nil:
 		return change.Receipt{}, ctx.Err()
-	case bounded.Err() != nil, resent && errors.Is(err, change.ErrTooOld):
-		// A log that has forgotten the id cannot say whether an earlier send was committed.
+	case bounded.Err() != nil, resent && (errors.Is(err, change.ErrTooOld) || errors.Is(err, change.ErrBusy)):
+		// A log that has forgotten the id cannot say whether an earlier send was committed, and nor can a busy voter.
 		return change.Receipt{}, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
 			"a majority of regions may be out of reach")
 	default:
@@ -71,7 +76,7 @@ func (c *Client) ProposeTo(only *voter.Voter) {
 	c.window.near.Store(true)
 }
 
-func (c *Client) send(ctx context.Context, p *change.Proposal, busy bool) (_ change.Receipt, resent bool, _ error) {
+func (c *Client) send(ctx context.Context, p *change.Proposal) (_ change.Receipt, resent bool, _ error) {
 	if only := c.beside.Load(); only != nil {
 		receipt, err := only.Propose(ctx, *p)
 		if err == nil {
@@ -79,6 +84,8 @@ func (c *Client) send(ctx context.Context, p *change.Proposal, busy bool) (_ cha
 		}
 		return receipt, false, err
 	}
+	defer c.proposals.Add(-1)
+	busy := c.proposals.Add(1) >= busyProposals
 	req := request{Proposal: change.AppendProposal(nil, p)}
 	if busy && !c.voters.lone() {
 		req.linger = proposalLinger

@@ -65,7 +65,7 @@ func (c *core) grantCredit() {
 	c.creditedAt = now
 }
 
-// overLimit reports whether a write would wait too long behind this voter's others.
+// overLimit reports whether a write would wait too long behind this voter's others of the same key.
 func (c *core) overLimit(r request) bool {
-	return c.outboxes[r.lane()].pendingBytes > c.bytesIn(maxQueueTime)
+	return c.outboxes[r.lane()].authorsBytes[r.author] > c.bytesIn(maxQueueTime)
 }

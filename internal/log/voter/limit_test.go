@@ -58,6 +58,30 @@ func TestTheLogKeepsToTheNodesLimitUnlessOnlyOneAsks(t *testing.T) {
 	})
 }
 
+func TestOneKeysWritesOverTheLimitHaveNoOtherKeysRefused(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		h := g.hosts[0]
+		h.SetLimits([]int{2500})
+		time.Sleep(time.Second)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		var refused atomic.Bool
+		for n := range 100 {
+			writers.Go(func() {
+				if _, err := h.Propose(g.within(time.Minute), touch(h, fmt.Sprint("flood", n))); errors.Is(err, change.ErrBusy) {
+					refused.Store(true)
+				}
+			})
+			time.Sleep(time.Microsecond)
+		}
+		revocation := touch(h, "revocation")
+		revocation.Author = "other"
+		if _, err := h.Propose(g.within(time.Minute), revocation); err != nil || !refused.Load() {
+			g.Errorf("another key's write gave %v; some of the flood was refused: %v", err, refused.Load())
+		}
+	})
+}
+
 func TestAFewSlowNodesAmongManyAreNotHeeded(t *testing.T) {
 	var v Voter
 	limits := []int{1, 2, 3}

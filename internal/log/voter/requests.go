@@ -31,8 +31,9 @@ type request struct {
 	prepared *sequence.Prepared
 	// result is the proposal's Result, on the voter that it was made at.
 	result uint32
-	// isWrite is set there too. No other kind is refused for the nodes' limit.
+	// isWrite and author are set there too. No other kind is refused for the nodes' limit.
 	isWrite bool
+	author  string
 	// weightBytes is set once the proposal has been decoded.
 	weightBytes int
 }
@@ -81,6 +82,20 @@ type outbox struct {
 	unsent []*pending
 	// sentBytes is the part of pendingBytes that the leader has been sent.
 	pendingBytes, sentBytes int
+	// authorsBytes divides pendingBytes among the clients' keys.
+	authorsBytes map[string]int
+}
+
+// count adds a request to the pending ones, or with a sign of -1 takes it away.
+func (o *outbox) count(r request, sign int) {
+	if o.authorsBytes == nil {
+		o.authorsBytes = map[string]int{}
+	}
+	o.pendingBytes += sign * r.footprint()
+	o.authorsBytes[r.author] += sign * r.footprint()
+	if o.authorsBytes[r.author] == 0 {
+		delete(o.authorsBytes, r.author)
+	}
 }
 
 type pending struct {
@@ -100,7 +115,7 @@ func (c *core) submit(id change.RequestID, r request, w waiter) {
 	default:
 		p = &pending{request: r, waiters: []waiter{w}}
 		c.pending[id], o.unsent = p, append(o.unsent, p)
-		o.pendingBytes += r.footprint()
+		o.count(r, 1)
 	}
 }
 
@@ -114,7 +129,8 @@ func (c *core) settle(id change.RequestID, outcome result) {
 		w.results <- outcome
 	}
 	o := &c.outboxes[p.request.lane()]
-	if o.pendingBytes -= p.request.footprint(); p.resendAt != 0 {
+	o.count(p.request, -1)
+	if p.resendAt != 0 {
 		o.sentBytes -= p.request.footprint()
 	}
 	*p = pending{} // It may still be in unsent.

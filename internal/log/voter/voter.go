@@ -171,7 +171,7 @@ func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte)
 		}
 	}
 	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
-	r.isWrite = p.Kind == change.Write
+	r.isWrite, r.author = p.Kind == change.Write, p.Author
 	if v.status.Load().Leader == v.config.Name {
 		r.prepareFrom(p)
 	}
