@@ -147,9 +147,12 @@ func (c *Client) call(ctx context.Context, addr, method string, req request) (re
 func (c *Client) exchange(ctx context.Context, addr, method string, req request) (reply, error) {
 	var r reply
 	var err error
-	if method == readMethod || method == archiveMethod {
+	switch method {
+	case readMethod, archiveMethod:
 		r, err = mesh.Call[readRequest, reply](ctx, c.endpoint, addr, method, readRequest(req))
-	} else {
+	case probeMethod:
+		r, err = mesh.Call[probeRequest, reply](ctx, c.endpoint, addr, method, probeRequest(req))
+	default:
 		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)
 	}
 	return r, err

@@ -65,6 +65,12 @@ type readRequest request
 // ExpectsBulk implements mesh.BulkyReply.
 func (readRequest) ExpectsBulk() {}
 
+// probeRequest is a request for the commit index, which waits behind no proposal.
+type probeRequest request
+
+// IsUrgent implements mesh.Urgent.
+func (probeRequest) IsUrgent() {}
+
 // reply is what every call to a voter returns. Each method uses the fields that it needs.
 type reply struct {
 	_       struct{} `cbor:",toarray"`

@@ -22,7 +22,8 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	}
 	m.Method = method
 	_, bulkyReply := any(request).(BulkyReply)
-	body, err := e.callerOf(route{addr, bulkyReply || len(m.Body) > bulkyBytes}).call(ctx, m)
+	_, urgent := any(request).(Urgent)
+	body, err := e.callerOf(route{addr, bulkyReply || len(m.Body) > bulkyBytes, urgent}).call(ctx, m)
 	if err != nil {
 		return reply, err
 	}
@@ -51,10 +52,14 @@ const bulkyBytes = 256 << 10
 // BulkyReply marks a request whose reply may be large.
 type BulkyReply interface{ ExpectsBulk() }
 
-// route is one of the two streams of calls to a peer. Bulky calls have their own, so that no other waits behind one.
+// Urgent marks a small request that must not wait behind ordinary calls, however many there are.
+type Urgent interface{ IsUrgent() }
+
+// route is one of the streams of calls to a peer. Bulky calls have their own, so that no other waits behind one,
+// and so have urgent ones.
 type route struct {
-	addr  string
-	bulky bool
+	addr          string
+	bulky, urgent bool
 }
 
 // caller multiplexes the calls of one route over one stream. When that ends, the next call makes a new caller.

@@ -62,6 +62,29 @@ func TestNoCallWaitsBehindABulkyOne(t *testing.T) {
 	})
 }
 
+type urgent struct{}
+
+func (urgent) IsUrgent() {}
+
+func TestAnUrgentCallPassesAStreamThatIsFullOfOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *Memory, a, b *Endpoint) {
+		Handle(b, "wait", func(context.Context, int) (int, error) {
+			time.Sleep(time.Second)
+			return 0, nil
+		})
+		Handle(b, "probe", func(context.Context, urgent) (int, error) { return 0, nil })
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for range maxCallsInProgress {
+			calls.Go(func() { _, _ = Call[int, int](t.Context(), a, "b", "wait", 0) })
+		}
+		time.Sleep(time.Second / 2)
+		if _, err := Call[urgent, int](t.Context(), a, "b", "probe", urgent{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestFaultsPassThrough(t *testing.T) {
 	simulate(t, func(t *testing.T, _ *Memory, a, b *Endpoint) {
 		want := fault.New(codes.FailedPrecondition, "WHY", "because").With("k", "v")
