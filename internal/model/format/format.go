@@ -23,6 +23,7 @@ const (
 	//   - idempotency keys on the voters' disks, which they look up and copy from each other.
 	//   - epochs, in placements and in tokens.
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
+	//   - a flag in a deletion's result which says that it must be counted again.
 	Level3
 
 	// Newest is the highest level that this program reads.

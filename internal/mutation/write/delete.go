@@ -46,8 +46,12 @@ type Deleted struct {
 	Partial bool
 }
 
-// partialFlag joins the count in the result that the log keeps of a deletion.
-const partialFlag = 1 << 31
+// Flags join the count in the result that the log keeps of a deletion.
+const (
+	partialFlag = 1 << 31
+	// recountFlag says that some of the relationships may have expired between the read and the commit.
+	recountFlag = 1 << 30
+)
 
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
@@ -77,7 +81,8 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 				len(m.found), d.Filter), "filter_", d.Filter).
 				With("limit", strconv.Itoa(len(m.found))).With("filter_resource_type", d.Filter.ResourceType)
 		default:
-			// A partial deletion promises only that it removed these, so new matches are no conflict.
+			// A partial deletion promises only that it removed these and left one, so new matches are no conflict.
+			a.restOn(m.next)
 			for _, t := range m.found {
 				a.proposal.Present = append(a.proposal.Present, t.Key)
 			}
@@ -87,30 +92,42 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		if a.proposal.Result = uint32(len(m.found)); m.more {
+		a.proposal.Result = uint32(len(m.found))
+		if m.more {
 			a.proposal.Result |= partialFlag
 		}
+		a.allowForExpiry(m.found)
 		return nil
 	})
 	if err != nil {
 		return Deleted{}, err
 	}
-	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
+	return w.outcomeOf(ctx, receipt)
+}
+
+func (w *Writer) outcomeOf(ctx context.Context, receipt change.Receipt) (Deleted, error) {
+	deleted := Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ (partialFlag | recountFlag)), Partial: receipt.Result&partialFlag != 0}
+	if receipt.Result&recountFlag == 0 {
+		return deleted, nil
+	}
+	switch count, err := w.recount(ctx, receipt.Revision); {
+	case err == nil:
+		deleted.Count = count
+	case fault.From(err).Code != codes.OutOfRange: // A repeat may outlast the history, and then has only the count as it was read.
+		return Deleted{}, fault.Unavailable("the deletion was saved, but what it removed could not be counted: %v", err)
+	}
+	return deleted, nil
 }
 
 // endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.
 //
 // A cursor names the deletion and not the place, because the answer to a repeat must be made from its receipt alone.
-func (w *Writer) endOf(ctx context.Context, revision tuple.Revision, f tuple.Filter) (end replica.Cursor) {
-	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
-	defer cancel()
-	_ = w.log.Follow(ctx, revision-1, func(records []change.Record) error {
-		if updates := records[0].Updates; len(updates) > 0 {
-			end = w.graph.CursorAfter(f, updates[len(updates)-1].Key)
-		}
-		return errStop
-	})
-	return end
+func (w *Writer) endOf(ctx context.Context, revision tuple.Revision, f tuple.Filter) replica.Cursor {
+	record, err := w.recordAt(ctx, revision)
+	if err != nil || len(record.Updates) == 0 {
+		return ""
+	}
+	return w.graph.CursorAfter(f, record.Updates[len(record.Updates)-1].Key)
 }
 
 // A match takes matchBytes beyond its names, as a row, an update and a key. They are charged chargeRows at a time.
@@ -126,8 +143,9 @@ type matches struct {
 
 	found     []tuple.Tuple
 	sizeBytes int
-	// more says that a further match did not fit.
+	// more says that a further match did not fit, and next is that one.
 	more bool
+	next tuple.Tuple
 	// allAt is the snapshot at which found was every match, or nil.
 	allAt *replica.Snapshot
 }
@@ -193,7 +211,8 @@ func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot)
 
 func (m *matches) add(t tuple.Tuple) error {
 	m.sizeBytes += t.SizeBytes()
-	if m.more = len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes; m.more {
+	if len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes {
+		m.more, m.next = true, t
 		return errStop
 	}
 	t.Context = "" // It may be large, and is not needed.

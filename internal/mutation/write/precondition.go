@@ -53,13 +53,23 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		case witness == nil:
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: p.Filter})
 		default:
-			a.proposal.Present = append(a.proposal.Present, witness.Key)
-			if witness.Expires != 0 && (a.proposal.Until == 0 || witness.Expires < a.proposal.Until) {
-				a.proposal.Until = witness.Expires
-			}
+			a.restOn(*witness)
 		}
 	}
 	return nil
+}
+
+// restOn has the attempt rejected unless a relationship still exists when it is committed.
+func (a *attempt) restOn(witness tuple.Tuple) {
+	a.proposal.Present = append(a.proposal.Present, witness.Key)
+	a.commitBefore(witness.Expires)
+}
+
+// commitBefore has the attempt rejected once the log's time has reached an expiry. Zero is none.
+func (a *attempt) commitBefore(expiry tuple.Time) {
+	if expiry != 0 && (a.proposal.Until == 0 || expiry < a.proposal.Until) {
+		a.proposal.Until = expiry
+	}
 }
 
 func (p Precondition) failure() error {

@@ -119,6 +119,12 @@ func (n *node) count(counter *int) {
 
 func (n *node) Head() *replica.Snapshot { return n.stale }
 
+func (n *node) At(_ context.Context, revision tuple.Revision) (*replica.Snapshot, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return &replica.Snapshot{Revision: revision, Time: n.records[revision-1].Time}, nil
+}
+
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
@@ -129,7 +135,11 @@ func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 func (n *node) Get(_ context.Context, snap *replica.Snapshot, keys []tuple.Key) (found []replica.Found, _ error) {
 	n.count(&n.reads)
 	for _, key := range keys {
-		found = append(found, replica.Found{Exists: len(n.matching(snap, key.Filter())) > 0})
+		var state replica.Found
+		for _, t := range n.matching(snap, key.Filter()) {
+			state = replica.Found{Exists: true, Payload: t.Payload}
+		}
+		found = append(found, state)
 	}
 	return found, nil
 }
@@ -163,4 +173,9 @@ func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]chan
 	records := n.records[after:]
 	n.mu.Unlock()
 	return apply(records)
+}
+
+// Replay is Follow, since this log is never trimmed.
+func (n *node) Replay(ctx context.Context, after, _ tuple.Revision, apply func([]change.Record) error) error {
+	return n.Follow(ctx, after, apply)
 }

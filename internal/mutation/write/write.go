@@ -43,6 +43,7 @@ const (
 type Graph interface {
 	Head() *replica.Snapshot
 	Sync(context.Context) (*replica.Snapshot, error)
+	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
 	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
@@ -54,6 +55,7 @@ type Log interface {
 	// Commit returns change.ErrConflict or change.ErrTooOld only if the proposal will never commit.
 	Commit(context.Context, change.Proposal) (change.Receipt, error)
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
+	Replay(ctx context.Context, after, through tuple.Revision, apply func([]change.Record) error) error
 }
 
 // Writer makes changes. It is safe for concurrent use.

@@ -222,6 +222,20 @@ func TestDeletionTakesWhatArrivesMeanwhile(t *testing.T) {
 	}
 }
 
+func TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"deleted": func(w *world) { w.write("-" + ana + "2") },
+		"expired": func(w *world) { w.now = 1_000_000 },
+	} {
+		w := newWorld(t, testSchema, ana+"1", ana+"2"+expires)
+		n := w.node()
+		n.meanwhile = sync.OnceFunc(func() { meanwhile(w) })
+		if got := must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, Limit: 1, AllowPartial: true})); got.Count != 1 || got.Partial {
+			t.Errorf("with the rest %s, got %+v", name, got)
+		}
+	}
+}
+
 func TestDeletionLimit(t *testing.T) {
 	w := newWorld(t, testSchema, bob+"1", bob+"2", bob+"3", bob+"4")
 	_, err := w.node().writer.Delete(t.Context(), Deletion{Filter: viewers, Limit: 2})
