@@ -69,7 +69,7 @@ func Connect(config Config) *Client {
 	for lane := range voter.Lanes {
 		c.doors[lane] = &door{lane: lane, applied: c.progress, queues: map[string]*keyQueue{}}
 	}
-	c.voters = newVoters(c.ctx, config)
+	c.voters = newVoters(c.ctx, config, c.busy)
 	c.subscriptions = newSubscriptions(c)
 	c.probes.ctx, c.probes.send = c.ctx, c.probeNow
 	c.endpoint.HandleStream(recordsService, c.relay)
@@ -104,8 +104,12 @@ func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) er
 // insist calls whichever voter is chosen, until there is a definite answer or ctx ends.
 func (c *Client) insist(ctx context.Context, method string, req request) (r reply, resent bool, err error) {
 	heavy := voter.LaneOf(len(req.Proposal)) == voter.Large
+	choose := c.voters.current
+	if method == proposeMethod {
+		choose = c.voters.entrust
+	}
 	for ; c.ctx.Err() == nil; resent = true {
-		chosen := c.voters.current()
+		chosen := choose()
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(chosen.ctx, func() {
 			for stay := heavy; stay; {

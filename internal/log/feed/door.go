@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -14,11 +15,13 @@ import (
 )
 
 const (
-	// windowTime is about twice the longest trip of a write. The log is given that much work, and no more.
-	windowTime = 600 * time.Millisecond
+	// queueTime is how much longer than a probe a proposal may take. It covers syncs and the hold, and the rest is a queue.
+	queueTime = 400 * time.Millisecond
+	// tripCreep is how much each probe may raise the least trip, so that a longer route is learned in a minute or so.
+	tripCreep = time.Millisecond
 	// leastWindowBytes is the window for small proposals of a node that has had none committed lately.
 	leastWindowBytes = 64 << 10
-	// A proposal that is delivered in a fraction of windowTime counts for as many times its weight, up to maxGain.
+	// A delivery counts for its weight times windowTime over the time that it took, up to maxGain times.
 	maxGain = 3
 	// maxGapTime is the most that one gap between records counts for, so that an election does not close the window.
 	maxGapTime = 200 * time.Millisecond
@@ -62,7 +65,9 @@ type door struct {
 	recentBytes  float64
 	agedAt       time.Time
 	agedRevision tuple.Revision
-	polling      bool
+	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
+	leastTrip time.Duration
+	polling   bool
 }
 
 type keyQueue struct {
@@ -144,13 +149,25 @@ func (d *door) deliver(bytes int, sent time.Time, revision tuple.Revision) {
 
 // abandon gives up on a proposal. The log may still have it, so a caller that leaves at once frees no room at once.
 func (d *door) abandon(bytes int, sent time.Time) {
-	time.AfterFunc(windowTime-time.Since(sent), func() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	time.AfterFunc(d.windowTime()-time.Since(sent), func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.underWayBytes -= bytes
 		d.advance()
 	})
 }
+
+// noteTrip takes the time of a probe.
+func (d *door) noteTrip(trip time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.leastTrip = min(trip, cmp.Or(d.leastTrip, trip)+tripCreep)
+}
+
+// windowTime is how much work the log is given.
+func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
 
 func (d *door) fits(bytes int) bool {
 	window := d.lane.WindowBytes()
@@ -161,7 +178,7 @@ func (d *door) fits(bytes int) bool {
 }
 
 func (d *door) full(q *keyQueue) bool {
-	room := max(burstBytes, int(d.recentBytes*float64(roomTime)/float64(windowTime)))
+	room := max(burstBytes, int(d.recentBytes*float64(roomTime)/float64(d.windowTime())))
 	oldest := q.entrants.Front().Value.(*entrant)
 	return d.lane == voter.Small && (q.bytes >= room || time.Since(oldest.since) > overdueTime)
 }
@@ -199,9 +216,9 @@ func (d *door) collect() {
 	d.age(applied)
 	for len(d.unapplied) > 0 && (applied == 0 || d.unapplied[0].revision <= applied) {
 		first := d.unapplied[0]
-		took := min(max(time.Since(first.sent), windowTime/maxGain), windowTime)
+		took := max(time.Since(first.sent), d.windowTime()/maxGain)
 		d.underWayBytes -= first.bytes
-		d.recentBytes += float64(first.bytes) * float64(windowTime) / float64(took)
+		d.recentBytes += float64(first.bytes) * float64(d.windowTime()) / float64(took)
 		d.unapplied = d.unapplied[1:]
 	}
 }
@@ -217,7 +234,7 @@ func (d *door) age(applied tuple.Revision) {
 		}
 		elapsed = min(elapsed, maxGapTime)
 	}
-	d.recentBytes *= math.Exp(-float64(elapsed) / float64(windowTime))
+	d.recentBytes *= math.Exp(-float64(elapsed) / float64(d.windowTime()))
 	d.agedAt, d.agedRevision = now, applied
 }
 

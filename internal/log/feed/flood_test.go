@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -120,5 +122,26 @@ func TestAnElectionRefusesNoWrite(t *testing.T) {
 			c.Errorf("the writes: %+v", got)
 		}
 		c.Logf("%+v", got)
+	})
+}
+
+// Overloaded voters all answer late, so a node goes from one to the next.
+func TestABusyNodeThatChangesVotersAllTheTimeSeldomResends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		addrs := []string{"a", "b", "c"}
+		v := newVoters(t.Context(), Config{Voters: addrs, Logger: slog.New(slog.DiscardHandler)}, func() bool { return true })
+		const changes, gap = 30, 300 * time.Millisecond
+		recalls := 0
+		for i := range changes {
+			held := v.entrust()
+			time.Sleep(gap)
+			v.replace(addrs[i%3], addrs[(i+1)%3])
+			if held.ctx.Err() != nil {
+				recalls++
+			}
+		}
+		if want := 1 + int(changes*gap/recallGap); recalls != want {
+			t.Errorf("%d changes of voter recalled the proposals %d times, want %d", changes, recalls, want)
+		}
 	})
 }

@@ -51,6 +51,9 @@ func (c *Client) prove(addr string) {
 	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
 		c.proofs.add(proofOf(asked, r.Revision, r.lag()))
+		for _, d := range c.doors {
+			d.noteTrip(time.Since(asked))
+		}
 		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
 		c.following.reassure()

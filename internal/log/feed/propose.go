@@ -76,6 +76,8 @@ func (c *Client) ProposeTo(only *voter.Voter) {
 	c.window.near.Store(true)
 }
 
+func (c *Client) busy() bool { return c.proposals.Load() >= busyProposals }
+
 func (c *Client) send(ctx context.Context, p *change.Proposal) (_ change.Receipt, resent bool, _ error) {
 	if only := c.beside.Load(); only != nil {
 		receipt, err := only.Propose(ctx, *p)
@@ -84,10 +86,10 @@ func (c *Client) send(ctx context.Context, p *change.Proposal) (_ change.Receipt
 		}
 		return receipt, false, err
 	}
+	c.proposals.Add(1)
 	defer c.proposals.Add(-1)
-	busy := c.proposals.Add(1) >= busyProposals
 	req := request{Proposal: change.AppendProposal(nil, p)}
-	if busy && !c.voters.lone() {
+	if c.busy() && !c.voters.lone() {
 		req.linger = proposalLinger
 	}
 	r, resent, err := c.insist(ctx, proposeMethod, req)

@@ -14,6 +14,9 @@ const (
 	// loyalty is how long a reachable voter is kept after a farther one has become healthy. As an election
 	// ends, the new leader is healthy a round trip before its followers are.
 	loyalty = 500 * time.Millisecond
+	// recallGap is the least time between two recalls of a busy node's proposals from voters that it has left.
+	// Overloaded voters all answer late, and copies sent from one to the next would only overload them more.
+	recallGap = 4 * time.Second
 )
 
 // standing ranks what a voter has lately done for this node.
@@ -31,10 +34,15 @@ type voters struct {
 	ctx    context.Context
 	region string
 	logger *slog.Logger
+	// busy reports whether the node has many proposals under way.
+	busy func() bool
 
 	mu     sync.Mutex    // guards the fields below
 	ranked []*voterState // nearest first; never empty
 	chosen choice
+	// entrusted holds the voters that may have proposals of this node, by address. Each context ends at their recall.
+	entrusted  map[string]choice
+	recalledAt time.Time
 }
 
 type voterState struct {
@@ -53,8 +61,8 @@ type choice struct {
 	cancel context.CancelFunc
 }
 
-func newVoters(ctx context.Context, config Config) *voters {
-	v := &voters{ctx: ctx, region: config.Region, logger: config.Logger}
+func newVoters(ctx context.Context, config Config, busy func() bool) *voters {
+	v := &voters{ctx: ctx, region: config.Region, logger: config.Logger, busy: busy, entrusted: map[string]choice{}}
 	for _, addr := range config.Voters {
 		v.ranked = append(v.ranked, &voterState{addr: addr})
 	}
@@ -93,7 +101,38 @@ func (v *voters) choose() (rank int) {
 		v.chosen.addr = addr
 		v.chosen.ctx, v.chosen.cancel = context.WithCancel(v.ctx)
 	}
+	v.recall(now)
 	return rank
+}
+
+// recall has the proposals that other voters than the chosen one have left unanswered sent again, if it is time.
+func (v *voters) recall(now time.Time) {
+	busy := v.busy()
+	if busy && now.Sub(v.recalledAt) < recallGap {
+		return
+	}
+	for addr, left := range v.entrusted {
+		if addr != v.chosen.addr {
+			left.cancel()
+			delete(v.entrusted, addr)
+			if busy {
+				v.recalledAt = now
+			}
+		}
+	}
+}
+
+// entrust returns the chosen voter, with a context that ends when its proposals are recalled.
+func (v *voters) entrust() choice {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	c, ok := v.entrusted[v.chosen.addr]
+	if !ok {
+		c.addr = v.chosen.addr
+		c.ctx, c.cancel = context.WithCancel(v.ctx)
+		v.entrusted[c.addr] = c
+	}
+	return c
 }
 
 func (v *voters) index(addr string) int {

@@ -58,6 +58,7 @@ func TestALeaderThatWakesFromASuspensionUsesNoOldTime(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			leader, _ := g.split()
 			g.write(leader, "before")
+			time.Sleep(time.Millisecond) // On a simulated clock the write and the jump would be at one instant, in no order.
 			for _, h := range g.hosts {
 				h.skew.Store(int64(20 * time.Second))
 			}

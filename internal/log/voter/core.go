@@ -203,7 +203,7 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
-	c.resendRequests(func(*pending) bool { return true })
+	c.redirectRequests()
 	c.resendReads()
 	c.publishStatus()
 }

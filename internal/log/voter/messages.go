@@ -177,7 +177,7 @@ func (c *core) lostEntries(p *peer) {
 }
 
 func (c *core) lostRequests(p *peer, broken *link) {
-	if p.id == c.leader {
+	if p.id == c.sentTo {
 		c.resendRequests(func(sent *pending) bool { return p.linkFor(sent.request) == broken })
 	}
 }

@@ -73,6 +73,8 @@ type proposing struct {
 	pending     map[change.RequestID]*pending
 	outboxes    [Lanes]outbox
 	forwardedAt time.Duration
+	// sentTo is the last leader that was known, and sentInTerm its term.
+	sentTo, sentInTerm uint64
 	// limit is the cluster's. See limit.go.
 	limit int
 }
@@ -172,7 +174,15 @@ func (c *core) sendLane(lane Lane) {
 	c.forwardedAt = c.uptime()
 }
 
-// resendRequests sends again the requests that may have been lost, as all may if the leader has changed.
+// redirectRequests sends every request again to a new leader. One that was only late to be heard still has them.
+func (c *core) redirectRequests() {
+	if c.leader != raft.None && c.term != c.sentInTerm {
+		c.sentTo, c.sentInTerm = c.leader, c.term
+		c.resendRequests(func(*pending) bool { return true })
+	}
+}
+
+// resendRequests sends again the requests that may have been lost.
 func (c *core) resendRequests(lost func(*pending) bool) {
 	for id, p := range c.pending {
 		switch o := &c.outboxes[p.request.lane()]; {
