@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -131,17 +132,22 @@ func TestABusyNodeThatChangesVotersAllTheTimeSeldomResends(t *testing.T) {
 		addrs := []string{"a", "b", "c"}
 		v := newVoters(t.Context(), Config{Voters: addrs, Logger: slog.New(slog.DiscardHandler)}, func() bool { return true })
 		const changes, gap = 30, 300 * time.Millisecond
-		recalls := 0
+		var recalledAt []time.Time
+		var mu sync.Mutex
 		for i := range changes {
-			held := v.entrust()
+			context.AfterFunc(v.entrust().ctx, func() {
+				mu.Lock()
+				defer mu.Unlock()
+				recalledAt = append(recalledAt, time.Now())
+			})
 			time.Sleep(gap)
 			v.replace(addrs[i%3], addrs[(i+1)%3])
-			if held.ctx.Err() != nil {
-				recalls++
-			}
 		}
-		if want := 1 + int(changes*gap/recallGap); recalls != want {
-			t.Errorf("%d changes of voter recalled the proposals %d times, want %d", changes, recalls, want)
+		synctest.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		if got, want := len(slices.Compact(recalledAt)), 1+int(changes*gap/recallGap); got != want {
+			t.Errorf("%d changes of voter recalled the proposals %d times, want %d", changes, got, want)
 		}
 	})
 }
