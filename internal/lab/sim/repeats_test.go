@@ -138,6 +138,17 @@ func (t *truth) verifyRepeats() {
 	}
 }
 
+// removedBy counts the relationships that a deletion's record names, less those that expired before it.
+func (t *truth) removedBy(r change.Record) uint64 {
+	count := uint64(len(r.Updates))
+	for _, before := range t.history.Tuples(r.Revision-1, 0) {
+		if before.ExpiredAt(r.Time) && slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return u.Key == before.Key }) {
+			count--
+		}
+	}
+	return count
+}
+
 func (t *truth) judgeTry(r *repeated, this *try) string {
 	switch code := status.Code(this.err); {
 	case refusal(this.err):
@@ -149,7 +160,7 @@ func (t *truth) judgeTry(r *repeated, this *try) string {
 		if this.token.GetToken() != r.token.GetToken() {
 			return "a repeat got another token"
 		}
-		if r.deletes != nil && this.deleted != uint64(len(t.records[this.revision()].Updates)) {
+		if r.deletes != nil && this.deleted != t.removedBy(t.records[this.revision()]) {
 			return "a deletion's count is not that of its record"
 		}
 	case code == codes.AlreadyExists || code == codes.FailedPrecondition:

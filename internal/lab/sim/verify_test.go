@@ -19,7 +19,11 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-const maxStaleness = 5 * time.Second
+const (
+	maxStaleness = 5 * time.Second
+	// clockError is how well a voter can read another's clock: to within half of their round trip.
+	clockError = time.Second
+)
 
 // truth is the history that the log's records make, in the reference evaluator.
 type truth struct {
@@ -87,10 +91,14 @@ func refusal(err error) bool {
 }
 
 func (t *truth) matches(f *tuple.Filter, at tuple.Revision) bool {
+	return t.matchesAt(f, at, t.records[at].Time)
+}
+
+func (t *truth) matchesAt(f *tuple.Filter, at tuple.Revision, now tuple.Time) bool {
 	if f.ResourceID == "" {
-		return slices.ContainsFunc(t.history.Tuples(at, t.records[at].Time), func(found tuple.Tuple) bool { return f.Matches(found.Key) })
+		return slices.ContainsFunc(t.history.Tuples(at, now), func(found tuple.Tuple) bool { return f.Matches(found.Key) })
 	}
-	evaluator := t.history.At(at, t.records[at].Time)
+	evaluator := t.history.At(at, now)
 	for found := range evaluator.Source.Subjects(tuple.Object{Type: f.ResourceType, ID: f.ResourceID}, f.Relation, tuple.Subject{}) {
 		if f.Matches(found.Key) && !found.ExpiredAt(evaluator.Now) {
 			return true
@@ -165,6 +173,10 @@ func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
 		return "P1: applied twice"
 	case len(at) == 1 && (at[0] <= floor || !t.conditionHolds(op, at[0]-1)):
 		return "applied out of order, or although its condition did not hold"
+	case len(at) == 1 && op.sent.Sub(t.records[at[0]].Time.UTC()) > clockError:
+		return "expiry: given a time from before it was sent"
+	case len(at) == 1 && op.present != nil && !t.matchesAt(op.present, at[0]-1, t.records[at[0]].Time):
+		return "expiry: applied although what it needs had expired"
 	case refusal(op.err):
 		return ""
 	case code == codes.OK && op.deletes != nil:
@@ -218,6 +230,8 @@ func (t *truth) judgeCheck(op *check) string {
 		return "P2: a fully consistent check missed a write"
 	case exact == nil && at < t.acknowledgedBefore(op.sent.Add(-maxStaleness)):
 		return "P4: more than 5 s stale"
+	case exact == nil && op.sent.Sub(t.records[at].Time.UTC()) > maxStaleness:
+		return "P4: expiry is judged by a time that is more than 5 s old"
 	}
 	if want, err := t.history.At(at, t.records[at].Time).Check(op.query); err != nil || want.Answer != op.result.Answer {
 		return fmt.Sprintf("P3, P5: the reference answers %v (%v) at revision %d", want.Answer, err, at)
