@@ -1,6 +1,6 @@
 # The token of a lost write allowed, once its revision had been used again
 
-State: fixed, but for the cases at the end. X2.
+State: partly fixed: all but the cases at the end. X2.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -27,10 +27,10 @@ The advice to a node that is ahead of the log no longer says to empty it without
 `pemba import --resume` of an earlier release does not find its note after a cold start, since it names the cluster by a token.
 
 **Tests.** `TestATokenOfALostWriteIsRefused`, `TestACursorOfALostSnapshotIsRefused`, `TestATokenOfAWriteWhoseLossWasAcceptedIsRefused`, `TestNodesThatRunOnWhileTheVotersArePutBackStop` and `TestADivergedDiskAtTheTrimIsRefused` fail if no epoch is begun.
-`TestOnlyAColdStartBeginsAnEpoch`, `TestTokensOfEveryEpochOutliveARestore` and `TestAnImportResumesInALaterEpoch` guard what epochs could break.
+`TestServeRefusesTheTokenOfAWriteThatItsCopyLacks` runs the first case on the real program. `TestOnlyAColdStartBeginsAnEpoch`, `TestTokensOfEveryEpochOutliveARestore` and `TestAnImportResumesInALaterEpoch` guard what epochs could break.
 
 **Not covered.**
 
 - A snapshot of a machine that includes its memory, put back on most voters. No process starts, so nothing can tell.
-- A copy that holds records which were not yet committed, and which a later election replaced. If it is put back, they are committed in the old epoch, and the tokens of their replacements pass. Only an epoch at every election would close that, at the price of every stream between nodes at every failover.
+- A copy that holds records which were not yet committed, and which a later election replaced. If it is put back, they are committed in the old epoch, and the tokens of their replacements pass. Only an epoch at every election would close that, at the price of every stream between nodes at every failover. `TestATokenIsRefusedIfTheCopyHasAnotherRecordThatWasNeverCommitted` shows it, and is marked as expected to fail.
 - A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart.

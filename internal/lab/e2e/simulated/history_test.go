@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,9 +17,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -332,4 +335,42 @@ func TestOnlyAColdStartBeginsAnEpoch(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestATokenIsRefusedIfTheCopyHasAnotherRecordThatWasNeverCommitted(t *testing.T) {
+	knownbug.Expect(t, "reused-revisions", "the token of a lost revocation gave <nil>", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, putBackAnUncommittedTail)
+	})
+}
+
+func putBackAnUncommittedTail(t *testing.T, cluster *testcluster.Cluster) {
+	cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+	cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))
+	time.Sleep(10 * time.Second)
+	leader := cluster.Voters[0].Voter.Log.Status().Leader
+	i := slices.IndexFunc(cluster.Voters, func(v *testcluster.Process) bool { return v.Name == leader })
+	eachLink := func(do func(from, to string)) {
+		for _, v := range cluster.Voters {
+			do(leader, v.Name)
+			do(v.Name, leader)
+		}
+	}
+	eachLink(cluster.Network.Cut)
+	log := cluster.Voters[i].Voter.Log
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	var proposers sync.WaitGroup
+	for range 100 {
+		proposers.Go(func() {
+			_, _ = log.Propose(ctx, change.Proposal{ReadAt: log.Checkpoint().Revision, Body: change.Body{Kind: change.Tick}})
+		})
+	}
+	proposers.Wait()
+	putBack := copyDisks(cluster.Processes()...)
+	cluster.Voters[i].Crash()
+	lost := cluster.Nodes[(i+1)%3].Client().MustWrite(testcluster.Delete(sharedPlan))
+	putBack()
+	eachLink(cluster.Network.Heal)
+	cluster.AwaitServing()
+	wantLost(t, cluster.Nodes[0].Client(), lost)
 }
