@@ -22,7 +22,7 @@ const sliceLinks = 2048
 
 var (
 	errGap    = errors.New("the node has skipped a part of the log")
-	errSchema = errors.New("the schema needs relationships that it does not hold")
+	errSchema = errors.New("the schema needs relationships that it does not hold, and there is no room for a second")
 )
 
 // Source is what a keeper needs of its node, as a replica.Replica provides it.
@@ -53,12 +53,14 @@ type Keeper struct {
 	config    Config
 	published atomic.Pointer[published]
 	wake      chan struct{}
+	// reserved is the sum of the followers'.
+	reserved atomic.Int64
 
 	mu sync.Mutex // Guards the rest, and writing to a graph that has been published and is not behind.
 	// head is the last that the keeper was told of.
 	head *replica.Snapshot
-	// follower is nil between attempts.
-	follower *follower
+	// follower is nil between attempts. successor is set while one is on its way to take that one's place.
+	follower, successor *follower
 	// tried is set while the last attempt failed, or none was called for.
 	tried bool
 }
@@ -83,6 +85,17 @@ type follower struct {
 	usage Usage
 	// end gives the graph up.
 	end context.CancelCauseFunc
+	// outdated is woken when a schema needs links that the graph lacks.
+	outdated chan struct{}
+	reserved atomic.Int64
+}
+
+func newFollower(at *replica.Snapshot, end context.CancelCauseFunc) *follower {
+	return &follower{published: published{through: at}, behind: true, end: end, outdated: make(chan struct{}, 1)}
+}
+
+func (f *follower) postpone(b batch) {
+	f.behind, f.backlog, f.backlogBytes = true, append(f.backlog, b), f.backlogBytes+b.sizeBytes()
 }
 
 // batch is what the skeleton needs of one call of Apply.
@@ -170,7 +183,7 @@ func (k *Keeper) drop(cause error) {
 	if k.follower != nil {
 		k.follower.end(cause)
 	}
-	k.follower = nil
+	k.follower, k.successor = nil, nil
 	k.replace(nil)
 	pause.Wake(k.wake)
 }
@@ -188,22 +201,24 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	before, f := k.head, k.follower
+	if k.successor != nil {
+		k.successor.postpone(b)
+	}
 	switch k.head = head; {
 	case f == nil:
 		if head.Format != before.Format {
 			pause.Wake(k.wake)
 		}
-	case f.backlogBytes > k.config.MaxBytes:
+	case f.backlogBytes > k.config.MaxBytes, k.successor != nil && k.successor.backlogBytes > k.config.MaxBytes:
 		k.drop(errBehind)
 	case f.behind || b.imports || len(b.changes) > sliceLinks:
-		f.behind, f.backlog, f.backlogBytes = true, append(f.backlog, b), f.backlogBytes+b.sizeBytes()
+		f.postpone(b)
 		pause.Wake(k.wake)
 	default:
 		if err := k.apply(f, b.changes); err != nil {
 			k.drop(err)
-		} else if err := f.replan(head.Plan, k.config.Source.Cluster()); err != nil {
-			k.drop(err)
 		} else {
+			f.replan(head.Plan, k.config.Source.Cluster())
 			k.publish(f, head)
 		}
 	}
@@ -238,7 +253,7 @@ func (k *Keeper) apply(f *follower, changes []stamped) error {
 			}
 		}
 	}
-	return k.checkSize(f.graph)
+	return k.checkSize(f)
 }
 
 func (f *follower) warm(changes []stamped) {
@@ -249,25 +264,25 @@ func (f *follower) warm(changes []stamped) {
 	f.graph.sink += f.graph.warm(ids)
 }
 
-func (f *follower) replan(p *plan.Plan, cluster *ident.Cluster) error {
+func (f *follower) replan(p *plan.Plan, cluster *ident.Cluster) {
 	if p == f.layout.plan {
-		return nil
+		return
 	}
-	next := layoutAfter(f.layout, p, cluster)
-	if next == nil {
-		return errSchema
+	f.layout = layoutAfter(f.layout, p, cluster)
+	if len(f.layout.lacking) > 0 {
+		pause.Wake(f.outdated)
 	}
-	f.layout = next
-	return nil
 }
 
-// publish lets readers see a snapshot whose changes have all been made. The caller holds k.mu.
+// publish lets readers see a snapshot whose changes have all been made, unless that is in a successor. The caller holds k.mu.
 func (k *Keeper) publish(f *follower, through *replica.Snapshot) {
 	if !f.graph.flood(sliceLinks, false) {
 		pause.Wake(k.wake)
 	}
 	f.through, f.usage, f.replaced = through, f.graph.Usage, make(chan struct{})
-	k.replace(new(f.published))
+	if f == k.follower {
+		k.replace(new(f.published))
+	}
 }
 
 func (k *Keeper) replace(next *published) {

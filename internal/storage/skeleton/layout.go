@@ -28,6 +28,8 @@ type layout struct {
 	sets []set
 	// seeds holds, for each kind, the nested sets that such a relationship puts its subject directly in.
 	seeds [][]setIndex
+	// lacking holds the links that the plan would use, and the graph does not have. Whatever needs them is done without.
+	lacking map[track]bool
 
 	// What follows outlasts a change of schema. A lane is never given to another kind, since its links stay.
 	laneBits int
@@ -35,6 +37,12 @@ type layout struct {
 	taken    map[laneGroup]lane
 	// omitted holds the types whose links do not fit.
 	omitted map[string]bool
+}
+
+// track is the links of one kind in one direction.
+type track struct {
+	kind      *plan.Kind
+	direction direction
 }
 
 type laneGroup struct {
@@ -53,10 +61,21 @@ func newLayout(p *plan.Plan, cluster *ident.Cluster, omitted map[string]bool) *l
 	return l
 }
 
-// layoutAfter returns the layout of the same graph for the next plan, or nil if that needs links which the graph lacks.
+// layoutAfter returns the layout of the same graph for the next plan.
 func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
+	for lacking := map[track]bool{}; ; {
+		known := len(lacking)
+		if l := layoutWithout(lacking, old, p, cluster); len(lacking) == known {
+			l.link()
+			return l
+		}
+	}
+}
+
+// layoutWithout chooses sets and lanes. If it finds more links lacking, it adds them, and its result is of no use.
+func layoutWithout(lacking map[track]bool, old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 	l := &layout{
-		plan: p, kinds: make([]lanes, len(p.Kinds)), seeds: make([][]setIndex, len(p.Kinds)),
+		plan: p, kinds: make([]lanes, len(p.Kinds)), seeds: make([][]setIndex, len(p.Kinds)), lacking: lacking,
 		laneBits: old.laneBits, named: map[string]lanes{}, taken: maps.Clone(old.taken), omitted: old.omitted,
 	}
 	for _, r := range p.Relations {
@@ -78,16 +97,24 @@ func layoutAfter(old *layout, p *plan.Plan, cluster *ident.Cluster) *layout {
 		case !want.held:
 			continue
 		case !existed[k.String()]: // So it has no relationships yet.
-			if have = *want; !l.take(&have.down, k.Relation.Type, down) || have.nests && !l.take(&have.up, k.Subject, up) {
-				return nil
-			}
-		case !have.held || want.nests && !have.nests:
-			return nil
+			have = lanes{}
+			have.held = l.take(&have.down, k.Relation.Type, down)
+			have.nests = want.nests && l.take(&have.up, k.Subject, up)
+		}
+		if !have.held {
+			lacking[track{k, down}] = true
+		} else if want.nests && !have.nests {
+			lacking[track{k, up}] = true
 		}
 		*want, l.named[k.String()] = have, have
 	}
-	l.link()
 	return l
+}
+
+// lacks reports whether the graph lacks, in one direction, some links that a set has on its own object.
+func (l *layout) lacks(s *set, d direction) bool {
+	lacks := func(k *plan.Kind) bool { return l.lacking[track{k, d}] }
+	return slices.ContainsFunc(s.steps, func(way step) bool { return lacks(way.kind) }) || slices.ContainsFunc(s.barKinds, lacks)
 }
 
 func (l *layout) take(into *lane, t *plan.Type, d direction) bool {

@@ -50,13 +50,17 @@ func (k *Keeper) Run(ctx context.Context) {
 			omitted, omittedUnder = map[string]bool{}, f.through.Plan
 		}
 		began := time.Now()
-		err := k.fill(attempt, f, omitted)
+		last, err := k.fill(attempt, f, omitted, k.config.MaxBytes)
+		if errors.Is(err, errFull) {
+			k.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory", "type", last)
+			omitted[last] = true
+		}
 		filled := err == nil
 		if filled {
 			if u := k.State().Usage; u.Objects > 0 {
 				k.config.Logger.Info("read the skeleton", "objects", u.Objects, "relationships", u.Relationships, "bytes", u.Bytes, "took", time.Since(began))
 			}
-			err = k.tend(attempt, f, time.Since(began))
+			f, err = k.serve(attempt, f, time.Since(began))
 		}
 		end(err)
 		err = context.Cause(attempt)
@@ -72,7 +76,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.drop(err)
 		}
 		k.mu.Unlock()
-		if k.config.Reserve(0); ctx.Err() == nil && f.graph.Objects > 0 {
+		if k.reserve(f, 0); ctx.Err() == nil && f.graph.Objects > 0 {
 			k.config.Logger.Info("reading the skeleton afresh", "cause", err)
 		}
 		if failed {
@@ -90,48 +94,44 @@ func (k *Keeper) begin(end context.CancelCauseFunc) *follower {
 		end(nil)
 		return nil
 	}
-	k.follower = &follower{published: published{through: k.head}, behind: true, end: end}
+	k.follower = newFollower(k.head, end)
 	return k.follower
 }
 
-// fill gives a follower its graph. If a type does not fit, it adds that to the omitted ones, and fails.
-func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool) error {
+// fill gives a follower its graph. If it fails, it names the type that it was reading.
+func (k *Keeper) fill(ctx context.Context, f *follower, omitted map[string]bool, maxBytes int) (typeName string, _ error) {
 	at := f.through
 	defer k.config.Source.Pin(at.Revision)()
 	f.layout = newLayout(at.Plan, k.config.Source.Cluster(), maps.Clone(omitted))
 	f.graph = newGraph(at.Revision, f.layout.laneBits)
-	filler := &filler{graph: f.graph, layout: f.layout, maxBytes: k.config.MaxBytes}
+	filler := &filler{graph: f.graph, layout: f.layout, maxBytes: maxBytes}
 	tables := f.layout.tables()
 	for i, kinds := range tables {
 		err := k.config.Source.EachEdge(ctx, at.Revision, kinds, func(edges []list.Edge) error {
 			sizeBytes, err := filler.add(edges)
-			k.config.Reserve(sizeBytes)
+			k.reserve(f, sizeBytes)
 			return err
 		})
 		if err == nil && i == len(tables)-1 {
 			// Pages are rounded up, so they may take more than was foreseen.
-			if filler.finish(); f.graph.Bytes > k.config.MaxBytes {
+			if filler.finish(); f.graph.Bytes > maxBytes {
 				err = errFull
 			}
 		}
-		if name := kinds[0].Relation.Type.Name; errors.Is(err, errFull) {
-			k.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory", "type", name)
-			omitted[name] = true
-		}
 		if err != nil {
-			return err
+			return kinds[0].Relation.Type.Name, err
 		}
 	}
 	f.graph.filling = false
-	k.config.Reserve(f.graph.Bytes)
-	return k.locked(f, func() error { k.publish(f, at); return nil })
+	k.reserve(f, f.graph.Bytes)
+	return "", k.locked(f, func() error { k.publish(f, at); return nil })
 }
 
 // locked runs a step as the writer, unless the graph has been given up.
 func (k *Keeper) locked(f *follower, step func() error) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.follower != f {
+	if f != k.follower && f != k.successor {
 		return context.Canceled
 	}
 	err := step()
@@ -180,7 +180,7 @@ func (k *Keeper) tend(ctx context.Context, f *follower, fillTime time.Duration) 
 	return err
 }
 
-// catchUp works through the backlog.
+// catchUp works through the backlog. A successor that comes to its end takes the follower's place.
 func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
 	for {
 		var b batch
@@ -191,13 +191,17 @@ func (k *Keeper) catchUp(ctx context.Context, f *follower) error {
 			} else {
 				f.backlog = nil
 			}
+			if !f.behind && f == k.successor {
+				k.follower, k.successor = f, nil
+				k.publish(f, f.through)
+			}
 			return nil
 		}); err != nil || b.head == nil {
 			return err
 		}
 		err := k.applyAll(f, b.changes)
 		if err == nil {
-			err = f.replan(b.head.Plan, k.config.Source.Cluster())
+			f.replan(b.head.Plan, k.config.Source.Cluster())
 		}
 		if err == nil && b.imports {
 			err = k.applyImport(ctx, f, b.head.Revision)
@@ -247,8 +251,10 @@ func (k *Keeper) applyImport(ctx context.Context, f *follower, revision tuple.Re
 }
 
 // checkSize fails a graph that had better be filled afresh. Edits that wait to be folded may overstep the budget a little.
-func (k *Keeper) checkSize(g *graph) error {
-	switch k.config.Reserve(g.Bytes); {
+func (k *Keeper) checkSize(f *follower) error {
+	g := f.graph
+	k.reserve(f, g.Bytes)
+	switch {
 	case g.Bytes > k.config.MaxBytes+k.config.MaxBytes/8:
 		return errFull
 	case g.Objects > 2*g.Relationships+k.config.MaxBytes/bytesPerDeadObject:
@@ -276,7 +282,7 @@ func (k *Keeper) fold(f *follower, oldest *replica.Snapshot) error {
 			links = 0
 		}
 	}
-	return k.locked(f, func() error { return k.checkSize(f.graph) })
+	return k.locked(f, func() error { return k.checkSize(f) })
 }
 
 func (k *Keeper) relabelIfWorn(f *follower) error {

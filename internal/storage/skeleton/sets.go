@@ -17,8 +17,9 @@ type set struct {
 	everyone *plan.Type
 	wildcard ident.ID
 	// union is set if nothing but unions lies below it, so that its members are the subjects that are directly in
-	// some set that it leads to. If it is nested too, all the ways there can be followed up as well.
-	union, nested bool
+	// some set that it leads to. If it is climbable too, all the ways there can be followed up as well, and if it is
+	// nested, searches do so.
+	union, climbable, nested bool
 	// searched is set if nothing but unions and exclusions does. One that excludes is a union on every object where
 	// the subject has none of the bars, and no link has one of the barLanes. Those come from barKinds.
 	searched, excludes bool
@@ -105,6 +106,9 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 	roots := those(func(r *plan.Relation) bool { return reached[r] && !l.omitted[r.Type.Name] })
 	f.each(roots, func(r *plan.Relation) { l.sets[r.Index] = f.flatten(r) })
 	l.hold(roots)
+	for t := range l.lacking {
+		l.kinds[t.kind.Index].held = l.kinds[t.kind.Index].held && t.direction == up
+	}
 	l.spread(func(user, from *set) bool {
 		spoils := user.covered && !from.covered || user.searched && !from.searched || user.union && !from.union
 		user.covered, user.searched, user.union = user.covered && from.covered, user.searched && from.searched, user.union && from.union
@@ -188,9 +192,17 @@ func (l *layout) hold(pending []*plan.Relation) {
 
 // nest marks the unions that a userset names, which is what groups are, those that bound others, and all below them.
 func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
+	for i := range l.sets {
+		l.sets[i].climbable = l.sets[i].union && !l.lacks(&l.sets[i], up)
+	}
+	l.spread(func(user, from *set) bool {
+		spoils := user.climbable && !from.climbable
+		user.climbable = user.climbable && from.climbable
+		return spoils
+	})
 	var pending []setIndex
 	for r, some := range bounds {
-		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].union }) {
+		if some != nil && !slices.ContainsFunc(some, func(bound *plan.Relation) bool { return !l.sets[bound.Index].climbable }) {
 			l.sets[r.Index].bounded = true
 			for _, bound := range some {
 				pending = append(pending, setIndex(bound.Index))
@@ -203,7 +215,7 @@ func (l *layout) nest(bounds map[*plan.Relation][]*plan.Relation) {
 		}
 	}
 	for i := 0; i < len(pending); i++ {
-		if s := &l.sets[pending[i]]; s.union && !s.nested {
+		if s := &l.sets[pending[i]]; s.climbable && !s.nested {
 			s.nested, s.bounded = true, true
 			for _, way := range s.steps {
 				l.kinds[way.kind.Index].nests, pending = true, append(pending, way.to)
