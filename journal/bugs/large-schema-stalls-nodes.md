@@ -21,5 +21,5 @@ share four million; one that needs more still is walked, which is exact. A store
 MiB of tenants, of chained permissions, of wildcards or of definitions held a fully consistent check for 1.0 to 1.5 s, and none failed. The process
 peaked at 650 MB. 490,000 usersets held it for 3.5 s, so the limit on parts was set at 300,000.
 
-**Test.** `TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups` counts allocation, and failed on 0d57b4c at a quarter of its size.
+**Test.** `TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups` counts the memory that is kept, and failed on 0d57b4c.
 `TestATagIsTheFirstFreeOne` holds the tags. The script passes.

@@ -156,6 +156,8 @@ type State struct {
 	Usage
 	// Filling is set while there is no skeleton, and one is on its way. Behind is set while an import's part is.
 	Filling, Behind bool
+	// Outdated is set while it serves without some links that the schema needs, and a successor is on its way.
+	Outdated bool
 	// Omitted counts the types that do not fit.
 	Omitted int
 }
@@ -165,7 +167,7 @@ func (k *Keeper) State() State {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if p := k.published.Load(); p != nil {
-		return State{Usage: k.follower.usage, Behind: k.follower.behind, Omitted: len(p.layout.omitted)}
+		return State{Usage: k.follower.usage, Behind: k.follower.behind, Outdated: len(p.layout.lacking) > 0, Omitted: len(p.layout.omitted)}
 	}
 	return State{Filling: !k.tried}
 }

@@ -105,7 +105,7 @@ func TestRandomCasesMatchTheReferenceWhileLinksAreLacking(t *testing.T) {
 						w.compare(w.head, q)
 					}
 				}
-				if w.Lacks() {
+				if w.State().Outdated {
 					searches += w.pass.Searches().Searches - before
 				}
 			}

@@ -288,14 +288,14 @@ func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 			m.slowPeers(100 * time.Millisecond)
 			at := m.setSchema(text)
 			synctest.Wait()
-			filling := m.state().Filling
+			filling := m.state().Outdated
 			m.slowPeers(0)
 			if m.expect(at, !filling); filling {
 				refilled++
 			} else {
 				kept++
 			}
-			awaitWarm(m.Cluster)
+			m.Await("the skeleton's successor", func() bool { return !m.state().Outdated })
 			m.expect(m.edit(), withSkeleton)
 		}
 		for i := range 8 {
