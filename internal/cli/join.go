@@ -46,7 +46,7 @@ func newJoinCommand() *cobra.Command {
 			for _, address := range introduction.Voters {
 				c.Voters = append(c.Voters, voter.Member{Addr: address})
 			}
-			return runNode(cmd.Context(), node.Start, c, f.bindAddress(c.Self.API), f.overrideServing(file))
+			return runNode(cmd.Context(), node.Start, c, f.bindAddress(c.Self.API), f.overrideServing(introduction.Settings.Complete(file)))
 		},
 	}
 	f.register(cmd)

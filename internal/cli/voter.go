@@ -41,6 +41,7 @@ func newVoterCommand() *cobra.Command {
 				return err
 			}
 			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: time.Duration(file.History), Version: version}
+			settings.LogTail, settings.DeadAfter = time.Duration(file.LogTail), time.Duration(file.DeadAfter)
 			settings.VoterBytes = int(fitVoter(cmd.Context(), host.Logger))
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -27,12 +29,28 @@ type Introduction struct {
 	Format int    `json:"format"`
 	Region string `json:"region"`
 	// Voters are the voters' addresses, nearest first.
-	Voters []string `json:"voters"`
+	Voters   []string `json:"voters"`
+	Settings Settings `json:"settings"`
 }
 
-func answerAsSeed(endpoint *mesh.Endpoint, region string, voters func() []string) {
+// Settings are those that all the nodes of a cluster must share, since any of them may act for it. Zero means the default.
+type Settings struct {
+	History   time.Duration `json:"history"`
+	LogTail   time.Duration `json:"log_tail"`
+	DeadAfter time.Duration `json:"dead_after"`
+}
+
+// Complete returns a config file with the settings in the place of those that it leaves out.
+func (s Settings) Complete(file config.Cluster) config.Cluster {
+	file.History = cmp.Or(file.History, config.Duration(s.History))
+	file.LogTail = cmp.Or(file.LogTail, config.Duration(s.LogTail))
+	file.DeadAfter = cmp.Or(file.DeadAfter, config.Duration(s.DeadAfter))
+	return file
+}
+
+func answerAsSeed(endpoint *mesh.Endpoint, region string, settings Settings, voters func() []string) {
 	mesh.Handle(endpoint, introduceMethod, func(context.Context, struct{}) (Introduction, error) {
-		return Introduction{Format: introductionFormat, Region: region, Voters: voters()}, nil
+		return Introduction{Format: introductionFormat, Region: region, Voters: voters(), Settings: settings}, nil
 	})
 }
 
@@ -67,7 +85,8 @@ func (h Host) keepIntroduced(ctx context.Context, voters func() []string) {
 	}
 	sorted := func(addrs []string) []string { return slices.Sorted(slices.Values(addrs)) }
 	for pause.For(ctx, time.Second) {
-		next := Introduction{Format: kept.Format, Region: kept.Region, Voters: voters()}
+		next := kept
+		next.Voters = voters()
 		if slices.Equal(sorted(next.Voters), sorted(kept.Voters)) {
 			continue
 		}

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -29,6 +31,23 @@ func TestAnyProcessIsASeedAndIsNeededOnlyOnce(t *testing.T) {
 			if again, err := host.Introduce(t.Context(), seed.Addr); err != nil || !slices.Equal(again.Voters, first.Voters) {
 				t.Errorf("without %s, got %+v and %v", seed.Name, again, err)
 			}
+		}
+	})
+}
+
+func TestANodeThatJoinsTakesTheClustersSettings(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	options := testcluster.Options{Configure: func(c *node.Config) { c.History, c.LogTail, c.DeadAfter = week, 2*time.Hour, time.Hour }}
+	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		host := node.Host{FS: vfs.NewMem(), Dir: "data", Network: c.Network.Host("joiner"), Logger: slog.New(slog.DiscardHandler)}
+		for _, when := range []string{"from the seed", "without the seed"} {
+			introduction, err := host.Introduce(t.Context(), c.Nodes[0].Addr)
+			file := introduction.Settings.Complete(config.Cluster{DeadAfter: config.Duration(time.Minute)})
+			got := []time.Duration{time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)}
+			if err != nil || !slices.Equal(got, []time.Duration{week, 2 * time.Hour, time.Minute}) {
+				t.Errorf("%s it has %v: %v", when, got, err)
+			}
+			c.Nodes[0].Stop()
 		}
 	})
 }

@@ -50,6 +50,8 @@ type VoterConfig struct {
 	Version string
 	// History is how long the audit trail is. Zero means the default.
 	History time.Duration
+	// LogTail and DeadAfter are only passed on, with History, to nodes that join through this voter.
+	LogTail, DeadAfter time.Duration
 	// Clock is the wall clock. Nil means the machine's.
 	Clock func() time.Time
 
@@ -95,7 +97,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 	v.closeAtEnd(feed.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region
-	answerAsSeed(endpoint, region, func() []string {
+	answerAsSeed(endpoint, region, Settings{History: c.History, LogTail: c.LogTail, DeadAfter: c.DeadAfter}, func() []string {
 		var members []voter.Member
 		for _, peer := range v.Log.Status().Peers {
 			members = append(members, peer.Member)
