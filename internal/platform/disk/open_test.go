@@ -121,3 +121,14 @@ func TestALostOrCutJournalIsCorruption(t *testing.T) {
 		t.Errorf("without the journal that was being written it gave %v", err)
 	}
 }
+
+func TestADatabaseThatIsOpenIsNotJudged(t *testing.T) {
+	fs := withTable("kept")
+	db := must.Get(open(fs))
+	defer db.Close()
+	path, _ := find(fs, ".log")
+	must.Do(fs.Remove(path)) // As Pebble may do after another process has read the seal.
+	if _, err := open(fs); err == nil || disk.IsCorrupt(err) {
+		t.Errorf("opening it again gave %v", err)
+	}
+}

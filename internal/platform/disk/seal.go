@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"os"
 	"strings"
 	"sync"
 
@@ -17,11 +19,20 @@ import (
 // Seal returns the file system on which to open the database in dir, or ErrCorrupt if its manifest is damaged, or one of
 // its tables or journals is not the one that was written. It keeps a small file at sealPath.
 func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
-	sealing := &sealingFS{FS: fs, sealPath: sealPath, listed: map[string]uint32{}}
-	if err := sealing.verify(dir); err != nil {
-		return nil, err
+	// This is Pebble's own lock. The files of a database that is open change, which would look like damage.
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
+	if errors.Is(err, os.ErrNotExist) {
+		lock, err = io.NopCloser(nil), nil
 	}
-	return sealing, sealing.verifyListed(dir)
+	if err != nil {
+		return nil, fmt.Errorf("lock %s, which another process may be using: %w", dir, err)
+	}
+	sealing := &sealingFS{FS: fs, sealPath: sealPath, listed: map[string]uint32{}}
+	err = sealing.verify(dir)
+	if err == nil {
+		err = sealing.verifyListed(dir)
+	}
+	return sealing, errors.Join(err, lock.Close())
 }
 
 // sealingFS notes the length and checksum of Pebble's manifest each time that it is synced.
