@@ -185,7 +185,12 @@ func writeSmall(ctx context.Context, writer *write.Writer, tuples []tuple.Tuple,
 // withSpool sorts a batch and the rest of its stream, gives them to finish as a transaction, and returns their number.
 func (im *Importer) withSpool(
 	ctx context.Context, batch []tuple.Tuple, next func() ([]tuple.Tuple, error), fingerprinted bool, finish func(*transaction) error,
-) (count int, _ error) {
+) (count int, failure error) {
+	defer func() {
+		if errors.Is(failure, store.ErrNoRoom) {
+			failure = fault.New(codes.ResourceExhausted, "", "nothing was imported, because on node %s %v", im.Replica.Routes().Self.Name, failure)
+		}
+	}()
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
 	// A current snapshot, so that a refusal by its schema is not stale.

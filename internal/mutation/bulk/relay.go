@@ -2,11 +2,15 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -22,6 +26,20 @@ type receipt map[string]ident.SlotSet
 // readsLoads, after a target's name, is a further key of a receipt. It says that the target can apply the record
 // of a store.Load. The first release cannot, but its relays pass the key on.
 const readsLoads = "\x00loads"
+
+// hasNoRoom, after a target's name, is the key of one that refused its share for lack of space. The import is then
+// refused: a node that misses an import must fetch it, so going on without it would fill its disk.
+const hasNoRoom = "\x00full"
+
+// checkRoom fails if any of the targets had no room.
+func (r receipt) checkRoom(targets []target) error {
+	for _, t := range targets {
+		if _, full := r[t.Name+hasNoRoom]; full {
+			return fault.New(codes.ResourceExhausted, "", "nothing was imported: node %s has no room for it, and its log says how much it lacks", t.Name)
+		}
+	}
+	return nil
+}
 
 func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
 	if err := im.relay(ctx, stream); err != nil && ctx.Err() == nil {
@@ -40,20 +58,32 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	}
 	out := openFanOut(ctx, im.Endpoint, o.onward())
 	defer out.close()
-	err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, func() ([]byte, error) {
+	ended := false
+	next := func() ([]byte, error) {
 		frame, err := stream.Recv()
-		if err != nil || len(out.branches) == 0 {
+		if ended = store.IsLastFrame(frame); err != nil || len(out.branches) == 0 {
 			return frame, err
 		}
 		if err := out.send(frame); err != nil {
 			return nil, err
 		}
 		return out.index.Select(frame[:0], &self.Slots), nil
-	})
-	if err != nil {
+	}
+	var staged receipt
+	switch err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, next); {
+	case err == nil:
+		staged = receipt{self.Name: im.vouch(ctx, o.At), self.Name + readsLoads: {}}
+	case errors.Is(err, store.ErrNoRoom):
+		im.Logger.Warn("import: refused", "cause", err)
+		staged = receipt{self.Name + hasNoRoom: {}}
+		for !ended { // The sender reads the receipt only then.
+			if _, err := next(); err != nil {
+				return err
+			}
+		}
+	default:
 		return err
 	}
-	staged := receipt{self.Name: im.vouch(ctx, o.At), self.Name + readsLoads: {}}
 	for _, b := range out.finish() {
 		if b.err != nil {
 			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,

@@ -179,6 +179,7 @@ func (tx *transaction) deal(ctx context.Context, orders []order, failures map[st
 	if err := tx.spool.Send(ctx, out.send); err != nil {
 		return err
 	}
+	var refusal error
 	for _, b := range out.finish() {
 		if b.err != nil {
 			tx.Logger.Warn("import: a relay failed", "node", b.order.Targets[0].Name, "error", b.err)
@@ -186,8 +187,9 @@ func (tx *transaction) deal(ctx context.Context, orders []order, failures map[st
 			continue
 		}
 		tx.staging.note(b.order.Targets, b.receipt, failures)
+		refusal = cmp.Or(refusal, b.receipt.checkRoom(b.order.Targets))
 	}
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), refusal)
 }
 
 func (s *staging) note(targets []target, r receipt, failures map[string]int) {

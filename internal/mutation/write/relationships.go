@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -30,6 +31,11 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 	receipt, err := w.commit(ctx, req.IdempotencyKey.of(req.describe), func(a *attempt) error {
 		for _, u := range req.Updates {
 			if err := a.snap.Schema.CheckUpdate(u); err != nil {
+				return err
+			}
+		}
+		if slices.ContainsFunc(req.Updates, func(u tuple.Update) bool { return !u.Delete }) {
+			if err := w.graph.CheckRoom(); err != nil {
 				return err
 			}
 		}

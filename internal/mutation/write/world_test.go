@@ -127,6 +127,8 @@ func (n *node) At(_ context.Context, revision tuple.Revision) (*replica.Snapshot
 
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
+func (n *node) CheckRoom() error { return nil }
+
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 	n.count(&n.syncs)
 	return n.latest(), nil

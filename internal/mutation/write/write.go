@@ -48,6 +48,7 @@ type Graph interface {
 	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
+	CheckRoom() error
 }
 
 // Log is a node's end of the log. *feed.Client implements it.

@@ -54,6 +54,9 @@ func (r *Replica) serveVouch(ctx context.Context, through tuple.Revision) (pledg
 // release gives up those of the surplus slots that an owner in this region vouches for. No import after the placement
 // can have counted them here, so the owner needs only to have reached that.
 func (r *Replica) release(ctx context.Context, routes *Routes, surplus ident.SlotSet) error {
+	if surplus.Empty() {
+		return nil
+	}
 	kept := surplus
 	for _, table := range routes.copyTables()[0] {
 		for owner, slots := range table.Split(kept) {

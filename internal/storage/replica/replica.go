@@ -19,8 +19,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -142,6 +144,14 @@ func (r *Replica) Close() error {
 
 // Store returns the node's disk.
 func (r *Replica) Store() *store.Store { return r.store }
+
+// CheckRoom fails if this node's disk is too full for a write that adds relationships.
+func (r *Replica) CheckRoom() error {
+	if err := r.store.CheckRoomForWrites(); err != nil {
+		return fault.New(codes.ResourceExhausted, "", "node %s takes only deletions, because %v", r.config.Self.Name, err)
+	}
+	return nil
+}
 
 // Cluster returns the cluster's identity. It is nil until the head has left revision 0.
 func (r *Replica) Cluster() *ident.Cluster { return r.cluster.Load() }

@@ -86,6 +86,9 @@ func (w *frameWriter) finish(span Span) error {
 	return w.send(binary.AppendUvarint(binary.AppendUvarint([]byte{frameFormat, frameEnd}, uint64(span.Oldest)), uint64(span.Applied)))
 }
 
+// IsLastFrame reports whether a frame ends its transfer.
+func IsLastFrame(frame []byte) bool { return len(frame) >= 2 && frame[1] == frameEnd }
+
 // SlotRuns is a frame, indexed so that cutting it to a set of slots costs little more than a copy.
 type SlotRuns struct {
 	// head is what every cut starts with: all of a frame that has no rows.

@@ -98,8 +98,8 @@ func (s *Store) segmentPath(file uint64) string {
 }
 
 // writeSegment durably writes a file of what fill adds, and opens it as a layer of the slots.
-func (s *Store) writeSegment(slots ident.SlotSet, base bool, fill func(*segment.Writer) error) (*layer, error) {
-	l, err := s.writeFile(slots, func(out io.Writer) error { return s.encodeSegment(out, fill) })
+func (s *Store) writeSegment(slots ident.SlotSet, base bool, purpose use, fill func(*segment.Writer) error) (*layer, error) {
+	l, err := s.writeFile(slots, purpose, func(out io.Writer) error { return s.encodeSegment(out, fill) })
 	if err != nil {
 		return nil, err
 	}
@@ -119,13 +119,14 @@ func (s *Store) encodeSegment(out io.Writer, fill func(*segment.Writer) error) e
 }
 
 // writeFile returns a layer whose file is durable, and not yet open. An error of fill's own is not taken for the disk's.
-func (s *Store) writeFile(slots ident.SlotSet, fill func(io.Writer) error) (*layer, error) {
+func (s *Store) writeFile(slots ident.SlotSet, purpose use, fill func(io.Writer) error) (*layer, error) {
 	l := &layer{File: s.lastFile.Add(1), Slots: slots, SlotCount: slots.Len()}
 	file, err := s.fs.Create(s.segmentPath(l.File), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, s.failure.Check(err)
 	}
-	out := &guardedFile{File: disk.Trickle(file), guard: s.failure}
+	out := &meteredFile{File: disk.Trickle(file), store: s, use: purpose}
+	defer func() { out.count(-out.writtenBytes) }()
 	if err = fill(out); err == nil {
 		err = s.failure.Check(errors.Join(out.Sync(), disk.SyncDir(s.fs, s.segmentsDir())))
 	}
@@ -134,17 +135,6 @@ func (s *Store) writeFile(slots ident.SlotSet, fill func(io.Writer) error) (*lay
 		return nil, errors.Join(err, s.fs.Remove(s.segmentPath(l.File)))
 	}
 	return l, nil
-}
-
-// guardedFile tells the guard of a failed write.
-type guardedFile struct {
-	vfs.File
-	guard *disk.Guard
-}
-
-func (f *guardedFile) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	return n, f.guard.Check(err)
 }
 
 // openSegment opens a layer's file, if that passes the check, and takes its ID.

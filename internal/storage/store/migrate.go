@@ -101,7 +101,7 @@ func (s *Store) migrateShard(shard int, tags map[tuple.Revision]tuple.Revision) 
 		done = done.Union(l.Slots)
 	}
 	if done.Intersect(slots).Empty() {
-		base, err := s.writeSegment(slots, true, func(w *segment.Writer) error {
+		base, err := s.writeSegment(slots, true, forMigration, func(w *segment.Writer) error {
 			rows := versionGrouper{archiver: archiver{out: w, history: s.addHistory, oldest: s.Oldest()}}
 			var rowErr error
 			for _, r := range ranges {
@@ -176,7 +176,7 @@ func (s *Store) migrateShare(dir string) error {
 			return disk.IgnoreNotExist(err)
 		}
 	}
-	return s.stage(old.Share, func(w *segment.Writer) error {
+	return s.stage(old.Share, forMigration, func(w *segment.Writer) error {
 		return s.readTables(paths, nil, func(key, value []byte) error {
 			position, _ := splitVersion(key)
 			w.Add(position, value, 0)

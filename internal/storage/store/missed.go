@@ -115,7 +115,7 @@ func (s *Store) IngestGap(ctx context.Context, gap Gap, recv func() ([]byte, err
 		return err
 	}
 	defer s.gate.leave()
-	filler, err := s.writeSegment(gap.Slots, false, func(w *segment.Writer) error {
+	filler, err := s.writeSegment(gap.Slots, false, forUpkeep, func(w *segment.Writer) error {
 		rows := versionGrouper{archiver: archiver{out: w, history: s.addHistory}}
 		_, err := receive(ctx, recv, io.Discard, func(key, value []byte) error {
 			if !isVersioned(key) {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"runtime"
 	"slices"
@@ -71,6 +72,11 @@ func (s *Store) keepMerging(ctx context.Context) error {
 	for {
 		began := time.Now()
 		merged, err := s.mergeOnce(ctx, !began.Before(rested))
+		if errors.Is(err, ErrNoRoom) {
+			s.logger.Warn("merges have stopped; free some of the disk, or give the node a larger one", "cause", err)
+			pause.For(ctx, noRoomPause)
+			err = ctx.Err()
+		}
 		if err != nil {
 			return err
 		}

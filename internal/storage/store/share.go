@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"sync"
 	"time"
 
@@ -40,8 +41,10 @@ type stagedShare struct {
 
 // shares are the stagings on this disk that have not been committed.
 type shares struct {
-	mu   sync.Mutex // guards byID, and when each share expires
+	mu   sync.Mutex // guards the maps, and when each share expires
 	byID map[ImportID]*stagedShare
+	// unstaged says when each of the last few minutes' Unstage was, since it may overtake its Stage.
+	unstaged map[ImportID]time.Time
 }
 
 var errNotStaged = errors.New("this node has no such share of the import")
@@ -57,8 +60,11 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	if s.layers.Load().cluster == (ident.Cluster{}) {
 		return errors.New("this node has not yet heard from the log")
 	}
+	if err := s.checkRoomForShare(); err != nil {
+		return err
+	}
 	pace := s.pacer(needed)
-	return s.stage(share, func(w *segment.Writer) error {
+	return s.stage(share, forImports, func(w *segment.Writer) error {
 		rows := 0
 		_, err := receive(ctx, recv, io.Discard, func(position, value []byte) error {
 			if !row.IsSound(position, value, &share.Slots) || len(value) == 0 {
@@ -75,8 +81,8 @@ func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, err
 	})
 }
 
-func (s *Store) stage(share Share, fill func(*segment.Writer) error) error {
-	l, err := s.writeSegment(share.Slots, false, func(w *segment.Writer) error {
+func (s *Store) stage(share Share, purpose use, fill func(*segment.Writer) error) error {
+	l, err := s.writeSegment(share.Slots, false, purpose, func(w *segment.Writer) error {
 		w.Brief = true
 		return fill(w)
 	})
@@ -87,9 +93,15 @@ func (s *Store) stage(share Share, fill func(*segment.Writer) error) error {
 	staged := &stagedShare{Share: share, Layer: l}
 	// It is staged already if a reply was lost, but perhaps not yet durably.
 	err = s.saveShare(share.ID, func(present *stagedShare) *stagedShare {
+		if _, givenUp := s.shares.unstaged[share.ID]; givenUp {
+			staged = nil
+		}
 		staged = cmp.Or(present, staged)
 		return staged
 	})
+	if staged == nil {
+		return errors.Join(errNotStaged, s.discard(l))
+	}
 	if staged.Layer != l {
 		err = errors.Join(err, s.discard(l))
 	}
@@ -136,8 +148,15 @@ func (s *Store) Staged() int {
 	return len(s.shares.byID)
 }
 
-// Unstage removes a share of an import that will never be committed.
+// unstagedMemory is longer than a share can be on its way.
+const unstagedMemory = 5 * time.Minute
+
+// Unstage removes a share of an import that will never be committed, even if it is still arriving.
 func (s *Store) Unstage(id ImportID) error {
+	s.shares.mu.Lock()
+	maps.DeleteFunc(s.shares.unstaged, func(_ ImportID, at time.Time) bool { return time.Since(at) > unstagedMemory })
+	s.shares.unstaged[id] = time.Now()
+	s.shares.mu.Unlock()
 	return s.removeShares(func(share *stagedShare) bool { return share.ID == id })
 }
 
@@ -180,7 +199,7 @@ func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
 
 // loadShares opens the shares whose files are there.
 func (s *Store) loadShares() error {
-	s.shares.byID = map[ImportID]*stagedShare{}
+	s.shares.byID, s.shares.unstaged = map[ImportID]*stagedShare{}, map[ImportID]time.Time{}
 	var stored [][]byte
 	err := s.iterate(within([]byte{byte(stagedShares)}, stagedShares.end()), func(it *pebble.Iterator) {
 		for valid := it.First(); valid; valid = it.Next() {

@@ -125,3 +125,12 @@ func FuzzIngest(f *testing.F) {
 		}
 	})
 }
+
+func TestAShareThatArrivesAfterItsUnstagingIsNotKept(t *testing.T) {
+	s, share := newStore(t, vfs.NewMem()), Share{ID: ImportID{1}, Slots: allSlots, Expires: 1 << 40}
+	must.Do(s.Unstage(share.ID))
+	if err := stage(t, s, share, viewers(3)); err == nil || s.Staged() != 0 {
+		t.Errorf("staging gave %v, and left %d shares", err, s.Staged())
+	}
+	noStrayFiles(t, s)
+}

@@ -75,6 +75,7 @@ type Store struct {
 	dir         string
 	failure     *disk.Guard
 	gate        gate
+	room        room
 	governor    pace.Governor
 	compactions compactions
 

@@ -16,9 +16,18 @@ type tableWriter struct {
 	store   *Store
 	current *sstable.Writer
 	paths   []string
+	// roomBytes may be added before the next look at the free space.
+	roomBytes int
 }
 
 func (w *tableWriter) add(key, value []byte) error {
+	w.roomBytes -= len(key) + len(value)
+	if w.roomBytes < 0 {
+		if err := w.store.checkRoom(forImports); err != nil {
+			return err
+		}
+		w.roomBytes = roomCheckBytes
+	}
 	if w.current == nil {
 		path := w.store.scratchPath()
 		file, err := w.store.fs.Create(path, vfs.WriteCategoryUnspecified)

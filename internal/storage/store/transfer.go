@@ -66,7 +66,7 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 		return Span{}, err
 	}
 	defer s.gate.leave()
-	base, err := s.writeFile(slots, func(out io.Writer) (err error) {
+	base, err := s.writeFile(slots, forUpkeep, func(out io.Writer) (err error) {
 		var history []byte
 		span, err = receive(ctx, recv, out, func(key, value []byte) (err error) {
 			if !isSoundHistory(key, value, &slots) {
