@@ -32,7 +32,11 @@ type cluster struct {
 	kill    map[string]func()
 	nodes   []*node
 	acked   atomic.Uint64 // the highest revision acknowledged
+	// missed is the time.Duration by which the nodes' clocks are behind the true time, which is the voters'.
+	missed atomic.Int64
 }
+
+func (c *cluster) trueTime() time.Time { return time.Now().Add(time.Duration(c.missed.Load())) }
 
 // node follows the whole log, and fails the test on a gap or a repeat.
 type node struct {
@@ -104,7 +108,7 @@ func (c *cluster) addVoter(region string, members []voter.Member) {
 	endpoint := c.listen(region, region)
 	v, err := voter.Open(voter.Config{
 		Name: region, Members: members, FS: vfs.NewMem(), Dir: "log",
-		Endpoint: endpoint, Clock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Endpoint: endpoint, Clock: c.trueTime, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.must(err)
 	server := Serve(endpoint, v, countBytes)

@@ -16,6 +16,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -77,7 +78,7 @@ type reply struct {
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse and then the log's lag.
+	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse and then a voter.Timing.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
@@ -102,11 +103,14 @@ func (r reply) number() uint64 {
 	return n
 }
 
-// lag returns the second number of the reply to a standing probe.
-func (r reply) lag() time.Duration {
-	_, first := binary.Uvarint(r.Encoded)
-	n, _ := binary.Uvarint(r.Encoded[max(first, 0):])
-	return time.Duration(n)
+// timing returns the second and third numbers of the reply to a standing probe.
+func (r reply) timing() voter.Timing {
+	var numbers [3]uint64
+	encoded := bytes.NewReader(r.Encoded)
+	for i := range numbers {
+		numbers[i], _ = binary.ReadUvarint(encoded) // One that is left out is zero.
+	}
+	return voter.Timing{Lag: time.Duration(numbers[1]), Now: tuple.Time(numbers[2])}
 }
 
 // address says where a voter is.

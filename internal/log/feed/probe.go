@@ -50,7 +50,7 @@ func (c *Client) prove(addr string) {
 	asked := time.Now()
 	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
-		c.proofs.add(proofOf(asked, r.Revision, r.lag()))
+		c.proofs.accept(asked, r.Revision, r.timing())
 		for _, d := range c.doors {
 			d.noteTrip(time.Since(asked))
 		}

@@ -1,10 +1,12 @@
 package feed
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -22,11 +24,6 @@ type proof struct {
 	revision tuple.Revision
 }
 
-// proofOf dates a probe's answer back by the log's lag. So heartbeats alone prove nothing: the log must be committing.
-func proofOf(asked time.Time, revision tuple.Revision, lag time.Duration) proof {
-	return proof{asked.Add(-max(lag-freeLag, 0)), revision}
-}
-
 // lapsed consults both of the machine's clocks, because the monotonic one stops while the machine is
 // suspended. A jump of the wall clock can only end a proof early, and the next probe mends that.
 func (p proof) lapsed(now time.Time) bool {
@@ -35,14 +32,29 @@ func (p proof) lapsed(now time.Time) bool {
 
 // proofs holds every proof that has not lapsed, since a node that lags can use only an older one.
 type proofs struct {
-	mu sync.Mutex // orders the writers of live
+	mu sync.Mutex // guards drift, and orders the writers of live
 	// live is immutable. Along it, both the moments and the revisions fall.
-	live atomic.Pointer[[]proof]
+	live  atomic.Pointer[[]proof]
+	drift drift
+}
+
+// accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
+// must be committing. Proofs are also dated back by what this node's clock has lost, or is likely to.
+func (ps *proofs) accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	lost := ps.drift.note(reading{asked, timing.Now})
+	if old := ps.live.Load(); old != nil && lost > 0 {
+		older := slices.Clone(*old)
+		for i := range older {
+			older[i].asked = older[i].asked.Add(-lost)
+		}
+		ps.live.Store(&older)
+	}
+	ps.add(proof{asked.Add(-max(timing.Lag-freeLag, 0) - ps.drift.lossIn(lease)), revision})
 }
 
 func (ps *proofs) add(p proof) {
-	ps.mu.Lock()
-	defer ps.mu.Unlock()
 	live, now := []proof{p}, time.Now()
 	if old := ps.live.Load(); old != nil {
 		if (*old)[0].asked.After(p.asked) {

@@ -179,14 +179,16 @@ func (c *core) route(m *raftpb.Message) {
 	case c.id:
 		c.step(m)
 	default:
-		c.sendRaft(m)
+		if !c.deaf || m.GetType() != raftpb.MsgHeartbeat {
+			c.sendRaft(m)
+		}
 	}
 }
 
 // step gives Raft a message. It refuses only those from voters that it does not know, which is no fault here.
 func (c *core) step(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgReadIndex && len(m.GetEntries()) == 1 {
-		c.tellLag(m.GetEntries()[0].GetData())
+		c.tellTiming(m.GetEntries()[0].GetData())
 	}
 	if err := c.raft.Step(m); err != nil {
 		c.config.Logger.Debug("dropped a Raft message", "type", m.GetType(), "cause", err)

@@ -152,6 +152,17 @@ func (c *core) inTouch(p *peer) bool {
 	return !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval
 }
 
+// hearsMajority reports whether a majority has sent anything as lately as a leader must.
+func (c *core) hearsMajority() bool {
+	heard := 1
+	for id, p := range c.peers {
+		if c.roster.votes(id) && c.uptime()-p.activeAt < campaignTicks*tickInterval {
+			heard++
+		}
+	}
+	return heard >= c.roster.quorum()
+}
+
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
 func (c *core) successor() (best *peer) {
 	if !c.leads() {

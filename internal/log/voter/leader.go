@@ -46,6 +46,9 @@ type leading struct {
 	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	heir uint64
+	// deaf is set while no majority is heard. The leader then sends no heartbeats or batches, in case the others
+	// still hear it: they would elect nobody until Raft noticed, seconds later.
+	deaf bool
 }
 
 // queue is one lane of the requests that the leader has been sent.
@@ -100,7 +103,7 @@ func (c *core) enqueue(r request) {
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
-	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || len(c.members.Seats) == 1 && c.diskBusy {
+	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || c.deaf || len(c.members.Seats) == 1 && c.diskBusy {
 		return 0
 	}
 	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
@@ -187,6 +190,7 @@ func newCluster() (cluster ident.Cluster) {
 }
 
 func (c *core) tickLeader() {
+	c.deaf = c.leader == c.id && !c.hearsMajority()
 	c.giveWay()
 	if c.sequencer != nil && c.leads() {
 		c.drainBacklogs()

@@ -25,25 +25,32 @@ const maxUnsentReads = 1 << 16
 // maxReadLag is how old a time ReadIndex accepts. That of a healthy log is idleInterval and a commit old at most.
 const maxReadLag = time.Second
 
-// A probe travels through Raft as its name and then a lag, which the leader fills in. An earlier release leaves it zero.
-const nameBytes, lagBytes = 16, 8
+// A probe travels through Raft as its name and then a Timing, which the leader fills in. An earlier release leaves it zero.
+const nameBytes, timingBytes = 16, 16
+
+// Timing is what the leader knew of time when it was asked for its head.
+type Timing struct {
+	// Lag bounds how long before that the head was given its time. It grows while the log cannot commit.
+	Lag time.Duration
+	// Now is the time that a new record would have been given, or zero if that was unknown.
+	Now tuple.Time
+}
 
 // Confirmed is the log's head as a majority has confirmed it.
 type Confirmed struct {
 	// Revision is committed, and at least that of every write acknowledged before the call.
 	Revision tuple.Revision
-	// Lag bounds how long before the call that revision was given its time. It grows while the log cannot commit.
-	Lag time.Duration
+	Timing
 }
 
 // Confirm returns the log's head, which this voter can serve. It waits through elections, but for no commit.
 func (v *Voter) Confirm(ctx context.Context) (Confirmed, error) {
-	var lag time.Duration
-	head, err := v.await(ctx, func(c *core, w waiter) { c.read(reader{w, &lag}) })
+	var timing Timing
+	head, err := v.await(ctx, func(c *core, w waiter) { c.read(reader{w, &timing}) })
 	if err != nil {
 		return Confirmed{}, err
 	}
-	return Confirmed{Revision: head.Revision, Lag: lag}, nil
+	return Confirmed{Revision: head.Revision, Timing: timing}, nil
 }
 
 // ReadIndex is Confirm, but waits for a revision whose time was at most a second old at the call.
@@ -60,10 +67,10 @@ func (v *Voter) ReadIndex(ctx context.Context) (tuple.Revision, error) {
 	}
 }
 
-// reader is a call of Confirm. Its lag is set before it is answered.
+// reader is a call of Confirm. Its timing is set before it is answered.
 type reader struct {
 	waiter
-	lag *time.Duration
+	timing *Timing
 }
 
 // reading holds the calls of Confirm. A call joins only a probe that has not been sent, because the
@@ -80,8 +87,8 @@ type probe struct {
 	waiters []reader
 	sentAt  int
 	// index is the commit index that a quorum confirmed, or zero until then.
-	index uint64
-	lag   time.Duration
+	index  uint64
+	timing Timing
 }
 
 func (c *core) read(w reader) {
@@ -104,29 +111,31 @@ func (c *core) sendReads() {
 	p := &probe{waiters: c.unsentReads, sentAt: c.ticks}
 	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.incarnation), c.probeCount)
 	c.probes, c.unsentReads = append(c.probes, p), nil
-	question := slices.Concat(p.name, make([]byte, lagBytes))
-	c.tellLag(question)
+	question := slices.Concat(p.name, make([]byte, timingBytes))
+	c.tellTiming(question)
 	c.raft.ReadIndex(question)
 }
 
-// tellLag fills in the lag of a probe that Raft is about to give this voter's commit index.
-func (c *core) tellLag(question []byte) {
-	if len(question) == nameBytes+lagBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
-		binary.BigEndian.PutUint64(question[nameBytes:], uint64(c.lag()))
+// tellTiming fills in the timing of a probe that Raft is about to give this voter's commit index.
+func (c *core) tellTiming(question []byte) {
+	if len(question) == nameBytes+timingBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
+		now, _ := c.logTime()
+		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, Timing{Lag: c.lag(), Now: now}) // There is room.
 	}
 }
 
 func (c *core) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
-		if len(state.RequestCtx) != nameBytes+lagBytes {
+		if len(state.RequestCtx) != nameBytes+timingBytes {
 			continue
 		}
-		name, lag := state.RequestCtx[:nameBytes], time.Duration(binary.BigEndian.Uint64(state.RequestCtx[nameBytes:]))
+		name, timing := state.RequestCtx[:nameBytes], Timing{}
+		_, _ = binary.Decode(state.RequestCtx[nameBytes:], binary.BigEndian, &timing) // It is long enough.
 		// An answer serves the probes sent before its own as well, in case theirs were lost.
 		i := slices.IndexFunc(c.probes, func(p *probe) bool { return slices.Equal(p.name, name) })
 		for _, p := range c.probes[:i+1] {
 			if p.index == 0 {
-				p.index, p.lag = state.Index, lag
+				p.index, p.timing = state.Index, timing
 			}
 		}
 	}
@@ -139,7 +148,7 @@ func (c *core) answerReads() {
 			return false
 		}
 		for _, w := range p.waiters {
-			*w.lag = p.lag
+			*w.timing = p.timing
 			w.answer(c.machine.Revision, nil)
 		}
 		return true
