@@ -115,6 +115,7 @@ type inbound struct {
 	stream      *mesh.Stream
 	peer        *peer
 	incarnation uint64
+	tooOld      bool
 	cluster     [8]byte
 	epoch       int
 }

@@ -25,6 +25,10 @@ func (c *core) greet(h hello, in *inbound) error {
 		return refused
 	}
 	in.peer = c.connect(h.From)
+	in.tooOld = c.tooOld(h)
+	if in.tooOld {
+		return nil
+	}
 	if h.Generation != 0 {
 		c.hearClaim(h.claim())
 	}
@@ -66,6 +70,10 @@ func (c *core) setRun(p *peer, run uint64) {
 // open acts on an envelope from a peer.
 func (c *core) open(in *inbound, e *envelope) {
 	p := in.peer
+	if in.tooOld {
+		c.dismiss(p, e)
+		return
+	}
 	if e.Identity != nil {
 		in.cluster = e.Identity.Cluster
 	}
