@@ -71,9 +71,11 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 	if tree, err = check(env, tree); err != nil {
 		return nil, err
 	}
-	if _, err := cel.AstToString(tree); err != nil {
+	laidOut, err := cel.AstToString(tree)
+	if err != nil {
 		return nil, err
 	}
+	c.expression = func() string { return laidOut }
 	used := map[string]bool{}
 	for _, reference := range tree.NativeRep().ReferenceMap() {
 		used[reference.Name] = true

@@ -24,6 +24,7 @@ const (
 	//   - epochs, in placements and in tokens.
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
 	//   - a flag in a deletion's result which says that it must be counted again.
+	//   - schemas with a block comment in a caveat, or a line break after `#...`.
 	Level3
 
 	// Newest is the highest level that this program reads.

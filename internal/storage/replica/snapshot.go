@@ -173,8 +173,10 @@ type schemaCache struct {
 }
 
 type cachedSchema struct {
-	revision tuple.Revision
-	plan     *plan.Plan
+	revision  tuple.Revision
+	textBytes int
+	// plan compiles it once, however many callers wait.
+	plan func() (*plan.Plan, error)
 }
 
 // A plan takes some fifty times the memory of its text. So past cachedSchemaBytes of text, only two are kept.
@@ -197,30 +199,30 @@ func (c *schemaCache) compile(revision tuple.Revision, stored string) (*plan.Pla
 	if revision == 0 {
 		return noPlan, nil
 	}
-	c.mu.Lock()
-	i := slices.IndexFunc(c.recent, func(s cachedSchema) bool { return s.revision == revision })
-	if i >= 0 {
-		defer c.mu.Unlock()
-		return c.recent[i].plan, nil
-	}
-	c.mu.Unlock()
-
-	p, err := store.Compile(revision, stored)
+	p, err := c.entry(revision, stored).plan()
 	if err != nil {
 		return nil, fmt.Errorf("this version of pemba cannot compile the schema of revision %d, so upgrade it: %w", revision, err)
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.recent = append(c.recent, cachedSchema{revision, p})
-	for len(c.recent) > cachedSchemas || len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes {
-		c.recent = slices.Delete(c.recent, 0, 1)
 	}
 	return p, nil
 }
 
+func (c *schemaCache) entry(revision tuple.Revision, stored string) cachedSchema {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.IndexFunc(c.recent, func(s cachedSchema) bool { return s.revision == revision }); i >= 0 {
+		return c.recent[i]
+	}
+	added := cachedSchema{revision, len(stored), sync.OnceValues(func() (*plan.Plan, error) { return store.Compile(revision, stored) })}
+	c.recent = append(c.recent, added)
+	for len(c.recent) > cachedSchemas || len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes {
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
+	return added
+}
+
 func (c *schemaCache) textBytes() (sum int) {
 	for _, s := range c.recent {
-		sum += len(s.plan.Schema.Text)
+		sum += s.textBytes
 	}
 	return sum
 }

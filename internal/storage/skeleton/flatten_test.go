@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 )
@@ -39,7 +41,7 @@ func TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups(t *test
 		var before, after runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&before)
-		l := newLayout(must.Get(plan.Load(groups+text)), &ident.Cluster{}, nil)
+		l := newLayout(must.Get(plan.Load(change.MarkSchema(groups+text, format.Newest))), &ident.Cluster{}, nil)
 		runtime.GC()
 		runtime.ReadMemStats(&after)
 		if took := int64(after.HeapAlloc - before.HeapAlloc); took > mostBytes {
