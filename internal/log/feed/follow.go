@@ -12,38 +12,43 @@ import (
 // any failure of voters and relays, but returns change.ErrTrimmed if the log no longer has the next record.
 // Many may run at once, each at its own pace. The records belong to deliver.
 func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func([]change.Record) error) error {
+	return c.FollowEncoded(ctx, after, func(_ int, decode func() ([]change.Record, error)) error {
+		records, err := decode()
+		if err != nil {
+			return err
+		}
+		return deliver(records)
+	})
+}
+
+// FollowEncoded is Follow for a reader that must find the time and the memory to decode each batch of records.
+func (c *Client) FollowEncoded(ctx context.Context, after tuple.Revision, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	for {
-		records, err := c.recordsAfter(ctx, after)
+		b, err := c.batchAfter(ctx, after)
 		if c.ctx.Err() != nil {
 			return errStopping()
 		}
 		if err != nil {
 			return err
 		}
-		after = records[len(records)-1].Revision
-		if err := deliver(records); err != nil {
+		if err := deliver(len(b.records), func() ([]change.Record, error) { return b.decodeAfter(after) }); err != nil {
 			return err
 		}
+		after = b.last
 	}
 }
 
-// recordsAfter returns one or more records, from memory if they are recent.
-func (c *Client) recordsAfter(ctx context.Context, after tuple.Revision) ([]change.Record, error) {
+// batchAfter returns a batch that holds the record after a revision, from memory if that is recent.
+func (c *Client) batchAfter(ctx context.Context, after tuple.Revision) (batch, error) {
 	b, err := c.window.next(ctx, after)
-	if err != nil {
-		return nil, err
+	if err != nil || b.after <= after {
+		return b, err
 	}
-	if b.after > after {
-		r, _, err := c.insist(ctx, readMethod, request{Revision: after})
-		if err != nil {
-			return nil, err
-		}
-		b = batch{after: after, last: r.Revision, records: r.Encoded}
-	}
-	return b.decodeAfter(after)
+	r, _, err := c.insist(ctx, readMethod, request{Revision: after})
+	return batch{after: after, last: r.Revision, records: r.Encoded}, err
 }
 
 func (b batch) decodeAfter(after tuple.Revision) ([]change.Record, error) {

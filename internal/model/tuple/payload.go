@@ -11,6 +11,9 @@ import (
 // MaxContextBytes bounds the Context of a relationship that a client writes. It is SpiceDB's default.
 const MaxContextBytes = 25_000
 
+// maxStoredLevels is more than the largest metadata can have, at two bytes for each. Earlier releases did not bound nesting.
+const maxStoredLevels = 1 << 15
+
 // TimeOf converts an instant, dropping what is finer than a microsecond.
 func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
 
@@ -42,7 +45,7 @@ func DecodeContext(encoded string) (*structpb.Struct, error) {
 	var arguments *structpb.Struct
 	if encoded != "" {
 		arguments = &structpb.Struct{}
-		if err := proto.Unmarshal([]byte(encoded), arguments); err != nil {
+		if err := (proto.UnmarshalOptions{RecursionLimit: maxStoredLevels}).Unmarshal([]byte(encoded), arguments); err != nil {
 			return nil, fmt.Errorf("decode caveat context: %w", err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -49,8 +50,11 @@ func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 	return context, nil
 }
 
-// tupleOf converts a relationship and validates its syntax and size.
-func tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
+// tupleOf converts a relationship and validates its syntax and size. A restore may bring any nesting that was once stored.
+func (s *Server) tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
+	if err := checkNesting("the caveat context", r.GetOptionalCaveat().GetContext()); err != nil && !s.Replica.Head().Restoring {
+		return tuple.Tuple{}, err
+	}
 	t, err := wire.TupleOf(r)
 	if len(t.Context) > tuple.MaxContextBytes {
 		return t, exceeds("MAX_RELATIONSHIP_CONTEXT_SIZE", "the size in bytes of the caveat context of "+t.Key.String(),
@@ -61,6 +65,14 @@ func tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
 
 // replyBytes is a little more than the size of a tuple as a message.
 func replyBytes(t tuple.Tuple) int { return t.SizeBytes() + len(t.Caveat) + len(t.Context) + 64 }
+
+// contextValueBytes is what a stored context or metadata takes beyond its text, once it is a message.
+func contextValueBytes(encoded string) int {
+	if encoded == "" {
+		return 0
+	}
+	return budget.ValueBytes([]byte(encoded), (*structpb.Struct)(nil).ProtoReflect().Descriptor())
+}
 
 // filterOf converts and validates a filter, which must set at least one field.
 func filterOf(in *v1.RelationshipFilter) (tuple.Filter, error) {

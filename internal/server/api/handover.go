@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -61,7 +62,7 @@ func (s *Server) clientOf(ctx context.Context) string {
 // false if the node reaches it first, or no peer can; the caller then answers or waits.
 func (s *Server) handOver(ctx context.Context, method string, req checkCall, checks []check.Request, resp proto.Message) bool {
 	fresh := req.GetConsistency().GetAtLeastAsFresh()
-	if fresh == nil {
+	if fresh == nil || req.GetWithTracing() { // Traces may be far larger than their request, and would outlast handoverTimeout.
 		return false
 	}
 	at, err := s.stampOf(fresh)
@@ -137,18 +138,31 @@ func (s *Server) takeOver(ctx context.Context, h handover) (reply []byte, err er
 	if !s.reaches(ctx, h.Revision) {
 		return nil, fault.Unavailable("this node has not reached the token either")
 	}
-	ctx = context.WithValue(ctx, handedOver{}, h.Client)
+	grant := s.Budget.Open(h.Client, budget.Checks)
+	defer grant.Close()
+	ctx = budget.NewContext(context.WithValue(ctx, handedOver{}, h.Client), grant)
 	if h.Method == v1.PermissionsService_CheckBulkPermissions_FullMethodName {
 		return relay(ctx, h.Request, new(v1.CheckBulkPermissionsRequest), s.CheckBulkPermissions)
 	}
 	return relay(ctx, h.Request, new(v1.CheckPermissionRequest), s.CheckPermission)
 }
 
-func relay[Request, Response proto.Message](
+type relayedCall interface {
+	proto.Message
+	checkCall
+}
+
+func relay[Request relayedCall, Response proto.Message](
 	ctx context.Context, message []byte, req Request, handler func(context.Context, Request) (Response, error),
 ) ([]byte, error) {
+	if err := budget.FromContext(ctx).Spare(budget.Copies*len(message) + budget.ValueBytes(message, req.ProtoReflect().Descriptor())); err != nil {
+		return nil, err
+	}
 	if err := proto.Unmarshal(message, req); err != nil {
 		return nil, err
+	}
+	if req.GetWithTracing() { // An earlier release hands these over too.
+		return nil, fault.Unavailable("a call with tracing is answered by the node that it reached")
 	}
 	resp, err := handler(ctx, req)
 	if err != nil {

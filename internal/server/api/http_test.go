@@ -81,6 +81,10 @@ func TestHTTP(t *testing.T) {
 			{"/v1/permissions/subjects", `{"wildcardOption": "EXCLUDE"}`, `\"EXCLUDE`},
 			{"/v1/relationships/read", "{" + docs + `}, "limit": 1}`, "limit"},
 			{"/v1/watch", `{"startCursor": {}}`, "startCursor"},
+			{"/v1/permissions/subjects", `{"wildcardOption": 7}`, "wildcardOption"},
+			{"/v1/relationships/write", "", "no body"},
+			{"/v1/schema/write", " ", "no body"},
+			{"/v1/relationships/importbulk", "", "no body"},
 			{"/v1/relationships/importbulk", batch("doc:lost#viewer@user:ana") + `{"relationships": [{"caveat": {}}]}`, "caveat"},
 			{"/v1/experimental/relationships/bulkimport", batch("doc:lost#viewer@user:ana") + `{"rows": []}`, "rows"},
 		} {

@@ -30,7 +30,7 @@ func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.Im
 	if err != nil {
 		return err
 	}
-	count, rev, err := s.Importer.Import(stream.Context(), key, batchesOf(stream))
+	count, rev, err := s.Importer.Import(stream.Context(), key, s.batchesOf(stream))
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.Im
 }
 
 // batchesOf returns a function that reads a stream's next relationships.
-func batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
+func (s *Server) batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 	received := 0
 	return func() ([]tuple.Tuple, error) {
 		var batch v1.ImportBulkRelationshipsRequest
@@ -50,14 +50,14 @@ func batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 			return nil, err
 		}
 		received += len(batch.GetRelationships())
-		return importedTuples(&batch, received-len(batch.GetRelationships()))
+		return s.importedTuples(&batch, received-len(batch.GetRelationships()))
 	}
 }
 
-func importedTuples(batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
+func (s *Server) importedTuples(batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
 	tuples := make([]tuple.Tuple, len(batch.GetRelationships()))
 	for i, relationship := range batch.GetRelationships() {
-		if tuples[i], err = tupleOf(relationship); err != nil {
+		if tuples[i], err = s.tupleOf(relationship); err != nil {
 			return nil, inItem("relationships", earlier+i, err)
 		}
 	}
@@ -101,7 +101,7 @@ func loadingMethod[Request, Reply any](name string, handle func(*Server, context
 }
 
 func (s *Server) stagePart(stream grpc.ServerStream) error {
-	part, err := s.Importer.Stage(stream.Context(), batchesOf(stream))
+	part, err := s.Importer.Stage(stream.Context(), s.batchesOf(stream))
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 		return loading.Outcome{}, err
 	}
 	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load)}, Overwrite: request.Overwrite}
-	if load.Small, err = importedTuples(&batch, 0); err != nil {
+	if load.Small, err = s.importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
 	return s.commit(ctx, load, request.Parts)

@@ -98,7 +98,7 @@ func framed(m proto.Message) []byte {
 
 func (c *rawClient) call(method, key string, data []byte, whole bool) error {
 	c.block.Reset()
-	for _, f := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "Bearer " + key}} {
+	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "Bearer " + key}} {
 		_ = c.fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
 	}
 	c.stream += 2

@@ -15,13 +15,15 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/gateway"
 )
 
 // Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
 func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	port := front.New(front.Config{
-		Identify: s.Identify, Describe: classify, Refuse: s.refuseAnonymous, Budget: s.Budget,
+		Identify: s.Identify, Describe: classify, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
 		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
+		Draining: func() bool { return s.draining.Err() != nil },
 	})
 	s.Register(port)
 	s.RegisterInline(port)

@@ -19,7 +19,9 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -38,6 +40,7 @@ type Log interface {
 	write.Log
 	audit.Log
 	Epochs() token.Epochs
+	FollowEncoded(ctx context.Context, after tuple.Revision, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error
 }
 
 // DefaultSlowCheck is ten times what a check should take.

@@ -9,15 +9,11 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/storage/replica"
-	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // watchSilence is how long a watch waits for a record before it takes the node to be cut off from the
@@ -50,10 +46,10 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	})
 	defer silence.Stop()
 
-	err = s.Feed.Follow(ctx, after, func(records []change.Record) error {
+	err = s.Feed.FollowEncoded(ctx, after, func(sizeBytes int, decode func() ([]change.Record, error)) error {
 		silence.Stop()
 		defer silence.Reset(watchSilence)
-		return w.deliver(ctx, records)
+		return w.deliver(ctx, sizeBytes, decode)
 	})
 	switch {
 	case errors.Is(err, change.ErrTrimmed):
@@ -74,8 +70,8 @@ type watcher struct {
 	stream grpc.ServerStreamingServer[v1.WatchResponse]
 	// An update is sent if it matches any of the filters, or if there are none.
 	filters []tuple.Filter
-	// checked holds the filters that must fit the schema. An object type need not exist yet.
-	checked     []tuple.Filter
+	// unchecked holds the filters that have yet to fit a schema. An object type need not exist yet.
+	unchecked   []tuple.Filter
 	schemas     bool
 	checkpoints bool
 }
@@ -105,18 +101,18 @@ func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingSer
 			return nil, inItem("optional_relationship_filters", i, err)
 		}
 		w.filters = append(w.filters, filter)
-		w.checked = w.filters
+		w.unchecked = append(w.unchecked, filter)
 	}
 	return w, nil
 }
 
-// start returns the revision to watch from, once the filters are known to fit the schema.
+// start returns the revision to watch from, once each filter is known to fit the newest schema or that of the cursor.
 func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.Revision, err error) {
 	if cursor != nil {
 		if after, err = w.server.revisionOf(ctx, cursor); err != nil {
 			return 0, err
 		}
-		if w.fits(w.server.Replica.Head()) == nil {
+		if w.checkFilters(w.server.Replica.Head()) == nil {
 			return after, nil
 		}
 	}
@@ -127,16 +123,28 @@ func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.R
 	if after == 0 {
 		after = head.Revision
 	}
-	return after, w.fits(head)
+	unfit := w.checkFilters(head)
+	if unfit == nil || after >= head.SchemaRevision {
+		return after, unfit
+	}
+	// A relation that has been dropped since the cursor may have deletions that the watcher has yet to see.
+	then, err := w.server.Replica.At(ctx, after)
+	switch {
+	case err != nil && fault.From(err).Code == codes.OutOfRange: // The log's tail may be longer than the history.
+		return after, nil
+	case err != nil:
+		return 0, err
+	}
+	return after, w.checkFilters(then)
 }
 
-func (w *watcher) fits(snap *replica.Snapshot) error {
-	for _, filter := range w.checked {
-		if err := snap.Schema.CheckFilter(filter); err != nil {
-			return err
-		}
+// checkFilters forgets the unchecked filters that fit a snapshot's schema, and returns the fault of the first that is left.
+func (w *watcher) checkFilters(snap *replica.Snapshot) error {
+	w.unchecked = slices.DeleteFunc(w.unchecked, func(f tuple.Filter) bool { return snap.Schema.CheckFilter(f) == nil })
+	if len(w.unchecked) == 0 {
+		return nil
 	}
-	return nil
+	return snap.Schema.CheckFilter(w.unchecked[0])
 }
 
 func (w *watcher) wants(k tuple.Key) bool {
@@ -145,132 +153,3 @@ func (w *watcher) wants(k tuple.Key) bool {
 
 // authorize is repeated because a watch may outlive the key that began it.
 func (w *watcher) authorize() error { return callerOf(w.stream.Context()).check() }
-
-func (w *watcher) deliver(ctx context.Context, records []change.Record) error {
-	if err := w.authorize(); err != nil {
-		return err
-	}
-	// Each watcher decodes the records for itself, and holds them while its client stalls.
-	sizeBytes := 0
-	for i := range records {
-		sizeBytes += heldBytes(records[i].Updates)
-	}
-	held := budget.Part{Grant: budget.FromContext(ctx)}
-	if err := held.Resize(ctx, sizeBytes); err != nil {
-		return err
-	}
-	defer held.Release()
-	for i := range records {
-		var err error
-		switch record := &records[i]; {
-		case record.Kind == change.Write:
-			err = w.sendWrite(record)
-		case record.Kind == change.Schema && w.schemas:
-			err = w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(record.Revision), SchemaUpdated: true})
-		case record.Kind == change.Import:
-			err = w.sendImport(ctx, record)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if !w.checkpoints || len(records) == 0 {
-		return nil
-	}
-	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(records[len(records)-1].Revision), IsCheckpoint: true})
-}
-
-// heldBytes estimates the memory of a write's updates, and of the message that is made of some of them.
-func heldBytes(updates []tuple.Update) int {
-	textBytes := 0
-	for i := range updates {
-		textBytes += replyBytes(updates[i].Tuple)
-	}
-	return len(updates)*rowBytes + textBytes + min(textBytes, maxReplyBytes)
-}
-
-// commit sends the updates of one revision, as one message if they fit. Of several, only the last names the
-// revision, so a client that resumes in the middle gets all of them again.
-type commit struct {
-	*watcher
-	revision tuple.Revision
-	metadata []byte
-	maxBytes int
-
-	updates   []tuple.Update
-	sizeBytes int
-}
-
-func (c *commit) add(updates []tuple.Update) error {
-	for _, u := range updates {
-		if !c.wants(u.Key) {
-			continue
-		}
-		if c.sizeBytes >= c.maxBytes {
-			if err := c.send(c.updates, c.revision-1, c.metadata); err != nil {
-				return err
-			}
-			c.updates, c.sizeBytes = nil, 0
-		}
-		c.updates, c.sizeBytes = append(c.updates, u), c.sizeBytes+replyBytes(u.Tuple)
-	}
-	return nil
-}
-
-func (c *commit) finish() error {
-	if len(c.updates) == 0 {
-		return nil
-	}
-	return c.send(c.updates, c.revision, c.metadata)
-}
-
-func (w *watcher) sendWrite(record *change.Record) error {
-	c := commit{watcher: w, revision: record.Revision, metadata: record.Metadata, maxBytes: maxReplyBytes}
-	if err := c.add(record.Updates); err != nil {
-		return err
-	}
-	return c.finish()
-}
-
-// sendImport reads an import's rows from the nodes that hold them, since the log has none.
-func (w *watcher) sendImport(ctx context.Context, record *change.Record) error {
-	load, err := store.LoadOf(record)
-	if err != nil {
-		return err
-	}
-	c := commit{watcher: w, revision: record.Revision, metadata: load.Name().Metadata(), maxBytes: importMessageBytes}
-	held := budget.Part{Grant: budget.FromContext(ctx)}
-	defer held.Release()
-	err = w.server.Replica.EachImported(ctx, record.Revision, w.filters, func(page []tuple.Update) error {
-		if err := w.authorize(); err != nil {
-			return err
-		}
-		if err := held.Resize(ctx, heldBytes(page)+heldBytes(c.updates)); err != nil {
-			return err
-		}
-		return c.add(page)
-	})
-	if err == nil {
-		return c.finish()
-	}
-	if fault.From(err).Code == codes.OutOfRange {
-		return errWatchTooOld("the history no longer holds the rows of the import")
-	}
-	return err
-}
-
-func (w *watcher) send(updates []tuple.Update, through tuple.Revision, metadata []byte) error {
-	messages, err := wire.Updates(updates)
-	if err != nil {
-		return err
-	}
-	response := &v1.WatchResponse{Updates: messages, ChangesThrough: w.server.token(through)}
-	if len(metadata) > 0 {
-		fields, err := tuple.DecodeContext(string(metadata))
-		if err != nil {
-			return err
-		}
-		response.OptionalTransactionMetadata, response.FullRevisionMetadata = fields, []*structpb.Struct{fields}
-	}
-	return w.stream.Send(response)
-}

@@ -26,7 +26,7 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 	}
 	request := write.Request{Updates: make([]tuple.Update, len(req.GetUpdates()))}
 	for i, update := range req.GetUpdates() {
-		t, err := tupleOf(update.GetRelationship())
+		t, err := s.tupleOf(update.GetRelationship())
 		if err != nil {
 			return nil, inItem("updates", i, err)
 		}
@@ -165,6 +165,9 @@ func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
 
 // metadataOf encodes a write's metadata for the log, in the same form as a caveat's context.
 func metadataOf(fields *structpb.Struct) ([]byte, error) {
+	if err := checkNesting("the transaction metadata", fields); err != nil {
+		return nil, err
+	}
 	encoded, err := tuple.EncodeContext(fields)
 	if len(encoded) > maxMetadataBytes {
 		return nil, exceeds("TRANSACTION_METADATA_TOO_LARGE", "the size in bytes of the transaction metadata", len(encoded), maxMetadataBytes,

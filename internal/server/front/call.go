@@ -50,6 +50,8 @@ type Call struct {
 	stage    stage
 	window   int
 	received []byte
+	// expectedBytes is what is left of a stated content-length, or -1.
+	expectedBytes int64
 	// unsent is the rest of the message that is being sent.
 	unsent []byte
 	// heldBytes is the call's share of the connection's tally.
@@ -106,7 +108,7 @@ func (call *Call) end(block []byte) {
 			c.headers(call.id, block, true)
 		}
 		if !call.requestEnded {
-			_ = c.framer.WriteRSTStream(call.id, http2.ErrCodeNo)
+			c.resetStream(call.id, http2.ErrCodeNo)
 		}
 		c.wakeWriter()
 	}
@@ -163,7 +165,7 @@ func (call *Call) cancel() {
 // reset ends a call that cannot be given a status.
 func (call *Call) reset(code http2.ErrCode) {
 	if c := call.conn; !call.closed {
-		_ = c.framer.WriteRSTStream(call.id, code)
+		c.resetStream(call.id, code)
 		c.wakeWriter()
 		call.cancel()
 	}
@@ -183,6 +185,31 @@ func (call *Call) refuseWith(block []byte) {
 	call.release()
 }
 
+func (c *conn) resetStream(id uint32, code http2.ErrCode) {
+	c.lastReset = max(c.lastReset, id)
+	_ = c.framer.WriteRSTStream(id, code)
+}
+
+// receiver returns the call that a frame of data is for. If the frame breaks the protocol, it resets the stream instead.
+func (c *conn) receiver(id uint32, sizeBytes int, ended bool) *Call {
+	switch call, size := c.calls[id], int64(sizeBytes); {
+	case call == nil || call.closed:
+		if id > c.lastReset { // Otherwise the client may have sent it before it heard of our reset.
+			c.resetStream(id, http2.ErrCodeStreamClosed)
+		}
+	case call.requestEnded:
+		call.reset(http2.ErrCodeStreamClosed)
+	case call.expectedBytes < 0:
+		return call
+	case size > call.expectedBytes || ended && size < call.expectedBytes:
+		call.reset(http2.ErrCodeProtocol)
+	default:
+		call.expectedBytes -= size
+		return call
+	}
+	return nil
+}
+
 // receive takes a frame of data, which counts for length bytes with its padding.
 func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	c.mu.Lock()
@@ -190,8 +217,8 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacked))
 		c.unacked = 0
 	}
-	call := c.calls[id]
-	if call == nil || call.closed || call.requestEnded {
+	call := c.receiver(id, len(data), ended)
+	if call == nil {
 		c.mu.Unlock()
 		return
 	}

@@ -65,6 +65,8 @@ type conn struct {
 	spare []*Call
 	// Only the reader sets lastStream.
 	lastStream uint32
+	// lastReset is the highest stream that this end has reset.
+	lastReset uint32
 	// replies holds the calls in the replying stage, oldest first.
 	replies list.List
 	// keyed is set once a call has had a key, whose budget then pays for held.
@@ -183,7 +185,10 @@ func (c *conn) endTurn() {
 
 func (c *conn) readFrame() error {
 	header, err := c.framer.ReadFrameHeader()
-	if err != nil {
+	switch {
+	case errors.Is(err, http2.ErrFrameTooLarge):
+		return http2.ConnectionError(http2.ErrCodeFrameSize)
+	case err != nil:
 		return err
 	}
 	// The framer would allocate for, or copy, the two plain frames that make up nearly every call.
@@ -215,10 +220,16 @@ func (c *conn) handle(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
 		c.opening.begin(f.StreamID, f.StreamEnded())
+		c.opening.malformed = f.Priority.StreamDep == f.StreamID
 		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame:
 		return c.readHeaders(f.HeaderBlockFragment(), f.HeadersEnded())
-	case *http2.PriorityFrame, *http2.UnknownFrame:
+	case *http2.PriorityFrame:
+		if f.StreamDep == f.StreamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
+		return nil
+	case *http2.UnknownFrame:
 		return nil
 	}
 	if frame.Header().StreamID > c.lastStream {

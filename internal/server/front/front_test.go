@@ -275,7 +275,7 @@ func FuzzConnection(f *testing.F) {
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
 	for i, method := range []string{echoMethod, chatMethod} {
 		block.Reset()
-		for _, field := range [][2]string{{":method", "POST"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
+		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method}, {"content-type", "application/grpc"}, {"authorization", "key"}, {"grpc-timeout", "5S"}} {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		id := uint32(2*i + 1)
@@ -284,7 +284,7 @@ func FuzzConnection(f *testing.F) {
 		_ = framer.WriteWindowUpdate(id, 100)
 	}
 	_ = framer.WriteRSTStream(3, http2.ErrCodeCancel)
-	page := appendField(appendField(appendField(nil, ":method", "PUT"), ":path", "/"), "authorization", "key")
+	page := appendField(appendField(appendField(appendField(nil, ":method", "PUT"), ":scheme", "http"), ":path", "/"), "authorization", "key")
 	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: page, EndHeaders: true})
 	_ = framer.WriteData(5, true, []byte("abandon"))
 	f.Add(seed.Bytes())

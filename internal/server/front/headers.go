@@ -41,7 +41,14 @@ type opening struct {
 	// bytes measures the decoded headers.
 	bytes int
 
+	// pseudo has a bit for the role of each pseudo-header seen, and regular is set once any other has been.
+	pseudo    uint
+	regular   bool
+	malformed bool
+
 	method, authority, path, contentType string
+	// contentLength is -1 if none was stated.
+	contentLength int64
 	request
 }
 
@@ -61,7 +68,7 @@ type request struct {
 }
 
 func (o *opening) begin(stream uint32, ended bool) {
-	*o = opening{stream: stream, ended: ended, request: request{extra: o.extra[:0]}}
+	*o = opening{stream: stream, ended: ended, contentLength: -1, request: request{extra: o.extra[:0]}}
 }
 
 // role is what a header means to the port.
@@ -70,30 +77,67 @@ type role uint8
 const (
 	ownHeader role = iota
 	ignoredHeader
-	methodHeader
-	authorityHeader
-	pathHeader
+	forbiddenHeader
+	teHeader
+	contentLengthHeader
 	contentTypeHeader
 	authorizationHeader
 	timeoutHeader
 	encodingHeader
 	requestIDHeader
+	// The pseudo-headers come last.
+	methodHeader
+	schemeHeader
+	authorityHeader
+	pathHeader
 )
 
 var roles = map[string]role{
-	":scheme": ignoredHeader, "te": ignoredHeader, "user-agent": ignoredHeader, "grpc-accept-encoding": ignoredHeader,
-	":method": methodHeader, ":authority": authorityHeader, ":path": pathHeader, "content-type": contentTypeHeader,
+	":method": methodHeader, ":scheme": schemeHeader, ":authority": authorityHeader, ":path": pathHeader,
+	"connection": forbiddenHeader, "keep-alive": forbiddenHeader, "proxy-connection": forbiddenHeader,
+	"transfer-encoding": forbiddenHeader, "upgrade": forbiddenHeader,
+	"user-agent": ignoredHeader, "grpc-accept-encoding": ignoredHeader,
+	"te": teHeader, "content-length": contentLengthHeader, "content-type": contentTypeHeader,
 	"authorization": authorizationHeader, "grpc-timeout": timeoutHeader, "grpc-encoding": encodingHeader, RequestID: requestIDHeader,
 }
 
-func roleOf(name string) role { return roles[name] }
+func roleOf(name string) role {
+	r, known := roles[name]
+	if !known && (!httpguts.ValidHeaderFieldName(name) || strings.ToLower(name) != name) {
+		return forbiddenHeader
+	}
+	return r
+}
+
+// allows reports whether HTTP/2 lets a request have such a header with that value.
+func (r role) allows(value string) bool {
+	return r != forbiddenHeader && (r != teHeader || strings.EqualFold(value, "trailers")) && httpguts.ValidHeaderFieldValue(value)
+}
+
+// wellFormed reports whether the block is a request as RFC 9113 defines one.
+func (o *opening) wellFormed() bool {
+	const required = 1<<methodHeader | 1<<schemeHeader | 1<<pathHeader
+	return !o.malformed && o.pseudo&required == required && o.method != "" && o.path != "" && (!o.ended || o.contentLength <= 0)
+}
 
 func (o *opening) add(f *field) {
 	if o.bytes += f.size(); o.bytes > maxHeaderBytes {
 		return
 	}
+	if f.role < methodHeader {
+		o.regular = true
+	} else {
+		o.malformed = o.malformed || o.regular || o.pseudo&(1<<f.role) != 0
+		o.pseudo |= 1 << f.role
+	}
+	o.malformed = o.malformed || !f.allowed
 	switch f.role {
-	case ignoredHeader:
+	case ignoredHeader, forbiddenHeader, teHeader, schemeHeader:
+		return
+	case contentLengthHeader:
+		length, err := strconv.ParseUint(f.value, 10, 63)
+		o.malformed = o.malformed || err != nil || o.contentLength >= 0 && o.contentLength != int64(length)
+		o.contentLength = int64(length)
 		return
 	case methodHeader:
 		o.method = f.value

@@ -16,6 +16,12 @@ var errCompression = errors.New("a malformed block of headers")
 type field struct {
 	name, value string
 	role        role
+	allowed     bool
+}
+
+func newField(name, value string) field {
+	r := roleOf(name)
+	return field{name, value, r, r.allows(value)}
 }
 
 func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
@@ -24,7 +30,7 @@ func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
 var staticTable = func() (table [62]field) {
 	for i := 1; i < len(table); i++ {
 		f, _ := hpack.NewDecoder(0, nil).DecodeFull([]byte{0x80 | byte(i)}) // These indexes always exist.
-		table[i] = field{f[0].Name, f[0].Value, roleOf(f[0].Name)}
+		table[i] = newField(f[0].Name, f[0].Value)
 	}
 	return table
 }()
@@ -105,6 +111,7 @@ func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
 		return f, false
 	}
 	f.value = r.text()
+	f.allowed = f.role.allows(f.value)
 	return f, !r.failed
 }
 

@@ -25,7 +25,7 @@ func decodeBoth(t *testing.T, blocks [][]byte, valid bool) {
 			return // They differ on padded integers, and on where a table may be resized.
 		}
 		for _, f := range fields {
-			want.add(&field{f.Name, f.Value, roleOf(f.Name)})
+			want.add(new(newField(f.Name, f.Value)))
 		}
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("block %d: got %+v, want %+v", i, got, want)

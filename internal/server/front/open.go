@@ -32,16 +32,16 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	switch old := o.stream <= c.lastStream; {
-	case o.stream%2 == 0 || old && (!o.ended || o.path != ""):
+	case o.stream%2 == 0 || old && (!o.ended || o.pseudo != 0 || o.malformed):
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case old: // Trailers say only that the request has ended.
 		c.receive(o.stream, nil, 0, true)
 		return nil
 	}
-	m, authorization := c.server.webMethod, o.authorization
+	m, authorization := c.server.methods[o.path], o.authorization
 	if !o.isGRPC() {
-		authorization = bearer(authorization)
-	} else if m = c.server.methods[o.path]; m == nil {
+		m, authorization = c.server.webMethod(o.path), bearer(authorization)
+	} else if m == nil {
 		m = unknownMethod
 	}
 	client, identified := c.server.config.Identify(authorization)
@@ -55,8 +55,14 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keyed = c.keyed || identified
-	if c.lastStream = o.stream; o.stream > c.finalStream || len(c.calls) >= 2*wideStreams {
-		return c.framer.WriteRSTStream(o.stream, http2.ErrCodeRefusedStream)
+	c.lastStream = o.stream
+	switch {
+	case o.stream > c.finalStream || len(c.calls) >= 2*wideStreams:
+		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
+		return nil
+	case o.bytes <= maxHeaderBytes && !o.wellFormed():
+		c.resetStream(o.stream, http2.ErrCodeProtocol)
+		return nil
 	}
 	call := c.open(o, m)
 	if call.client, call.identified = client, identified; crowded != nil {
@@ -80,7 +86,7 @@ func (c *conn) open(o *opening, m *method) *Call {
 	extra := append(call.extra[:0], o.extra...)
 	*call = Call{
 		conn: c, id: o.stream, method: m, request: o.request, readAt: c.readAt,
-		window: c.newWindow, received: call.received[:0], requestEnded: o.ended,
+		window: c.newWindow, received: call.received[:0], requestEnded: o.ended, expectedBytes: o.contentLength,
 	}
 	call.extra, c.calls[call.id] = extra, call
 	return call
@@ -97,7 +103,7 @@ func (call *Call) begin(o *opening) {
 	case o.bytes > maxHeaderBytes:
 		call.refuse(errLongHeaders)
 	case m.web:
-		if r := o.webRequest(); r == nil || r.Method == "" {
+		if r := o.webRequest(); r == nil {
 			call.reset(http2.ErrCodeProtocol)
 		} else {
 			call.startHandler(func(s *stream) error { return s.serveWeb(r) })

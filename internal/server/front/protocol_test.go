@@ -63,11 +63,15 @@ func connectPeer(t *testing.T, settings ...http2.Setting) *peer {
 	return p
 }
 
-// open begins a call. Later fields replace earlier ones.
+// open begins a call, with some more fields.
 func (p *peer) open(stream uint32, method string, fields ...string) {
+	p.request(stream, append([]string{":method", "POST", ":scheme", "http", ":path", method, "content-type", "application/grpc", "authorization", "key"}, fields...))
+}
+
+func (p *peer) request(stream uint32, fields []string) {
 	var block bytes.Buffer
 	encoder := hpack.NewEncoder(&block)
-	for f := range slices.Chunk(append([]string{":method", "POST", ":path", method, "content-type", "application/grpc", "authorization", "key"}, fields...), 2) {
+	for f := range slices.Chunk(fields, 2) {
 		_ = encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
 	}
 	first := block.Next(maxFrameBytes)
@@ -114,9 +118,41 @@ func TestProtocol(t *testing.T) {
 			_ = p.WriteSettings(window(1), window(100))
 			p.expect(0, "9 bytes", ok)
 		},
+		"a malformed request costs only its stream": func(t *testing.T) {
+			p, stream := connectPeer(t), uint32(1)
+			for _, fields := range []string{
+				":method POST :scheme http :path /a :path /b", ":method POST :path /", ":scheme http :path /", ":method POST :scheme http",
+				":method POST :scheme http a b :path /", ":method POST :scheme http :path / :status 200", ":method POST :scheme http :path / A b",
+				":method POST :scheme http :path / connection close", ":method POST :scheme http :path / te gzip",
+				":method POST :scheme http :path / a b\x00c", ":method POST :scheme http :path / content-length -1",
+				":method POST :scheme http :path / content-length 1 content-length 2",
+			} {
+				p.request(stream, strings.Fields(fields))
+				p.expect(0, "reset: PROTOCOL_ERROR")
+				p.say(stream, "now", true)
+				p.expect(0)
+				stream += 2
+			}
+			for length, want := range map[string]string{"9": "reset: PROTOCOL_ERROR", "10": ok, "11": "reset: PROTOCOL_ERROR"} {
+				p.open(stream, echoMethod, "content-length", length)
+				p.say(stream, "now", true)
+				p.expect(0, want)
+				stream += 2
+			}
+		},
+		"data after a request's end is an error": func(t *testing.T) {
+			p := connectPeer(t)
+			for i, word := range []string{"now", "wait"} {
+				p.open(uint32(2*i+1), echoMethod)
+				p.say(uint32(2*i+1), word, true)
+				synctest.Wait()
+				p.say(uint32(2*i+1), word, true)
+				p.expect(0, "reset: STREAM_CLOSED")
+			}
+		},
 		"only a POST is a call": func(t *testing.T) {
 			p := connectPeer(t)
-			p.open(1, echoMethod, ":method", "GET")
+			p.request(1, []string{":method", "GET", ":scheme", "http", ":path", echoMethod, "content-type", "application/grpc", "authorization", "key"})
 			p.say(1, "plain", true)
 			p.expect(0, ":status: 405", "grpc-status: 13")
 		},

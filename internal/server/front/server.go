@@ -41,6 +41,8 @@ type Config struct {
 	Identify func(authorization string) (client string, ok bool)
 	// Describe says how a method's memory is counted, and whether anonymous clients may call it.
 	Describe func(method string) (kind budget.Kind, public bool)
+	// MethodOf, if set, names the method whose account pays for a request that is not gRPC, by its path.
+	MethodOf func(path string) string
 	// Refuse returns the answer to an anonymous call of any other method, for which no handler runs.
 	Refuse func(method, authorization string) *status.Status
 	// Budget pays for the calls of clients with keys.
@@ -53,6 +55,8 @@ type Config struct {
 	NewBatch func() Batch
 	// MaxMessageBytes is the size of the largest request message.
 	MaxMessageBytes int
+	// Draining, if set, reports that the server will soon stop.
+	Draining func() bool
 	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
 }
@@ -68,7 +72,7 @@ type method struct {
 	name   string
 	kind   budget.Kind
 	public bool
-	// web marks the method that stands for every request that is not gRPC.
+	// web marks the method that stands for a request that is not gRPC.
 	web     bool
 	service any
 	unary   grpc.MethodHandler
@@ -80,7 +84,6 @@ type method struct {
 type Server struct {
 	config    Config
 	methods   map[string]*method
-	webMethod *method
 	web       *http.Server
 	webGate   *gate
 	turns     *turns
@@ -104,7 +107,6 @@ func New(c Config) *Server {
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
 	s.keyed.limit = files - 2*s.anonymous.limit
-	s.webMethod = &method{web: true, kind: budget.Reads}
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
@@ -120,7 +122,8 @@ type greetedKey struct{}
 // serveHTTP serves a request of HTTP/1.1.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	socket := r.Context().Value(greetedKey{}).(*greeted).socket
-	if time.Now().After(socket.retireAt) {
+	// A connection that is kept until the stop is closed under the client's next request, which it may not repeat.
+	if time.Now().After(socket.retireAt) || s.config.Draining != nil && s.config.Draining() {
 		w.Header().Set("Connection", "close")
 	}
 	if id := r.Header.Get(RequestID); IsRequestID(id) {

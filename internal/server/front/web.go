@@ -9,11 +9,22 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
+
+func (s *Server) webMethod(path string) *method {
+	m := &method{web: true, kind: budget.Reads}
+	if s.config.MethodOf != nil {
+		m.kind, _ = s.config.Describe(s.config.MethodOf(path))
+	}
+	return m
+}
 
 // webRequest returns a request that is not gRPC as net/http would, or nil if it is malformed.
 func (o *opening) webRequest() *http.Request {
 	r := &http.Request{Method: o.method, Proto: "HTTP/2.0", ProtoMajor: 2, Host: o.authority, RequestURI: o.path, Header: http.Header{}}
+	r.ContentLength = o.contentLength
 	for name, value := range map[string]string{"Authorization": o.authorization, "Content-Type": o.contentType} {
 		if value != "" {
 			r.Header.Set(name, value)
@@ -23,9 +34,6 @@ func (o *opening) webRequest() *http.Request {
 		r.Header.Add(f.name, f.value)
 	}
 	var err error
-	if r.ContentLength, err = strconv.ParseInt(r.Header.Get("Content-Length"), 10, 64); err != nil {
-		r.ContentLength = -1
-	}
 	if r.URL, err = url.ParseRequestURI(o.path); err != nil {
 		return nil
 	}

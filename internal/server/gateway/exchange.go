@@ -7,7 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -94,6 +98,9 @@ func (x *exchange) Read(p []byte) (int, error) {
 	if err == nil || errors.Is(err, io.EOF) {
 		_ = x.control.SetReadDeadline(time.Time{})
 	}
+	if status.Code(err) == codes.Unavailable { // The port had no room for the body as it arrived.
+		x.refusal = err
+	}
 	x.messageBytes, x.valueBytes = x.messageBytes+int64(n), x.valueBytes+budget.JSONValueBytes(p[:n])
 	if err := x.charge(); err != nil {
 		return 0, err
@@ -124,12 +131,18 @@ func (x *exchange) await(write func() error) error {
 	return write()
 }
 
-func (x *exchange) drain() error {
-	err := x.await(func() error {
-		n, err := x.ResponseWriter.Write(x.unwritten)
-		x.sentBytes += n
-		return err
-	})
+// drain writes in pieces, so that a client which reads a long message steadily is not taken for silent.
+func (x *exchange) drain() (err error) {
+	for piece := range slices.Chunk(x.unwritten, 2*writeBytes) {
+		err = x.await(func() error {
+			n, err := x.ResponseWriter.Write(piece)
+			x.sentBytes += n
+			return err
+		})
+		if err != nil {
+			break
+		}
+	}
 	if x.unwritten = x.unwritten[:0]; cap(x.unwritten) > 2*writeBytes {
 		x.unwritten = nil // Only the message that needed it was charged for it.
 	}

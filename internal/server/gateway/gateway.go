@@ -48,6 +48,7 @@ func New(cfg Config) http.Handler {
 		runtime.WithMarshalerOption(runtime.MIMEWildcard, codec),
 		runtime.WithMetadata(passedHeaders),
 		runtime.WithMetadata(routed),
+		runtime.WithDisablePathLengthFallback(), // It would consume a body that curl has called a form.
 		runtime.WithErrorHandler(reportRefusal),
 		runtime.WithForwardResponseOption(trailersAsHeaders),
 	)

@@ -9,8 +9,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/structpb"
 )
 
 // marshaler is grpc-gateway's default, with a strict way to read requests and a faster way to write the API's replies.
@@ -122,7 +125,7 @@ func (l *layout) append(text, wire []byte) (_ []byte, err error) {
 		if err := proto.Unmarshal(wire, message); err != nil {
 			return nil, err
 		}
-		return protojson.MarshalOptions{EmitUnpopulated: true}.MarshalAppend(text, message)
+		return appendGeneral(text, message)
 	}
 	text = append(text, '{')
 	var seen uint64
@@ -196,5 +199,35 @@ func (f *field) appendNumber(text []byte, n uint64) []byte {
 		return strconv.AppendInt(text, int64(n), 10)
 	default:
 		return append(strconv.AppendUint(append(text, '"'), n, 10), '"')
+	}
+}
+
+// appendGeneral writes a value that JSON lacks as structpb's AsMap has it: "NaN", "Infinity", "-Infinity", or null if it is unset.
+func appendGeneral(text []byte, message proto.Message) ([]byte, error) {
+	options := protojson.MarshalOptions{EmitUnpopulated: true}
+	if whole, err := options.MarshalAppend(text, message); err == nil {
+		return whole, nil
+	}
+	_ = protorange.Range(message.ProtoReflect(), func(path protopath.Values) error { // Only this function could fail it.
+		if m, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			makePrintable(m.Interface())
+		}
+		return nil
+	})
+	return options.MarshalAppend(text, message)
+}
+
+func makePrintable(message proto.Message) {
+	value, ok := message.(*structpb.Value)
+	if !ok {
+		return
+	}
+	switch value.GetKind().(type) {
+	case nil:
+		value.Kind = &structpb.Value_NullValue{}
+	case *structpb.Value_NumberValue:
+		if name, ok := value.AsInterface().(string); ok {
+			value.Kind = &structpb.Value_StringValue{StringValue: name}
+		}
 	}
 }

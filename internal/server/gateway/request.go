@@ -12,20 +12,32 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // No part of a request is ignored. Most fields narrow what a call does, so one that is dropped
 // makes a deletion take more, or a check answer from older data.
 
-var errTrailingText = errors.New("the body does not end where its message does")
+var (
+	errTrailingText = errors.New("the body does not end where its message does")
+	errNoBody       = errors.New("the request has no body")
+)
 
-// NewDecoder reads a request's messages. It refuses unknown fields and enum values, and anything
-// after the message of a call that takes only one.
+// NewDecoder reads a request's messages. It refuses unknown fields and enum values, and anything after the message of
+// a call that takes only one, and a change with no body, which would otherwise be acknowledged as an empty one.
 func (m *marshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	values := json.NewDecoder(body)
 	messages := runtime.DecoderWrapper{Decoder: values}
 	return runtime.DecoderFunc(func(message any) error {
-		if err := messages.Decode(message); err != nil {
+		first := values.InputOffset() == 0
+		switch err := messages.Decode(message); {
+		case errors.Is(err, io.EOF) && first && isChange(message):
+			return errNoBody
+		case err != nil:
+			return err
+		}
+		if err := refuseUnknownEnums(message.(proto.Message).ProtoReflect()); err != nil {
 			return err
 		}
 		switch message.(type) {
@@ -41,6 +53,40 @@ func (m *marshaler) NewDecoder(body io.Reader) runtime.Decoder {
 			return errTrailingText
 		}
 	})
+}
+
+func isChange(message any) bool {
+	switch message.(type) {
+	case *v1.WriteRelationshipsRequest, *v1.DeleteRelationshipsRequest, *v1.WriteSchemaRequest,
+		*v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
+		return true
+	}
+	return false
+}
+
+// refuseUnknownEnums looks at a request's own fields, where protojson takes any number. Deeper ones are operations, which handlers check.
+func refuseUnknownEnums(request protoreflect.Message) error {
+	for field, value := range request.Range {
+		if field.Enum() == nil {
+			continue
+		}
+		for _, number := range enumNumbers(field, value) {
+			if field.Enum().Values().ByNumber(number) == nil {
+				return fmt.Errorf("invalid value for enum field %s: %d", field.JSONName(), number)
+			}
+		}
+	}
+	return nil
+}
+
+func enumNumbers(field protoreflect.FieldDescriptor, value protoreflect.Value) (numbers []protoreflect.EnumNumber) {
+	if !field.IsList() {
+		return append(numbers, value.Enum())
+	}
+	for i := range value.List().Len() {
+		numbers = append(numbers, value.List().Get(i).Enum())
+	}
+	return numbers
 }
 
 // refuseQuery refuses query parameters, which no call reads.

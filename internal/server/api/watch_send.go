@@ -1,0 +1,215 @@
+package api
+
+import (
+	"bytes"
+	"context"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+const (
+	// A batch of the log is sifted without waiting for a turn if it is under briefBytes, counted once more for every filtersPerDecode filters.
+	briefBytes       = 16 << 10
+	filtersPerDecode = 16
+	// eventBytes is an event without its updates and metadata.
+	eventBytes = 128
+)
+
+// event is what a watcher wants of one record. It is compact, and keeps none of the record in memory, since a client may stall.
+type event struct {
+	kind     change.Kind
+	revision tuple.Revision
+	metadata []byte
+	// updates holds those of a write, as tuple.AppendUpdate wrote them.
+	updates string
+}
+
+// deliver sends what the watcher wants of a batch of the log. Each watcher decodes that for itself, which is work for a long read's turn.
+func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]change.Record, error)) error {
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
+	var events []event
+	var last tuple.Revision
+	sift := func() error {
+		if err := held.Resize(ctx, budget.Copies*sizeBytes); err != nil {
+			return err
+		}
+		records, err := decode()
+		if err != nil {
+			return err
+		}
+		last = records[len(records)-1].Revision
+		events, err = w.eventsOf(records)
+		return err
+	}
+	err := held.Resize(ctx, sizeBytes)
+	switch {
+	case err != nil:
+	case sizeBytes*(1+len(w.filters)/filtersPerDecode) < briefBytes:
+		err = sift()
+	default:
+		err = w.server.pace.page(ctx, sift)
+	}
+	if err != nil {
+		return err
+	}
+	for _, e := range events {
+		sizeBytes += eventBytes + len(e.metadata) + len(e.updates)
+	}
+	if err := held.Resize(ctx, sizeBytes); err != nil {
+		return err
+	}
+	return w.sendEvents(ctx, events, last)
+}
+
+func (w *watcher) eventsOf(records []change.Record) (events []event, _ error) {
+	var wanted []byte
+	for i := range records {
+		r := &records[i]
+		wanted = wanted[:0]
+		for _, u := range r.Updates {
+			if w.wants(u.Key) {
+				wanted = tuple.AppendUpdate(wanted, u)
+			}
+		}
+		switch {
+		case r.Kind == change.Write && len(wanted) > 0:
+			events = append(events, event{kind: r.Kind, revision: r.Revision, metadata: bytes.Clone(r.Metadata), updates: string(wanted)})
+		case r.Kind == change.Schema && w.schemas:
+			events = append(events, event{kind: r.Kind, revision: r.Revision})
+		case r.Kind == change.Import:
+			load, err := store.LoadOf(r)
+			if err != nil {
+				return nil, err
+			}
+			events = append(events, event{kind: r.Kind, revision: r.Revision, metadata: load.Name().Metadata()})
+		}
+	}
+	return events, nil
+}
+
+func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Revision) error {
+	if err := w.authorize(); err != nil {
+		return err
+	}
+	for _, e := range events {
+		var err error
+		switch e.kind {
+		case change.Write:
+			err = w.sendWrite(ctx, e)
+		case change.Import:
+			err = w.sendImport(ctx, e)
+		default:
+			err = w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(e.revision), SchemaUpdated: true})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !w.checkpoints {
+		return nil
+	}
+	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(last), IsCheckpoint: true})
+}
+
+// heldBytes estimates the memory of some updates, and of the message that is made of them.
+func heldBytes(updates []tuple.Update) (sizeBytes int) {
+	for i := range updates {
+		sizeBytes += rowBytes + replyBytes(updates[i].Tuple) + contextValueBytes(updates[i].Context)
+	}
+	return sizeBytes
+}
+
+// commit sends the updates of one revision, as one message if they fit. Of several, only the last names the
+// revision, so a client that resumes in the middle gets all of them again.
+type commit struct {
+	*watcher
+	event    event
+	maxBytes int
+
+	updates   []tuple.Update
+	sizeBytes int
+}
+
+func (c *commit) add(ctx context.Context, u tuple.Update) error {
+	if c.sizeBytes >= c.maxBytes {
+		if err := c.send(ctx, c.event.revision-1); err != nil {
+			return err
+		}
+	}
+	c.updates, c.sizeBytes = append(c.updates, u), c.sizeBytes+replyBytes(u.Tuple)
+	return nil
+}
+
+// send sends the updates that have gathered, if there are any.
+func (c *commit) send(ctx context.Context, through tuple.Revision) error {
+	updates := c.updates
+	c.updates, c.sizeBytes = nil, 0
+	if len(updates) == 0 {
+		return nil
+	}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	if err := held.Resize(ctx, heldBytes(updates)+contextValueBytes(string(c.event.metadata))); err != nil {
+		return err
+	}
+	defer held.Release()
+	messages, err := wire.Updates(updates)
+	if err != nil {
+		return err
+	}
+	response := &v1.WatchResponse{Updates: messages, ChangesThrough: c.server.token(through)}
+	if len(c.event.metadata) > 0 {
+		fields, err := tuple.DecodeContext(string(c.event.metadata))
+		if err != nil {
+			return err
+		}
+		pruneNesting(fields) // An earlier release may have stored it.
+		response.OptionalTransactionMetadata, response.FullRevisionMetadata = fields, []*structpb.Struct{fields}
+	}
+	return c.stream.Send(response)
+}
+
+func (w *watcher) sendWrite(ctx context.Context, e event) error {
+	c := commit{watcher: w, event: e, maxBytes: maxReplyBytes}
+	for updates := tuple.NewDecoder(e.updates); updates.Len() > 0; {
+		if err := c.add(ctx, updates.Update()); err != nil {
+			return err
+		}
+	}
+	return c.send(ctx, e.revision)
+}
+
+// sendImport reads an import's rows from the nodes that hold them, since the log has none.
+func (w *watcher) sendImport(ctx context.Context, e event) error {
+	c := commit{watcher: w, event: e, maxBytes: importMessageBytes}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
+	err := w.server.Replica.EachImported(ctx, e.revision, w.filters, func(page []tuple.Update) error {
+		err := w.authorize()
+		if err == nil {
+			err = held.Resize(ctx, heldBytes(page))
+		}
+		for i := 0; err == nil && i < len(page); i++ {
+			if w.wants(page[i].Key) {
+				err = c.add(ctx, page[i])
+			}
+		}
+		return err
+	})
+	if err == nil {
+		return c.send(ctx, e.revision)
+	}
+	if fault.From(err).Code == codes.OutOfRange {
+		return errWatchTooOld("the history no longer holds the rows of the import")
+	}
+	return err
+}
