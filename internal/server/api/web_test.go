@@ -41,6 +41,9 @@ func webOf(t *testing.T, node *testcluster.Process, http2 bool) web {
 func (w web) post(path string, body io.Reader, headers ...string) (int, *bufio.Reader) {
 	req := must.Get(http.NewRequestWithContext(w.t.Context(), http.MethodPost, "http://node"+path, body))
 	req.Header.Set("Authorization", "Bearer "+testcluster.Key)
+	if limited, ok := body.(*io.LimitedReader); ok {
+		req.ContentLength = limited.N
+	}
 	for i := 0; i < len(headers); i += 2 {
 		req.Header.Set(headers[i], headers[i+1])
 	}
@@ -92,12 +95,13 @@ func TestABodyThatFindsNoRoomIsNotCalledInvalid(t *testing.T) {
 		const bodyBytes = 200 << 10
 		body, sender := io.Pipe()
 		go func() {
+			_, _ = io.WriteString(sender, "{  ")
 			time.Sleep(time.Second) // The call has been admitted by now.
 			fill(t, cluster.Nodes[0], budget.Reads, 1<<10)
-			_, _ = io.WriteString(sender, "{"+strings.Repeat(" ", bodyBytes)+"}") // A refusal may cut it short.
+			_, _ = io.WriteString(sender, strings.Repeat(" ", bodyBytes-4)+"}") // A refusal may cut it short.
 			_ = sender.Close()
 		}()
-		if status, _ := webOf(t, cluster.Nodes[0], true).post("/v1/schema/read", body); status != http.StatusServiceUnavailable {
+		if status, _ := webOf(t, cluster.Nodes[0], true).post("/v1/schema/read", io.LimitReader(body, bodyBytes)); status != http.StatusServiceUnavailable {
 			t.Errorf("got %d", status)
 		}
 	})
@@ -110,7 +114,8 @@ func TestANodeThatIsStoppingKeepsNoConnection(t *testing.T) {
 			if stopping {
 				cluster.Nodes[0].Node.API.Drain()
 			}
-			resp := must.Get(web.transport.RoundTrip(must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://node/healthz", nil))))
+			req := must.Get(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://node/healthz", nil))
+			resp := must.Get(web.transport.RoundTrip(req)) //nolint:bodyclose // The next line does.
 			if _ = resp.Body.Close(); resp.Close != stopping {
 				t.Errorf("when stopping is %v, closing is %v", stopping, resp.Close)
 			}

@@ -63,6 +63,7 @@ type Call struct {
 	stalled   time.Duration
 	// requestEnded and closed say that the client will send no more, and that it wants no more.
 	requestEnded, closed bool
+	cancelled            bool // It is counted in the connection's.
 	context              inlineContext
 	stream               *stream       // Set in the ordinary stage.
 	queued               *list.Element // Set in the replying stage.
@@ -120,6 +121,9 @@ func (call *Call) end(block []byte) {
 func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
+	if call.cancelled {
+		c.cancelled--
+	}
 	call.leaveInline()
 	c.held.Return(call.heldBytes)
 	if call.queued != nil {
@@ -150,7 +154,11 @@ func (call *Call) leaveInline() {
 
 // cancel notes that the client has given up.
 func (call *Call) cancel() {
-	call.closed = true
+	if call.cancelled {
+		return
+	}
+	call.closed, call.cancelled = true, true
+	call.conn.cancelled++
 	switch call.stage {
 	case awaitingRequest, replying:
 		call.release()

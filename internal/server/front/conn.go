@@ -63,6 +63,8 @@ type conn struct {
 	output
 	calls map[uint32]*Call
 	spare []*Call
+	// cancelled counts those of the calls that the client has given up.
+	cancelled int
 	// Only the reader sets lastStream.
 	lastStream uint32
 	// lastReset is the highest stream that this end has reset.

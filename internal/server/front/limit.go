@@ -20,6 +20,16 @@ type streamLimit struct {
 	inlined int
 	since   time.Time
 	wide    bool
+	// widened stays set, since a client may have opened its calls before it heard of a lower limit.
+	widened bool
+}
+
+// most returns how many calls a client that obeys may have open.
+func (l *streamLimit) most() int {
+	if l.widened {
+		return wideStreams
+	}
+	return maxStreams
 }
 
 // update returns a new limit to announce, or zero.
@@ -29,7 +39,7 @@ func (l *streamLimit) update(now time.Time) uint32 {
 		return 0
 	}
 	was := l.wide
-	*l = streamLimit{since: now, wide: busy}
+	*l = streamLimit{since: now, wide: busy, widened: l.widened || busy}
 	switch {
 	case busy == was:
 		return 0

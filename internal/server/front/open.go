@@ -57,7 +57,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	c.keyed = c.keyed || identified
 	c.lastStream = o.stream
 	switch {
-	case o.stream > c.finalStream || len(c.calls) >= 2*wideStreams:
+	case o.stream > c.finalStream || len(c.calls)-c.cancelled >= c.limit.most() || len(c.calls) >= 2*wideStreams:
 		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
 		return nil
 	case o.bytes <= maxHeaderBytes && !o.wellFormed():

@@ -150,6 +150,19 @@ func TestProtocol(t *testing.T) {
 				p.expect(0, "reset: STREAM_CLOSED")
 			}
 		},
+		"calls past the limit are refused": func(t *testing.T) {
+			p := connectPeer(t)
+			for i := range uint32(maxStreams) {
+				p.open(2*i+1, echoMethod)
+			}
+			p.expect(0)
+			p.open(2*maxStreams+1, echoMethod)
+			p.expect(0, "reset: REFUSED_STREAM")
+			_ = p.WriteRSTStream(1, http2.ErrCodeCancel)
+			p.open(2*maxStreams+3, echoMethod)
+			p.say(2*maxStreams+3, "now", true)
+			p.expect(0, ok)
+		},
 		"only a POST is a call": func(t *testing.T) {
 			p := connectPeer(t)
 			p.request(1, []string{":method", "GET", ":scheme", "http", ":path", echoMethod, "content-type", "application/grpc", "authorization", "key"})
