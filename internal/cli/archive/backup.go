@@ -45,6 +45,14 @@ type Manifest struct {
 	Relationships int           `json:"relationships"`
 	// SHA256 maps each of the other files to its checksum.
 	SHA256 map[string]string `json:"sha256"`
+	// Checksum covers the other fields. Earlier releases saved none.
+	Checksum string `json:"checksum,omitempty"`
+}
+
+func (m Manifest) checksum() string {
+	m.Checksum = ""
+	text, _ := json.Marshal(m) // Each field has been JSON before.
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
 // Backup writes the schema and relationships of the last snapshot as of a time, or of the newest if that is zero, to a
@@ -85,6 +93,7 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, a
 	if err != nil {
 		return m, plain(err)
 	}
+	m.Checksum = m.checksum()
 	_, err = writeFile(dir, manifestFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
 	return m, cmp.Or(err, syncDir(dir), syncDir(filepath.Dir(dir)))
 }
@@ -164,6 +173,9 @@ func VerifyBackup(dir string) (m Manifest, _ error) {
 	}
 	if m.Format != backupFormat {
 		return m, fmt.Errorf("the backup has format %d, and this release reads only %d; restore it with a newer one", m.Format, backupFormat)
+	}
+	if m.Checksum != "" && m.Checksum != m.checksum() {
+		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", manifestFile)
 	}
 	for _, name := range []string{schemaFile, relationshipsFile} {
 		file, err := os.Open(filepath.Join(dir, name))

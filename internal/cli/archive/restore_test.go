@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -334,5 +335,22 @@ func TestAClusterThatWasEmptiedTakesNoRestore(t *testing.T) {
 	if _, err := f.restore(dir); err == nil || !strings.Contains(err.Error(), "has had one") {
 		reply, checkErr := f.check(wire.AtLeast(revoked), grant)
 		t.Errorf("the second restore gave %v, and a check with the token of the revocation %v, %v", err, reply.GetPermissionship(), checkErr)
+	}
+}
+
+func TestNoFlippedBitInAManifestChangesWhatIsRestored(t *testing.T) {
+	old := start(t, testSchema)
+	old.client.MustWrite(testcluster.Touch(viewers(3)...))
+	dir := start(t, "").mustRestore(old.backup()).backup() // It has a lineage.
+	want, path := must.Get(VerifyBackup(dir)), filepath.Join(dir, manifestFile)
+	whole := must.Get(os.ReadFile(path))
+	for bit := range 8 * len(whole) {
+		damaged := slices.Clone(whole)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		must.Do(os.WriteFile(path, damaged, 0o600))
+		got, err := VerifyBackup(dir)
+		if err == nil && (got.Snapshot != want.Snapshot || got.Lineage != want.Lineage || got.Relationships != want.Relationships) {
+			t.Fatalf("%s passed for %s", damaged, whole)
+		}
 	}
 }
