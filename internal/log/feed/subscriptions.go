@@ -90,7 +90,7 @@ func (ss *subscriptions) run() {
 	ctx := ss.client.ctx
 	var opened sync.WaitGroup
 	defer opened.Wait()
-	for wanted := 1; ; {
+	for wanted := 1; ctx.Err() == nil; {
 		if candidates := append(slices.Clone(*ss.relays.Load()), theVoter); !slices.Equal(candidates, ss.candidates) {
 			ss.candidates, wanted = candidates, 1
 		}
