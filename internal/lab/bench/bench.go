@@ -23,7 +23,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/target"
-	"quillhouse.example/pemba/internal/lab/bench/verify"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 )
 
@@ -38,6 +37,9 @@ type Session struct {
 
 	dir   string
 	state *history.State
+	// adopted counts the commits that catchUp has read since the last verification. unread is set if it could not.
+	adopted int
+	unread  bool
 }
 
 // Open returns a session with the state kept in dir, or with none if dir is empty.
@@ -92,8 +94,21 @@ func (s *Session) Load(ctx context.Context, scenarios []string, part target.Part
 		if err := s.load(ctx, target.Load{World: s.World, Scenario: scenario, Part: part, Streams: streams, Resume: s.state.Loading}); err != nil {
 			return err
 		}
+		if s.state.At.Token == "" && part.Of == 1 && scenario == "" {
+			if err := s.noteLoaded(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
+}
+
+// noteLoaded notes the snapshot that is exactly the loaded data, so that every later write can be read from there.
+func (s *Session) noteLoaded(ctx context.Context) (err error) {
+	if s.state.At, err = s.Target.Head(ctx, s.Target.Nodes...); err != nil {
+		return err
+	}
+	return s.save()
 }
 
 func (s *Session) load(ctx context.Context, l target.Load) error {
@@ -139,15 +154,15 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 	if err != nil {
 		return nil, err
 	}
+	if s.state.At.Token == "" {
+		s.state.At = head
+	}
 	if config.Sample > 0 {
 		if err := s.catchUp(ctx, head); err != nil {
 			return nil, err
 		}
 	}
-	if !s.state.Behind {
-		// Until the run is verified, the state lacks its writes.
-		s.state.At, s.state.Behind = head, true
-	}
+	s.state.Behind = true // Until the run is verified, the state lacks its writes.
 	if err := s.save(); err != nil {
 		return nil, err
 	}
@@ -164,32 +179,5 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 	if config.Sample == 0 {
 		return report.New(result.Measurement, nil), nil
 	}
-	return s.verified(result.Measurement, result.Record)
-}
-
-// catchUp reads through Watch any writes that the state lacks.
-func (s *Session) catchUp(ctx context.Context, through history.Snapshot) error {
-	switch {
-	case through.Revision < s.state.At.Revision:
-		return fmt.Errorf("the server is at revision %d, and %s is at %d: it is another server's state, or writes were lost", through.Revision, s.dir, s.state.At.Revision)
-	case !s.state.Behind:
-		return nil
-	case through.Revision == 0:
-		return errors.New("an earlier run was interrupted or not verified, and this server's tokens cannot order its writes; load the data again")
-	}
-	var changes []history.Change
-	err := s.Target.Changes(ctx, s.World, s.state.At, through, func(c history.Change) { changes = append(changes, c) })
-	if err != nil {
-		return fmt.Errorf("read the writes that earlier runs left unverified: %w", err)
-	}
-	verify.Adopt(s.World, s.state, changes, through)
-	return nil
-}
-
-func (s *Session) verified(m *report.Measurement, records ...*history.Record) (*report.Report, error) {
-	verification, err := verify.Run(s.World, s.state, records...)
-	if err != nil {
-		return nil, err
-	}
-	return report.New(m, verification), s.save()
+	return s.verified(ctx, result.Measurement, result.Record)
 }

@@ -295,3 +295,47 @@ func TestLoadingRefusesAServerThatIsInUse(t *testing.T) {
 		}
 	}
 }
+
+func TestARunAfterOneThatWasNeverMergedIsVerified(t *testing.T) {
+	f := start(t, "quillhouse")
+	f.runParts(t, true)
+	f.clean(f.config(driver.Lean))
+	f.runParts(t, true)
+	if r := f.clean(f.config(driver.Lean)); r.Verification.Unread || r.Verification.Adopted == 0 {
+		t.Errorf("the verifier did not read the other run's writes: %+v", r.Verification)
+	}
+}
+
+// An earlier run's writes may have been held up in the network, and commit during this one.
+func TestWritesThatNoRecordHoldsAreReadBeforeAnswersAreJudged(t *testing.T) {
+	f := start(t, "quillhouse")
+	held, config := f.config(driver.Lean), f.config(driver.Standard)
+	held.Sample, held.WriteRate = 0, 300
+	var released atomic.Bool
+	f.lie.Store(new(func(request, _ any, call func() error) error {
+		if _, write := request.(*v1.WriteRelationshipsRequest); write && !released.Swap(true) {
+			if _, err := driver.Run(t.Context(), f.World, f.Target, held); err != nil {
+				t.Error(err)
+			}
+		}
+		return call()
+	}))
+	if r := f.clean(config); r.Verification.Adopted == 0 {
+		t.Errorf("the verifier did not read the other run's writes: %+v", r.Verification)
+	}
+}
+
+func TestAWriteThatIsAppliedTwiceFailsTheVerifier(t *testing.T) {
+	f := start(t, "quillhouse")
+	f.lie.Store(new(func(request, _ any, call func() error) error {
+		if _, write := request.(*v1.WriteRelationshipsRequest); write {
+			_ = call() // The second says how it went.
+		}
+		return call()
+	}))
+	r, err := f.Run(t.Context(), f.config(driver.Standard))
+	f.must(err)
+	if r.Verification.Violations[verify.BadWrite] == 0 {
+		t.Errorf("the verification is %+v", r.Verification)
+	}
+}

@@ -17,7 +17,7 @@ import (
 )
 
 // Merge adds up the results of one run's machines, and verifies their records together against the state
-// in dir. With a target, it first reads the writes of any earlier runs that were never merged.
+// in dir. With a target, it first reads the commits that no record holds.
 func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*report.Report, error) {
 	total := &report.Measurement{}
 	var records []*history.Record
@@ -55,13 +55,7 @@ func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*
 		s.state.Behind = true
 		return report.New(total, nil), s.save()
 	}
-	if t != nil {
-		s.state.Behind = true
-		if err := s.catchUp(ctx, start); err != nil {
-			return nil, err
-		}
-	}
-	return s.verified(total, records...)
+	return s.verified(ctx, total, records...)
 }
 
 // MachineCPU measures a server machine's CPU time over the measured seconds of a run, for Merge.

@@ -29,6 +29,9 @@ type Record struct {
 	// every change in it, other than the acknowledged writes, that touched a tuple of an unacknowledged write.
 	Watched bool
 	Seen    []Change
+	// Unclaimed holds the other changes between Start and End that no record of the run has acknowledged. It is
+	// read just before the run is verified.
+	Unclaimed []Change `cbor:"-"`
 }
 
 // Snapshot is a token and the revision in it.

@@ -149,6 +149,9 @@ func (r *Report) verified() string {
 	if v.Err() != nil {
 		outcome = fmt.Sprint("PROMISES BROKEN: ", v.Violations)
 	}
+	if v.Adopted > 0 {
+		outcome += fmt.Sprintf(", with %d commits from outside the run", v.Adopted)
+	}
 	return fmt.Sprintf("verified %d answers (%d undecided), %d writes (%d unacknowledged), %d tuples read back: %s",
 		v.Compared(), v.Undecided, v.Writes, v.Unacknowledged, v.Reads, outcome)
 }

@@ -50,6 +50,9 @@ type Result struct {
 	// Unacknowledged counts the writes that failed, and Placed those of them that were applied anyway.
 	Unacknowledged int `json:"unacknowledged"`
 	Placed         int `json:"placed"`
+	// Adopted counts the commits that no record holds, such as other runs'. Unread is set if the log could not be read for them.
+	Adopted int  `json:"adopted"`
+	Unread  bool `json:"unread,omitempty"`
 	// Reads counts the written tuples that were read back.
 	Reads      int               `json:"reads"`
 	Violations map[Violation]int `json:"violations"`
@@ -77,7 +80,11 @@ func (r *Result) Err() error {
 	if len(r.Violations) == 0 {
 		return nil
 	}
-	return fmt.Errorf("verification failed: %v, such as: %s", r.Violations, r.Examples[0])
+	err := fmt.Errorf("verification failed: %v, such as: %s", r.Violations, r.Examples[0])
+	if r.Unread {
+		return fmt.Errorf("%w; the server's log was not read, so writes that no record holds would look the same", err)
+	}
+	return err
 }
 
 type verifier struct {

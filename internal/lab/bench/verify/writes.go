@@ -76,6 +76,7 @@ func (v *verifier) placeWrites(state *history.State) {
 		}
 	}
 	seen := v.placeSeen(order, doubtful)
+	v.placeUnclaimed(order, doubtful, seen)
 
 	order = append(order, lost...)
 	for revision := range seen {
@@ -118,6 +119,38 @@ func (v *verifier) placeSeen(placed []history.Write, doubtful map[string]int) ma
 		}
 	}
 	return seen
+}
+
+// placeUnclaimed adds to seen the changes that no record explains. They are another run's, perhaps held up in the
+// network. A few of those may equal writes of this run, but if all do there is no other run, and they are repeats.
+func (v *verifier) placeUnclaimed(placed []history.Write, doubtful map[string]int, seen map[tuple.Revision][]workload.Update) {
+	foreign := map[string]history.Change{}
+	for _, r := range v.records {
+		for _, c := range r.Unclaimed {
+			if seen[c.Revision] != nil {
+				continue
+			}
+			seen[c.Revision] = c.Updates
+			if s := signature(c.Updates); doubtful[s] > 0 {
+				doubtful[s]--
+				v.result.Placed++
+			} else {
+				foreign[s] = c
+				v.result.Adopted++
+			}
+		}
+	}
+	var repeats []history.Change
+	for i := 0; i < len(placed) && len(foreign) > 0; i++ {
+		s := signature(v.world.Write(placed[i].Edit).Updates)
+		if c, equal := foreign[s]; equal {
+			repeats = append(repeats, c)
+			delete(foreign, s)
+		}
+	}
+	for i := 0; i < len(repeats) && len(foreign) == 0; i++ {
+		v.fail(BadWrite, "revision %d, which changes %s, repeats an acknowledged write", repeats[i].Revision, v.world.Spell(repeats[i].Updates[0].Tuple))
+	}
 }
 
 func signature(updates []workload.Update) string {
