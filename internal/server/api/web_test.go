@@ -94,6 +94,7 @@ func TestABodyThatFindsNoRoomIsNotCalledInvalid(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
 		const bodyBytes = 200 << 10
 		body, sender := io.Pipe()
+		defer body.Close()
 		go func() {
 			_, _ = io.WriteString(sender, "{  ")
 			time.Sleep(time.Second) // The call has been admitted by now.
