@@ -16,7 +16,7 @@ The cluster's name is now checked for as long as a stream is open, and not only 
 Putting the claim in the log was considered. A cold start has no log to commit it to, and needs the rule as much.
 
 **Cost.** One sync on each other voter at a start. A voter that moves to another address waits up to 2 s. Greetings and envelopes have new fields, which earlier releases ignore:
-such a voter fences nobody, so the rule holds once every voter is upgraded. From format 3 on, its greeting is refused.
+such a voter fences nobody, so the rule holds once every voter is upgraded. From format 3 on, nothing that it sends counts, and it is shown the version of a snapshot, at which it stops.
 
 **Not closed.** Both of these were read in the code, and neither was shown. A leader that has just been deposed with the replacement's help may still count the old run's answer towards one probe that is already out.
 In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.

@@ -21,6 +21,7 @@ const (
 	// Level3 is that of the fourth. It adds:
 	//   - a version of the log's entries at which a voter of the third release stops.
 	//   - idempotency keys on the voters' disks, which they look up and copy from each other.
+	//   - the dismissal of a voter whose greeting claims no generation.
 	//   - epochs, in placements and in tokens.
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
 	//   - a flag in a deletion's result which says that it must be counted again.
