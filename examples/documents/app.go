@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 
@@ -25,6 +26,9 @@ definition document {
 	relation viewer: user
 	permission view = viewer + parent->view
 }`
+
+// deletionRows is how many grants one round of an offboarding removes.
+const deletionRows = 1000
 
 // app is the part of a document application that deals with permissions.
 type app struct {
@@ -108,17 +112,29 @@ func (a app) filter(ctx context.Context, user string, token client.Token, hits [
 	return visible, err
 }
 
-// offboard removes every relationship whose subject is the user, on any type.
-func (a app) offboard(ctx context.Context, user string) (client.Token, error) {
-	for {
-		deleted, err := a.permissions.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{
-			RelationshipFilter:            &v1.RelationshipFilter{OptionalSubjectFilter: &v1.SubjectFilter{SubjectType: "user", OptionalSubjectId: user}},
-			OptionalAllowPartialDeletions: true,
-		})
-		if deleted.GetDeletionProgress() != v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL {
-			return client.Token(deleted.GetDeletedAt().GetToken()), err
+// offboard removes every grant of a user. It names the relations that grant, since it must leave any ban.
+// The job names it, so that it can be run again.
+func (a app) offboard(ctx context.Context, job, user string) (token client.Token, _ error) {
+	if user == "" {
+		return "", errors.New("an empty id would match every user")
+	}
+	for _, grant := range [][2]string{{"folder", "viewer"}, {"document", a.former}, {"document", a.grant}} {
+		for round, partial := 0, grant[1] != ""; partial; round++ {
+			keyed := client.WithIdempotencyKey(ctx, fmt.Sprint(job, grant, round))
+			deleted, err := a.permissions.DeleteRelationships(keyed, &v1.DeleteRelationshipsRequest{
+				RelationshipFilter: &v1.RelationshipFilter{
+					ResourceType: grant[0], OptionalRelation: grant[1],
+					OptionalSubjectFilter: &v1.SubjectFilter{SubjectType: "user", OptionalSubjectId: user},
+				},
+				OptionalLimit: deletionRows, OptionalAllowPartialDeletions: true,
+			})
+			if err != nil {
+				return "", err
+			}
+			token, partial = client.Token(deleted.GetDeletedAt().GetToken()), deleted.GetDeletionProgress() == v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
 		}
 	}
+	return token, nil
 }
 
 func object(name string) *v1.ObjectReference {

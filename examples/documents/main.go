@@ -65,7 +65,7 @@ func run(ctx context.Context, out io.Writer, c *client.Client) error {
 	s.step("the share is retried", sharePlan, anaMayView("plan"))
 	s.step("the budget is moved to her folder", func() (client.Token, error) { return s.move(ctx, "budget", "private", "team") }, listOf("ana"))
 	s.step("her search finds", nothing, func() (any, error) { return s.filter(ctx, "ana", s.token, []string{"notes", "plan", "budget"}) })
-	s.step("ana is offboarded", func() (client.Token, error) { return s.offboard(ctx, "ana") }, listOf("ana"))
+	s.step("ana is offboarded", func() (client.Token, error) { return s.offboard(ctx, rand.Text(), "ana") }, listOf("ana"))
 	s.step("viewer is renamed, and bob still sees", func() (client.Token, error) { return s.rename(ctx, func(next app) { s.app = next }) }, listOf("bob"))
 	return s.err
 }
