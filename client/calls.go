@@ -9,9 +9,11 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 // callTimeout bounds one try of a standard call. It is longer than a node waits for the log.
@@ -27,7 +29,7 @@ var repeatable = []string{
 // refused or its node goes down. So is a write, under an idempotency key.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	send := func(ctx context.Context, conn *grpc.ClientConn) error {
-		return conn.Invoke(ctx, method, request, reply, options...)
+		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), c.key())...)
 	}
 	if slices.Contains(keyed, path.Base(method)) {
 		return c.write(ctx, send)
@@ -37,7 +39,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 		grace = 0
 	}
 	for refusals := 0; ; refusals++ {
-		l, err := c.awaitLink(ctx, refusals)
+		l, err := c.holdLink(ctx, refusals)
 		if err != nil {
 			return err
 		}
@@ -47,36 +49,44 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 	}
 }
 
-// try makes a call once. If its node goes down, it waits for the answer only a grace longer.
+// try makes a call once, and releases the link. If its node goes down, it waits for the answer only a grace longer.
 func (l *link) try(ctx context.Context, grace time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
-	try, cancel := context.WithTimeout(ctx, callTimeout)
+	defer l.release()
+	try, cancel := context.WithTimeout(l.tie(ctx), callTimeout)
 	defer cancel()
-	stop := context.AfterFunc(l.ctx, func() {
+	defer context.AfterFunc(l.ctx, func() {
 		pause.For(try, grace)
 		cancel()
-	})
+	})()
 	l.addStandard(1)
-	err := send(try, l.node.conn)
-	l.addStandard(-1)
-	if !stop() && ctx.Err() == nil && status.Code(err) == codes.Canceled {
+	defer l.addStandard(-1)
+	return l.failure(ctx, send(try, l.conn))
+}
+
+// tie keeps a call from reaching another cluster than the link's. gRPC may connect again, and a proxy may choose for each call.
+func (l *link) tie(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, checkstream.HistoryHeader, l.history)
+}
+
+// failure returns the error of a standard call as its caller should see it, who has CANCELLED only by its own doing.
+// It ends a link that the node has found out of date.
+func (l *link) failure(ctx context.Context, err error) error {
+	if checkstream.Outdated(err) {
+		l.cancel(err)
+	}
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil && l.node.client.ctx.Err() == nil {
 		return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 	}
 	return err
 }
 
-// NewStream starts a standard streaming call on a node that is up. If it fails, resume it from its last cursor.
-func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	l, err := c.awaitLink(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	return l.node.conn.NewStream(ctx, desc, method, options...)
-}
-
-func (c *Client) awaitLink(ctx context.Context, refusals int) (*link, error) {
+// holdLink waits for a link that is up. The caller must release it.
+func (c *Client) holdLink(ctx context.Context, refusals int) (*link, error) {
 	for expires := time.Now().Add(checkTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
 		for l := range c.routes.Load().preferred(rand.IntN(1<<20), refusals) {
-			return l, nil
+			if l.hold() {
+				return l, nil
+			}
 		}
 		if err := c.hopeless(expires); err != nil {
 			return nil, err

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -36,7 +35,7 @@ type Check struct {
 	Subject    Object
 	// SubjectRelation makes the subject a set, such as a group's members.
 	SubjectRelation string
-	// Context holds arguments for conditions, as JSON could.
+	// Context holds arguments for conditions, as JSON could. Integers keep all their 64 bits.
 	Context map[string]any
 	// Token, if set, makes the answer reflect the write that it came from. Any answer is at most 5 s stale.
 	Token Token
@@ -90,11 +89,8 @@ func (check *Check) query() (checkstream.Query, error) {
 		Subject: tuple.Subject{Object: tuple.Object(check.Subject), Relation: check.SubjectRelation},
 	}}
 	if len(check.Context) > 0 {
-		arguments, err := structpb.NewStruct(check.Context)
-		if err == nil {
-			q.Context, err = tuple.EncodeContext(arguments)
-		}
-		if err != nil {
+		var err error
+		if q.Context, err = encodeArguments(check.Context); err != nil {
 			return q, status.Errorf(codes.InvalidArgument, "the check's context: %v", err)
 		}
 	}

@@ -11,17 +11,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-
-	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Config says how to reach a cluster.
@@ -53,8 +47,10 @@ type Client struct {
 	// trouble is why a node last could not be used.
 	trouble atomic.Pointer[error]
 
-	mu        sync.Mutex // guards the fields below, and each node's region
-	nodes     map[string]*node
+	mu    sync.Mutex // guards the fields below, and some of each node's
+	nodes map[string]*node
+	// links holds those that have been admitted, until their connections close.
+	links     map[*link]struct{}
 	directory directory
 }
 
@@ -69,7 +65,7 @@ func New(config Config) (*Client, error) {
 	case config.Plaintext && config.TLS != nil:
 		return nil, errors.New("pemba: set either TLS or Plaintext")
 	}
-	c := &Client{config: config, nodes: map[string]*node{}, directory: newDirectory(), slots: newSlots()}
+	c := &Client{config: config, nodes: map[string]*node{}, links: map[*link]struct{}{}, directory: newDirectory(), slots: newSlots()}
 	c.config.Endpoints = nil
 	for _, endpoint := range config.Endpoints {
 		endpoint = strings.TrimSpace(endpoint)
@@ -78,14 +74,15 @@ func New(config Config) (*Client, error) {
 		}
 		c.config.Endpoints = append(c.config.Endpoints, endpoint)
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.mu.Lock()
-	err := c.reroute()
-	c.mu.Unlock()
+	trial, err := c.dial(c.config.Endpoints[0], nil) // It judges the options, and does not connect.
 	if err != nil {
-		c.Close()
 		return nil, fmt.Errorf("pemba: %w", err)
 	}
+	_ = trial.Close()
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.reroute()
 	return c, nil
 }
 
@@ -95,32 +92,4 @@ func (c *Client) Close() {
 	c.cancel()
 	c.mu.Unlock()
 	c.running.Wait()
-}
-
-func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
-	transport := credentials.NewTLS(c.config.TLS)
-	if c.config.Plaintext || c.config.TLS == nil && isLoopback(addr) {
-		transport = insecure.NewCredentials()
-	}
-	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
-		grpc.WithPerRPCCredentials(wire.Bearer(c.config.Key)),
-		grpc.WithStaticStreamWindowSize(1 << 20), // A window that adapts costs a ping for every batch.
-		grpc.WithStaticConnWindowSize(16 << 20),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: minRedial, Multiplier: 2, Jitter: 0.2, MaxDelay: maxRedial},
-			MinConnectTimeout: greetTimeout,
-		}),
-	}
-	return grpc.NewClient("passthrough:///"+addr, append(options, c.config.DialOptions...)...)
-}
-
-// isLoopback reports whether HOST:PORT can only name the machine that dials it.
-func isLoopback(addr string) bool {
-	host, _, err := net.SplitHostPort(addr)
-	if err != nil {
-		return false
-	}
-	ip, err := netip.ParseAddr(host)
-	return host == "" || host == "localhost" || err == nil && (ip.IsLoopback() || ip.IsUnspecified())
 }

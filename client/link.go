@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,73 +17,113 @@ import (
 )
 
 const (
-	greetTimeout = 5 * time.Second
 	// gatherTime is the most that a check waits to share a message. It does so only while an earlier message
 	// has had no reply, so a lone check never waits and batches grow with the load.
 	gatherTime = time.Millisecond
-	// stallTime, plus the node's distance, is how long a node may leave both checks and pings unanswered.
+	// stallTime, plus the link's round trip, is how long a node may leave both checks and pings unanswered.
 	stallTime     = 250 * time.Millisecond
 	watchInterval = 50 * time.Millisecond
+	// flowBytes in one watch show that the answer to a ping may only be queued behind others.
+	// A proxy in front of a frozen node sends less.
+	flowBytes = 1 << 10
 	// idlePing is well within the time after which a node ends an idle stream.
 	idlePing = 10 * time.Second
 )
 
 var (
-	streamDesc = &grpc.StreamDesc{StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true}
-	errStalled = status.Error(codes.Unavailable, "the node has stopped answering")
+	streamDesc  = &grpc.StreamDesc{StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true}
+	errStalled  = status.Error(codes.Unavailable, "the node has stopped answering")
+	errReplaced = status.Error(codes.Unavailable, "the client has stopped using this connection")
 )
 
-// link is one stream to a node. When it ends, the calls that it holds go to other nodes.
+// link is one connection to a node, and the check stream on it. When the stream ends, the checks that it holds go to
+// other nodes. The connection stays for as long as standard calls use it.
 type link struct {
-	node   *node
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	// queued and heard wake the sender.
-	queued, heard chan struct{}
+	node *node
+	conn *grpc.ClientConn
+	greeting
+	// life is the connection's, and ctx the stream's, which is no longer.
+	life, ctx     context.Context
+	sever, cancel context.CancelCauseFunc
+	// queued and heard wake the sender, and renew asks for another link to the same address.
+	queued, heard, renew chan struct{}
+	// received counts the connection's bytes since the last watch.
+	received atomic.Int64
 
 	mu       sync.Mutex       // guards the fields below
 	pending  map[uint64]*call // nil once the link has ended
 	lastID   uint64
 	unsent   [][]byte // messages, of which the last may still grow
 	standard int
+	// holders counts the stream and the standard calls. At zero the connection is closed.
+	holders  int
 	watching bool
+	// roundTrip is this link's own, since the way to the node may have become longer than it once was.
+	roundTrip time.Duration
 	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
 	silence time.Duration
 }
 
-func newLink(ctx context.Context, n *node) *link {
-	l := &link{node: n, queued: make(chan struct{}, 1), heard: make(chan struct{}, 1), pending: map[uint64]*call{}}
-	l.ctx, l.cancel = context.WithCancelCause(ctx)
+func newLink(n *node) *link {
+	l := &link{node: n, pending: map[uint64]*call{}, holders: 1}
+	l.queued, l.heard, l.renew = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	l.life, l.sever = context.WithCancelCause(n.client.ctx)
+	l.ctx, l.cancel = context.WithCancelCause(l.life)
 	return l
 }
 
-func (l *link) run() (greeted bool, err error) {
+// hold keeps the connection open until release, unless it is too late for that.
+func (l *link) hold() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.holders == 0 {
+		return false
+	}
+	l.holders++
+	return true
+}
+
+func (l *link) release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holders--
+	if l.holders == 0 {
+		l.sever(errReplaced)
+	}
+}
+
+// measure notes a time that is no shorter than a round trip.
+func (l *link) measure(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	took = max(took, 1)
+	if l.roundTrip == 0 || took < l.roundTrip {
+		l.roundTrip = took
+	}
+	if shortest := l.node.distance.Load(); shortest == 0 || int64(took) < shortest {
+		l.node.distance.Store(int64(took))
+	}
+}
+
+func (l *link) keepReceiving(stream grpc.ClientStream) {
 	defer l.end()
-	start := time.Now()
-	greeting := time.AfterFunc(greetTimeout, func() { l.cancel(errStalled) })
-	defer greeting.Stop()
-	stream, err := l.node.conn.NewStream(l.ctx, streamDesc, checkstream.Method)
-	for err == nil {
+	pause.Wake(l.queued) // A ping measures the round trip better than the greeting did.
+	var err error
+	for first := true; err == nil; first = false {
 		var message wrapperspb.BytesValue
-		if err = stream.RecvMsg(&message); err == nil {
-			err = l.receive(message.GetValue())
+		if err = stream.RecvMsg(&message); err != nil {
+			break
 		}
-		if err == nil && !greeted {
-			greeted = greeting.Stop()
-			if took := int64(time.Since(start)) + 1; l.node.distance.Load() == 0 || took < l.node.distance.Load() {
-				l.node.distance.Store(took)
-			}
-			l.node.client.running.Go(func() { l.keepSending(stream) })
-			l.node.link.Store(l)
-			l.node.client.trouble.Store(nil)
+		if first {
+			l.measure(time.Since(l.greeted))
 		}
+		err = l.receive(message.GetValue())
 	}
 	l.cancel(err)
-	return greeted, context.Cause(l.ctx)
 }
 
 func (l *link) end() {
-	l.node.link.Store(nil)
+	defer l.release()
 	l.mu.Lock()
 	orphans := l.pending
 	l.pending = nil
@@ -126,6 +167,7 @@ func (l *link) addStandard(delta int) {
 func (l *link) startWatching() {
 	if !l.watching {
 		l.watching, l.silence = true, 0
+		l.received.Store(0)
 		time.AfterFunc(watchInterval, l.watch)
 	}
 }
@@ -173,7 +215,11 @@ func (l *link) receive(message []byte) error {
 	l.mu.Unlock()
 	switch {
 	case len(message) > 0 && message[0] == checkstream.DirectoryFollows:
-		return l.node.client.learn(l.node, message[1:])
+		said, err := checkstream.ReadDirectory(message[1:])
+		if err != nil {
+			return err
+		}
+		return l.node.client.learn(l, said)
 	case len(message) > 0 && message[0] == checkstream.RepliesFollow:
 		return checkstream.ReadReplies(message[1:], func(r *checkstream.Reply) {
 			l.mu.Lock()
@@ -195,8 +241,12 @@ func (l *link) watch() {
 	l.mu.Lock()
 	if l.watching = len(l.pending)+l.standard > 0 && l.ctx.Err() == nil; l.watching {
 		time.AfterFunc(watchInterval, l.watch)
-		if l.silence += watchInterval; l.silence > stallTime+time.Duration(l.node.distance.Load()) {
-			l.cancel(errStalled)
+		l.silence += watchInterval
+		if l.received.Swap(0) >= flowBytes {
+			l.silence = 0
+		}
+		if l.silence > stallTime+l.roundTrip {
+			l.stalled()
 		} else if l.silence > watchInterval {
 			pause.Wake(l.queued)
 		}
@@ -211,6 +261,17 @@ func (l *link) watch() {
 	l.mu.Unlock()
 	for _, k := range expired {
 		l.expire(k)
+	}
+}
+
+// stalled asks for a new link, and ends this one as soon as there is any other. Until then it may yet answer.
+func (l *link) stalled() {
+	pause.Wake(l.renew)
+	for other := range l.node.client.routes.Load().preferred(0, 0) {
+		if other != l {
+			l.cancel(errStalled)
+			return
+		}
 	}
 }
 

@@ -5,42 +5,72 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// A node that is down is tried again after a pause that doubles between these.
-const minRedial, maxRedial = 50 * time.Millisecond, time.Second
+const (
+	// A node that is down is tried again after a pause that doubles between these.
+	minRedial, maxRedial = 50 * time.Millisecond, time.Second
+	// maxLinkAge makes a client follow an address that has been pointed elsewhere, even through a proxy that
+	// keeps its connections for ever.
+	maxLinkAge = 5 * time.Minute
+)
 
-// node keeps a stream open to one address. It is up from the node's greeting until the stream fails,
+// node keeps a link open to one address. It is up from the node's greeting until the link ends,
 // as it does when the node stops, stalls or cannot prove itself fresh.
 type node struct {
 	client *Client
 	addr   string
-	conn   *grpc.ClientConn
-	cancel context.CancelFunc
-	region string // once it has greeted; guarded by the client's mutex
+	// endpoint is set if the caller gave the address.
+	endpoint bool
+	cancel   context.CancelFunc
+	// region is known, and admitted set, once it has greeted as one of the client's cluster. The client's mutex guards both.
+	region   string
+	admitted bool
 
-	link atomic.Pointer[link] // nil while down
-	// distance is the shortest time.Duration that a greeting has taken, or zero before the first.
+	link atomic.Pointer[link] // the newest, which may have ended
+	// distance is the shortest time.Duration that a round trip has taken, or zero before the first.
 	distance atomic.Int64
 }
 
-// run connects again and again until ctx ends.
+// up returns the link for new calls, or nil.
+func (n *node) up() *link {
+	if l := n.link.Load(); l != nil && l.ctx.Err() == nil {
+		return l
+	}
+	return nil
+}
+
+// run connects again and again until ctx ends. A link that still stands is used until the next has been greeted.
 func (n *node) run(ctx context.Context) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
-		greeted, err := newLink(ctx, n).run()
-		if ctx.Err() == nil {
+		l, err := n.connect(ctx)
+		if err == nil {
+			wait = minRedial
+			n.client.trouble.Store(nil)
+			n.replace(l)
+			select {
+			case <-l.ctx.Done():
+				err = context.Cause(l.ctx)
+			case <-l.renew:
+			case <-time.After(maxLinkAge):
+			case <-ctx.Done():
+			}
+		}
+		if err != nil && ctx.Err() == nil {
 			trouble := status.Errorf(status.Code(err), "%s: %s", n.addr, status.Convert(err).Message())
 			n.client.trouble.Store(&trouble)
 		}
-		if greeted {
-			wait = minRedial
-		}
 		pause.For(ctx, wait)
 	}
-	pause.For(n.client.ctx, callTimeout) // The node has left the routes, but may have writes to finish.
-	_ = n.conn.Close()
+	n.replace(nil)
+}
+
+// replace leaves the last link the time to finish its calls.
+func (n *node) replace(next *link) {
+	if last := n.link.Swap(next); last != nil && last.ctx.Err() == nil {
+		time.AfterFunc(callTimeout, func() { last.cancel(errReplaced) })
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -24,10 +23,12 @@ const (
 
 // directory is what the nodes have said about their cluster.
 type directory struct {
-	cluster   string
+	// These are as in a greeting.
+	cluster, history, secret string
+
 	encoded   []byte
 	placement *placement.Placement
-	// viaLoopback is set if the placement's loopback addresses are on this machine.
+	// viaLoopback is set if the placement's loopback addresses seem to be on this machine, and not beyond a tunnel.
 	viaLoopback bool
 	// seed spreads clients over cells and spares.
 	seed int
@@ -47,37 +48,40 @@ type routes struct {
 }
 
 // learn takes in a node's directory.
-func (c *Client) learn(from *node, message []byte) error {
-	said, err := checkstream.ReadDirectory(message)
-	if err != nil {
-		return err
-	}
+func (c *Client) learn(from *link, said checkstream.Directory) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	d := &c.directory
-	if d.cluster = cmp.Or(d.cluster, said.Cluster); d.cluster != said.Cluster {
-		return fault.Unavailable("it belongs to another cluster than the first node that answered")
+	if from.life.Err() != nil {
+		return context.Cause(from.life)
 	}
+	if _, admitted := c.links[from]; !admitted {
+		if err := c.admit(from); err != nil {
+			return err
+		}
+	}
+	d := &c.directory
 	if !bytes.Equal(d.encoded, said.Placement) {
 		p, err := placement.Decode(said.Placement)
 		if err != nil {
 			return err
 		}
-		d.placement, d.encoded, d.viaLoopback = p, said.Placement, isLoopback(from.addr)
+		d.placement, d.encoded = p, said.Placement
 	}
 	if d.placement == nil {
 		return checkstream.ErrMalformed
 	}
 	if m := d.placement.Member(said.Node); m != nil {
-		from.region = m.Region
+		from.node.region = m.Region
+		d.viaLoopback = d.viaLoopback || sameLoopback(from.node.addr, m.API)
 	}
-	return c.reroute()
+	c.reroute()
+	return nil
 }
 
 // reroute chooses the nodes to use, connects to those that are new, and lets go of the rest.
-func (c *Client) reroute() (err error) {
+func (c *Client) reroute() {
 	if c.ctx.Err() != nil {
-		return nil
+		return
 	}
 	home := c.home()
 	next := &routes{tables: c.directory.tables(home), places: map[*placement.Member]int{}}
@@ -101,17 +105,14 @@ func (c *Client) reroute() (err error) {
 	used := map[string]*node{}
 	use := func(addrs []string) (nodes []*node) {
 		for _, addr := range addrs {
-			if used[addr] == nil && err == nil {
-				if used[addr], err = c.nodeAt(addr); err == nil {
-					nodes = append(nodes, used[addr])
-				}
+			if used[addr] == nil {
+				used[addr] = c.nodeAt(addr)
+				nodes = append(nodes, used[addr])
 			}
 		}
 		return nodes
 	}
-	if next.usual, next.spares, next.far = use(usual), use(spares), use(far); err != nil {
-		return err
-	}
+	next.usual, next.spares, next.far = use(usual), use(spares), use(far)
 	c.routes.Store(next)
 	for addr, n := range c.nodes {
 		if used[addr] == nil {
@@ -119,7 +120,6 @@ func (c *Client) reroute() (err error) {
 			delete(c.nodes, addr)
 		}
 	}
-	return nil
 }
 
 func (c *Client) home() string {
@@ -131,19 +131,15 @@ func (c *Client) home() string {
 	return ""
 }
 
-func (c *Client) nodeAt(addr string) (*node, error) {
+func (c *Client) nodeAt(addr string) *node {
 	if n := c.nodes[addr]; n != nil {
-		return n, nil
-	}
-	conn, err := c.dial(addr)
-	if err != nil {
-		return nil, err
+		return n
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
-	n := &node{client: c, addr: addr, conn: conn, cancel: cancel}
+	n := &node{client: c, addr: addr, endpoint: slices.Contains(c.config.Endpoints, addr), cancel: cancel}
 	c.nodes[addr] = n
 	c.running.Go(func() { n.run(ctx) })
-	return n, nil
+	return n
 }
 
 // tables returns those of the cells that this client uses at home.
@@ -201,9 +197,11 @@ func (r *routes) owner(pick int, slot ident.Slot) int {
 }
 
 // preferred yields the links that are up, best first. Each refusal moves the start one rank further away.
+// Nodes that are stopping come last.
 func (r *routes) preferred(first, refusals int) iter.Seq[*link] {
 	return func(yield func(*link) bool) {
-		for rank := range 3 {
+		for rank := range 6 {
+			stopping := rank >= 3
 			nodes, start := r.usual, first+refusals
 			switch (rank + refusals) % 3 {
 			case 1:
@@ -212,7 +210,7 @@ func (r *routes) preferred(first, refusals int) iter.Seq[*link] {
 				nodes, start = slices.SortedFunc(slices.Values(r.far), nearer), 0
 			}
 			for i := range nodes {
-				if l := nodes[(start+i)%len(nodes)].link.Load(); l != nil && !yield(l) {
+				if l := nodes[(start+i)%len(nodes)].up(); l != nil && l.stopping == stopping && !yield(l) {
 					return
 				}
 			}

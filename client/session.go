@@ -2,39 +2,14 @@ package client
 
 import (
 	"context"
-	"encoding/base64"
-	"encoding/binary"
+	"slices"
 	"sync"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 )
 
-// Token names a snapshot. Store it as it is, beside the content whose permissions it covers.
-type Token string
-
-// revision returns false for a token that Pemba did not issue. Only the node can tell if one is genuine.
-func (t Token) revision() (uint64, bool) {
-	const format, chars = 1, 12
-	var raw [9]byte
-	if len(t) < chars {
-		return 0, t == ""
-	}
-	n, err := base64.RawURLEncoding.Decode(raw[:], []byte(t[:chars]))
-	return binary.BigEndian.Uint64(raw[1:]), err == nil && n == len(raw) && raw[0] == format
-}
-
-// Newer returns the later of two tokens. One that it cannot read wins, so that a node gets to judge it.
-func Newer(a, b Token) Token {
-	revisionA, knownA := a.revision()
-	revisionB, knownB := b.revision()
-	if !knownA || knownB && revisionA >= revisionB {
-		return a
-	}
-	return b
-}
-
 // Write applies a request's updates atomically and once, and returns their token. It tries other nodes for up to a
-// minute. After an error that is still UNAVAILABLE or a timeout, they may or may not have been saved.
+// minute. After UNAVAILABLE, a timeout or a cancellation, they may or may not be saved. After any other error they never are.
 func (c *Client) Write(ctx context.Context, request *v1.WriteRelationshipsRequest) (Token, error) {
 	response, err := v1.NewPermissionsServiceClient(c).WriteRelationships(ctx, request)
 	return Token(response.GetWrittenAt().GetToken()), err
@@ -59,22 +34,21 @@ func (s *Session) Token() Token {
 	return s.newest
 }
 
-// advance keeps a token that a node has just issued, if it is newer. It also replaces a token from
-// SpiceDB, which the node will have taken as a demand for the very newest data.
-func (s *Session) advance(issued Token) {
+// advance keeps a token that a node has just issued, in place of those that the node judged it to cover.
+func (s *Session) advance(issued, covered Token) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, known := s.newest.revision(); !known || Newer(s.newest, issued) == issued {
-		s.newest = issued
-	}
+	judged := covered.parts()
+	others := slices.DeleteFunc(s.newest.parts(), func(part string) bool { return slices.Contains(judged, part) })
+	s.newest = Newer(joined(others), issued)
 }
 
-// Check is Client.Check with the newer of the check's token and the session's.
+// Check is Client.Check with both the check's token and the session's.
 func (s *Session) Check(ctx context.Context, check Check) (Result, error) {
-	check.Token = Newer(check.Token, s.Token())
+	check.Token = Join(check.Token, s.Token())
 	result, err := s.client.Check(ctx, check)
 	if err == nil {
-		s.advance(result.Token)
+		s.advance(result.Token, check.Token)
 	}
 	return result, err
 }
@@ -83,7 +57,7 @@ func (s *Session) Check(ctx context.Context, check Check) (Result, error) {
 func (s *Session) Write(ctx context.Context, request *v1.WriteRelationshipsRequest) (Token, error) {
 	token, err := s.client.Write(ctx, request)
 	if err == nil {
-		s.advance(token)
+		s.advance(token, "")
 	}
 	return token, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -14,12 +15,15 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
 	// retryWindow is how long after its first try a write may be tried again. The log remembers it for much longer.
 	retryWindow = change.KeyWindow / 5
+	// tryLife is how long after it was sent a node may still act on a try. With retryWindow, it is well within the life of a key.
+	tryLife = change.KeyWindow / 5
 	// The pause before another try is random, up to a bound that doubles between these two.
 	firstWritePause, maxWritePause = 20 * time.Millisecond, 2 * time.Second
 	// writeGrace lets a node that is stopping, or is busy with the write itself, finish it.
@@ -39,44 +43,72 @@ func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 	return metadata.NewOutgoingContext(ctx, md)
 }
 
-// write tries a write under one key until its outcome is known, or the time for that is up.
+// write tries a write under one key until it has a token or a refusal, or the time for that is up.
+//
+// A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.
+// So once one try is in doubt, only a token settles the write.
 func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.ClientConn) error) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}
-	var unknown error // of the last try that may have been saved
+	var last error
+	var doubter *link // that had the last try which may have been saved
 	began := time.Now()
 	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
-		l, err := c.awaitLink(ctx, tries)
-		if unknown != nil && lapsed(began) {
-			return unknown
+		l, err := c.holdLink(ctx, tries)
+		if tries > 0 && lapsed(began) || err == nil && doubter != nil && l.cluster != doubter.cluster { // Another cluster lacks the key.
+			if err == nil {
+				l.release()
+			}
+			break
 		}
 		if err == nil {
-			err = l.try(ctx, writeGrace, send)
-		} else if unknown == nil {
+			err = l.try(l.limitLife(ctx), writeGrace, send)
+			if inDoubt(err) {
+				doubter = l
+			}
+		} else if tries == 0 {
 			return err
 		}
-		switch code := status.Code(err); {
-		case code == codes.Unavailable || code == codes.DeadlineExceeded:
-			unknown = unsettled(code, err)
-		case unknown == nil:
-			return err
-		case code == codes.OK, code == codes.InvalidArgument, code == codes.FailedPrecondition, code == codes.AlreadyExists:
-			return err // The node has asked the log what became of the earlier tries, or would have refused them too.
-		case code == codes.Canceled:
-			return unsettled(code, err)
-		default:
-			return unsettled(codes.Unavailable, err)
+		last = err
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || !pause.For(ctx, rand.N(bound)) {
+			break
 		}
-		if !pause.For(ctx, rand.N(bound)) {
-			return unknown
-		}
+	}
+	if last != nil && doubter != nil {
+		return unsettled(last)
+	}
+	return last
+}
+
+// limitLife keeps a try that is held up on its way from being applied once the log has forgotten its key.
+func (l *link) limitLife(ctx context.Context) context.Context {
+	if l.logTime == 0 {
+		return ctx
+	}
+	notAfter := int64(l.logTime) + (time.Since(l.greeted) + tryLife).Microseconds()
+	return metadata.AppendToOutgoingContext(ctx, checkstream.NotAfterHeader, strconv.FormatInt(notAfter, 10))
+}
+
+// inDoubt reports whether a try that was sent, and ended so, may have been saved or may yet be.
+func inDoubt(err error) bool {
+	switch status.Code(err) {
+	case codes.Unavailable:
+		return !checkstream.Outdated(err)
+	case codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal:
+		return true
+	default:
+		return false
 	}
 }
 
 // unsettled reports the failure of a try, whatever that says of itself, when it or an earlier one may have been saved.
 // Older nodes say that nothing was written, with only their own try in mind.
-func unsettled(code codes.Code, last error) error {
+func unsettled(last error) error {
+	code := status.Code(last)
+	if code != codes.DeadlineExceeded && code != codes.Canceled {
+		code = codes.Unavailable
+	}
 	cause := strings.TrimPrefix(status.Convert(last).Message(), change.Idempotency{}.Unwritten()+": ")
 	return status.Errorf(code, "the write may or may not be saved; its last try failed: %s", cause)
 }

@@ -95,7 +95,8 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 	args, size := &arguments{parameters: c.parameters, values: slices.Clone(program.unknowns), pause: pause}, 0
 	for i, p := range c.parameters {
 		value, given := request[p.Name]
-		if field, ok := fields[p.Name]; ok {
+		field, isStored := fields[p.Name]
+		if isStored {
 			value, given = field.AsInterface(), true
 		}
 		if !given {
@@ -106,7 +107,11 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
 			return Outcome{}, ErrCostly
 		}
-		if args.values[i], err = p.Type.convert(value); err != nil {
+		args.values[i], err = p.Type.convert(value)
+		if err == nil && !isStored {
+			err = p.Type.checkExact(value)
+		}
+		if err != nil {
 			return Outcome{}, c.parameterError(p, err)
 		}
 	}

@@ -76,7 +76,8 @@ func (t Type) declared() *cel.Type {
 // convert turns a decoded JSON value into a CEL value of this type.
 func (t Type) convert(value any) (ref.Val, error) {
 	if t.Name == "any" {
-		return types.DefaultTypeAdapter.NativeToValue(value), nil
+		exact, _ := withIntegers(value)
+		return types.DefaultTypeAdapter.NativeToValue(exact), nil
 	}
 	var converted ref.Val
 	switch value := value.(type) {
@@ -93,7 +94,9 @@ func (t Type) convert(value any) (ref.Val, error) {
 			return t.fromList(value)
 		}
 	case map[string]any:
-		if t.Name == "map" {
+		if digits, ok := digitsOf(value); ok {
+			converted = t.fromDigits(digits)
+		} else if t.Name == "map" {
 			return t.fromMap(value)
 		}
 	}

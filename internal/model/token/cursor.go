@@ -39,11 +39,17 @@ const (
 	AtLeastAsFresh
 	AtExactSnapshot
 	FullyConsistent
+	// AfterSpiceDB is at_least_as_fresh with a token from before the data moved here. Only the newest snapshot
+	// is sure to cover that. Below format.Level3 it is recorded as FullyConsistent.
+	AfterSpiceDB
 )
+
+// Latest reports whether the mode asks for the newest snapshot.
+func (m Mode) Latest() bool { return m == FullyConsistent || m == AfterSpiceDB }
 
 // String returns the API's name for the mode.
 func (m Mode) String() string {
-	return [...]string{"unrecorded", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent"}[m]
+	return [...]string{"unrecorded", "minimize_latency", "at_least_as_fresh", "at_exact_snapshot", "fully_consistent", "at_least_as_fresh and a token of SpiceDB's"}[m]
 }
 
 // Cursor is a place in the results of one query.
@@ -81,7 +87,7 @@ func DecodeCursor(c *ident.Cluster, text string, query Query) (Cursor, error) {
 	if err != nil || len(raw) < tokenBytes+queryBytes {
 		return invalid(errGarbled)
 	}
-	mode := min(Mode(raw[0]-cursorFormat), FullyConsistent) // verify refuses any other format.
+	mode := min(Mode(raw[0]-cursorFormat), AfterSpiceDB) // verify refuses any other format.
 	at, body, err := verify(c, cursorFormat+byte(mode), raw)
 	if err != nil {
 		return invalid(err)
@@ -103,9 +109,10 @@ func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
 		return unfit("the cursor's snapshot is older than the request's token; repeat the first page's consistency")
 	case mode == AtExactSnapshot && rev != cur.Revision:
 		return unfit("the cursor's snapshot is not the one that at_exact_snapshot names; repeat the first page's consistency")
-	case mode == FullyConsistent && cur.Mode == Unrecorded:
+	case mode.Latest() && cur.Mode == Unrecorded:
 		return unfit("the cursor is from an earlier release, and may not be fully consistent; give its page's token as at_exact_snapshot")
-	case mode == AtExactSnapshot, mode == cur.Mode, cur.Mode == Unrecorded:
+	case mode == AtExactSnapshot, mode == cur.Mode, cur.Mode == Unrecorded,
+		mode.Latest() && cur.Mode.Latest(), mode == AtLeastAsFresh && cur.Mode == AfterSpiceDB:
 		return nil
 	}
 	return unfit("the cursor came from a request with %v, and this one has %v; repeat the first page's consistency, "+

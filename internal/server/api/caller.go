@@ -38,10 +38,11 @@ type need func(*auth.Key) error
 
 type callerKey struct{}
 
-// withCaller begins a call, whose header has been found to give the key.
-func (s *Server) withCaller(ctx context.Context, key *auth.Key, header, method string) (context.Context, *caller) {
+// withCaller begins a call, whose header has been found to give the key. NotAfter is for inTime.
+func (s *Server) withCaller(ctx context.Context, key *auth.Key, header, method string, notAfter []string) (context.Context, *caller) {
 	c := &caller{keys: s.Keys, header: header, method: method, permitted: key}
-	return change.WithAuthor(context.WithValue(ctx, callerKey{}, c), key.Name, c.check), c
+	permitted := func() error { return cmp.Or(c.check(), s.inTime(notAfter)) }
+	return change.WithAuthor(context.WithValue(ctx, callerKey{}, c), key.Name, permitted), c
 }
 
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }

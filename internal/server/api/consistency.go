@@ -3,10 +3,12 @@ package api
 import (
 	"context"
 	"errors"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -19,7 +21,7 @@ type consistency struct {
 	token.Stamp
 }
 
-func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
+func (s *Server) consistencyOf(ctx context.Context, c *v1.Consistency) (consistency, error) {
 	switch r := c.GetRequirement().(type) {
 	case *v1.Consistency_FullyConsistent:
 		if !r.FullyConsistent {
@@ -30,20 +32,41 @@ func (s *Server) consistencyOf(c *v1.Consistency) (consistency, error) {
 		at, err := s.stampOf(r.AtExactSnapshot)
 		return consistency{token.AtExactSnapshot, at}, err
 	case *v1.Consistency_AtLeastAsFresh:
-		at, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), r.AtLeastAsFresh.GetToken())
-		if errors.Is(err, token.ErrSpiceDB) {
-			return consistency{mode: token.FullyConsistent}, nil // It was issued before the data moved here.
-		}
-		return consistency{token.AtLeastAsFresh, at}, err
+		return s.freshnessOf(ctx, r.AtLeastAsFresh.GetToken())
 	default:
 		return consistency{mode: token.MinimizeLatency}, nil
 	}
 }
 
+// freshnessOf reads the token of at_least_as_fresh. If several are joined, it waits until the head holds each.
+func (s *Server) freshnessOf(ctx context.Context, text string) (consistency, error) {
+	want, joined := consistency{mode: token.AtLeastAsFresh}, strings.Contains(text, token.Separator)
+	if joined && len(text) > token.MaxJoinedChars {
+		return want, invalidf("invalid token: it has %d characters, but the maximum is %d", len(text), token.MaxJoinedChars)
+	}
+	for part := range strings.SplitSeq(text, token.Separator) {
+		at, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), part)
+		if errors.Is(err, token.ErrSpiceDB) {
+			want.mode = token.AfterSpiceDB
+			continue
+		}
+		if err == nil && joined {
+			_, err = s.atLeast(ctx, at)
+		}
+		if err != nil {
+			return want, err
+		}
+		if at.Revision >= want.Revision {
+			want.Stamp = at
+		}
+	}
+	return want, nil
+}
+
 // snapshot returns the snapshot that a request is answered at. Unless the request names an exact one,
 // it holds the request's token and is proved recent; otherwise the request is refused.
 func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snapshot, error) {
-	want, err := s.consistencyOf(c)
+	want, err := s.consistencyOf(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +75,7 @@ func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snap
 
 func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot, error) {
 	switch want.mode {
-	case token.FullyConsistent:
+	case token.FullyConsistent, token.AfterSpiceDB:
 		return s.latest(ctx)
 	case token.AtExactSnapshot:
 		if _, err := s.holding(ctx, want.Stamp); err != nil {
@@ -161,7 +184,7 @@ func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor,
 
 // openWith is open with another rule for the snapshot that a cursor goes on at.
 func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query []string, resume func(token.Cursor, consistency) (consistency, error)) (*view, error) {
-	want, err := s.consistencyOf(c)
+	want, err := s.consistencyOf(ctx, c)
 	if err != nil {
 		return nil, err
 	}
@@ -196,6 +219,9 @@ func (v *view) cursor(position []byte) *v1.Cursor {
 
 func (s *Server) encodeCursor(c token.Cursor) string {
 	c.Epoch = s.stamp(c.Revision).Epoch
+	if c.Mode == token.AfterSpiceDB && s.Replica.Head().Format < format.Level3 {
+		c.Mode = token.FullyConsistent
+	}
 	return c.Encode(s.Replica.Cluster())
 }
 

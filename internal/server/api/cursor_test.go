@@ -102,7 +102,7 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 				}
 				refused := append(slices.Clone(k.refused), wire.Exactly(older))
 				for at, served := range map[*v1.Consistency]bool{
-					wire.AtLeast(revoked): k.first.GetAtLeastAsFresh() == shared, wire.Exactly(revoked): k.first.GetAtExactSnapshot() == nil,
+					wire.AtLeast(revoked): k.first.GetAtLeastAsFresh() != nil, wire.Exactly(revoked): k.first.GetAtExactSnapshot() == nil,
 				} {
 					if !isLookup || !served {
 						refused = append(refused, at)

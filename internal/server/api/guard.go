@@ -18,6 +18,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -57,7 +58,7 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 		if err != nil {
 			return nil, err
 		}
-		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method)
+		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method, metadata.ValueFromIncomingContext(ctx, checkstream.NotAfterHeader))
 		resp, err = handler(impl, ctx, func(request any) error {
 			if err := decode(request); err != nil {
 				return err
@@ -84,7 +85,7 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if err != nil {
 			return err
 		}
-		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method)
+		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method, metadata.ValueFromIncomingContext(ctx, checkstream.NotAfterHeader))
 		err = desc.Handler(impl, &keyedStream{ServerStream: stream, ctx: ctx, caller: caller, desc: desc})
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
@@ -117,6 +118,9 @@ func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
 	}
 	if s.Replica.Cluster() == nil {
 		return nil, fault.Unavailable("this node is starting, and has not yet heard from the log")
+	}
+	if !s.inHistory(metadata.ValueFromIncomingContext(ctx, checkstream.HistoryHeader)) {
+		return nil, checkstream.ErrOtherHistory
 	}
 	return key, s.unlessRestoring(ctx, method)
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -20,8 +21,13 @@ import (
 // healthPoll is how often a health watcher's status is looked at. Freshness lapses without any event.
 const healthPoll = 100 * time.Millisecond
 
+// canAnswer is Serving, but for the notice that a node gives before it stops.
+func (s *Server) canAnswer() bool {
+	return s.Replica.Ready() && !s.Checker.Starting() && !s.Replica.Head().Restoring
+}
+
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
-func (s *Server) Serving() bool { return s.ready() && !s.Replica.Head().Restoring }
+func (s *Server) Serving() bool { return s.draining.Err() == nil && s.canAnswer() }
 
 // ready is Serving, but for an unfinished restore.
 func (s *Server) ready() bool {
@@ -118,7 +124,10 @@ func (h health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.He
 	return list, nil
 }
 
-func (h health) Check(_ context.Context, req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+func (h health) Check(ctx context.Context, req *healthpb.HealthCheckRequest) (*healthpb.HealthCheckResponse, error) {
+	if err := h.server.prove(ctx); err != nil {
+		return nil, err
+	}
 	status := statusFor(req.GetService(), h.server.Serving())
 	if req.GetService() == loading.Service {
 		status = statusFor("", h.server.ready())
@@ -132,7 +141,7 @@ func (h health) Check(_ context.Context, req *healthpb.HealthCheckRequest) (*hea
 // checkInline is Check without a goroutine, so that it needs no memory that others could have used up.
 func (h health) checkInline(call *front.Call, message string) bool {
 	var req healthpb.HealthCheckRequest
-	if proto.Unmarshal([]byte(message), &req) != nil {
+	if call.HasHeader(checkstream.ChallengeHeader) || proto.Unmarshal([]byte(message), &req) != nil {
 		return false
 	}
 	response, err := h.Check(context.Background(), &req)

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -83,7 +86,8 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 	}
 	c := m.calls.Get().(*inlineCall)
 	c.key, _ = m.server.Keys.Authorize(call.Authorization(), "") // The ordinary handler says why not.
-	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) || !c.accept(message) {
+	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
+		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || !c.accept(message) {
 		m.calls.Put(c)
 		return false
 	}
@@ -111,11 +115,11 @@ func (c *inlineCall) accept(message string) bool {
 		return false
 	}
 	head := r.Head()
-	token, ready := c.server.readyFor(c.message.Token, head)
+	least, ready := c.server.readyFor(c.message.Token, head)
 	if !ready {
 		return false
 	}
-	c.snapshot = c.server.Checker.Snapshot(head, token)
+	c.snapshot = c.server.Checker.Snapshot(head, least)
 	contextBytes := 0
 	for i := range c.message.Items {
 		item := &c.message.Items[i]
@@ -131,8 +135,18 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
 		return 0, usable
 	}
-	at, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), text)
-	return at.Revision, err == nil && s.holds(snapshot, at)
+	if len(text) > token.MaxJoinedChars {
+		return 0, false
+	}
+	var newest tuple.Revision
+	for part := range strings.SplitSeq(text, token.Separator) {
+		at, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), part)
+		if err != nil || !s.holds(snapshot, at) {
+			return 0, false
+		}
+		newest = max(newest, at.Revision)
+	}
+	return newest, true
 }
 
 // prepare decodes a check's context, and reports whether the check is valid.

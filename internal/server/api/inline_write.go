@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
@@ -30,7 +31,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	s, began := m.server, time.Now()
 	header, head := call.Authorization(), s.Replica.Head()
 	key, err := s.Keys.Authorize(header, writeMethod)
-	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 ||
+	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 || !s.inHistory(call.Values(checkstream.HistoryHeader)) ||
 		call.HasHeader(string(requestmeta.RequestServerVersion)) || s.Tracer != nil && call.HasHeader("traceparent") {
 		return false
 	}
@@ -40,8 +41,9 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	if request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key); !ok || err != nil || !permitsAll(key, request.Updates) {
 		return false
 	}
+	notAfter := call.Values(checkstream.NotAfterHeader)
 	refusal := call.Go(func(ctx context.Context) (reply []byte, failure *status.Status) {
-		ctx, caller := s.withCaller(ctx, key, header, writeMethod)
+		ctx, caller := s.withCaller(ctx, key, header, writeMethod, notAfter)
 		caller.needs = []need{func(key *auth.Key) error {
 			return requireTypes(key, request.Updates, func(u tuple.Update) string { return u.Resource.Type })
 		}}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
@@ -50,6 +51,8 @@ type checkStream struct {
 	ctx    context.Context
 	checks *meter.Method
 	grant  *budget.Grant
+	// epoch is that of the history which the client was told of.
+	epoch token.EpochID
 	// Only the reader uses these. queries holds the batch being started.
 	takeTurn  func() (end func())
 	sinceTurn int
@@ -69,7 +72,8 @@ type checkStream struct {
 	overdue *time.Timer
 }
 
-// streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere.
+// streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere. So does the notice
+// of a stop. But a balancer may send the client back, so a stream that begins after that may go on: its client ends it when the port closes.
 func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
@@ -77,6 +81,17 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
 	c.takeTurn, c.grant = front.Turns(ctx), budget.FromContext(ctx)
 	c.overdue = time.AfterFunc(replyPatience, func() { pause.Wake(c.ready) })
+	notice := s.draining.Done()
+	if s.draining.Err() != nil {
+		if headersOf(ctx)(checkstream.StoppingHeader) == "" {
+			return errStopping()
+		}
+		notice = nil
+	}
+	c.epoch = s.Feed.Epochs().Last().ID
+	if err := stream.SetHeader(s.greeting()); err != nil {
+		return err
+	}
 	if err := c.send(); err != nil {
 		return err
 	}
@@ -87,7 +102,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 			if err := c.send(); err != nil {
 				return err
 			}
-		case <-s.draining.Done():
+		case <-notice:
 			return errStopping()
 		case <-ctx.Done():
 			if errors.Is(context.Cause(ctx), io.EOF) {
@@ -175,8 +190,11 @@ func (b *streamBatch) reply(r *checkstream.Reply) {
 
 // send sends the replies that have gathered, and a directory if the client's is out of date.
 func (c *checkStream) send() error {
-	if !c.Serving() {
-		return fault.Unavailable("this node is starting, stopping, being restored or cut off from the log; try another")
+	if !c.canAnswer() {
+		return fault.Unavailable("this node is starting, being restored or cut off from the log; try another")
+	}
+	if c.Feed.Epochs().Last().ID != c.epoch {
+		return checkstream.ErrOtherHistory
 	}
 	c.mu.Lock()
 	messages, replies := c.messages, c.gathered

@@ -103,10 +103,16 @@ func (b *streamBatch) checkSlowly(i int, q checkstream.Query) {
 	}()
 	defer b.finish(checkstream.Method, &err)
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
-	if q.FullyConsistent {
-		request.Consistency = wire.Latest()
-	} else if q.Token != "" {
+	if q.Token != "" {
 		request.Consistency = wire.AtLeast(&v1.ZedToken{Token: q.Token})
+	}
+	if q.FullyConsistent {
+		if q.Token != "" {
+			if _, err = b.snapshot(b.ctx, request.GetConsistency()); err != nil { // The newest snapshot lacks a write that was lost.
+				return
+			}
+		}
+		request.Consistency = wire.Latest()
 	}
 	request.Context, err = tuple.DecodeContext(q.Context)
 	if err = invalid(err); err == nil {

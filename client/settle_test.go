@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+const mayBeSaved = "may or may not be saved"
+
+// heldTry is a client's first standard call, which the network holds back while the client is told that it broke.
+type heldTry struct {
+	headers metadata.MD
+	method  string
+	request any
+}
+
+func (h *heldTry) intercept(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if h.request != nil {
+		return invoke(ctx, method, request, reply, conn, options...)
+	}
+	h.headers, _ = metadata.FromOutgoingContext(ctx)
+	h.method, h.request = method, request
+	return status.Error(codes.Unavailable, "the connection broke")
+}
+
+func (h *heldTry) deliver(ctx context.Context, to *testcluster.Client) error {
+	return to.Conn.Invoke(metadata.NewOutgoingContext(ctx, h.headers), h.method, h.request, &v1.WriteRelationshipsResponse{})
+}
+
+func TestARefusalDoesNotSpeakForAnEarlierTry(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, plain *client.Client) {
+		admin, create := cluster.Nodes[0].Client(), sharing(t)
+		create.Updates[0].Operation = v1.RelationshipUpdate_OPERATION_CREATE
+		admin.MustWrite(testcluster.Touch(share))
+		if _, err := plain.Write(t.Context(), create); status.Code(err) != codes.AlreadyExists {
+			t.Errorf("an only try: %v", err)
+		}
+		var held heldTry
+		_, err := connect(t, cluster, cluster.Nodes[0], testcluster.Key, grpc.WithUnaryInterceptor(held.intercept)).Write(t.Context(), create)
+		admin.MustWrite(testcluster.Delete(share))
+		saved := held.deliver(t.Context(), admin) == nil
+		if err == nil || saved && (status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), mayBeSaved)) {
+			t.Errorf("the first try was saved after the caller got: %v", err)
+		}
+	})
+}
+
+func TestATryCannotOutliveItsKey(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
+		admin, guarded := cluster.Nodes[0].Client(), sharing(t)
+		guarded.OptionalPreconditions = []*v1.Precondition{{Operation: v1.Precondition_OPERATION_MUST_MATCH, Filter: &v1.RelationshipFilter{ResourceType: "doc"}}}
+		for _, request := range []*v1.WriteRelationshipsRequest{sharing(t), guarded} { // A node has a path for each.
+			var held heldTry
+			c := connect(t, cluster, cluster.Nodes[0], testcluster.Key, grpc.WithUnaryInterceptor(held.intercept))
+			if _, err := c.Write(t.Context(), request); err != nil {
+				t.Fatal(err)
+			}
+			admin.MustWrite(testcluster.Delete(share))
+			time.Sleep(2 * time.Minute)
+			held.headers.Set(wire.IdempotencyKey, "one that the log does not know")
+			if err := held.deliver(t.Context(), admin); status.Code(err) != codes.Unavailable || admin.MustAllow(wire.Latest(), share) {
+				t.Errorf("the late try undid the revocation: %v", err)
+			}
+			if _, err := c.Write(t.Context(), request); err != nil {
+				t.Errorf("a new write on a link of that age: %v", err)
+			}
+		}
+	})
+}
+
+func TestACancelledWriteSaysThatItMayBeSaved(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		cluster.Network.Delay(cluster.Nodes[0].Name, "client", 50*time.Millisecond)
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(40*time.Millisecond, cancel)
+		if _, err := c.Write(ctx, sharing(t)); status.Code(err) != codes.Canceled || !strings.Contains(err.Error(), mayBeSaved) {
+			t.Errorf("cancelled on its way: %v", err)
+		}
+		if _, err := c.Write(ctx, sharing(t)); status.Code(err) != codes.Canceled || strings.Contains(err.Error(), mayBeSaved) {
+			t.Errorf("cancelled before it was sent: %v", err)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+const anaViews0 = "doc:0#viewer@user:ana"
+
+func viewAt(token client.Token) client.Check {
+	check := view(0)
+	check.Token = token
+	return check
+}
+
+// restartAll stops every process, and starts it again once between has run.
+func restartAll(cluster *testcluster.Cluster, between func()) {
+	cluster.CrashAll()
+	between()
+	for _, p := range cluster.Processes() {
+		p.Start()
+	}
+	cluster.AwaitServing()
+}
+
+func TestNoTokenHidesAnother(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
+		admin, lagging := cluster.Nodes[0].Client(), cluster.Nodes[2]
+		for _, v := range cluster.Voters {
+			cluster.Network.Delay(v.Name, lagging.Name, 300*time.Millisecond)
+		}
+		c, plain := connect(t, cluster, lagging, testcluster.Key), lagging.Client()
+		for name, allows := range map[string]func(old, revoked client.Token) bool{
+			"a padded session": func(old, revoked client.Token) bool {
+				return must.Get(c.Session(" "+old).Check(t.Context(), viewAt(revoked))).Allowed
+			},
+			"a padded check": func(old, revoked client.Token) bool {
+				return must.Get(c.Session(revoked).Check(t.Context(), viewAt("\n"+old))).Allowed
+			},
+			"Newer": func(old, revoked client.Token) bool {
+				return must.Get(c.Check(t.Context(), viewAt(client.Newer(" "+old, revoked)))).Allowed
+			},
+			"the manual's recipe": func(old, revoked client.Token) bool {
+				return plain.MustAllow(wire.AtLeast(&v1.ZedToken{Token: string(revoked + "." + old)}), anaViews0)
+			},
+			"garbled to a lower revision": func(old, revoked client.Token) bool {
+				_, err := c.Session(old).Check(t.Context(), viewAt(revoked[:9]+"AAA"+revoked[12:]))
+				return status.Code(err) != codes.InvalidArgument
+			},
+		} {
+			old := client.Token(admin.MustWrite(testcluster.Touch(anaViews0)).GetToken())
+			must.Get(c.Check(t.Context(), viewAt(old)))
+			if allows(old, client.Token(admin.MustWrite(testcluster.Delete(anaViews0)).GetToken())) {
+				t.Errorf("%s: the revocation's token was dropped", name)
+			}
+		}
+	})
+}
+
+func TestTheTokenOfALostWriteIsRefusedHoweverItIsCombined(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		voter, node := cluster.Voters[0], cluster.Nodes[0]
+		kept := must.Get(c.Write(t.Context(), sharing(t)))
+		voterDisk, nodeDisk := voter.CopyDisk(), node.CopyDisk()
+		lost := client.Token(node.Client().MustWrite(testcluster.Delete(anaViews0)).GetToken())
+		restartAll(cluster, func() { voter.Disk, node.Disk = voterDisk, nodeDisk })
+		time.Sleep(10 * time.Second) // The revisions pass the lost one.
+
+		session := c.Session(kept)
+		now := must.Get(session.Check(t.Context(), view(0))).Token
+		if session.Token() != now {
+			t.Errorf("the session keeps %q, which a node has found %q to cover", session.Token(), now)
+		}
+		latest, writer := viewAt(lost), c.Session(lost)
+		latest.FullyConsistent = true
+		must.Get(writer.Write(t.Context(), sharing(t)))
+		for name, check := range map[string]func() (client.Result, error){
+			"in a session":     func() (client.Result, error) { return session.Check(t.Context(), viewAt(lost)) },
+			"after a write":    func() (client.Result, error) { return writer.Check(t.Context(), view(0)) },
+			"by Newer":         func() (client.Result, error) { return c.Check(t.Context(), viewAt(client.Newer(now, lost))) },
+			"fully consistent": func() (client.Result, error) { return c.Check(t.Context(), latest) },
+		} {
+			if result, err := check(); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "lost") {
+				t.Errorf("%s: %+v, %v", name, result, err)
+			}
+		}
+		if result, err := c.Check(t.Context(), viewAt(client.Newer(kept, now))); !result.Allowed {
+			t.Errorf("with a token from before the copy: %v", err)
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package condition
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// digitsOf returns those of an object that stands for an integer.
+func digitsOf(object map[string]any) (string, bool) {
+	digits, ok := object[tuple.IntegerKey].(string)
+	return digits, ok && len(object) == 1
+}
+
+// withIntegers returns a value with each such object replaced by its integer, and whether there was any.
+// It leaves the value itself alone, since checks share it.
+func withIntegers(value any) (_ any, changed bool) {
+	switch value := value.(type) {
+	case []any:
+		for i, item := range value {
+			if exact, ok := withIntegers(item); ok {
+				if !changed {
+					value, changed = slices.Clone(value), true
+				}
+				value[i] = exact
+			}
+		}
+		return value, changed
+	case map[string]any:
+		if digits, ok := digitsOf(value); ok {
+			if n, err := strconv.ParseInt(digits, 10, 64); err == nil {
+				return n, true
+			}
+			if n, err := strconv.ParseUint(digits, 10, 64); err == nil {
+				return n, true
+			}
+		}
+		for key, item := range value {
+			if exact, ok := withIntegers(item); ok {
+				if !changed {
+					value, changed = maps.Clone(value), true
+				}
+				value[key] = exact
+			}
+		}
+		return value, changed
+	}
+	return value, false
+}
+
+// checkExact refuses a number that is given for an integer, and is so large that its sender may have rounded it.
+// The very largest is left to fromNumber, which takes it for the end of the type's range.
+func (t Type) checkExact(value any) error {
+	var items []any
+	switch value := value.(type) {
+	case float64:
+		if math.Abs(value) > tuple.MaxExactInteger && (t.Name == "int" && value != math.MaxInt64 || t.Name == "uint" && value != math.MaxUint64) {
+			return fmt.Errorf("%.0f may have been rounded, as a number keeps only 53 bits; send it as a string", value)
+		}
+	case []any:
+		items = value
+	case map[string]any:
+		if t.holdsIntegers() {
+			items = slices.Collect(maps.Values(value))
+		}
+	}
+	if t.Elem != nil && t.holdsIntegers() {
+		for _, item := range items {
+			if err := t.Elem.checkExact(item); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t Type) holdsIntegers() bool {
+	return t.Name == "int" || t.Name == "uint" || t.Elem != nil && t.Elem.holdsIntegers()
+}
+
+// CheckExact is for a context that a client has just sent to be stored. One that is stored already is read as it is.
+func (c *Compiled) CheckExact(stored string) error {
+	fields, err := decode(stored)
+	if err != nil {
+		return err
+	}
+	for _, p := range c.parameters {
+		if err := p.Type.checkExact(fields[p.Name].AsInterface()); err != nil {
+			return c.parameterError(p, err)
+		}
+	}
+	return nil
+}

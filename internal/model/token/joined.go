@@ -1,0 +1,28 @@
+package token
+
+import (
+	"encoding/binary"
+	"strings"
+)
+
+// Separator joins tokens into one that asks for a snapshot at least as fresh as each. Only a node can compare tokens
+// safely: the one with the lower revision may be garbled, or name writes that this history has lost.
+const Separator = "."
+
+// MaxJoinedChars has room for over a hundred tokens.
+const MaxJoinedChars = 4096
+
+// Claim is what a token says of itself. The revisions of two with the same name are in the order of their snapshots.
+type Claim struct {
+	Name     string
+	Revision uint64
+}
+
+// Read returns a token's claim, for clients, which cannot verify it. It trims white space, as a node does.
+func Read(text string) (Claim, error) {
+	raw, err := unverified(strings.TrimSpace(text))
+	if err != nil {
+		return Claim{}, err
+	}
+	return Claim{Name: string(raw[nameAt:headerBytes]), Revision: binary.BigEndian.Uint64(raw[1:])}, nil
+}

@@ -1,0 +1,62 @@
+package checkstream
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// A node greets a client in the stream's response headers, and the client ties its standard calls to that greeting.
+// Those may reach another node than the stream did, or reach it much later.
+const (
+	// HistoryHeader is the History of the node that greets. A node refuses a call that names another.
+	HistoryHeader = "pemba-history"
+	// TimeHeader is the log's time at the greeting, in microseconds.
+	TimeHeader = "pemba-time"
+	// NotAfterHeader is the time, by the log's clock, after which a node proposes nothing for the call.
+	NotAfterHeader = "pemba-not-after"
+	// StoppingHeader is set by a node that has given notice. It answers until it stops, but any other is better.
+	// It does so only for a client that sets the header too, and thereby promises to leave at GOAWAY.
+	StoppingHeader = "pemba-stopping"
+	// SecretHeader is the secret behind each Proof of the cluster's nodes.
+	SecretHeader = "pemba-secret"
+	// ChallengeHeader may be on a health check, which needs no key.
+	ChallengeHeader = "pemba-challenge"
+	// ProofHeader answers that, beside HistoryHeader.
+	ProofHeader = "pemba-proof"
+)
+
+// History names a cluster, and tells it from one that was started on a copy of its disks.
+func History(cluster string, latest token.EpochID) string {
+	return fmt.Sprintf("%x-%x", cluster, latest)
+}
+
+// Proof shows that whoever answers a challenge knows a secret, and is meant to be at an address.
+func Proof(secret, challenge, history, addr string) string {
+	mac := hmac.New(sha256.New, []byte(secret))
+	for _, field := range []string{challenge, history, addr} {
+		mac.Write(tuple.AppendString(nil, field))
+	}
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+const greetAgain = "; the client must connect again"
+
+// The refusals of a call whose greeting is out of date.
+var (
+	ErrOtherHistory error = fault.Unavailable("this node is not of the cluster that greeted the client, or that has restarted since" + greetAgain)
+	ErrLate         error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
+)
+
+// Outdated reports whether a call got one of those. Such a call has changed nothing.
+func Outdated(err error) bool {
+	return err != nil && strings.HasSuffix(status.Convert(err).Message(), greetAgain)
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+func (s *Server) history() string {
+	return checkstream.History(string(s.Replica.Cluster().Name[:]), s.Feed.Epochs().Last().ID)
+}
+
+// inHistory reports whether a call with these values of checkstream.HistoryHeader is meant for this node.
+func (s *Server) inHistory(values []string) bool {
+	return len(values) == 0 || s.Replica.Cluster() != nil && values[0] == s.history()
+}
+
+// proofSecret is the same on every node of a cluster, and reveals nothing of the key that signs tokens.
+func (s *Server) proofSecret() string {
+	return checkstream.Proof(string(s.Replica.Cluster().TokenKey[:]), checkstream.SecretHeader, "", "")
+}
+
+// greeting returns the response headers of a check stream.
+func (s *Server) greeting() metadata.MD {
+	md := metadata.Pairs(checkstream.HistoryHeader, s.history(), checkstream.SecretHeader, s.proofSecret(),
+		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10))
+	if s.draining.Err() != nil {
+		md.Set(checkstream.StoppingHeader, "1")
+	}
+	return md
+}
+
+// prove answers a call's challenge, if it has one.
+func (s *Server) prove(ctx context.Context) error {
+	challenge := headersOf(ctx)(checkstream.ChallengeHeader)
+	if challenge == "" || !s.Replica.Ready() {
+		return nil
+	}
+	history := s.history()
+	proof := checkstream.Proof(s.proofSecret(), challenge, history, s.Replica.Routes().Self.API)
+	return grpc.SetHeader(ctx, metadata.Pairs(checkstream.HistoryHeader, history, checkstream.ProofHeader, proof))
+}
+
+// inTime refuses a change whose call has these values of checkstream.NotAfterHeader, if the log's time is past that.
+//
+// A change that passes was read at a snapshot from when the log still knew its idempotency key. However long it then
+// takes to reach the log, that either knows the key still, or rejects the snapshot as too old.
+func (s *Server) inTime(values []string) error {
+	if len(values) == 0 {
+		return nil
+	}
+	notAfter, err := strconv.ParseInt(values[0], 10, 64)
+	if err != nil {
+		return invalidf("the header %s must be a number", checkstream.NotAfterHeader)
+	}
+	if s.Replica.Head().Time > tuple.Time(notAfter) {
+		return checkstream.ErrLate
+	}
+	return nil
+}
