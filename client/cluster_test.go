@@ -82,16 +82,17 @@ func TestAClientFollowsItsEndpointWhole(t *testing.T) {
 		b, c := behind(t, first)
 		watch := must.Get(v1.NewWatchServiceClient(c).Watch(t.Context(), &v1.WatchRequest{}))
 		b.point(second, 0)
-		for range 6 * 6 { // Longer than a connection lasts.
-			time.Sleep(10 * time.Second)
+		for began, allowed := time.Now(), true; allowed; time.Sleep(10 * time.Second) {
 			check := view(0)
 			check.Token = must.Get(c.Write(t.Context(), sharing(t)))
-			if _, err := c.Check(t.Context(), check); err != nil {
+			result, err := c.Check(t.Context(), check)
+			if err != nil {
 				t.Fatalf("a check did not go where the last write went: %v", err)
 			}
-		}
-		if must.Get(c.Check(t.Context(), view(0))).Allowed {
-			t.Fatal("the client has stayed with the first cluster")
+			allowed = result.Allowed
+			if time.Since(began) > 6*time.Minute { // Longer than a connection lasts.
+				t.Fatal("the client has stayed with the first cluster")
+			}
 		}
 		var err error
 		for err == nil {

@@ -122,9 +122,8 @@ func TestRollingRestartBehindHAProxy(t *testing.T) {
 	t.Run("if it never tries another node", func(t *testing.T) { restartBehind(t, haproxy, "retries 0") })
 }
 
-func restartBehind(t *testing.T, haproxy, retries string) {
-	t.Parallel()
-	r := startSecuredRegion(t)
+// balance runs deploy/haproxy.cfg on the spare port.
+func (r *securedRegion) balance(t *testing.T, haproxy, retries string) *program {
 	shipped, err := os.ReadFile("../../../deploy/haproxy.cfg")
 	must(t, err)
 	path := filepath.Join(r.dir, "haproxy.cfg")
@@ -132,7 +131,42 @@ func restartBehind(t *testing.T, haproxy, retries string) {
 		"bind :50051", "bind "+r.spare, "10.1.0.11:50051", r.apis[0], "10.1.0.12:50051", r.apis[1], "/etc/pemba", r.dir,
 		"maxconn 20000", "maxconn 200", "retries 3", retries)
 	must(t, os.WriteFile(path, []byte(local.Replace(string(shipped))), 0o600))
-	proxy := startCommand(t, []string{haproxy, "-db", "-f", path})
+	return startCommand(t, []string{haproxy, "-db", "-f", path})
+}
+
+// A connection that is left alone lasts longer than the test waits.
+func TestClientsLeaveAFrozenNodeBehindHAProxy(t *testing.T) {
+	haproxy, err := exec.LookPath("haproxy")
+	if err != nil {
+		t.Skip("haproxy is not on the PATH")
+	}
+	t.Parallel()
+	r := startSecuredRegion(t)
+	proxy := r.balance(t, haproxy, "retries 3")
+	answers := func(c *testcluster.Client) bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := c.ReadSchema(ctx, &v1.ReadSchemaRequest{})
+		return err == nil
+	}
+	var clients []*testcluster.Client
+	for range 4 { // Each node gets some.
+		clients = append(clients, r.connect(t, r.spare))
+		proxy.awaitServing(clients[len(clients)-1])
+	}
+	direct, frozen := r.connect(t, r.apis[0]), r.nodes[0].cmd.Process
+	must(t, frozen.Signal(syscall.SIGSTOP))
+	defer func() { must(t, frozen.Signal(syscall.SIGCONT)) }()
+	proxy.await("the node had frozen", func() bool { return !answers(direct) })
+	for _, c := range clients {
+		proxy.await("a client had moved to the other node", func() bool { return answers(c) })
+	}
+}
+
+func restartBehind(t *testing.T, haproxy, retries string) {
+	t.Parallel()
+	r := startSecuredRegion(t)
+	proxy := r.balance(t, haproxy, retries)
 	token := r.connect(t, r.apis[0]).MustWrite(testcluster.Touch(viewer(1, 1)))
 
 	ctx, stop := context.WithCancel(t.Context())

@@ -24,6 +24,7 @@ func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 		Identify: s.Identify, Describe: classify, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
 		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 		Draining: func() bool { return s.draining.Err() != nil },
+		CutOff:   func() bool { return !s.Replica.Fresh() },
 	})
 	s.Register(port)
 	s.RegisterInline(port)

@@ -41,6 +41,8 @@ type conn struct {
 	socket *socket
 	// wire is the socket, or TLS over it.
 	wire net.Conn
+	// cutOffAt is when a call will next ask Config.CutOff. Only the reader uses it.
+	cutOffAt time.Time
 	// held counts the calls that have no grant of their own, and the output that the client has not read.
 	held     budget.Tally
 	ctx      context.Context
@@ -106,7 +108,7 @@ func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 
 func (c *conn) serve() {
 	ctx, cancel := context.WithCancel(context.Background())
-	c.ctx = ctx
+	c.ctx, c.cutOffAt = ctx, time.Now().Add(cutOffEvery)
 	c.handlers.Go(c.writeLoop)
 	defer time.AfterFunc(time.Until(c.socket.retireAt), c.drain).Stop()
 	var err error

@@ -51,6 +51,12 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
 	}
 	c.backlog.calls++
+	if identified && c.readAt.After(c.cutOffAt) {
+		c.cutOffAt = c.readAt.Add(cutOffEvery)
+		if holds(c.server.config.CutOff) {
+			c.drain()
+		}
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

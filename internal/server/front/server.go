@@ -33,6 +33,8 @@ const (
 	// Between half of maxAge and all of it, a client is asked to make its next calls on a new connection. That
 	// lets a balancer of connections spread them over the nodes that have started since.
 	maxAge = 5 * time.Minute
+	// cutOffEvery is how often a connection with calls asks Config.CutOff, and so how often its client may have to connect.
+	cutOffEvery = time.Second
 )
 
 // Config describes a server.
@@ -57,6 +59,9 @@ type Config struct {
 	MaxMessageBytes int
 	// Draining, if set, reports that the server will soon stop.
 	Draining func() bool
+	// CutOff, if set, reports that the server can answer nothing for now. Its clients are then asked to connect again,
+	// since a balancer leaves the connections that it has made where they are.
+	CutOff func() bool
 	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
 }
@@ -117,13 +122,15 @@ func New(c Config) *Server {
 	return s
 }
 
+func holds(condition func() bool) bool { return condition != nil && condition() }
+
 type greetedKey struct{}
 
 // serveHTTP serves a request of HTTP/1.1.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	socket := r.Context().Value(greetedKey{}).(*greeted).socket
 	// A connection that is kept until the stop is closed under the client's next request, which it may not repeat.
-	if time.Now().After(socket.retireAt) || s.config.Draining != nil && s.config.Draining() {
+	if time.Now().After(socket.retireAt) || holds(s.config.Draining) || holds(s.config.CutOff) {
 		w.Header().Set("Connection", "close")
 	}
 	if id := r.Header.Get(RequestID); IsRequestID(id) {
