@@ -280,8 +280,15 @@ func TestTokensOutliveRestoresUnlessTheirWritesWereLost(t *testing.T) {
 
 		for _, token := range saved {
 			reply, err := f.check(wire.AtLeast(token), row)
-			if old, own := client.Token(token.Token), client.Token(reply.GetCheckedAt().GetToken()); err != nil || client.Newer(old, own) != own {
+			if err != nil || testcluster.Revision(token) >= testcluster.Revision(reply.GetCheckedAt()) {
 				t.Fatal(reply, err)
+			}
+			withNewer := func(old *v1.ZedToken) error {
+				_, err := f.check(wire.AtLeast(&v1.ZedToken{Token: string(client.Newer(client.Token(old.Token), client.Token(reply.CheckedAt.Token)))}), row)
+				return err
+			}
+			if ofSaved, ofLost := withNewer(token), withNewer(lost[0]); ofSaved != nil || status.Code(ofLost) != codes.InvalidArgument {
+				t.Fatal(ofSaved, ofLost)
 			}
 			if _, err := f.check(wire.Exactly(reply.CheckedAt), row); err != nil {
 				t.Fatal(err)
