@@ -5,30 +5,37 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
-// fitNode returns the sizes of a node's caches and of any voter in its process, and keeps the process within its
-// limit until ctx ends. Caches that were asked for are made smaller if they would get the process killed.
-func fitNode(ctx context.Context, asked config.Bytes, withVoter bool, log *slog.Logger) (caches, voterBytes config.Bytes, _ error) {
+// fitNode sets the sizes of a node's caches, of its room for requests and of any voter in its process, and keeps the process
+// within its limit until ctx ends. Caches that were asked for are made smaller if they would get the process killed.
+func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
+	log := c.Logger
 	limit, err := config.ReadMemoryLimit()
 	if err != nil && (asked == 0 || limit == 0) {
-		return 0, 0, fmt.Errorf("%w; say how much the caches may take, with --memory", err)
+		return fmt.Errorf("%w; say how much the caches may take, with --memory", err)
 	} else if err != nil {
 		log.Warn("--memory cannot be checked against the process's limit", "error", err)
 		limit = min(limit, config.MemoryLimit(2*asked+512<<20))
 	}
-	if withVoter {
+	var voterBytes config.Bytes
+	if len(c.Voters) == 0 {
 		voterBytes = min(limit.Half()/4, voter.FullMemoryBytes)
 	}
-	if caches = min(cmp.Or(asked, limit.Half()), limit.MostCaches(voterBytes)); caches < asked {
+	caches := min(cmp.Or(asked, limit.Half()), limit.MostCaches(voterBytes))
+	if caches < asked {
 		log.Warn("--memory does not fit in the process's limit, and is lowered", "asked", asked, "limit", config.Bytes(limit), "memory", caches)
 	}
+	resident := min(limit.Resident(), config.Bytes(debug.SetMemoryLimit(-1))) // That only reads GOMEMLIMIT.
+	c.MemoryBytes, c.VoterBytes, c.RequestBytes = int64(caches), int(voterBytes), config.RequestRoom(resident, caches, voterBytes)
 	go limitHeap(ctx, int64(limit.Resident()))
 	go paceCollector(ctx, int64(caches))
-	return caches, voterBytes, nil
+	return nil
 }
 
 // fitVoter is fitNode for a voter's own process.

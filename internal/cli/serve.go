@@ -75,11 +75,10 @@ func runNode(
 	if c.Keys, err = auth.NewKeyring(key, file.Clients.Keys); err != nil {
 		return err
 	}
-	caches, voterBytes, err := fitNode(ctx, file.Memory, len(c.Voters) == 0, c.Logger)
-	if err != nil {
+	if err := fitNode(ctx, &c, file.Memory); err != nil {
 		return err
 	}
-	c.Version, c.MemoryBytes, c.VoterBytes = version, int64(caches), int(voterBytes)
+	c.Version = version
 	var stopTracing func()
 	if c.Tracer, stopTracing, err = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger); err != nil {
 		return err

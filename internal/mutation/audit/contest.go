@@ -206,7 +206,7 @@ func (u *Undo) continues(ctx context.Context, r *change.Record, last *deletion) 
 		for i := range page {
 			keys[i] = page[i].Key
 		}
-		states, err := u.Replica.Get(ctx, then, keys)
+		states, err := u.Replica.Probe(ctx, then, keys)
 		if err != nil || slices.ContainsFunc(states, func(state replica.Found) bool { return state.Exists }) {
 			return err == nil, err
 		}

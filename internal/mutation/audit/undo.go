@@ -20,8 +20,8 @@ import (
 const (
 	// rowBytes is what an undo holds for each relationship beyond its text: as a row, in the indexes, and as an update.
 	rowBytes = 1000
-	// getRows is how many relationships are looked up at once.
-	getRows = 4096
+	// getRows is how many relationships are looked up at once. They are charged only afterwards, and may have large contexts.
+	getRows = 512
 	// maxGroundsBytes bounds the names of the rows that a write depends on and does not update. The rest go by their lists.
 	maxGroundsBytes = 1 << 20
 )

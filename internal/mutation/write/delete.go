@@ -212,10 +212,15 @@ func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot)
 func (m *matches) add(t tuple.Tuple) error {
 	m.sizeBytes += t.SizeBytes()
 	if len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes {
-		m.more, m.next = true, t
+		m.more, m.next = true, detached(t)
 		return errStop
 	}
-	t.Context = "" // It may be large, and is not needed.
-	m.found = append(m.found, t)
+	m.found = append(m.found, detached(t))
 	return nil
+}
+
+// detached copies what a deletion needs of a match, whose strings are parts of a page or a record with all its contexts.
+func detached(t tuple.Tuple) tuple.Tuple {
+	copied := tuple.NewDecoder(string(tuple.AppendKey(nil, t.Key)))
+	return tuple.Tuple{Key: copied.Key(), Payload: tuple.Payload{Expires: t.Expires}}
 }

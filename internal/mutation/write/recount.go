@@ -45,7 +45,7 @@ func (w *Writer) recount(ctx context.Context, revision tuple.Revision) (count in
 		for i := range page {
 			keys[i] = page[i].Key
 		}
-		states, err := w.graph.Get(ctx, before, keys)
+		states, err := w.graph.Probe(ctx, before, keys)
 		if err != nil {
 			return 0, err
 		}

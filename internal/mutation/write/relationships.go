@@ -82,7 +82,7 @@ func (w *Writer) requireNew(ctx context.Context, a *attempt, keys []tuple.Key) e
 	if len(keys) == 0 {
 		return nil
 	}
-	found, err := w.graph.Get(ctx, a.snap, keys)
+	found, err := w.graph.Probe(ctx, a.snap, keys)
 	if err != nil {
 		return err
 	}

@@ -134,7 +134,7 @@ func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 	return n.latest(), nil
 }
 
-func (n *node) Get(_ context.Context, snap *replica.Snapshot, keys []tuple.Key) (found []replica.Found, _ error) {
+func (n *node) Probe(_ context.Context, snap *replica.Snapshot, keys []tuple.Key) (found []replica.Found, _ error) {
 	n.count(&n.reads)
 	for _, key := range keys {
 		var state replica.Found

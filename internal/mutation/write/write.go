@@ -45,7 +45,7 @@ type Graph interface {
 	Sync(context.Context) (*replica.Snapshot, error)
 	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
-	Get(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
+	Probe(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 	CheckRoom() error

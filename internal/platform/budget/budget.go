@@ -7,11 +7,13 @@
 // Fixed shares would have to be small enough for every key to fill its own at once.
 //
 // A legal request may be larger than half of a small budget. So one large call of each kind at a time may
-// overdraw: it is then counted against nobody. That also lets one of several calls finish when each holds
-// a part of what it needs and waits for the rest.
+// overdraw: it is then counted against no account. That also lets one of several calls finish when each holds
+// a part of what it needs and waits for the rest. Accounts and overdrafts together never pass the room that the process has.
 package budget
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 )
@@ -22,6 +24,10 @@ const (
 	// Only a call of over largeBytes may overdraw, and none may hold over maxGrantBytes.
 	largeBytes    = 2 << 20
 	maxGrantBytes = 1 << 30
+	// leastOverdraftBytes is the room beyond the limit with which the least budget takes the largest message.
+	leastOverdraftBytes = 64 << 20
+	// keptBytes is what overdrafts leave of the room, so that small calls go on.
+	keptBytes = leastBytes / 4
 )
 
 // Kind is a class of calls that should not be able to stop the others.
@@ -47,7 +53,8 @@ func (k Kind) String() string {
 
 // Budget is one node's memory for requests. It is safe for concurrent use.
 type Budget struct {
-	limitBytes int
+	// limitBytes bounds the accounts, and roomBytes those and the overdrafts.
+	limitBytes, roomBytes int
 
 	mu sync.Mutex // guards the rest, and every account and grant
 	// usedBytes is the sum of the accounts, which leave out the grants in overdrawn.
@@ -73,10 +80,19 @@ type account struct {
 // LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
 func LimitFor(memoryBytes int64) int { return max(leastBytes, int(memoryBytes/4)) }
 
-// New returns the budget of such a node.
-func New(memoryBytes int64) *Budget {
-	return &Budget{limitBytes: LimitFor(memoryBytes), accounts: map[accountKey]*account{}}
+// LeastRoomFor returns the least that the process of such a node must leave for requests.
+func LeastRoomFor(memoryBytes int64) int { return LimitFor(memoryBytes) + leastOverdraftBytes }
+
+// New returns the budget of such a node, whose process has roomBytes for requests. Zero means that it has no limit.
+func New(memoryBytes int64, roomBytes int) *Budget {
+	return &Budget{
+		limitBytes: LimitFor(memoryBytes), roomBytes: max(cmp.Or(roomBytes, math.MaxInt), LeastRoomFor(memoryBytes)),
+		accounts: map[accountKey]*account{},
+	}
 }
+
+// mostBytes is what one call may hold.
+func (b *Budget) mostBytes() int { return min(maxGrantBytes, b.roomBytes-keptBytes) }
 
 // Open returns an empty grant for a call of the named key.
 func (b *Budget) Open(client string, kind Kind) *Grant {
@@ -124,22 +140,44 @@ const (
 	inUse
 )
 
-// admit adds to a grant if the rules allow it.
-func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
-	a := g.account
-	free := b.limitBytes - b.usedBytes - sizeBytes
+// roomLeft is what neither the accounts nor the overdrafts hold.
+func (b *Budget) roomLeft() int {
+	left := b.roomBytes - b.usedBytes
+	for _, g := range b.overdrawn {
+		if g != nil {
+			left -= g.heldBytes
+		}
+	}
+	return left
+}
+
+// fits reports whether an account may hold more.
+func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
+	free, room := b.limitBytes-b.usedBytes, b.roomLeft()
 	if a.kind > Checks {
+		free, room = free-b.limitBytes/8, room-keptBytes/2
+	}
+	switch {
+	case n != awaited:
+	case a.kind == Imports: // Its rows go on arriving while it waits, and it is lost if they find no room.
+		free -= b.limitBytes / 4
+	case a.kind == Reads: // Others must be able to begin, so as to wait their turn.
 		free -= b.limitBytes / 8
 	}
-	// The rows of an import go on arriving while it waits, and it is lost if they find no room.
-	if a.kind == Imports && n == awaited {
-		free -= b.limitBytes / 4
-	}
+	return a.heldBytes+sizeBytes <= min(free, room)-sizeBytes
+}
+
+// admit adds to a grant if the rules allow it.
+func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
+	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-keptBytes
 	switch overdrawn := &b.overdrawn[a.kind]; {
 	case *overdrawn == g:
-	case a.heldBytes+sizeBytes <= free:
+		if !hasRoom {
+			return false
+		}
+	case b.fits(a, sizeBytes, n):
 		b.count(a, sizeBytes)
-	case n != optional && *overdrawn == nil && g.heldBytes+sizeBytes > largeBytes:
+	case hasRoom && n != optional && *overdrawn == nil && g.heldBytes+sizeBytes > largeBytes:
 		*overdrawn = g
 		b.count(a, -g.heldBytes)
 	default:
@@ -154,7 +192,7 @@ func (b *Budget) release(g *Grant, sizeBytes int) {
 	g.heldBytes -= sizeBytes
 	if a := g.account; b.overdrawn[a.kind] != g {
 		b.count(a, -sizeBytes)
-	} else if g.heldBytes <= largeBytes {
+	} else if g.heldBytes <= largeBytes || a.kind == Watches && b.fits(a, g.heldBytes, inUse) { // A watch may stall for hours.
 		b.overdrawn[a.kind] = nil
 		b.count(a, g.heldBytes)
 	}

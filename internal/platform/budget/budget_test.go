@@ -39,7 +39,7 @@ func total(b *Budget) (heldBytes int) {
 }
 
 func TestNoKeyOrKindTakesItAll(t *testing.T) {
-	b := New(4 << 30)
+	b := New(4<<30, 0)
 	if held := fill(t, b, "greedy", Reads); held > 1<<29 || held < 1<<28 {
 		t.Errorf("one account took %d MiB of 1,024", held>>20)
 	}
@@ -56,7 +56,7 @@ func TestNoKeyOrKindTakesItAll(t *testing.T) {
 
 func TestLargeCallsTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := New(1)
+		b := New(1, 0)
 		first, second, third := b.Open("key", Writes), b.Open("key", Writes), b.Open("key", Writes)
 		if err := first.Await(t.Context(), 4*leastBytes); err != nil {
 			t.Fatal("a call that is alone was refused:", err)
@@ -88,7 +88,7 @@ func TestLargeCallsTakeTurns(t *testing.T) {
 
 func TestRandomCallsStayWithinTheBudgetAndGiveAllBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := New(1)
+		b := New(1, 0)
 		var calls sync.WaitGroup
 		var tally Tally
 		tally.Use(b.Open("0", Connections))
@@ -175,7 +175,7 @@ func FuzzValueBytes(f *testing.F) {
 
 func TestImportsThatHoldMemoryAsTheyWaitAllFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, ended := New(0), make(chan error, 2)
+		b, ended := New(0, 0), make(chan error, 2)
 		overdrawn, large, small := b.Open("key", Imports), b.Open("key", Imports), b.Open("key", Imports)
 		for err := overdrawn.Await(t.Context(), 100<<20); err == nil; {
 			err = large.Await(t.Context(), 1<<20)
@@ -196,4 +196,33 @@ func TestImportsThatHoldMemoryAsTheyWaitAllFinish(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAllKindsTogetherStayWithinTheRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roomBytes = 400 << 20
+		b := New(1, roomBytes)
+		for kind := Writes; kind < Kinds; kind++ {
+			for g := b.Open("key", kind); g.Await(t.Context(), 10<<20) == nil; {
+				continue
+			}
+		}
+		if fill(t, b, "other", Writes) == 0 || fill(t, b, "other", Checks) == 0 {
+			t.Error("large calls left no room for small ones")
+		}
+		if total(b) > roomBytes {
+			t.Errorf("%d MiB are held", total(b)>>20)
+		}
+	})
+}
+
+func TestACallFitsAloneOrIsToldThatItNeverWill(t *testing.T) {
+	b := New(1, 1)
+	g := b.Open("key", Writes)
+	if err := g.Await(t.Context(), b.mostBytes()); err != nil || b.mostBytes() < Copies*(16<<20) {
+		t.Errorf("a call of %d MiB got %v", b.mostBytes()>>20, err)
+	}
+	if err := g.Await(t.Context(), 1); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("a larger one got %v", err)
+	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestASilentReaderHasTimeOnlyWhileMemoryIsPlentiful(t *testing.T) {
-	b := New(0)
+	b := New(0, 0)
 	reader, other := b.Open("app", Reads), b.Open("app", Reads)
 	const sent = 4 << 20
 	if !reader.Abandoned(firstBytes, Patience) || reader.Abandoned(sent, time.Hour) || !reader.Abandoned(1<<40, maxPatience) {

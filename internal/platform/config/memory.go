@@ -45,12 +45,15 @@ func (l MemoryLimit) Resident() Bytes { return Bytes(l) / 10 * 9 }
 func (l MemoryLimit) Half() Bytes { return max(LeastMemory, Bytes(l)/2>>20<<20) }
 
 // MostCaches returns the largest caches that fit beside the rest of a node, and a voter of the given size.
-// Edits may take twice their share of an eighth, and one key half of the memory for requests.
 func (l MemoryLimit) MostCaches(voter Bytes) Bytes {
-	room := l.Resident() - fixedMemory - voter
-	caches := room >> 20 << 20
-	for caches > LeastMemory && caches+caches/8+Bytes(budget.LimitFor(int64(caches)))/2 > room {
+	caches := l.Resident() >> 20 << 20
+	for caches > LeastMemory && RequestRoom(l.Resident(), caches, voter) < budget.LeastRoomFor(int64(caches)) {
 		caches = (caches - caches/100) >> 20 << 20
 	}
 	return max(caches, LeastMemory)
+}
+
+// RequestRoom returns what a node's process has left for requests. It is at least one byte. Edits may take twice their share of an eighth.
+func RequestRoom(resident, caches, voter Bytes) int {
+	return int(max(1, resident-fixedMemory-voter-caches-caches/8))
 }

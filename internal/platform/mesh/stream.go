@@ -17,6 +17,9 @@ import (
 // MaxFrameBytes is the size of the largest frame, and so of the largest call or reply.
 const MaxFrameBytes = 64 << 20
 
+// LongFrameBytes takes its place on a stream that allows long frames.
+const LongFrameBytes = 512 << 20
+
 // A frame is a big-endian length and that many bytes. Three lengths are signals, and have no bytes.
 // Only a peer that has agreed on the protocol is sent rest, or a length with packedFlag.
 const (
@@ -51,6 +54,8 @@ type Stream struct {
 	opener bool
 	// current is set once the peer is known to have named a protocol.
 	current atomic.Bool
+	// long is set once frames may have LongFrameBytes.
+	long atomic.Bool
 	// history is the opener's, if it dialled a Named address. The endpoint's mutex guards it.
 	history *History
 
@@ -73,11 +78,22 @@ func newStream(ctx context.Context, raw, conn net.Conn, opener bool) *Stream {
 // Context ends when the stream is closed, for whatever cause.
 func (s *Stream) Context() context.Context { return s.ctx }
 
+// AllowLongFrames lets frames have LongFrameBytes, unless the peer is of an earlier release. Both ends must call it before they use the stream.
+func (s *Stream) AllowLongFrames() { s.long.Store(s.protocol() == protocol) }
+
+// FrameLimit returns the size of the largest frame on this stream.
+func (s *Stream) FrameLimit() int {
+	if s.long.Load() {
+		return LongFrameBytes
+	}
+	return MaxFrameBytes
+}
+
 // Send writes one frame, waiting while the peer's buffers are full. It does not keep the slice.
 func (s *Stream) Send(frame []byte) error { return s.send(0, frame) }
 
 func (s *Stream) send(flags uint32, frame []byte) error {
-	if len(frame) > MaxFrameBytes {
+	if len(frame) > s.FrameLimit() {
 		return ErrTooLarge
 	}
 	s.sending <- struct{}{}
@@ -151,7 +167,7 @@ func (s *Stream) awaitFrame() (uint32, error) {
 			_, _ = s.in.Discard(headerBytes)
 		case header == goodbye:
 			return 0, s.closeWith(io.EOF)
-		case header&^packedFlag > MaxFrameBytes:
+		case int(header&^packedFlag) > s.FrameLimit():
 			return 0, s.fail(ErrTooLarge)
 		default:
 			return header, nil

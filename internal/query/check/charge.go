@@ -19,6 +19,8 @@ type charge struct {
 	// talliedBytes is its share of the lane's tally, and ownBytes what own holds. They leave spareBytes for more lists.
 	talliedBytes, ownBytes, spareBytes int
 	own                                *budget.Grant
+	// workBytes is the most that one of its long passes has been charged for.
+	workBytes int
 }
 
 func (c *charge) begin(l *lane, r *Request) error {
@@ -48,6 +50,16 @@ func (c *charge) add(l *lane, listBytes int) (err error) {
 	}
 	c.spareBytes += more
 	return err
+}
+
+// work charges for the working memory of a long pass.
+func (c *charge) work(l *lane, sizeBytes int) error {
+	more := sizeBytes - c.workBytes
+	if more <= 0 {
+		return nil
+	}
+	c.workBytes = sizeBytes
+	return c.add(l, more)
 }
 
 func (c *charge) end(l *lane) {

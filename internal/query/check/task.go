@@ -104,6 +104,9 @@ func (t *task) run(spare *condition.Work) {
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
 func (t *task) pass(effort eval.Effort) bool {
 	p := t.engine.passes.Get().(*pass)
+	if pause := effort.Pause; pause != nil {
+		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()), pause()) }
+	}
 	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {

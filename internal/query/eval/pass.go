@@ -135,6 +135,12 @@ func (p *Pass) Release() {
 	p.view, p.reader.View, p.skeleton = Graph{}, skeleton.View{}, skeleton.View{}
 }
 
+// SizeBytes estimates the memory that the run in progress has filled, with the slack of slices that double.
+func (p *Pass) SizeBytes() int {
+	const visitBytes, gateBytes, otherBytes = 48, 12, 80
+	return 2 * (len(p.memo.visits)*visitBytes + len(p.gates)*gateBytes + (len(p.wants)+len(p.doubts))*otherBytes)
+}
+
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 

@@ -183,6 +183,7 @@ func (l *link) run() error {
 	if err != nil {
 		return err
 	}
+	stream.AllowLongFrames()
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stream.Close()

@@ -18,7 +18,6 @@ import (
 const (
 	// A frame is sent once it has fullFrameBytes, and a list that no frame can hold is refused.
 	fullFrameBytes = 1 << 20
-	maxListBytes   = mesh.MaxFrameBytes - 2*fullFrameBytes
 	// maxLate bounds the answers from disk that wait for a peer that is not reading.
 	maxLate = 2 * maxPending
 )
@@ -35,6 +34,7 @@ type session struct {
 }
 
 func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
+	stream.AllowLongFrames()
 	s := &session{fetcher: f, stream: stream, wake: make(chan struct{}, 1)}
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -145,12 +145,13 @@ func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
 	return name, name.Type != nil
 }
 
-// answer refuses only a list that no frame can hold.
 func (a *asking) answer(r resident.Reading) response {
-	return response{number: a.number, given: len(r.List) <= maxListBytes, list: r.List, lag: a.revision - r.Through, age: r.Through - r.From}
+	return response{number: a.number, given: true, list: r.List, lag: a.revision - r.Through, age: r.Through - r.From}
 }
 
+// add refuses a list that no frame can hold.
 func (out *responder) add(r response) {
+	r.given = r.given && len(r.list) <= out.stream.FrameLimit()-2*fullFrameBytes
 	if out.frame.add(&r); len(out.frame.bytes) >= fullFrameBytes {
 		out.flush()
 	}

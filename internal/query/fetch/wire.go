@@ -155,7 +155,7 @@ func (r *reader) byte() byte               { return r.fixed(1)[0] }
 func (r *reader) uint64() uint64           { return le.Uint64(r.fixed(8)) }
 func (r *reader) revision() tuple.Revision { return tuple.Revision(r.varint()) }
 func (r *reader) id() ident.ID             { return ident.ID{Hi: r.uint64(), Lo: r.uint64()} }
-func (r *reader) sized() []byte            { return r.fixed(int(min(r.varint(), mesh.MaxFrameBytes))) }
+func (r *reader) sized() []byte            { return r.fixed(int(min(r.varint(), mesh.LongFrameBytes))) }
 
 func (r *reader) varint() uint64 {
 	value, n := binary.Uvarint(r.rest)

@@ -152,7 +152,7 @@ func (c *scanCharge) expect(ctx context.Context, rows int) error {
 func (c *scanCharge) fetched(ctx context.Context, page []tuple.Tuple) error {
 	textBytes := 0
 	for i := range page {
-		textBytes += replyBytes(page[i])
+		textBytes += replyBytes(page[i]) + contextValueBytes(page[i].Context)/2
 	}
 	before := c.lastBytes
 	c.lastBytes, c.meanBytes = len(page)*rowBytes+2*textBytes, textBytes/max(1, len(page))

@@ -61,7 +61,7 @@ func newEchoServer() *echoServer {
 		Identify:        func(authorization string) (string, bool) { return authorization, authorization != "" },
 		Describe:        func(method string) (budget.Kind, bool) { return budget.Checks, method == publicMethod },
 		Refuse:          func(string, string) *status.Status { return status.New(codes.Unauthenticated, "no key") },
-		Budget:          budget.New(1 << 30),
+		Budget:          budget.New(1<<30, 0),
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
 		MaxFiles:        maxFiles,

@@ -20,6 +20,10 @@ import (
 // writeBytes is how much of a response gathers before it is written.
 const writeBytes = 64 << 10
 
+// lineEnd ends each message of a stream. Some proxies end a response cleanly when its node dies. So this is withheld
+// until more follows, and a stream that is cut between two writes ends in a line that is not JSON.
+const lineEnd = "}\n"
+
 // exchange stands between grpc-gateway and one request's body and response. It bounds what the client
 // may send and how long it may stall. It also holds back the flush that follows each streamed message
 // until the next one is not ready, so that a long stream is not one system call a row.
@@ -43,6 +47,8 @@ type exchange struct {
 	sentBytes    int
 	unflushed    bool
 	unwritten    []byte
+	// withheldBytes of a stream are sent only with what follows them, or at its end.
+	withheldBytes int
 }
 
 type exchangeKey struct{}
@@ -132,21 +138,31 @@ func (x *exchange) await(write func() error) error {
 }
 
 // drain writes in pieces, so that a client which reads a long message steadily is not taken for silent.
-func (x *exchange) drain() (err error) {
-	for piece := range slices.Chunk(x.unwritten, 2*writeBytes) {
-		err = x.await(func() error {
+func (x *exchange) drain() error {
+	end := max(0, len(x.unwritten)-x.withheldBytes)
+	for piece := range slices.Chunk(x.unwritten[:end], 2*writeBytes) {
+		err := x.await(func() error {
 			n, err := x.ResponseWriter.Write(piece)
 			x.sentBytes += n
 			return err
 		})
 		if err != nil {
-			break
+			x.unwritten = nil
+			return err
 		}
 	}
-	if x.unwritten = x.unwritten[:0]; cap(x.unwritten) > 2*writeBytes {
+	withheld := x.unwritten[end:]
+	if cap(x.unwritten) > 2*writeBytes {
 		x.unwritten = nil // Only the message that needed it was charged for it.
 	}
-	return err
+	x.unwritten = append(x.unwritten[:0], withheld...)
+	return nil
+}
+
+// finish writes the rest of the response.
+func (x *exchange) finish() {
+	x.withheldBytes = 0
+	_ = x.drain() // Nobody is left to tell.
 }
 
 // Flush only notes that there is something to flush.

@@ -70,7 +70,7 @@ func New(cfg Config) http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 		r.Body = io.NopCloser(withoutBOM(x))
 		mux.ServeHTTP(x, r)
-		_ = x.drain() // Nobody is left to tell.
+		x.finish()
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -66,8 +67,11 @@ func (l *loopback) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	if handler == nil {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %s", method)
 	}
-	if err := exchangeOf(ctx).grant.Take(queueLength(method) * queuedBytes); err != nil {
+	if err := exchangeOf(ctx).grant.Await(ctx, queueLength(method)*queuedBytes); err != nil {
 		return nil, err
+	}
+	if method != v1.WatchService_Watch_FullMethodName { // A watch has no end that could be mistaken.
+		exchangeOf(ctx).withheldBytes = len(lineEnd)
 	}
 	return startStream(ctx, method, handler), nil
 }

@@ -48,6 +48,8 @@ type Config struct {
 	Keys     *auth.Keyring
 	// MemoryBytes bounds the caches of the store and the engine together. The budget for requests is derived from it.
 	MemoryBytes int64
+	// RequestBytes is the room that the process has for requests, with those that overdraw. Zero means no limit.
+	RequestBytes int
 	// ColumnBlocks and MergeRows are the store's.
 	ColumnBlocks bool
 	MergeRows    int
@@ -106,7 +108,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Meter = new(meter.Meter)
 	n.Meter.Sample()
-	n.Budget = budget.New(c.MemoryBytes)
+	n.Budget = budget.New(c.MemoryBytes, c.RequestBytes)
 	sizes, listBytes := c.divideMemory()
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, Format: c.Format, FS: c.FS, Dir: c.Dir, Store: sizes,

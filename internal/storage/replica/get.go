@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -11,7 +12,11 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
-const getMethod = "replica.get"
+const (
+	getMethod = "replica.get"
+	// maxGetKeys relationships fit one reply, even with the largest contexts. An earlier release always sends those.
+	maxGetKeys = 2048
+)
 
 // Found is the state of one relationship.
 type Found struct {
@@ -21,9 +26,29 @@ type Found struct {
 
 // Get returns the state of each relationship, wherever it is held. An expired one does not exist.
 func (r *Replica) Get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key) ([]Found, error) {
+	return r.get(ctx, snapshot, keys, false)
+}
+
+// Probe is Get without caveats and their contexts, so its result is small.
+func (r *Replica) Probe(ctx context.Context, snapshot *Snapshot, keys []tuple.Key) ([]Found, error) {
+	return r.get(ctx, snapshot, keys, true)
+}
+
+func (r *Replica) get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key, bare bool) (all []Found, _ error) {
 	if _, err := r.Await(ctx, snapshot.Revision); err != nil {
 		return nil, err
 	}
+	for page := range slices.Chunk(keys, maxGetKeys) {
+		found, err := r.getPage(ctx, snapshot, page, bare)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
+}
+
+func (r *Replica) getPage(ctx context.Context, snapshot *Snapshot, keys []tuple.Key, bare bool) ([]Found, error) {
 	var needed ident.SlotSet
 	slotOf := make([]ident.Slot, len(keys))
 	for i, key := range keys {
@@ -36,7 +61,7 @@ func (r *Replica) Get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key)
 		found   []Found
 	}
 	parts, err := gather(ctx, r, snapshot.Revision, needed, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (a answer, err error) {
-		request := getRequest{At: snapshot.Revision, Now: snapshot.Time, Slots: slots}
+		request := getRequest{At: snapshot.Revision, Now: snapshot.Time, Slots: slots, Bare: bare}
 		for i, key := range keys {
 			if slots.Has(slotOf[i]) {
 				a.indexes, request.Keys = append(a.indexes, i), tuple.AppendKey(request.Keys, key)
@@ -68,6 +93,8 @@ type getRequest struct {
 	Now   tuple.Time
 	Slots ident.SlotSet // those of the keys' resources
 	Keys  []byte
+	// Bare asks for no caveats.
+	Bare bool `cbor:",omitempty"`
 }
 
 func (r *Replica) getLocal(ctx context.Context, request getRequest) ([]Found, error) {
@@ -79,6 +106,9 @@ func (r *Replica) getLocal(ctx context.Context, request getRequest) ([]Found, er
 			payload, exists, err := r.Lookup(key.Resource.Type, r.Cluster().Of(key.Resource), key.Relation, key.Subject, request.At)
 			if err != nil {
 				return err
+			}
+			if request.Bare {
+				payload = tuple.Payload{Expires: payload.Expires}
 			}
 			var found Found
 			if exists && !payload.ExpiredAt(request.Now) {

@@ -182,11 +182,20 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 	}
 	var e row.Edge
 	var t tuple.Tuple
+	sifted := sifter{turns: s.sifting}
+	defer sifted.yield()
 	for c.seek(from); ctx.Err() == nil && c.next() && !c.stop(e.Decode(c.position, c.value)); {
 		if !mayMatch(&e, &f) {
+			sifted.pass(ctx)
 			continue
 		}
-		if e.Overwrite(&t); f.Matches(t.Key) && !visit(c.position, t) {
+		e.Overwrite(&t)
+		if !f.Matches(t.Key) {
+			sifted.pass(ctx)
+			continue
+		}
+		sifted.yield() // The visitor may wait, or scan.
+		if !visit(c.position, t) {
 			break
 		}
 	}

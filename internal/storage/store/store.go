@@ -77,6 +77,7 @@ type Store struct {
 	gate        gate
 	room        room
 	governor    pace.Governor
+	sifting     siftingTurns
 	compactions compactions
 
 	logger *slog.Logger
@@ -136,6 +137,7 @@ func Open(config Config) (*Store, error) {
 		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
+		sifting: newSiftingTurns(),
 	}
 	if s.compile == nil {
 		s.compile = Compile

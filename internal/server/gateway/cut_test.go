@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"bufio"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+)
+
+// pausingReads sends a row each time that it is told to.
+type pausingReads struct {
+	v1.UnimplementedPermissionsServiceServer
+	rows chan struct{}
+}
+
+func (p pausingReads) ReadRelationships(_ *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
+	for range p.rows {
+		if err := stream.Send(&v1.ReadRelationshipsResponse{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func wholeLines(body string) (count int, whole bool) {
+	for lines := bufio.NewScanner(strings.NewReader(body)); lines.Scan(); count++ {
+		if !json.Valid(lines.Bytes()) {
+			return count, false
+		}
+	}
+	return count, true
+}
+
+func TestAStreamIsWholeJSONOnlyOnceItHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads, response := pausingReads{rows: make(chan struct{})}, httptest.NewRecorder()
+		handler := New(Config{
+			Register:     func(r grpc.ServiceRegistrar) { v1.RegisterPermissionsServiceServer(r, reads) },
+			Authenticate: func(string) error { return nil },
+			Open:         func(string, string) *budget.Grant { return nil }, MaxMessageBytes: 1 << 10,
+		})
+		go handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/relationships/read", strings.NewReader("{}")))
+		const rows = 3
+		for range rows {
+			reads.rows <- struct{}{}
+			synctest.Wait()
+			if _, whole := wholeLines(response.Body.String()); whole {
+				t.Errorf("cut here, the stream would look whole: %q", response.Body)
+			}
+		}
+		close(reads.rows)
+		synctest.Wait()
+		if count, whole := wholeLines(response.Body.String()); count != rows || !whole {
+			t.Errorf("the stream is %q", response.Body)
+		}
+	})
+}
