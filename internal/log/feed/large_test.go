@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -76,6 +77,24 @@ func TestALargeRecordMovesNoNodeToAnotherSource(t *testing.T) {
 		if child.Close(); len(child.subscriptions.open) != 1 {
 			c.Errorf("the child has %d subscriptions", len(child.subscriptions.open))
 		}
+	})
+}
+
+func TestALargeRecordOnASlowLinkCostsNoNodeItsFreshness(t *testing.T) {
+	knownbug.Expect(t, "large-write-on-slow-link", "is not fresh", func(t *testing.T) {
+		simulate(t, func(c *cluster) {
+			slow := c.nodeIn("asia-east")
+			for host, region := range c.regions {
+				if region != "asia-east" { // A link carries a MiB for each delay.
+					c.network.Delay(host, "asia-east", 400*time.Millisecond)
+					c.network.Delay(host, slow.name, 400*time.Millisecond)
+				}
+			}
+			var writing sync.WaitGroup
+			defer writing.Wait()
+			writing.Go(func() { c.writeLarge(c.nodes[0], 16<<20) })
+			c.expectFresh(10*time.Second, slow)
+		})
 	})
 }
 

@@ -34,6 +34,11 @@ const (
 	silentConnections = 1500
 
 	largeWriters = 16
+
+	// Each of floodConnections has as many writes open as it may. A writer that is refused asks again after floodPause.
+	floodConnections = 6
+	floodWriters     = 4096
+	floodPause       = time.Second
 )
 
 // flood sends a node checks on one grpc-go connection, as fast as it can. That connection must then work again.
@@ -117,6 +122,42 @@ func largeWrites(ctx context.Context, n *Nemesis) {
 	}
 	writers.Wait()
 	n.hold(ctx, longLeast, longMost)
+}
+
+// floodWrites keeps more small writes open than the nodes' doors have room for. The log must go on committing them.
+func floodWrites(ctx context.Context, n *Nemesis) {
+	n.strike(n.all(local.RoleLog)...)
+	defer n.expectCalm(ctx)()
+	flooding, stop := context.WithCancel(ctx)
+	var writers sync.WaitGroup
+	var saved atomic.Int64
+	nodes := []*target.Node{n.apiOf(n.aNode()), n.apiOf(n.aNode())}
+	for i := range floodConnections {
+		node := nodes[i%len(nodes)]
+		conn := n.dial(node)
+		if conn == nil {
+			break
+		}
+		defer conn.Close()
+		for range floodWriters {
+			writers.Go(func() {
+				for flooding.Err() == nil {
+					if n.Writer.WriteSmall(ctx, node, conn) == nil {
+						saved.Add(1)
+					} else {
+						pause.For(flooding, floodPause)
+					}
+				}
+			})
+		}
+	}
+	n.hold(ctx, longLeast, longMost)
+	stop()
+	during := saved.Load()
+	writers.Wait()
+	if during == 0 && ctx.Err() == nil {
+		n.broken("no write of the flood was saved while it lasted")
+	}
 }
 
 func (n *Nemesis) strikeNode() *target.Node {

@@ -51,7 +51,7 @@ func catalogue() []fault {
 		fault{"random-links", cutRandomLinks}, fault{"destroy-regions", destroyRegions},
 		fault{"amnesia-empty", amnesia(false)}, fault{"amnesia-rollback", amnesia(true)},
 		fault{"restart-all", restartAll}, fault{"churn", churn}, fault{"storm", storm},
-		fault{"flood", flood}, fault{"hoard", hoard}, fault{"large-writes", largeWrites})
+		fault{"flood", flood}, fault{"hoard", hoard}, fault{"large-writes", largeWrites}, fault{"write-flood", floodWrites})
 }
 
 // Names lists the faults.

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/netem"
@@ -46,6 +48,8 @@ type Config struct {
 type Writer interface {
 	// WriteLarge sends the largest legal write.
 	WriteLarge(context.Context, *target.Node)
+	// WriteSmall sends the least write, on a connection to the node.
+	WriteSmall(context.Context, *target.Node, *grpc.ClientConn) error
 	// Import makes one import that becomes a layer.
 	Import(context.Context, *target.Node)
 	// Reshape changes which lists hold some relationships, so that every store must merge all of its slots.
