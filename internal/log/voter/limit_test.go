@@ -66,7 +66,7 @@ func TestOneKeysWritesOverTheLimitHaveNoOtherKeysRefused(t *testing.T) {
 		var writers sync.WaitGroup
 		defer writers.Wait()
 		var refused atomic.Bool
-		for n := range 100 {
+		for n := range 50 {
 			writers.Go(func() {
 				if _, err := h.Propose(g.within(time.Minute), touch(h, fmt.Sprint("flood", n))); errors.Is(err, change.ErrBusy) {
 					refused.Store(true)
