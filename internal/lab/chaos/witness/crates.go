@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/lab/bench/target"
@@ -24,38 +23,28 @@ const (
 
 // WriteLarge sends one write that is as large as a write may be, and records it.
 func (w *Witness) WriteLarge(ctx context.Context, node *target.Node) {
-	_ = w.writeCrates(ctx, "large write", node, node.Conn(), crateCount, paddingRepeats) // The record has the outcome.
-}
-
-// WriteSmall sends one write of one relationship on a connection to a node, and records it.
-func (w *Witness) WriteSmall(ctx context.Context, node *target.Node, conn *grpc.ClientConn) error {
-	return w.writeCrates(ctx, "write of a flood", node, conn, 1, 1)
-}
-
-func (w *Witness) writeCrates(ctx context.Context, what string, node *target.Node, conn *grpc.ClientConn, count, repeats int) error {
 	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
 	defer cancel()
 	request := &v1.WriteRelationshipsRequest{}
-	for i := range count {
+	for i := range crateCount {
 		request.Updates = append(request.Updates, &v1.RelationshipUpdate{
 			Operation: v1.RelationshipUpdate_OPERATION_TOUCH,
 			Relationship: &v1.Relationship{
 				Resource: wire.Object(tuple.Object{Type: "crate", ID: fmt.Sprint("c", i)}), Relation: "holder",
 				Subject:        &v1.SubjectReference{Object: wire.Object(tuple.Object{Type: "user", ID: "w0"})},
-				OptionalCaveat: padded(strings.Repeat(rand.Text(), repeats)),
+				OptionalCaveat: padded(strings.Repeat(rand.Text(), paddingRepeats)),
 			},
 		})
 	}
 	out := write{sent: w.now()}
-	reply, err := v1.NewPermissionsServiceClient(conn).WriteRelationships(ctx, request)
+	reply, err := permissions(node).WriteRelationships(ctx, request)
 	out.Snapshot = target.SnapshotOf(reply.GetWrittenAt())
-	w.answered(what, node, err)
+	w.answered("large write", node, err)
 	for _, u := range abridged(request.Updates) {
 		t, _ := wire.TupleOf(u.Relationship) // It is valid, or the service's refusal has been noted.
 		out.updates = append(out.updates, tuple.Update{Tuple: t})
 	}
 	w.record(out)
-	return err
 }
 
 func padded(padding string) *v1.ContextualizedCaveat {

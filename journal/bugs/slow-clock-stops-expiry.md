@@ -1,0 +1,15 @@
+# One slow clock stopped the log's time while another voter was down
+
+State: fixed. It had no number.
+
+Found by an independent tester (a model), working on the core.
+
+**How it showed.** Of three voters, one was down and one was 30 minutes slow. Writes committed, and expired grants allowed.
+
+**Cause.** The log took the lower of two clocks, and its time never goes back.
+
+**Fix.** Between the two middle clocks of an even number, the log's time runs on by the leader's monotonic clock. A new leader continues from the last batch that it applied.
+
+**Cost.** None. What is left: a leader that starts with two such clocks after an outage cannot tell which is right, so the log's time runs on from where it stopped, behind by the outage, until a third voter returns. Status does not report a wrong clock.
+
+**Test.** `TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime` failed before the fix. The tester's script passes, by its own report.
