@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -30,6 +31,9 @@ var repeatable = []string{
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	send := func(ctx context.Context, conn *grpc.ClientConn) error {
 		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), c.key())...)
+	}
+	if deleted, ok := reply.(*v1.DeleteRelationshipsResponse); ok {
+		return inRound(ctx, deleted, func(ctx context.Context) error { return c.write(ctx, send) })
 	}
 	if slices.Contains(keyed, path.Base(method)) {
 		return c.write(ctx, send)

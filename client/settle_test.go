@@ -80,6 +80,28 @@ func TestATryCannotOutliveItsKey(t *testing.T) {
 	})
 }
 
+func TestADeletionInRoundsEndsUnderOneKeyAndIsReplayed(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		request := &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}, OptionalLimit: 8, OptionalAllowPartialDeletions: true}
+		job := func() (rounds int) {
+			ctx := client.WithIdempotencyKey(t.Context(), "job")
+			for partial := true; partial && rounds < 10; rounds++ {
+				reply, err := v1.NewPermissionsServiceClient(c).DeleteRelationships(ctx, request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				partial = reply.GetDeletionProgress() == v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
+			}
+			return rounds
+		}
+		admin, first := cluster.Nodes[0].Client(), job()
+		admin.MustWrite(testcluster.Touch(share))
+		if again := job(); first != 3 || again != 3 || !admin.MustAllow(wire.Latest(), share) {
+			t.Errorf("the job took %d rounds and then %d, or deleted a later grant", first, again)
+		}
+	})
+}
+
 func TestACancelledWriteSaysThatItMayBeSaved(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
 		cluster.Network.Delay(cluster.Nodes[0].Name, "client", 50*time.Millisecond)

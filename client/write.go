@@ -33,16 +33,6 @@ const (
 // keyed lists the standard calls that take an idempotency key.
 var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema"}
 
-// WithIdempotencyKey returns a context for one write, which may be repeated with the same key from any process:
-// for a day, or for five minutes at the least if the cluster is busy.
-// Without it the client makes a key of its own, which covers only its own retries.
-func WithIdempotencyKey(ctx context.Context, key string) context.Context {
-	md, _ := metadata.FromOutgoingContext(ctx)
-	md = md.Copy()
-	md.Set(wire.IdempotencyKey, key)
-	return metadata.NewOutgoingContext(ctx, md)
-}
-
 // write tries a write under one key until it has a token or a refusal, or the time for that is up.
 //
 // A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.
