@@ -13,13 +13,15 @@ Two leaders acknowledged writes with one token, and status said that nothing was
 A run that is outranked claims again if nobody has vouched for it yet, and otherwise stops. A process at another address is refused while the holder answers, so an old machine that boots cannot unseat its replacement.
 The cluster's name is now checked for as long as a stream is open, and not only in its greeting. Status reports two leaders, and voters of two clusters.
 
+A leader that hears of a new claim also drops the answers to the probes that are out, since the old run may have confirmed them. That was missed at first, and `TestReplacedVoterConfirmsNoRead` failed until it was added.
+
 Putting the claim in the log was considered. A cold start has no log to commit it to, and needs the rule as much.
 
-**Cost.** One sync on each other voter at a start. A voter that moves to another address waits up to 2 s. Greetings and envelopes have new fields, which earlier releases ignore:
+**Cost.** One sync on each other voter at a start, and the probes that are out at that moment wait for the next. A voter that moves to another address waits up to 2 s. Greetings and envelopes have new fields, which earlier releases ignore:
 such a voter fences nobody, so the rule holds once every voter is upgraded. From format 3 on, nothing that it sends counts, and it is shown the version of a snapshot, at which it stops.
 
-**Not closed.** Both of these were read in the code, and neither was shown. A leader that has just been deposed with the replacement's help may still count the old run's answer towards one probe that is already out.
-In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.
+**Not closed.** This was read in the code, and not shown. In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.
 
 **Tests.** `TestReplacedVoterNeverCountsAgain` and `TestOldMachineThatBootsLeavesItsReplacementAlone` failed before the fix. `TestTwoLeadersShow` covers status.
+`TestTwinsNeverSplitTheLog` starts twins, old disks and cuts at random: 100 seeds passed, and 6 of 30 split the log with the fix taken out.
 With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. Both scripts now pass, `twin-voter` through all of its 25 boots.

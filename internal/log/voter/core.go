@@ -154,6 +154,7 @@ func (c *core) round() (wait time.Duration) {
 }
 
 func (c *core) handle(ready raft.Ready) {
+	c.dropDoubtfulReads(&ready)
 	if status := c.raft.BasicStatus(); status.GetTerm() != c.term || status.Lead != c.leader {
 		c.changeLeader(status.GetTerm(), status.Lead)
 	}

@@ -146,6 +146,7 @@ func (c *core) hearClaim(heard claim) {
 		c.setClaim(heard)
 		if p := c.peers[heard.Voter]; p != nil {
 			c.forgetRun(p)
+			c.doubtReads(heard)
 		}
 	case c.raft == nil:
 		c.claimAbove(heard)

@@ -261,3 +261,34 @@ func TestLogGoesOnIfNobodyHearsThatTheLeadersRemovalIsCommitted(t *testing.T) {
 		})
 	}
 }
+
+// The leader has a read confirmed by itself and the old voter. A third confirmation arrives behind the news of the
+// replacement, with whose vote the other two may have elected another leader.
+func TestReplacedVoterConfirmsNoRead(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		old, witness, far := others[0], others[1], others[2:]
+		twin := g.addTwin(old)
+		g.cut([]*host{old}, append([]*host{twin, witness}, far...))
+		g.cut([]*host{leader}, append([]*host{twin}, far...))
+		g.cut([]*host{witness}, far)
+		time.Sleep(3 * time.Second)
+		g.network.Cut(witness.machine(), leader.machine())
+		g.start(twin)
+		g.eventually("the witness hears the replacement", func() bool {
+			return slices.ContainsFunc(witness.Status().Peers, func(p Peer) bool { return p.Addr == twin.member.Addr })
+		})
+		confirmed := make(chan error, 1)
+		go func() {
+			_, err := leader.Confirm(g.within(5 * time.Second))
+			confirmed <- err
+		}()
+		time.Sleep(400 * time.Millisecond)
+		g.network.Cut(leader.machine(), witness.machine())
+		g.network.Heal(witness.machine(), leader.machine())
+		if err := <-confirmed; err == nil {
+			g.Fatal("a read was confirmed by a majority that included a replaced voter")
+		}
+	})
+}

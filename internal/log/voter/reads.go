@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -79,6 +80,8 @@ type reading struct {
 	unsentReads []reader
 	probes      []*probe
 	probeCount  uint64
+	// barrier names a probe of the leader's own, until which it answers no other. See doubtReads.
+	barrier []byte
 }
 
 type probe struct {
@@ -155,7 +158,30 @@ func (c *core) answerReads() {
 	})
 }
 
-func (c *core) resendReads() { c.recallProbes(c.ticks) }
+// doubtReads makes a leader distrust the probes that are out, which a voter may have confirmed after it was replaced.
+// Raft cannot drop one confirmation, but it confirms in order, so a later probe proves them all.
+func (c *core) doubtReads(replacement claim) {
+	if c.raft != nil && c.leads() {
+		c.barrier = binary.BigEndian.AppendUint64(nil, replacement.Run)
+		c.raft.ReadIndex(c.barrier)
+	}
+}
+
+// dropDoubtfulReads discards the answers that come before the barrier's. The answers to later probes serve their callers.
+func (c *core) dropDoubtfulReads(ready *raft.Ready) {
+	if slices.ContainsFunc(ready.ReadStates, func(s raft.ReadState) bool { return slices.Equal(s.RequestCtx, c.barrier) }) {
+		c.barrier = nil
+	}
+	if c.barrier != nil {
+		ready.ReadStates = nil
+		ready.Messages = slices.DeleteFunc(ready.Messages, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgReadIndexResp })
+	}
+}
+
+func (c *core) resendReads() {
+	c.barrier = nil
+	c.recallProbes(c.ticks)
+}
 
 // recallProbes gives up on the unconfirmed probes sent by a tick. Their callers wait for the next.
 func (c *core) recallProbes(sentBy int) {
