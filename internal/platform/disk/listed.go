@@ -74,8 +74,8 @@ func (fs *sealingFS) list(path string, syncFirst bool) error {
 	if err := errors.Join(err, sumErr, file.Close()); err != nil {
 		return err
 	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	fs.lock()
+	defer fs.unlock()
 	fs.listed[fs.PathBase(path)] = sum
 	return nil
 }
@@ -96,8 +96,8 @@ func (fs *sealingFS) unlist(names ...string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	fs.lock()
+	defer fs.unlock()
 	for _, name := range names {
 		delete(fs.listed, name)
 	}
@@ -113,9 +113,9 @@ func (fs *sealingFS) Remove(path string) error {
 			return err
 		}
 	}
-	fs.mu.Lock()
+	fs.lock()
 	delete(fs.listed, fs.PathBase(path))
-	fs.mu.Unlock()
+	fs.unlock()
 	return fs.FS.Remove(path)
 }
 
@@ -134,8 +134,8 @@ func (fs *sealingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 // beginJournal lists a new journal.
 func (fs *sealingFS) beginJournal(file vfs.File, path string) (vfs.File, error) {
 	err := SyncDir(fs.FS, fs.PathDir(path))
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
+	fs.lock()
+	defer fs.unlock()
 	if err == nil {
 		fs.listed[fs.PathBase(path)] = unfinished
 		err = fs.save()
@@ -161,8 +161,8 @@ func (f *listedFile) Close() error {
 	if err := f.fs.list(f.path, true); err != nil || strings.HasSuffix(f.path, tableSuffix) {
 		return err // A table is of no use until the manifest is synced, which saves the seal.
 	}
-	f.fs.mu.Lock()
-	defer f.fs.mu.Unlock()
+	f.fs.lock()
+	defer f.fs.unlock()
 	return f.fs.save()
 }
 

@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,7 +26,7 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", dir, err)
 	}
-	sealing := &sealingFS{FS: fs, sealPath: sealPath, listed: map[string]uint32{}}
+	sealing := &sealingFS{FS: fs, sealPath: sealPath, turn: make(chan struct{}, 1), listed: map[string]uint32{}}
 	err = sealing.verify(dir)
 	if err == nil {
 		err = sealing.verifyListed(dir)
@@ -47,7 +46,8 @@ type sealingFS struct {
 	vfs.FS
 	sealPath string
 
-	mu       sync.Mutex // guards the fields below, and orders writes of the seal
+	// turn guards the fields below, and orders writes of the seal. It is a channel because it is held while the disk syncs.
+	turn     chan struct{}
 	manifest manifestSeal
 	listed   map[string]uint32
 }
@@ -57,6 +57,9 @@ type manifestSeal struct {
 	length   uint64
 	checksum uint32
 }
+
+func (fs *sealingFS) lock()   { fs.turn <- struct{}{} }
+func (fs *sealingFS) unlock() { <-fs.turn }
 
 func (fs *sealingFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -89,13 +92,13 @@ func (f *sealedFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	f.fs.mu.Lock()
-	defer f.fs.mu.Unlock()
+	f.fs.lock()
+	defer f.fs.unlock()
 	f.fs.manifest = f.manifestSeal
 	return f.fs.save()
 }
 
-// save replaces the seal. The caller holds mu.
+// save replaces the seal. The caller has the turn.
 func (fs *sealingFS) save() error {
 	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, fs.manifest.name), fs.manifest.length), uint64(fs.manifest.checksum))
 	for name, sum := range fs.listed {
