@@ -1,6 +1,7 @@
 package condition_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -140,5 +141,18 @@ func TestTheProcessesZoneChangesNoAnswer(t *testing.T) {
 	}
 	if got := evaluate(t, "x timestamp, zone string", "x.getHours(zone) == 1", `{}`); got != "missing [x zone]" {
 		t.Errorf("without a context: %s", got)
+	}
+}
+
+func TestOneBudgetPreparesAtMostOneShortCaveat(t *testing.T) {
+	budget, request := 100_000, map[string]any{"x": 1.0}
+	for _, c := range []struct {
+		expression string
+		costly     bool
+	}{{"x in " + listOf("1", 1000), true}, {"x == 1", false}, {"x == 1", true}} {
+		if _, err := compile(t, "x int", c.expression).EvalWithin(&budget, "", request); errors.Is(err, condition.ErrCostly) != c.costly {
+			t.Errorf("%.20s gave %v", c.expression, err)
+		}
+		budget += 100
 	}
 }

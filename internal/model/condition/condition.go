@@ -30,8 +30,9 @@ const (
 	pausingWork = 100_000
 	// maxValueSize is more than the elements of any one value, since the API bounds contexts in bytes.
 	maxValueSize = 32 << 10
-	// A longer expression is not prepared for a caller that must not be held up.
-	quickSourceBytes = 1 << 10
+	// A caller that must not be held up prepares an expression only if it is this short, and for a budget of at least
+	// leastPreparingWork, all of which that takes.
+	quickSourceBytes, leastPreparingWork = 1 << 10, 500
 )
 
 // Parameter is one named input of a condition.
@@ -66,8 +67,11 @@ var ErrCostly = errors.New("the condition may take more work than is allowed")
 // EvalWithin is Eval for a caller that must not be held up. It takes from the budget the most work
 // that the evaluation can be, or returns ErrCostly if there is not that much.
 func (c *Compiled) EvalWithin(budget *Work, stored string, request map[string]any) (Outcome, error) {
-	if len(c.source) > quickSourceBytes && !c.prepared.Load() {
-		return Outcome{}, ErrCostly
+	if !c.prepared.Load() {
+		if len(c.source) > quickSourceBytes || *budget < leastPreparingWork {
+			return Outcome{}, ErrCostly
+		}
+		defer func() { *budget = 0 }()
 	}
 	return c.eval(budget, nil, stored, request)
 }
