@@ -191,7 +191,7 @@ func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot)
 		}
 		return len(changed) <= MaxDeleteCount
 	}
-	if !w.replay(ctx, m.allAt, snap, note) {
+	if !w.replay(ctx, m.allAt, snap, []tuple.Filter{m.filter}, note) {
 		return false
 	}
 	now := slices.DeleteFunc(m.found, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })

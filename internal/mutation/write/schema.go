@@ -31,7 +31,14 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 				return s.Filter.Matches(u.Key) && s.Check(u.Tuple) != nil
 			})
 		}
-		if len(strands) > 0 && !w.replay(ctx, safeAt, a.snap, harmless) {
+		var filters []tuple.Filter
+		for _, strand := range strands {
+			filters = append(filters, strand.Filter)
+		}
+		if safeAt != nil && safeAt.SchemaRevision != a.snap.SchemaRevision {
+			safeAt = nil // Other relationships may be stranded now.
+		}
+		if len(strands) > 0 && !w.replay(ctx, safeAt, a.snap, filters, harmless) {
 			for _, strand := range strands {
 				if err := w.each(ctx, a.snap, strand.Filter, pageRows, strand.Check); err != nil {
 					return err

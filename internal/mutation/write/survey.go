@@ -40,14 +40,14 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 	}
 }
 
-// replay visits the updates made after one snapshot, up to another, and reports whether they were the
-// whole difference between the two and visit accepted them all. If not, the caller scans again.
+// replay visits the updates made after one snapshot, up to another, or at least those that match any of some filters.
+// It reports whether they were the whole difference between the two and visit accepted them all. If not, the caller scans again.
 //
 // A scan of a large graph takes longer than the log remembers conflicts for, and under steady writes
 // no repeat of it would do better. Replay carries its result to a new snapshot in the time that it takes
 // to read the records in between, so each attempt starts closer to the head than the last.
-func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, visit func(tuple.Update) bool) (complete bool) {
-	if from == nil || from.SchemaRevision != to.SchemaRevision {
+func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, filters []tuple.Filter, visit func(tuple.Update) bool) (complete bool) {
+	if from == nil {
 		return false
 	}
 	if from.Revision == to.Revision {
@@ -55,15 +55,22 @@ func (w *Writer) replay(ctx context.Context, from, to *replica.Snapshot, visit f
 	}
 	ctx, cancel := context.WithTimeout(ctx, replayTimeout)
 	defer cancel()
-	_ = w.log.Follow(ctx, from.Revision, func(records []change.Record) error { // Any failure leaves complete false.
-		for _, record := range records {
-			if record.Kind == change.Import {
+	visitAll := func(updates []tuple.Update) error {
+		for _, u := range updates {
+			if !visit(u) {
 				return errStop
 			}
-			for _, u := range record.Updates {
-				if !visit(u) {
-					return errStop
-				}
+		}
+		return nil
+	}
+	_ = w.log.Follow(ctx, from.Revision, func(records []change.Record) error { // Any failure leaves complete false.
+		for _, record := range records {
+			err := visitAll(record.Updates)
+			if record.Kind == change.Import {
+				err = w.graph.EachImported(ctx, record.Revision, filters, visitAll)
+			}
+			if err != nil {
+				return errStop
 			}
 			if complete = record.Revision == to.Revision; complete {
 				return errStop

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -154,6 +155,10 @@ func (n *node) Scan(_ context.Context, snap *replica.Snapshot, f tuple.Filter, a
 		return tuples, "", nil
 	}
 	return tuples[:limit], replica.Cursor(tuples[limit-1].Key.String()), nil
+}
+
+func (n *node) EachImported(context.Context, tuple.Revision, []tuple.Filter, func([]tuple.Update) error) error {
+	return errors.ErrUnsupported // This world has no imports.
 }
 
 func (n *node) CursorAfter(_ tuple.Filter, key tuple.Key) replica.Cursor {

@@ -30,7 +30,9 @@ import (
 )
 
 const (
-	maxAttempts = 24
+	// A request gives up only after minAttempts and contendTime. Rivals go in turn, so the last of many needs as many.
+	minAttempts = 24
+	contendTime = 2 * time.Minute
 	// The pause before a retry is random, up to a bound that doubles between these two.
 	firstBackoff = time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
@@ -47,6 +49,7 @@ type Graph interface {
 	Pin(tuple.Revision) (release func())
 	Probe(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
+	EachImported(context.Context, tuple.Revision, []tuple.Filter, func([]tuple.Update) error) error
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 	CheckRoom() error
 }
@@ -82,7 +85,7 @@ type attempt struct {
 func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := time.Now(), w.graph.Head()
 	var ticket uint64 // that the log has been shown
-	for try := range maxAttempts {
+	for try := 0; try < minAttempts || time.Since(arrived) < contendTime; try++ {
 		if named.Keyed() && time.Since(arrived) > change.KeyGrace {
 			return change.Receipt{}, fault.Unavailable("the request has taken over %v, and the log may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
@@ -108,7 +111,7 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 		}
 	}
 	return change.Receipt{}, fault.New(codes.Aborted, "SERIALIZATION_FAILURE",
-		"%s: in each of %d attempts, another write changed what this one depends on; try again", named.Unwritten(), maxAttempts)
+		"%s: in each attempt for over %v, another write changed what this one depends on; try again", named.Unwritten(), contendTime)
 }
 
 func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt, error) {
@@ -128,7 +131,7 @@ func (w *Writer) newer(ctx context.Context, try int, named change.Idempotency) (
 	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if try > 0 {
-		pause.For(bounded, rand.N(min(firstBackoff<<try, maxBackoff)))
+		pause.For(bounded, rand.N(min(firstBackoff<<min(try, minAttempts), maxBackoff)))
 	}
 	snap, err := w.graph.Sync(bounded)
 	if err != nil && ctx.Err() == nil {

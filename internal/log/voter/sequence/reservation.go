@@ -1,6 +1,8 @@
 package sequence
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,18 +11,21 @@ import (
 
 const (
 	// A reservation ends by itself after reservationLife, and a second more for each lifeBytes of the proposal
-	// that must be made again, up to maxLife. It also ends rather than hold back more than maxHeldBytes.
+	// that must be made again. That doubles each time that it proves too short, up to maxLife, which is enough for a node
+	// that lags by its whole lease. It also ends rather than hold back more than maxHeldBytes.
 	reservationLife = 2 * time.Second
 	lifeBytes       = 2 << 20
-	maxLife         = 8 * time.Second
+	maxLife         = 10 * time.Second
 	maxHeldBytes    = 16 << 20
+	// lapsedLife is how long the rank and the life of one that has ended by itself are kept for its ticket.
+	lapsedLife = time.Minute
 	// maxReservedClaims bounds the comparisons that each update costs. A proposal that finds no room tries its luck.
 	maxReservedClaims = 2048
 	// importTicket is shared by all imports.
 	importTicket = 0
 )
 
-// reservation holds back the writes that would falsify the claims of a proposal that is about to be made: an
+// reservation holds back the writes, imports and schemas that would spoil a proposal that is about to be made: an
 // import, or the next attempt of one that has been rejected. Between regions an attempt takes so long that one
 // which reads anything that is written ten times a second would otherwise never commit.
 //
@@ -33,11 +38,11 @@ type reservation struct {
 	ticket uint64
 	rank   rank
 	// exact holds the effects that falsify the claims about single keys, by fingerprint, and wide the other claims.
-	exact     map[uint64]effect
-	wide      []claim
-	left      time.Duration
-	held      []waiting
-	heldBytes int
+	exact      map[uint64]effect
+	wide       []claim
+	life, left time.Duration
+	held       []waiting
+	heldBytes  int
 }
 
 // rank orders reservations by age.
@@ -61,6 +66,9 @@ func (r *reservation) claim(claims []claim) {
 }
 
 func (r *reservation) covers(p *Prepared) bool {
+	if p.Kind == change.Import { // Its rows are not known here.
+		return r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
+	}
 	for i := range p.touches {
 		t := &p.touches[i]
 		if r.exact[t.fingerprint]&t.effect != 0 {
@@ -79,6 +87,8 @@ func (r *reservation) covers(p *Prepared) bool {
 type reservations struct {
 	all  []*reservation
 	next rank
+	// lapsed holds those that have ended by themselves, by ticket. They have no claims.
+	lapsed map[uint64]*reservation
 }
 
 func (rs *reservations) find(ticket uint64) *reservation {
@@ -89,18 +99,33 @@ func (rs *reservations) find(ticket uint64) *reservation {
 }
 
 func (rs *reservations) rankOf(p *Prepared) rank {
-	if p.Ticket != importTicket {
-		if own := rs.find(p.Ticket); own != nil {
+	if p.Ticket != importTicket || p.Kind == change.Import {
+		if own := cmp.Or(rs.find(p.Ticket), rs.lapsed[p.Ticket]); own != nil {
 			return own.rank
 		}
 	}
 	return rs.next
 }
 
+// open adds a reservation for a proposal's ticket, which has none.
+func (rs *reservations) open(p *Prepared) *reservation {
+	r := &reservation{ticket: p.Ticket, rank: rs.next, life: reservationLife + time.Duration(p.SizeBytes/lifeBytes)*time.Second}
+	rs.next++
+	if last := rs.lapsed[p.Ticket]; last != nil {
+		r.rank, r.life = last.rank, max(r.life, 2*last.life)
+		delete(rs.lapsed, p.Ticket)
+	}
+	r.life = min(r.life, maxLife)
+	r.left = r.life
+	place, _ := slices.BinarySearchFunc(rs.all, r.rank, func(other *reservation, own rank) int { return cmp.Compare(other.rank, own) })
+	rs.all = slices.Insert(rs.all, place, r)
+	return r
+}
+
 // admit adds the record of a proposal that conflicts with nothing, unless it must wait.
 func (s *Sequencer) admit(p waiting) {
 	for _, r := range s.reserved.all {
-		if r.rank < p.rank && r.covers(p.Prepared) {
+		if r.rank < p.rank && (r.covers(p.Prepared) || s.changesSchema(&p.Body)) {
 			if r.held, r.heldBytes = append(r.held, p), r.heldBytes+p.SizeBytes; r.heldBytes > maxHeldBytes {
 				s.release(r.ticket)
 			}
@@ -122,15 +147,13 @@ func (s *Sequencer) admit(p waiting) {
 
 // reserve gives a proposal's claims to its ticket. If that has a reservation already, it keeps its rank and its end.
 func (s *Sequencer) reserve(p *Prepared) {
-	if len(p.claims) == 0 {
+	if len(p.claims) == 0 && p.Kind == change.Tick {
 		s.release(p.Ticket)
 		return
 	}
 	r := s.reserved.find(p.Ticket)
 	if r == nil {
-		life := min(reservationLife+time.Duration(p.SizeBytes/lifeBytes)*time.Second, maxLife)
-		r = &reservation{ticket: p.Ticket, rank: s.reserved.next, left: life}
-		s.reserved.all, s.reserved.next = append(s.reserved.all, r), s.reserved.next+1
+		r = s.reserved.open(p)
 	}
 	r.claim(p.claims)
 	claims := 0
@@ -144,6 +167,7 @@ func (s *Sequencer) reserve(p *Prepared) {
 
 // release ends a ticket's reservation, if it has one, and resolves the writes that it held back.
 func (s *Sequencer) release(ticket uint64) {
+	delete(s.reserved.lapsed, ticket)
 	if r := s.reserved.find(ticket); r != nil {
 		s.reserved.all = slices.DeleteFunc(s.reserved.all, func(other *reservation) bool { return other == r })
 		for _, p := range r.held {
@@ -154,13 +178,20 @@ func (s *Sequencer) release(ticket uint64) {
 
 // age ends the reservations whose time is up.
 func (s *Sequencer) age(elapsed time.Duration) {
-	var ended []uint64
+	maps.DeleteFunc(s.reserved.lapsed, func(_ uint64, r *reservation) bool {
+		r.left -= elapsed
+		return r.left <= 0
+	})
+	var ended []*reservation
 	for _, r := range s.reserved.all {
 		if r.left -= elapsed; r.left <= 0 {
-			ended = append(ended, r.ticket)
+			ended = append(ended, r)
 		}
 	}
-	for _, ticket := range ended {
-		s.release(ticket)
+	for _, r := range ended {
+		s.release(r.ticket)
+		if r.ticket != importTicket && len(s.reserved.lapsed) < maxReservedClaims {
+			s.reserved.lapsed[r.ticket] = &reservation{ticket: r.ticket, rank: r.rank, life: r.life, left: lapsedLife}
+		}
 	}
 }

@@ -112,3 +112,22 @@ func TestReservationsThatEndTogetherOverfillNoBatch(t *testing.T) {
 		t.Errorf("%d of the %d writes were released", released, reservations)
 	}
 }
+
+func TestImportsWaitForADeletionThatTheyHaveSpoilt(t *testing.T) {
+	l, id := newPipeline(t), byte(0)
+	importing := func(readAt tuple.Revision) *change.Proposal {
+		id++
+		return &change.Proposal{ID: change.RequestID{id}, ReadAt: readAt, Creates: []uint64{uint64(id)}, Body: change.Body{Kind: change.Import}}
+	}
+	deleting := func(readAt tuple.Revision) *change.Proposal {
+		id++
+		return &change.Proposal{ID: change.RequestID{id}, ReadAt: readAt, Ticket: 1, Reads: []tuple.Filter{{SubjectID: "ana"}}, Body: change.Body{Kind: change.Write}}
+	}
+	if b := l.propose(importing(0), deleting(0)); len(b.IDs) != 1 || len(b.Verdicts) != 1 {
+		t.Fatalf("the import did not spoil the deletion: %+v", b)
+	}
+	rival, again := importing(1), deleting(1)
+	if b := l.propose(rival, again); !slices.Equal(b.IDs, []change.RequestID{again.ID, rival.ID}) {
+		t.Errorf("the records are %v, and the verdicts %v", b.IDs, b.Verdicts)
+	}
+}

@@ -90,7 +90,7 @@ func (g generator) proposal(head tuple.Revision) *change.Proposal {
 	}
 	switch g.IntN(60) {
 	case 0:
-		p.Kind = change.Schema
+		p.Kind, p.Text = change.Schema, string(p.ID[:])
 	case 1:
 		p.Kind = change.Placement
 	case 2, 3:

@@ -18,6 +18,8 @@ type Sequencer struct {
 	state    State
 	resolver resolver
 	reserved reservations
+	// schemaChanged is the last revision that may have changed the schema. One that repeats its text spoils no write.
+	schemaChanged tuple.Revision
 	// overflow holds the proposals for which the last batch had no room.
 	overflow []waiting
 	// unapplied holds the ids of the records that the machine has not applied. order lists them, up to the last.
@@ -37,6 +39,7 @@ type Sequencer struct {
 func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
 		machine: m, state: m.State, resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
+		reserved: reservations{lapsed: map[uint64]*reservation{}}, schemaChanged: m.SchemaRevision,
 		unapplied: map[change.RequestID]tuple.Revision{}, unappliedKeys: map[change.IdempotencyKey]Keyed{},
 	}
 }
@@ -163,7 +166,10 @@ func (s *Sequencer) keyed(i change.Idempotency) (first change.Receipt, same, fou
 }
 
 func (s *Sequencer) conflicts(p *Prepared) bool {
-	if p.Kind != change.Placement && max(s.state.SchemaRevision, s.state.FormatRevision) > p.ReadAt {
+	if p.Kind != change.Placement && max(s.schemaChanged, s.state.FormatRevision) > p.ReadAt {
+		return true
+	}
+	if p.Kind == change.Import && s.state.SchemaRevision > p.ReadAt { // Its shares are laid out for that revision.
 		return true
 	}
 	if p.Kind == change.Placement && p.Format() < s.state.Format() {
@@ -175,8 +181,15 @@ func (s *Sequencer) conflicts(p *Prepared) bool {
 	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
 }
 
+func (s *Sequencer) changesSchema(b *change.Body) bool {
+	return b.Kind == change.Schema && change.MarkSchema(b.Text, s.state.Format()) != s.state.SchemaText
+}
+
 func (s *Sequencer) add(p *Prepared) {
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Body: p.Body}
+	if s.changesSchema(&r.Body) {
+		s.schemaChanged = r.Revision
+	}
 	if r.Kind == change.Schema {
 		r.Text = change.MarkSchema(r.Text, s.state.Format())
 	}
