@@ -25,7 +25,14 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses more than 1% of its calls."
+          summary: "{{ $labels.instance }} refuses more than 1% of its calls, or lets them run out of time."
+
+      - alert: PembaOutOfRequestMemory
+        expr: sum by (instance, kind) (rate(pemba_request_refusals_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no room for some {{ $labels.kind }}. A client sends too many at once, or --memory is too low."
 
       - alert: PembaVoterDown
         expr: max by (voter) (pemba_voter_up) == 0

@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -165,6 +166,43 @@ func TestANodeWithSlowLinksDoesNotBlameTheOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALaggingRegionKnowsItFromTheFirstSecond(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, Nodes: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		inside, dead := cluster.Nodes[6], cluster.Nodes[7]
+		for _, from := range cluster.Processes() {
+			for _, to := range cluster.Processes() {
+				if to.Region == inside.Region && (from.Region != to.Region || slices.Contains(cluster.Voters, from)) && from != to {
+					cluster.Network.Delay(from.Name, to.Name, 3*time.Second)
+				}
+			}
+		}
+		dead.Stop()
+		for range 8 {
+			r := report(t, inside, "The log works", "behind the log", dead.Name+": No answer", "!voters of 3 work", "!does not answer", "!region is down")
+			if r.Leader == "" || r.Revision == 0 {
+				t.Errorf("the report has revision %d, led by %q", r.Revision, r.Leader)
+			}
+			time.Sleep(300 * time.Millisecond)
+		}
+	})
+}
+
+func TestAnElectionIsNoOutage(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		leader := report(t, cluster.Nodes[0]).Leader
+		cluster.Voters[slices.IndexFunc(cluster.Voters, func(v *testcluster.Process) bool { return v.Name == leader })].Stop()
+		leaderless := false
+		for range 200 {
+			r := report(t, cluster.Nodes[0], "!every node refuses checks", "!Not voting", "!lacks a majority")
+			leaderless = leaderless || strings.Contains(r.Problems[0], "Writes wait for the election")
+			time.Sleep(10 * time.Millisecond)
+		}
+		if !leaderless {
+			t.Error("no report fell within the election")
+		}
+	})
 }
 
 func TestNoOverrideIsAdvisedDuringAnOrdinaryRecovery(t *testing.T) {

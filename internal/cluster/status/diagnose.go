@@ -90,27 +90,30 @@ func symptoms(logWorks bool, inForce format.Level) []symptom {
 
 // diagnose returns what is wrong, worst first.
 func diagnose(r *Report) []string {
+	q, problems := r.quorum(), []string{}
 	if r.farFromLog() {
-		return []string{fmt.Sprintf("The log works, but most voters take over %v to answer %s: its network is slow, or it is overloaded. "+
-			"What it shows as not answering may be well, so ask another node.", voterTimeout, r.SeenFrom)}
+		problems = append(problems, r.describeDistance())
 	}
-	problems := append(diagnoseLog(r), slices.Concat(diagnoseStrangers(r), diagnoseSchema(r.schema), diagnoseKeys(r))...)
+	if !r.farFromLog() || q.answers() {
+		problems = append(problems, diagnoseLog(r)...)
+	}
+	problems = append(problems, slices.Concat(diagnoseStrangers(r), diagnoseSchema(r.schema), diagnoseKeys(r))...)
 	if r.split != "" {
 		problems = slices.Insert(problems, 0, r.split)
 	}
 	if r.restoring {
 		problems = append(problems, "A restore has not finished, so every other call is refused. If `pemba restore` has stopped, run it again with --resume.")
 	}
-	all := symptoms(r.quorum().works(), r.Format)
+	all := symptoms(q.works() || q.electing() || r.logMoves, r.Format)
 	affected := make([][]string, len(all))
 	for _, region := range r.Regions {
-		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable }) {
+		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable || n.Condition == unknown }) {
 			problems = append(problems, fmt.Sprintf("No node of %s answers %s: the region is down or cut off. "+
 				"Send its clients to another.", region.Name, r.SeenFrom))
 			continue
 		}
 		for _, n := range region.Nodes {
-			if i := slices.IndexFunc(all, func(s symptom) bool { return s.shows(n) }); i >= 0 {
+			if i := slices.IndexFunc(all, func(s symptom) bool { return s.shows(n) }); i >= 0 && n.Condition != unknown {
 				affected[i] = append(affected[i], n.Name)
 			}
 		}
@@ -124,12 +127,13 @@ func diagnose(r *Report) []string {
 }
 
 func diagnoseLog(r *Report) []string {
-	problems := []string{}
+	q, problems := r.quorum(), []string{}
 	var idle groups
 	for _, v := range r.voters() {
 		switch {
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
+		case v.leaderless && q.electing():
 		case !v.Serving:
 			idle.add(strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1), v.Name)
 		case v.LagMillis > worryingLagMillis:
@@ -140,12 +144,12 @@ func diagnoseLog(r *Report) []string {
 		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(g.names), g.reason))
 	}
 	var summary string
-	switch q := r.quorum(); {
+	switch {
+	case q.electing() || q.works() && r.Leader == "":
+		summary = "The log has no leader. Writes wait for the election, which takes a second or two. Checks go on meanwhile."
 	case !q.works():
 		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
 			"writes fail and every node refuses checks. %s", q.serving(), len(q), q.majority(), r.SeenFrom, q.remedy())
-	case r.Leader == "":
-		summary = "The log has no leader. Writes wait for the election, which takes a few seconds."
 	case q.serving() == q.majority() && q.serving() < len(q):
 		summary = fmt.Sprintf("Only %d voters of %d work: losing one more, even to a clean restart, stops writes and checks.", q.serving(), len(q))
 	default:
@@ -215,6 +219,8 @@ func (v *Voter) condition(leader string) string {
 	switch {
 	case !v.Reachable:
 		return "no answer"
+	case v.leaderless:
+		return "no leader"
 	case !v.Serving:
 		return "not voting"
 	case v.Learner:

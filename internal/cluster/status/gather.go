@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -17,7 +18,9 @@ import (
 )
 
 const (
-	voterTimeout = 1500 * time.Millisecond
+	// A voter that takes over voterTimeout is taken for silent, once a majority has answered. A report waits for that
+	// majority for up to majorityTimeout, to tell slow links from a log that is down.
+	voterTimeout, majorityTimeout = 1500 * time.Millisecond, 7 * time.Second
 	// gatherTimeout outlasts a survey of a region whose nodes are silent.
 	gatherTimeout = 10 * time.Second
 )
@@ -67,12 +70,13 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		surveyedAt = time.Now()
 	})
 	before := g.config.Head()
-	log := g.Log(ctx)
+	log := g.log(ctx, majorityTimeout)
 	head := g.config.Head()
 	surveying.Wait()
 
 	report := &Report{
-		SeenFrom: g.config.Name, Leader: log.Leader, Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
+		SeenFrom: g.config.Name, Leader: log.Leader, Revision: uint64(head.Revision), majorityAfter: log.majorityAfter,
+		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
 		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
@@ -90,6 +94,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		}
 	}
 	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
+	report.markUnknown()
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
@@ -124,14 +129,18 @@ type Log struct {
 
 	// split says how the voters show that they keep more than one log, or is empty.
 	split string
+	// majorityAfter is how long a majority of them took to answer, or zero if none did.
+	majorityAfter time.Duration
 }
 
 // Log asks the voters alone, which is cheap enough for every scrape of every node.
-func (g *Gatherer) Log(ctx context.Context) Log {
+func (g *Gatherer) Log(ctx context.Context) Log { return g.log(ctx, voterTimeout) }
+
+func (g *Gatherer) log(ctx context.Context, timeout time.Duration) Log {
 	g.mu.Lock()
 	members := g.voters
 	g.mu.Unlock()
-	log, current := g.askVoters(ctx, members)
+	log, current := g.askVoters(ctx, members, timeout)
 	if current == nil {
 		current = g.discover(ctx, members)
 	}
@@ -140,10 +149,10 @@ func (g *Gatherer) Log(ctx context.Context) Log {
 		g.voters = current
 		g.mu.Unlock()
 		members = current
-		log, _ = g.askVoters(ctx, members)
+		log, _ = g.askVoters(ctx, members, timeout)
 	}
 	if log.split != "" { // During a handover, two voters may each have led when it was asked.
-		log, _ = g.askVoters(ctx, members)
+		log, _ = g.askVoters(ctx, members, timeout)
 	}
 	return log
 }
@@ -157,8 +166,7 @@ func (g *Gatherer) discover(ctx context.Context, known []voter.Member) (current 
 		}
 	}
 	var newest *voter.Status
-	answers, _ := g.fetch(ctx, unknown)
-	for _, s := range answers {
+	for _, s := range g.fetch(ctx, unknown, voterTimeout).statuses {
 		if s != nil && (newest == nil || s.Revision > newest.Revision) {
 			newest, current = s, membersOf(s)
 		}
@@ -173,35 +181,51 @@ func membersOf(s *voter.Status) (members []voter.Member) {
 	return members
 }
 
-// fetch returns the status of whichever voter answers at each member's address, or nil.
-func (g *Gatherer) fetch(ctx context.Context, members []voter.Member) (answers []*voter.Status, heardAt []time.Time) {
-	ctx, cancel := context.WithTimeout(ctx, voterTimeout)
+// answers holds the status of whichever voter answered at each member's address, or nil.
+type answers struct {
+	statuses []*voter.Status
+	askedAt  time.Time
+	heardAt  []time.Time
+	// majorityAfter is as in Log.
+	majorityAfter time.Duration
+}
+
+func (g *Gatherer) fetch(ctx context.Context, members []voter.Member, timeout time.Duration) *answers {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers, heardAt = make([]*voter.Status, len(members)), make([]time.Time, len(members))
+	a := &answers{statuses: make([]*voter.Status, len(members)), askedAt: time.Now(), heardAt: make([]time.Time, len(members))}
+	var answered atomic.Int64
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr); err == nil {
-				answers[i], heardAt[i] = &s, time.Now()
+			s, err := voter.FetchStatus(ctx, g.config.Endpoint, m.Addr)
+			if err != nil {
+				return
+			}
+			a.statuses[i], a.heardAt[i] = &s, time.Now()
+			if answered.Add(1) == int64(len(members)/2+1) {
+				a.majorityAfter = time.Since(a.askedAt)
+				time.AfterFunc(max(voterTimeout-a.majorityAfter, a.majorityAfter/4), cancel)
 			}
 		})
 	}
 	asking.Wait()
-	return answers, heardAt
+	return a
 }
 
 // askVoters also returns the members that the most advanced voter knows, or nil if none serves.
-func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member) (log Log, current []voter.Member) {
-	answers, heardAt := g.fetch(ctx, members)
-	log.Voters, log.split = map[string]*Voter{}, describeSplit(answers)
+func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeout time.Duration) (log Log, current []voter.Member) {
+	a := g.fetch(ctx, members, timeout)
+	log = Log{Voters: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
 	var newest *voter.Status
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
 		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
 		log.Voters[region] = cmp.Or(log.Voters[region], v)
-		if s := answers[i]; s != nil {
+		if s := a.statuses[i]; s != nil {
 			if s.Name == m.Name || m.Name == "" {
-				v.describe(s, heardAt[i])
+				v.describe(s, a.heardAt[i])
+				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
 			}
 			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
 				newest = s
@@ -227,6 +251,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program = Program{cmp.Or(s.Version, silentVersion), s.Format}
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
+	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
 	for _, peer := range s.Peers {
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)

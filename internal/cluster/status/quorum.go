@@ -34,6 +34,25 @@ func (q quorum) serving() int { return len(q.names(func(v *Voter) bool { return 
 
 func (q quorum) works() bool { return q.serving() >= q.majority() }
 
+func (q quorum) answers() bool {
+	return len(q.names(func(v *Voter) bool { return v.Reachable })) >= q.majority()
+}
+
+// canElect reports whether one of the named voters is in touch with a majority that is among them.
+func (q quorum) canElect(able []string) bool {
+	return slices.ContainsFunc(q, func(candidate *Voter) bool {
+		votes := q.names(func(v *Voter) bool {
+			return slices.Contains(able, v.Name) && slices.Contains(candidate.inTouch, v.Name)
+		})
+		return slices.Contains(able, candidate.Name) && len(votes) >= q.majority()
+	})
+}
+
+// electing reports whether the log lacks only the outcome of an election.
+func (q quorum) electing() bool {
+	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.Serving || v.leaderless }))
+}
+
 // remedy says what a log that lacks a majority is waiting for.
 func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
@@ -64,30 +83,19 @@ func (q quorum) couldVouchFor(suspect *Voter) bool {
 	return suspect.Format != 0 && survey.Verdict() != recovery.Wait // Earlier releases give no testimony.
 }
 
-// farFromLog reports whether the log works although most voters have not answered in time. The fault is then in the
-// links of the node that asks, and no other silence that it meets means anything.
-func (r *Report) farFromLog() bool {
-	q := r.quorum()
-	return r.logMoves && len(q.names(func(v *Voter) bool { return v.Reachable })) < q.majority()
-}
-
 // ifStopped returns the harm that stopping a voter would do now, or "" if the log would carry on.
 //
 // It carries on if one of the others can be elected by a majority that is in touch with it and keeps up. Such a
 // majority is also enough to vouch for the stopped voter when it returns.
 func (q quorum) ifStopped(stopped *Voter) string {
 	carriers := q.names(func(v *Voter) bool { return v != stopped && v.Serving && v.LagMillis <= worryingLagMillis })
-	electable := func(candidate *Voter) bool {
-		votes := q.names(func(v *Voter) bool {
-			return slices.Contains(carriers, v.Name) && slices.Contains(candidate.inTouch, v.Name)
-		})
-		return slices.Contains(carriers, candidate.Name) && len(votes) >= q.majority()
-	}
 	const outage = "writes and checks would stop in every region"
 	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.Reachable && !v.Unvouched })
 	switch {
-	case slices.ContainsFunc(q, electable):
+	case q.canElect(carriers):
 		return ""
+	case q.electing():
+		return "the log is electing a leader"
 	case !q.works():
 		return "the log lacks a majority already"
 	case len(witnesses) < q.rules().Needed():

@@ -2,6 +2,8 @@
 package status
 
 import (
+	"time"
+
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
@@ -27,10 +29,12 @@ type Report struct {
 	Upgrade string `json:"upgrade,omitempty"`
 
 	// logMoves says that records went on reaching this node while it waited for the voters.
-	logMoves  bool
-	schema    *schema.Schema
-	restoring bool
-	split     string
+	logMoves bool
+	// majorityAfter is as in Log.
+	majorityAfter time.Duration
+	schema        *schema.Schema
+	restoring     bool
+	split         string
 }
 
 // Program is what a process runs. It is unknown unless the process answers.
@@ -92,6 +96,8 @@ type Voter struct {
 	progress progress
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
+	// prompt says that it answered within voterTimeout, and leaderless that it lacks only a leader to serve.
+	prompt, leaderless bool
 	// starting says that it has only just started.
 	starting  bool
 	testimony recovery.Report

@@ -9,7 +9,7 @@ import (
 
 // Print writes the report as a table, followed by the voters that can be stopped and by its problems.
 func (r *Report) Print(out io.Writer) error {
-	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "nobody"), r.SeenFrom)
+	fmt.Fprintf(out, "Revision %d, led by %s, as seen from %s.\n\n", r.Revision, cmp.Or(r.Leader, "no known voter"), r.SeenFrom)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "REGION\tNAME\tSTATE\tREVISION\tCELL\tSLOTS\tLAG\tCHECKS/S\tP99\tWRITES/S\tREFUSED/S\tDISK\tVERSION")
 	const blanks = "\t\t\t\t\t\t\t\t\t\n"

@@ -11,7 +11,7 @@ import (
 type Load struct {
 	ChecksPerSecond float64 `json:"checks_per_second"`
 	WritesPerSecond float64 `json:"writes_per_second"`
-	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE or ran out of time.
+	// RefusalsPerSecond counts calls of any kind that ended in UNAVAILABLE. A deadline is the client's own choice, and is no refusal.
 	RefusalsPerSecond float64 `json:"refusals_per_second"`
 	// P99Millis is of calls that check, as timed inside the node. It is rounded down, by a fifth at most.
 	P99Millis float64 `json:"p99_ms"`
@@ -43,9 +43,7 @@ func loadBetween(before, after Totals, elapsed time.Duration) Load {
 	var checkCalls [len(Bounds)*parts + 1]uint64
 	for name, to := range after.Methods {
 		from := before.Methods[name]
-		for _, code := range []codes.Code{codes.Unavailable, codes.DeadlineExceeded} {
-			l.RefusalsPerSecond += rate(from.ByCode[code], to.ByCode[code])
-		}
+		l.RefusalsPerSecond += rate(from.ByCode[codes.Unavailable], to.ByCode[codes.Unavailable])
 		switch {
 		case strings.Contains(name, "/Write"), strings.Contains(name, "/Delete"):
 			l.WritesPerSecond += rate(from.ByCode[codes.OK], to.ByCode[codes.OK])

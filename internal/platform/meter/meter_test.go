@@ -19,13 +19,13 @@ func TestLoadDescribesTheLastSecondAlone(t *testing.T) {
 		m.Checked(0, 90)
 		m.Checked(7, 8)
 		checks.Observe(codes.Unavailable, 6*time.Millisecond)
-		checks.Observe(codes.DeadlineExceeded, 9*time.Millisecond)
+		checks.Observe(codes.DeadlineExceeded, 9*time.Millisecond) // The client's own deadline is no refusal.
 		writes.Observe(codes.OK, time.Minute)
 
 		time.Sleep(time.Second)
 		m.Sample()
 		got := m.Load()
-		if got.ChecksPerSecond != 98 || got.WritesPerSecond != 1 || got.RefusalsPerSecond != 2 || got.P99Millis <= 5 || got.P99Millis > 10 {
+		if got.ChecksPerSecond != 98 || got.WritesPerSecond != 1 || got.RefusalsPerSecond != 1 || got.P99Millis <= 5 || got.P99Millis > 10 {
 			t.Errorf("the busy second gave %+v", got)
 		}
 		time.Sleep(time.Second)

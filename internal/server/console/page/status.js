@@ -11,7 +11,7 @@ const figureColumns = 9;
 function row(region, process, healthy, figures) {
   const texts = Array.from({ length: figureColumns }, (_, i) => (process.reachable && figures[i] != null ? number(figures[i]) : ""));
   const cells = [region, process.name, process.condition, ...texts, process.version ?? ""];
-  return element("tr", healthy ? "" : "bad", ...cells.map((text) => element("td", "", text)));
+  return element("tr", healthy ? "" : ["unknown", "no leader"].includes(process.condition) ? "unsure" : "bad", ...cells.map((text) => element("td", "", text)));
 }
 
 function rows({ name, voter, nodes }) {
@@ -47,7 +47,7 @@ async function refresh() {
     if (!response.ok) throw new Error(await response.text());
     const report = await response.json();
     [latest, latestAt, failure] = [report, Date.now(), ""];
-    fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "nobody"}, as seen from ${report.seen_from}.`]);
+    fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "no known voter"}, as seen from ${report.seen_from}.`]);
     fill("stops", [...(report.stops ?? []), report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
     fill("processes", report.regions.flatMap(rows));
     chart(report);

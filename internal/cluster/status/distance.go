@@ -1,0 +1,67 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// unknown is the Condition of a process whose silence may be due to the slow links of the node that asks.
+const unknown = "unknown"
+
+// farFromLog reports whether most voters were slow to answer, or were silent although the log works. The fault is then in the
+// links of the node that asks.
+func (r *Report) farFromLog() bool {
+	return r.majorityAfter > voterTimeout || r.logMoves && !r.quorum().answers()
+}
+
+// markUnknown finds the silences that mean nothing. From afar, those are the silences of most voters,
+// and of the nodes of a region in which no other process answered promptly.
+func (r *Report) markUnknown() {
+	if !r.farFromLog() {
+		return
+	}
+	for _, region := range r.Regions {
+		v := region.Voter
+		near := v != nil && v.prompt || slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
+		if v != nil && !v.Reachable && r.majorityAfter == 0 {
+			v.Condition = unknown
+		}
+		for i, n := range region.Nodes {
+			if !n.Reachable && !near {
+				region.Nodes[i].Condition = unknown
+			}
+		}
+	}
+}
+
+// describeDistance explains farFromLog.
+func (r *Report) describeDistance() string {
+	delay := fmt.Sprintf("over %.0f s", majorityTimeout.Seconds())
+	if r.majorityAfter > 0 {
+		delay = fmt.Sprintf("%.1f s", r.majorityAfter.Seconds())
+	}
+	var text strings.Builder
+	if r.logMoves || r.quorum().works() {
+		text.WriteString("The log works, but most")
+	} else {
+		text.WriteString("Most")
+	}
+	fmt.Fprintf(&text, " voters take %s to answer %s: its network is slow, or it is overloaded. ", delay, r.SeenFrom)
+	text.WriteString("So it may be that far behind the log, and so may its region. Checks with new tokens are slower there, and past 5 s all are refused.")
+	var unknowns []string
+	for _, region := range r.Regions {
+		if v := region.Voter; v != nil && v.Condition == unknown {
+			unknowns = append(unknowns, v.Name)
+		}
+		for _, n := range region.Nodes {
+			if n.Condition == unknown {
+				unknowns = append(unknowns, n.Name)
+			}
+		}
+	}
+	if len(unknowns) > 0 {
+		fmt.Fprintf(&text, " It cannot tell whether these are down or only slow to reach, so ask another node: %s.", list(unknowns))
+	}
+	return text.String()
+}
