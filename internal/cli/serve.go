@@ -80,9 +80,7 @@ func runNode(
 	}
 	c.Version = version
 	var stopTracing func()
-	if c.Tracer, stopTracing, err = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger); err != nil {
-		return err
-	}
+	c.Tracer, stopTracing = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger)
 	defer stopTracing()
 	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
