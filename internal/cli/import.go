@@ -133,13 +133,9 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 	if f.importer.Streams < 1 {
 		return errors.New("--streams must be at least 1")
 	}
-	cache, err := os.UserCacheDir()
-	if err != nil {
-		return fmt.Errorf("find where to note progress: %w", err)
-	}
 	return f.with(func(nodes []grpc.ClientConnInterface) error {
 		bar, start := newRowsBar(cmd.ErrOrStderr(), "importing", rows), time.Now()
-		f.importer.Nodes, f.importer.LedgerDir = nodes, filepath.Join(cache, "pemba")
+		f.importer.Nodes, f.importer.LedgerDir = nodes, notesDir()
 		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
 		f.importer.Report = func(t archive.Totals) error {
 			_ = bar.Finish()
@@ -156,6 +152,15 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 		_ = bar.Finish()
 		return err
 	})
+}
+
+// notesDir is where imports note their progress. A user with no home, as in the image, has only the working directory.
+func notesDir() string {
+	cache, err := os.UserCacheDir()
+	if dir := filepath.Join(cache, "pemba"); err == nil && os.MkdirAll(dir, 0o700) == nil {
+		return dir
+	}
+	return ".pemba"
 }
 
 // newRowsBar shows progress through a number of rows, or -1 if that is unknown.

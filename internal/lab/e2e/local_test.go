@@ -93,3 +93,20 @@ func TestDemo(t *testing.T) {
 		t.Errorf("exit code %d", code)
 	}
 }
+
+func TestALocalClusterStartsAgainAfterALeave(t *testing.T) {
+	t.Parallel()
+	dir, base := t.TempDir(), strconv.Itoa(freePorts(t))
+	running, before := startLocal(t, dir, "--regions", "1", "--nodes", "2", "--cells", "2", "--base-port", base)
+	leaver := before.Nodes[len(before.Nodes)-1]
+	if output, code := start(t, "leave", leaver.Name, "--config", leaver.Command[3]).wait(); code != 0 {
+		t.Fatal(output)
+	}
+	running.signal(syscall.SIGINT)
+
+	_, after := startLocal(t, dir, "--base-port", base)
+	if len(after.Nodes) != len(before.Nodes)-1 {
+		t.Errorf("the cluster has %v", after.Nodes)
+	}
+	testcluster.Connect(t, after.APIs(leaver.Region)[0], testcluster.Key).MustWriteSchema(smallSchema)
+}

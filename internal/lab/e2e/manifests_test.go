@@ -17,6 +17,9 @@ func TestManifestsFitTheProgram(t *testing.T) {
 	cluster, err := config.Load(dir + "cluster.yaml")
 	must(t, err)
 	must(t, cluster.Validate())
+	if api := cluster.Nodes[0].API; strings.Count(api, ".") < 2 {
+		t.Errorf("curl and Node accept no wildcard certificate for %s", api)
+	}
 	for file, first := range map[string]string{"zone/voter.yaml": cluster.Voters[0].Name, "zone/nodes.yaml": cluster.Nodes[0].Name} {
 		var set struct {
 			Metadata struct{ Name string }

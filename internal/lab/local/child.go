@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"quillhouse.example/pemba/internal/cluster/controller"
 )
 
 // stopTimeout is how long a process may take to stop before it is killed.
@@ -20,6 +23,8 @@ type child struct {
 	cmd      *exec.Cmd
 	stopping atomic.Bool
 	exited   chan struct{}
+	// left is set before exited is closed, if it is a node that has been removed from the cluster.
+	left bool
 }
 
 // startChild runs a process, and calls failed if it exits without having been asked to.
@@ -38,7 +43,10 @@ func startChild(p Process, log *slog.Logger, failed func(error)) (*child, error)
 	go func() {
 		defer close(c.exited)
 		_ = c.cmd.Wait() // ProcessState says how it ended.
-		if !c.stopping.Load() {
+		c.left = strings.Contains(lastLine(p.Output), controller.ErrLeft.Error())
+		if c.left {
+			log.Info("a node has left the cluster; empty its data directory and start again to bring it back", "name", p.Name, "data", p.Data)
+		} else if !c.stopping.Load() {
 			log.Warn("a process ended, and is not restarted", "name", p.Name, "how", c.cmd.ProcessState, "see", p.Output)
 			failed(fmt.Errorf("%s ended while the cluster was starting: %s", p.Name, lastLine(p.Output)))
 		}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
+	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/credentials"
@@ -133,11 +135,14 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 		c.children = append(c.children, started)
 		c.Nodes[i].PID = started.cmd.Process.Pid
 	}
-	for _, p := range c.Nodes {
+	for i, p := range slices.Backward(c.Nodes) {
 		if p.Role != RoleNode {
 			continue
 		}
-		if err := awaitServing(ctx, p, o.Logger); err != nil {
+		switch err := awaitServing(ctx, p, c.children[i], o.Logger); {
+		case errors.Is(err, controller.ErrLeft):
+			c.Nodes, c.children = slices.Delete(c.Nodes, i, i+1), slices.Delete(c.children, i, i+1)
+		case err != nil:
 			return err
 		}
 	}
@@ -164,7 +169,7 @@ func (c *Cluster) startProxy(network netem.Config, log *slog.Logger) error {
 	return nil
 }
 
-func awaitServing(ctx context.Context, p Process, log *slog.Logger) error {
+func awaitServing(ctx context.Context, p Process, started *child, log *slog.Logger) error {
 	conn, err := grpc.NewClient(p.API, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: healthInterval, MaxDelay: healthInterval, Multiplier: 1},
@@ -184,6 +189,11 @@ func awaitServing(ctx context.Context, p Process, log *slog.Logger) error {
 		}
 		select {
 		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-started.exited:
+			if started.left {
+				return controller.ErrLeft
+			}
 			return context.Cause(ctx)
 		case <-reminder.C:
 			log.Info("still waiting for a node to serve", "name", p.Name, "see", p.Output)
