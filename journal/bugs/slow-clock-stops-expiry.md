@@ -8,8 +8,9 @@ Found by an independent tester (a model), working on the core.
 
 **Cause.** The log took the lower of two clocks, and its time never goes back.
 
-**Fix.** Between the two middle clocks of an even number, the log's time runs on by the leader's monotonic clock. A new leader continues from the last batch that it applied.
+**Fix.** Between the two middle clocks of an even number, the log's time runs on by the leader's monotonic clock. A new leader continues from the batches that it has applied.
+At first it took the last of those for current, and so lost the length of an outage.
 
-**Cost.** None. What is left: a leader that starts with two such clocks after an outage cannot tell which is right, so the log's time runs on from where it stopped, behind by the outage, until a third voter returns. Status does not report a wrong clock.
+**Cost.** None. What is left: if two such voters are both started anew and overridden, they cannot tell which clock is right. The log's time then runs on from where it stopped, until a third voter returns. Status does not report a wrong clock.
 
 **Test.** `TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime` failed before the fix. The tester's script passes, by its own report.

@@ -102,7 +102,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	c.batchTerm = e.GetTerm()
 	c.warm = c.warm || c.leader != raft.None && c.batchTerm == c.term
 	if c.sequencer == nil && len(batch.IDs) > 0 {
-		c.noteLogTime(batch.Time)
+		c.followLogTime(batch.Time)
 	}
 	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)

@@ -10,6 +10,8 @@ import (
 const (
 	// jumpTime is the least gain of the wall clock on the monotonic one that counts as a jump.
 	jumpTime = 100 * time.Millisecond
+	// batchDrift is more than a sound monotonic clock gains between two batches.
+	batchDrift = time.Millisecond
 	// unknownLag is the lag of a log that this voter has not given a time which it can vouch for.
 	unknownLag = time.Hour
 )
@@ -77,8 +79,11 @@ func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
 	return likely, true
 }
 
-// noteLogTime notes the time of a batch that is being appended or applied.
-func (c *core) noteLogTime(now tuple.Time) { c.logAtStart = now - micros(c.uptime()) }
+// followLogTime notes the time of a batch that is being applied. It may have been made long ago, so it sets
+// the reckoning back by no more than the monotonic clock may have gained since the last.
+func (c *core) followLogTime(made tuple.Time) {
+	c.logAtStart = max(made-micros(c.uptime()), c.logAtStart-micros(batchDrift))
+}
 
 // forgetStamps drops those before the last that is applied.
 func (c *core) forgetStamps() {

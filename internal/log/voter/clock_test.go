@@ -74,7 +74,11 @@ func TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime(t *testing.
 			leader, others := g.split()
 			others[0].skew.Store(int64(skew))
 			g.kill(leader)
+			time.Sleep(10 * time.Second)
+			heal := g.cut(others[:1], others[1:]) // A batch is left under way, to be applied long after it was made.
 			time.Sleep(20 * time.Second)
+			heal()
+			time.Sleep(10 * time.Second)
 			revision := g.write(others[1], "later")
 			if off := time.Since(g.records(others[1], revision-1)[0].Time.UTC()); off.Abs() > time.Second {
 				g.Errorf("with a clock off by %v, the log's time is %v behind", skew, off)

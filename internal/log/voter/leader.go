@@ -137,7 +137,7 @@ func (c *core) batchGap() time.Duration {
 func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
 	before, first := s.Revision(), c.batchedAt.IsZero()
-	c.noteLogTime(now)
+	c.logAtStart = now - micros(c.uptime())
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {
