@@ -11,7 +11,7 @@ const (
 	// KeyWindow is how long after a request was first sent a repeat of it is recognised by the log's leader, from memory.
 	// From format.Level3 on, the voters' disks make that a day.
 	KeyWindow = 5 * time.Minute
-	// KeyGrace is how long a node may go on choosing snapshots for a request with a key.
+	// KeyGrace is how long a node may go on choosing snapshots for a request with a key, unless it asks the log again.
 	// The log remembers a key for longer than the two together.
 	KeyGrace = 40 * time.Second
 )

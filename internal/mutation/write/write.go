@@ -85,9 +85,11 @@ type attempt struct {
 func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := time.Now(), w.graph.Head()
 	var ticket uint64 // that the log has been shown
+	grace := w.graceOf(ctx, named)
+	defer grace.end()
 	for try := 0; try < minAttempts || time.Since(arrived) < contendTime; try++ {
-		if named.Keyed() && time.Since(arrived) > change.KeyGrace {
-			return change.Receipt{}, fault.Unavailable("the request has taken over %v, and the log may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
+		if grace.over() {
+			return change.Receipt{}, fault.Unavailable("the log has not been asked about the request for over %v, and may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
 		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named.In(snap.Format)}}
 		err := snap.Usable()

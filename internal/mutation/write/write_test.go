@@ -1,6 +1,7 @@
 package write
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -14,8 +15,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 const (
@@ -249,4 +252,24 @@ func TestDeletionLimit(t *testing.T) {
 	if left := w.matching(w.latest(), viewers); len(left) != 0 {
 		t.Errorf("left %v", left)
 	}
+}
+
+// slowScans is a node on which a scan outlasts the grace of a key.
+type slowScans struct{ *node }
+
+func (s slowScans) Scan(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error) {
+	time.Sleep(10 * change.KeyGrace)
+	s.write(ana + "2")
+	return s.node.Scan(ctx, snap, f, after, limit)
+}
+
+func TestAKeyedDeletionOutlastsASlowScan(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, testSchema, ana)
+		n := w.node()
+		deletion := Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: "job"}}
+		if deleted, err := New(slowScans{n}, n).Delete(t.Context(), deletion); deleted.Count != 2 || err != nil {
+			t.Errorf("the deletion gave %+v and %v", deleted, err)
+		}
+	})
 }

@@ -1,0 +1,57 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// graceRenewal leaves time for a few more tries, if the log cannot be asked.
+const graceRenewal = change.KeyGrace / 4
+
+// grace is the time for which a request with a key may choose snapshots. A request without one has nil.
+//
+// The log may forget a key change.KeyGrace after a repeat of it has arrived. But once the log has said that it lacks
+// the key, any commit of it is later than that, and will be remembered. So a slow request keeps asking.
+type grace struct {
+	began time.Time
+	// renewed is the time.Duration after began at which the log was last asked, and lacked the key.
+	renewed atomic.Int64
+	ended   atomic.Bool
+	timer   *time.Timer
+}
+
+func (w *Writer) graceOf(ctx context.Context, named change.Idempotency) *grace {
+	if !named.Keyed() {
+		return nil
+	}
+	g := &grace{began: time.Now()}
+	g.timer = time.AfterFunc(graceRenewal, func() {
+		for more := true; more && !g.ended.Load(); more = pause.For(ctx, graceRenewal) {
+			asked, head := time.Since(g.began), w.graph.Head()
+			_, err := w.propose(ctx, change.Inquiry(named.In(head.Format), head.Revision))
+			if err == nil || g.over() {
+				return
+			}
+			if errors.Is(err, change.ErrConflict) {
+				g.renewed.Store(int64(asked))
+			}
+		}
+	})
+	return g
+}
+
+func (g *grace) over() bool {
+	return g != nil && time.Since(g.began)-time.Duration(g.renewed.Load()) > change.KeyGrace
+}
+
+func (g *grace) end() {
+	if g != nil {
+		g.ended.Store(true)
+		g.timer.Stop()
+	}
+}
