@@ -1,0 +1,59 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+func TestALaterPageListsNoRevokedRow(t *testing.T) {
+	knownbug.Expect(t, "later-pages-are-old", "the second page lists", func(t *testing.T) {
+		simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+			rows := numbered("doc:plan#viewer@user:%d", 2)
+			c.MustWrite(testcluster.Touch(rows...))
+			request := &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}, OptionalLimit: 1}
+			request.OptionalCursor = must.Get(drain(c.ReadRelationships(t.Context(), request)))[0].GetAfterResultCursor()
+			c.MustWrite(testcluster.Delete(rows...))
+			time.Sleep(time.Minute)
+			for _, row := range must.Get(drain(c.ReadRelationships(t.Context(), request))) {
+				t.Errorf("the second page lists %s", textOf(row.GetRelationship()))
+			}
+		})
+	})
+}
+
+func TestALimitedKeyLearnsNothingOfOtherTypes(t *testing.T) {
+	knownbug.Expect(t, "limited-key-learns-members", "the key learnt that", func(t *testing.T) {
+		withKeyFile(t, testcluster.Options{}, "docs check,write:doc secret", func(r rekeyed) {
+			r.admin.MustWriteSchema("definition user {} definition team { relation member: user } definition doc { relation viewer: team#member }")
+			r.admin.MustWrite(testcluster.Touch("team:payroll#member@user:ana"))
+			docs := r.as("secret")
+			if docs.MustAllow(wire.AtLeast(docs.MustWrite(testcluster.Touch("doc:bait#viewer@team:payroll#member"))), "doc:bait#viewer@user:ana") {
+				r.Error("the key learnt that ana is in team:payroll")
+			}
+		})
+	})
+}
+
+func TestAWatchResumesInsideAnImport(t *testing.T) {
+	knownbug.Expect(t, "work-that-may-never-end", "the resumed watch began again", func(t *testing.T) {
+		simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+			before := c.MustWrite(nil)
+			must.Get(importAll(t, c, numbered("doc:%d#viewer@user:ana", 2*loading.SmallRelationships)...))
+			first := must.Get(must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before})).Recv())
+			next := must.Get(must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: first.GetChangesThrough()})).Recv())
+			seen := textOf(first.GetUpdates()[0].GetRelationship())
+			if slices.ContainsFunc(next.GetUpdates(), func(u *v1.RelationshipUpdate) bool { return textOf(u.GetRelationship()) == seen }) {
+				t.Error("the resumed watch began again")
+			}
+		})
+	})
+}
