@@ -5,11 +5,15 @@ import (
 	"math"
 	"testing"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestNumbersInAContextArriveAsTheyWereGiven(t *testing.T) {
@@ -22,7 +26,20 @@ func TestNumbersInAContextArriveAsTheyWereGiven(t *testing.T) {
 			caveat list_has(v list<int>) { -1541815603606036481 in v }
 			caveat any_has(v map<any>) { v.ids[0] == 1541815603606036481 }
 			caveat double_is(v double) { v == 0.1 }
+			caveat except(v int, blocked int) { v != blocked }
+			definition old { relation member: user with except }
 			definition tenant { relation member: user with int_is | user with uint_is | user with list_has | user with any_has | user with double_is }`)
+		rows := must.Get(admin.ImportBulkRelationships(t.Context())) // It takes numbers as earlier releases stored them.
+		rounded := must.Get(wire.Relationship(tuple.MustParse(`old:0#member@user:ana[except:{"blocked":1541815603606036500}]`)))
+		_ = rows.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{rounded}})
+		must.Get(rows.CloseAndRecv())
+		for v, code := range map[int64]codes.Code{id: codes.InvalidArgument, 1: codes.OK} {
+			check := view(0)
+			check.Resource.Type, check.Permission, check.Context, check.FullyConsistent = "old", "member", map[string]any{"v": v}, true
+			if result, err := c.Check(t.Context(), check); status.Code(err) != code {
+				t.Errorf("%d against a rounded number: %v, %v", v, result.Allowed, err)
+			}
+		}
 		for _, k := range []struct {
 			caveat  string
 			value   any

@@ -26,6 +26,9 @@ func joined(parts []string) Token { return Token(strings.Join(parts, token.Separ
 // Join returns a token that asks for a snapshot at least as fresh as both. A node judges each, so it suits tokens
 // from anywhere. It can be a check's Token or at_least_as_fresh, but names no exact snapshot.
 func Join(a, b Token) Token {
+	if a == "" {
+		return b
+	}
 	parts := a.parts()
 	for _, part := range b.parts() {
 		if !slices.Contains(parts, part) {

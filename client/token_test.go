@@ -53,6 +53,10 @@ func TestNoTokenHidesAnother(t *testing.T) {
 			"the manual's recipe": func(old, revoked client.Token) bool {
 				return plain.MustAllow(wire.AtLeast(&v1.ZedToken{Token: string(revoked + "." + old)}), anaViews0)
 			},
+			"only a separator": func(client.Token, client.Token) bool {
+				_, err := c.Session(".").Check(t.Context(), view(0))
+				return status.Code(err) != codes.InvalidArgument
+			},
 			"garbled to a lower revision": func(old, revoked client.Token) bool {
 				_, err := c.Session(old).Check(t.Context(), viewAt(revoked[:9]+"AAA"+revoked[12:]))
 				return status.Code(err) != codes.InvalidArgument

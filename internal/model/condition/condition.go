@@ -112,8 +112,8 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			return Outcome{}, ErrCostly
 		}
 		args.values[i], err = p.Type.convert(value)
-		if err == nil && !isStored {
-			err = p.Type.checkExact(value)
+		if rounded := p.Type.checkExact(value); err == nil && rounded != nil && (!isStored || c.hasIntegers(request)) {
+			err = rounded
 		}
 		if err != nil {
 			return Outcome{}, c.parameterError(p, err)

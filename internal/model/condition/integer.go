@@ -52,6 +52,15 @@ func withIntegers(value any) (_ any, changed bool) {
 	return value, false
 }
 
+// hasIntegers reports whether a request gives an integer that a number could not hold. Compared with a stored
+// number that was rounded, it would differ from itself.
+func (c *Compiled) hasIntegers(request map[string]any) bool {
+	return slices.ContainsFunc(c.parameters, func(p Parameter) bool {
+		_, found := withIntegers(request[p.Name])
+		return found
+	})
+}
+
 // checkExact refuses a number that is given for an integer, and is so large that its sender may have rounded it.
 // The very largest is left to fromNumber, which takes it for the end of the type's range.
 func (t Type) checkExact(value any) error {

@@ -90,6 +90,9 @@ func ParseContext(text []byte) (string, error) {
 		if err := arguments.UnmarshalJSON(text); err != nil {
 			return "", fmt.Errorf("the caveat's context is not a JSON object: %w", err)
 		}
+		if err := CheckIntegers(text); err != nil {
+			return "", err
+		}
 	}
 	return EncodeContext(&arguments)
 }

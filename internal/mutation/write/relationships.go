@@ -21,6 +21,8 @@ type Request struct {
 	// Metadata is shown to watchers.
 	Metadata       []byte
 	IdempotencyKey IdempotencyKey
+	// Exact refuses integers in contexts that may have been rounded. Rows that were stored before, here or elsewhere, go without it.
+	Exact bool
 }
 
 // Write applies all of the request or none of it, and returns its revision.
@@ -32,6 +34,11 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 		for _, u := range req.Updates {
 			if err := a.snap.Schema.CheckUpdate(u); err != nil {
 				return err
+			}
+			if req.Exact && u.Caveat != "" && !u.Delete {
+				if err := a.snap.Schema.Caveat(u.Caveat).Compiled.CheckExact(u.Context); err != nil {
+					return err
+				}
 			}
 		}
 		if slices.ContainsFunc(req.Updates, func(u tuple.Update) bool { return !u.Delete }) {

@@ -38,7 +38,7 @@ func (s *Server) greeting() metadata.MD {
 // prove answers a call's challenge, if it has one.
 func (s *Server) prove(ctx context.Context) error {
 	challenge := headersOf(ctx)(checkstream.ChallengeHeader)
-	if challenge == "" || !s.Replica.Ready() {
+	if challenge == "" || s.Replica.Cluster() == nil {
 		return nil
 	}
 	history := s.history()

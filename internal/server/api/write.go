@@ -24,7 +24,7 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 	if n := len(req.GetUpdates()); n > maxUpdates {
 		return nil, exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates", n, maxUpdates, "update_count", "maximum_updates_allowed")
 	}
-	request := write.Request{Updates: make([]tuple.Update, len(req.GetUpdates()))}
+	request := write.Request{Updates: make([]tuple.Update, len(req.GetUpdates())), Exact: true}
 	for i, update := range req.GetUpdates() {
 		t, err := s.tupleOf(update.GetRelationship())
 		if err != nil {

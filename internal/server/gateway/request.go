@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,8 +13,11 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // No part of a request is ignored. Most fields narrow what a call does, so one that is dropped
@@ -28,13 +32,16 @@ var (
 // a call that takes only one, and a change with no body, which would otherwise be acknowledged as an empty one.
 func (m *marshaler) NewDecoder(body io.Reader) runtime.Decoder {
 	values := json.NewDecoder(body)
-	messages := runtime.DecoderWrapper{Decoder: values}
 	return runtime.DecoderFunc(func(message any) error {
 		first := values.InputOffset() == 0
-		switch err := messages.Decode(message); {
+		var text json.RawMessage
+		switch err := values.Decode(&text); {
 		case errors.Is(err, io.EOF) && first && isChange(message):
 			return errNoBody
 		case err != nil:
+			return err
+		}
+		if err := cmp.Or(protojson.Unmarshal(text, message.(proto.Message)), tuple.CheckIntegers(text)); err != nil {
 			return err
 		}
 		if err := refuseUnknownEnums(message.(proto.Message).ProtoReflect()); err != nil {
