@@ -9,7 +9,9 @@ State: fixed. X87.
 **Cause.** The rounds were the same request under the same Idempotency-Key, so they were repeats.
 
 **Fix.** The recipe derives a key for each round from the job's, so a second run of the job replays the same rounds.
+The Go client does the same for a loop under one `WithIdempotencyKey` context, by counting its `PARTIAL` replies.
 
 **Cost.** None.
 
 **Test.** `TestOffboardingRemovesOneUsersGrantsAndNothingElse` runs three rounds under a job's key, and then the job again.
+`TestADeletionInRoundsEndsUnderOneKeyAndIsReplayed` covers the client, and fails without its part.
