@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -199,7 +200,7 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
 	if name := header.Get(loading.ClusterHeader); len(name) > 0 {
-		return []byte(name[0]), nil
+		return hex.DecodeString(name[0])
 	}
 	return token.Issuer(reply.GetReadAt().GetToken()) // A node that names none has no epochs.
 }

@@ -1,4 +1,5 @@
 package loading
 
 // ClusterHeader, in the reply to ReadSchema, is the cluster's name. The one in a token changes with each epoch.
-const ClusterHeader = "pemba-cluster-bin"
+// It is hexadecimal, since the HTTP gateway passes headers on as they are.
+const ClusterHeader = "pemba-cluster"

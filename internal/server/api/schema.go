@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/hex"
 	"runtime"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -25,7 +26,7 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
 	}
 	name := snap.Lineage.Name(s.Replica.Cluster())
-	_ = grpc.SetHeader(ctx, metadata.Pairs(loading.ClusterHeader, string(name[:]))) // A call over HTTP has no such header.
+	_ = grpc.SetHeader(ctx, metadata.Pairs(loading.ClusterHeader, hex.EncodeToString(name[:]))) // It fails only once the call has ended.
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 
