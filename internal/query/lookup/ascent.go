@@ -29,7 +29,7 @@ type ascent struct {
 	seen     map[tuple.Subject]struct{}
 	distinct *distinct
 	// doubtful holds the usersets that await their checks.
-	doubtful []tuple.Subject
+	doubtful []question
 
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
@@ -39,6 +39,8 @@ type ascent struct {
 type candidate struct {
 	id   string
 	role role
+	// held is as in question.
+	held operand
 	// arrow is the list that it was found in, if that has a from.
 	arrow *list
 }
@@ -71,19 +73,22 @@ func (c *call) newAscent(q ResourcesQuery) *ascent {
 func (a *ascent) start() {
 	a.frontier, a.seen = frontier{}, map[tuple.Subject]struct{}{}
 	subject := a.query.Subject
-	a.reach(subject.Object, subject.Relation, wholeAnswer, nil)
+	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
 	if subject.Relation == "" {
 		a.push(appendLists(nil, a.plan.wildcards[subject.Type], tuple.Wildcard, wholeAnswer)...)
 	}
 }
 
-// reach notes that the subject may be in object#name. The arrow is as in candidate.
-func (a *ascent) reach(object tuple.Object, name string, r role, arrow *list) {
+// reach notes that the subject may be in object#name. The other arguments are as in candidate.
+func (a *ascent) reach(object tuple.Object, name string, r role, held operand, arrow *list) {
+	if r&sufficient != 0 {
+		held = operand{name: name}
+	}
 	var lists []*list
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
 		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role
 		if member == a.plan.goal && a.distinct.first(object.ID) {
-			a.pending = append(a.pending, candidate{object.ID, r, arrow})
+			a.pending = append(a.pending, candidate{object.ID, r, held, arrow})
 		}
 		probes := a.plan.probes[member]
 		if probes == nil {
@@ -95,7 +100,7 @@ func (a *ascent) reach(object tuple.Object, name string, r role, arrow *list) {
 		}
 		a.seen[set] = struct{}{}
 		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order == pruned {
-			a.doubtful = append(a.doubtful, set)
+			a.doubtful = append(a.doubtful, question{set, held})
 		} else {
 			lists = appendLists(lists, probes, object.ID, r)
 		}
@@ -106,7 +111,11 @@ func (a *ascent) reach(object tuple.Object, name string, r role, arrow *list) {
 func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list {
 	for _, probe := range probes {
 		probe.filter.SubjectID = subjectID
-		lists = append(lists, &list{filter: probe.filter, leads: probe.leads, role: r & probe.role, from: probe.from})
+		l := &list{filter: probe.filter, leads: probe.leads, role: r & probe.role, from: probe.from}
+		if r&sufficient != 0 {
+			l.held = probe.arrow
+		}
+		lists = append(lists, l)
 	}
 	return lists
 }
@@ -118,22 +127,21 @@ func (a *ascent) read(l *list) {
 	}
 	a.follow(l, func(far tuple.Object, conditional bool) {
 		if conditional {
-			a.reach(far, l.leads, l.role&^sufficient, arrow)
+			a.reach(far, l.leads, l.role&^sufficient, operand{}, arrow)
 		} else {
-			a.reach(far, l.leads, l.role, arrow)
+			a.reach(far, l.leads, l.role, l.held, arrow)
 		}
 	})
 }
 
 // settle checks some doubtful usersets, and goes on from those that the subject may be in.
 func (a *ascent) settle(ctx context.Context, c *call) error {
-	sets := a.doubtful[:min(len(a.doubtful), c.sizes.chunk)]
-	a.doubtful = a.doubtful[len(sets):]
-	requests := make([]check.Request, len(sets))
-	for i, set := range sets {
-		requests[i] = a.query.request(set)
+	questions := a.doubtful[:min(len(a.doubtful), c.sizes.chunk)]
+	a.doubtful = a.doubtful[len(questions):]
+	outcomes, err := a.answer(ctx, c, c.snapshot, questions)
+	if err != nil {
+		return err
 	}
-	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)
 	for i, outcome := range outcomes {
 		r := wholeAnswer &^ sufficient
 		switch {
@@ -145,9 +153,10 @@ func (a *ascent) settle(ctx context.Context, c *call) error {
 		case outcome.Answer == check.Yes:
 			r = wholeAnswer
 		}
-		a.push(appendLists(nil, a.plan.probes[schema.Member{Type: sets[i].Type, Name: sets[i].Relation}], sets[i].ID, r)...)
+		set := questions[i].set
+		a.push(appendLists(nil, a.plan.probes[schema.Member{Type: set.Type, Name: set.Relation}], set.ID, r)...)
 	}
-	return err
+	return nil
 }
 
 // undefined reports whether a check failed as it would on any node, in a way that need not fail the checks above it:

@@ -55,13 +55,18 @@ func bindings(t *testing.T, steps ...randomcase.Step) *randomcase.Case {
 	return &randomcase.Case{Steps: append([]randomcase.Step{{Schema: compiled}}, steps...)}
 }
 
-// randomBindings draws relationships from a few objects of each type, so that they meet, and make cycles.
-func randomBindings(random *rand.Rand, n int, deletes float64) (step randomcase.Step) {
+func randomBindings(random *rand.Rand, n int, deletes float64) randomcase.Step {
 	patterns := strings.Fields(`group:g?#member@user:u? group:g?#member@user:u?! group:g?#member@group:g?#member role:r?#read@user:* role:r?#read@user:*
 		role:r?#read@user:*! grant:b?#role@role:r? grant:b?#role@role:r? grant:b?#role@role:r?! grant:b?#holder@user:u? grant:b?#holder@user:u? grant:b?#holder@user:u?!
 		grant:b?#holder@group:g?#member grant:b?#only@user:u? grant:b0#holder@user:* space:s?#parent@space:s? space:s?#parent@space:s?!
 		space:s?#grant@grant:b? space:s?#grant@grant:b? space:s?#banned@user:u? space:s?#banned@group:g?#member space:s0#banned@user:*
 		resource:d?#space@space:s? resource:d?#space@space:s? resource:d?#space@space:s?! resource:d?#banned@user:u?`)
+	return randomUpdates(random, patterns, n, deletes)
+}
+
+// randomUpdates draws relationships from a few objects of each type, so that they meet, and make cycles.
+// In a pattern, ? stands for a digit and ! for a condition.
+func randomUpdates(random *rand.Rand, patterns []string, n int, deletes float64) (step randomcase.Step) {
 	conditions := []string{`[ratio:{"n":1,"by":1}]`, `[ratio:{"n":0,"by":1}]`, `[ratio:{"n":1}]`, `[ratio:{"n":1}]`, `[ratio:{"n":1,"by":0}]`}
 	for range n {
 		text := strings.Replace(patterns[random.IntN(len(patterns))], "!", conditions[random.IntN(len(conditions))], 1)

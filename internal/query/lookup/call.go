@@ -154,6 +154,11 @@ func (c *call) checkAll(ctx context.Context, at *replica.Snapshot, requests []ch
 		return ctx.Err()
 	}
 	outcomes, err := c.checker.CheckAll(ctx, at, requests)
+	return storeResults(outcomes, err, results)
+}
+
+// storeResults returns err, or else the first failure among the outcomes.
+func storeResults(outcomes []check.Outcome, err error, results []*check.Result) error {
 	for i, outcome := range outcomes {
 		*results[i], err = outcome.Result, cmp.Or(err, outcome.Err)
 	}

@@ -1,7 +1,7 @@
 package lookup
 
-// circuit is how a descent's leaves combine into the permission, which is gate zero. It answers for no subject.
-// It only shows what cannot matter: a part that is empty, or that a wildcard makes true for everyone. So
+// circuit is how a descent's leaves combine into the permission, which is gate zero. Its analysis
+// shows what cannot matter: a part that is empty, or that a wildcard makes true for everyone. So
 // `holder & role->read` is as good as a union when the role has the permission, and is dropped when it does not.
 type circuit struct {
 	gates []gate

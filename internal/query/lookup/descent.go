@@ -20,8 +20,8 @@ type descent struct {
 	leaves []*list
 }
 
-// descend returns the leaves that can matter, each with its role and with its region as its gate, and whether the permission may be public.
-func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, isPublic bool, _ error) {
+// descend returns the leaves that can matter, each with its role and with its region as its gate, and the circuit that they feed.
+func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, _ *circuit, _ error) {
 	d := &descent{
 		circuit: circuit{gates: []gate{{operator: union}}}, gateOf: map[tuple.Subject]gateID{},
 		schema: c.snapshot.Schema, wanted: schema.Member{Type: q.SubjectType, Name: q.SubjectRelation},
@@ -29,17 +29,17 @@ func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, is
 	d.push(d.visit(nil, q.Resource, q.Permission, 0)...)
 	for len(d.queue) > 0 {
 		if err := c.page(ctx, func() error { return d.step(ctx, c, d.read) }); err != nil {
-			return nil, false, err
+			return nil, nil, err
 		}
 		if err := c.charge(ctx, d.heldBytes+len(d.gates)*gateBytes); err != nil {
-			return nil, false, err
+			return nil, nil, err
 		}
 	}
 	d.analyze()
 	for _, l := range d.leaves {
 		l.role, l.gate = d.gates[l.gate].role, d.gates[l.gate].region
 	}
-	return slices.DeleteFunc(d.leaves, func(l *list) bool { return l.role == 0 }), d.gates[0].facts&public != 0, nil
+	return slices.DeleteFunc(d.leaves, func(l *list) bool { return l.role == 0 }), new(d.circuit), nil
 }
 
 func (d *descent) read(l *list) {
@@ -112,9 +112,8 @@ func (d *descent) expression(lists []*list, object tuple.Object, e *schema.Expr,
 		to = d.add(opaque, to)
 		fallthrough
 	case schema.OpArrow:
-		for _, target := range d.schema.Targets(object.Type, e) {
-			filter := tuple.Filter{ResourceType: object.Type, ResourceID: object.ID, Relation: e.Name, SubjectType: target.Type}
-			lists = append(lists, &list{filter: filter, leads: e.Target, gate: to})
+		for _, l := range arrowLists(d.schema, object, e) {
+			l.gate, lists = to, append(lists, l)
 		}
 	case schema.OpUnion:
 		for _, arg := range e.Args {
@@ -129,6 +128,16 @@ func (d *descent) expression(lists []*list, object tuple.Object, e *schema.Expr,
 			}
 			lists = d.expression(lists, object, arg, d.add(union, operand))
 		}
+	}
+	return lists
+}
+
+// arrowLists returns a list for each type that an arrow can lead to from an object.
+func arrowLists(s *schema.Schema, object tuple.Object, arrow *schema.Expr) []*list {
+	var lists []*list
+	for _, target := range s.Targets(object.Type, arrow) {
+		filter := tuple.Filter{ResourceType: object.Type, ResourceID: object.ID, Relation: arrow.Name, SubjectType: target.Type}
+		lists = append(lists, &list{filter: filter, leads: arrow.Target})
 	}
 	return lists
 }

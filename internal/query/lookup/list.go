@@ -17,6 +17,8 @@ type list struct {
 	role  role
 	// from is as in rule.
 	from string
+	// held is the arrow that holds at the far end of each unconditional row, or zero.
+	held operand
 	// gate is what the list feeds in a descent.
 	gate gateID
 

@@ -3,8 +3,8 @@
 //
 // A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
 // of the answer. A candidate found by way of unions and unconditional relationships alone is in the
-// answer, and so is one whose other operands plainly hold for everyone; any other is put to the check engine. So lookups agree with checks by construction, on
-// cycles, exclusions and conditions alike.
+// answer. For any other, a resource's remainder or a subject's bounds give a sure yes, a sure no, or nothing, and what
+// they leave is put to the check engine. So only that judges conditions, and cycles through exclusions.
 package lookup
 
 import (

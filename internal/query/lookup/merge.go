@@ -35,6 +35,13 @@ type sighting struct {
 	// class names the leaves' regions and the conditions. The ids of one class have one answer, since nothing
 	// else can tell them apart. It is valid until the next sighting.
 	class []byte
+	// leaves says the same of each leaf.
+	leaves []leafHit
+}
+
+type leafHit struct {
+	gate        gateID
+	conditional bool
 }
 
 // newMerge starts after an id, which may be the wildcard. Leaves that have the role drive.
@@ -122,7 +129,7 @@ func (m *merge) refill(ctx context.Context, dry *list) error {
 
 // next overwrites s with the next id's sighting. There must be a driver left.
 func (m *merge) next(ctx context.Context, s *sighting) error {
-	*s = sighting{id: m.drivers[0].rows[0].id, class: s.class[:0]}
+	*s = sighting{id: m.drivers[0].rows[0].id, class: s.class[:0], leaves: s.leaves[:0]}
 	for len(m.others) > 0 && m.others[0].rows[0].id < s.id {
 		l := heap.Pop(&m.others).(*list)
 		m.skip(l, justBefore(s.id))
@@ -146,6 +153,7 @@ func (m *merge) next(ctx context.Context, s *sighting) error {
 		}
 		if i == 0 || compareClasses(m.hits[i-1], l) != 0 {
 			s.class = tuple.AppendString(binary.AppendUvarint(s.class, uint64(l.gate)), condition)
+			s.leaves = append(s.leaves, leafHit{l.gate, condition != ""})
 		}
 	}
 	if m.singly {

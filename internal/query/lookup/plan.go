@@ -18,8 +18,9 @@ type plan struct {
 	// Under a member without a name are those from the object as a plain subject.
 	probes map[schema.Member][]rule
 	// wildcards holds the relationships to look for from a type's wildcard.
-	wildcards map[string][]rule
-	closures  map[schema.Member][]rule
+	wildcards  map[string][]rule
+	closures   map[schema.Member][]rule
+	remainders map[remainderKey]*remainder
 }
 
 // rule leads to a member, by way of the relationships that match filter if it is a probe.
@@ -29,12 +30,14 @@ type rule struct {
 	role   role
 	// from is set for an arrow whose relationship a check can show to exist: the member that it starts from.
 	from string
+	// arrow is set for any arrow.
+	arrow operand
 }
 
 func newPlan(s *schema.Schema, goal schema.Member, o order) *plan {
 	p := &plan{
 		schema: s, goal: goal, order: o, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
-		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{},
+		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{}, remainders: map[remainderKey]*remainder{},
 	}
 	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
 	for i := 0; i < len(members); i++ {
@@ -78,7 +81,7 @@ func (p *plan) add(m schema.Member) (inputs []schema.Member) {
 		default:
 			for _, target := range p.schema.Targets(m.Type, e) {
 				filter := tuple.Filter{ResourceType: m.Type, Relation: e.Name, SubjectType: target.Type}
-				probe := rule{filter: filter, leads: m.Name, role: r}
+				probe := rule{filter: filter, leads: m.Name, role: r, arrow: operand{e.Name, e.Target}}
 				left := p.schema.Member(schema.Member{Type: m.Type, Name: e.Name})
 				if !slices.ContainsFunc(left.Allowed, func(a schema.Allowed) bool { return a.Relation != "" || a.Wildcard }) {
 					probe.from = target.Name

@@ -61,10 +61,10 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
 		err := c.page(ctx, func() error {
-			results, err := c.confirm(ctx, at, q, candidates)
+			results, err := c.confirm(ctx, at, a, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
-					encoded, emitted = binary.AppendUvarint(append(encoded[:0], byte(a.plan.order)), a.position), emitted+1
+					encoded, emitted = appendPosition(encoded[:0], a.plan.order, a.position, at.Revision-c.snapshot.Revision), emitted+1
 					err = emit(Found{ID: candidates[i].id, Result: results[i], Position: encoded})
 				}
 			}
@@ -79,8 +79,8 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 }
 
 // confirm returns the candidates' results at a snapshot.
-func (c *call) confirm(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate) ([]check.Result, error) {
-	results := make([]check.Result, len(candidates))
+func (c *call) confirm(ctx context.Context, at *replica.Snapshot, a *ascent, candidates []candidate) ([]check.Result, error) {
+	q, results := a.query, make([]check.Result, len(candidates))
 	for i, candidate := range candidates {
 		if candidate.role&sufficient != 0 && at.Revision == c.snapshot.Revision {
 			results[i].Answer = check.Yes
@@ -91,15 +91,20 @@ func (c *call) confirm(ctx context.Context, at *replica.Snapshot, q ResourcesQue
 			return nil, err
 		}
 	}
-	var requests []check.Request
+	var questions []question
 	var doubtful []*check.Result
 	for i, candidate := range candidates {
-		if results[i].Answer != check.Yes {
-			doubtful = append(doubtful, &results[i])
-			requests = append(requests, q.request(tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}))
+		if results[i].Answer == check.Yes {
+			continue
 		}
+		asked := question{set: tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}}
+		if at.Revision == c.snapshot.Revision {
+			asked.held = candidate.held
+		}
+		questions, doubtful = append(questions, asked), append(doubtful, &results[i])
 	}
-	return results, c.checkAll(ctx, at, requests, doubtful)
+	outcomes, err := a.answer(ctx, c, at, questions)
+	return results, storeResults(outcomes, err, doubtful)
 }
 
 // retrace allows, at a later snapshot, the candidates that are still in a folder that the subject is still in. That takes one
@@ -139,6 +144,21 @@ func (c *call) retrace(ctx context.Context, at *replica.Snapshot, q ResourcesQue
 		}
 	}
 	return nil
+}
+
+// appendPosition ends with the revisions between the first page and the position's own. Earlier releases neither write nor read those.
+func appendPosition(b []byte, o order, position uint64, sinceFirst tuple.Revision) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(b, byte(o)), position), uint64(sinceFirst))
+}
+
+// RevisionsSinceFirst returns how much later than the first page a position among resources was given.
+func RevisionsSinceFirst(position []byte) tuple.Revision {
+	if len(position) == 0 {
+		return 0
+	}
+	_, size := binary.Uvarint(position[1:])
+	since, _ := binary.Uvarint(position[1+max(size, 0):])
+	return tuple.Revision(since)
 }
 
 func decodePosition(encoded string, o order) (uint64, error) {

@@ -42,18 +42,18 @@ var errPageFull = errors.New("the page is full")
 // has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: at}
-	leaves, isPublic, err := c.descend(ctx, q)
+	leaves, circuit, err := c.descend(ctx, q)
 	if err != nil {
 		return err
 	}
-	s := &sifter{call: c, query: q, leaves: leaves}
+	s := &sifter{call: c, query: q, leaves: leaves, bounds: newBounds(circuit)}
 	after, suffix := strings.TrimSuffix(page.After, noWildcardYet), ""
 	if after != page.After || after == "" {
 		suffix = noWildcardYet
 	}
 	after = max(after, tuple.Wildcard)
 	drives := covering
-	if isPublic {
+	if circuit.gates[0].facts&public != 0 {
 		// The wildcard may stand in for an id in the covering leaves, so any leaf that helps may decide.
 		drives = helps
 		if suffix != "" && !q.OmitWildcard {
@@ -87,12 +87,13 @@ func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQ
 	return err
 }
 
-// sifter finds the answers of the ids in a descent's leaves, with one check for each class of ids.
-// So a group of millions under an exclusion costs one check, and one for each way of being excluded.
+// sifter finds the answers of the ids in a descent's leaves, once for each class of ids.
+// So a group of millions under an exclusion is decided once, and once for each way of being excluded.
 type sifter struct {
 	*call
 	query  SubjectsQuery
 	leaves []*list
+	bounds *bounds
 
 	answers    map[string]*check.Result // by class
 	classBytes int
@@ -194,7 +195,18 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 			item.result = new(check.Result)
 			s.answers[string(seen.class)] = item.result
 			s.classBytes += seenBytes + len(seen.class)
-			requests, unchecked = append(requests, s.request(item.id)), append(unchecked, item.result)
+			found := isUnknown
+			if !m.singly {
+				found = s.bounds.decide(seen.leaves)
+			}
+			switch found {
+			case isTrue:
+				item.result.Answer = check.Yes
+			case isFalse:
+				item.result.Answer = check.No
+			case isUnknown:
+				requests, unchecked = append(requests, s.request(item.id)), append(unchecked, item.result)
+			}
 		}
 		batch = append(batch, item)
 	}

@@ -1,0 +1,284 @@
+package lookup
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// operand is a relation or permission of an object, or with a target an arrow from it.
+type operand struct{ name, target string }
+
+// question asks whether the subject is in a userset.
+type question struct {
+	set tuple.Subject
+	// held, unless it is zero, is what the walk has shown the subject to be in, on the same object.
+	held operand
+}
+
+// remainder is what is left of a permission once one operand is known to hold. For `(viewer + parent->view) - banned`
+// and the arrow, that is `anyone - banned`. A check of the whole permission would prove the arrow again, by a
+// walk of all that lies above the object, so a lookup that checked each object so would take the square of their number.
+type remainder struct {
+	expr *schema.Expr
+	// operands holds its names and arrows.
+	operands []*schema.Expr
+}
+
+type remainderKey struct {
+	member schema.Member
+	held   operand
+}
+
+// In a remainder, anyone stands for the operand that holds, and unasked for the other operands of its union.
+var anyone, unasked = new(schema.Expr), new(schema.Expr)
+
+const (
+	// maxRemainderParts bounds the parts of a permission that are looked at. Past it, the whole permission is checked.
+	maxRemainderParts = 256
+	// arrowRows bounds the objects that an arrow in a remainder is followed to.
+	arrowRows = 16
+)
+
+// remainderOf returns nil if the question needs a whole check.
+func (p *plan) remainderOf(q question) *remainder {
+	key := remainderKey{schema.Member{Type: q.set.Type, Name: q.set.Relation}, q.held}
+	r, known := p.remainders[key]
+	if known || q.held == (operand{}) {
+		return r
+	}
+	n := narrowing{definition: p.schema.Definition(q.set.Type), held: q.held}
+	if expr := n.narrow(&schema.Expr{Op: schema.OpRef, Name: q.set.Relation}); expr != nil && n.parts <= maxRemainderParts {
+		r = &remainder{expr: expr}
+		expr.Walk(func(e *schema.Expr) {
+			if e.Op == schema.OpRef || e.Op == schema.OpArrow {
+				r.operands = append(r.operands, e)
+			}
+		})
+		// A check finds a relation again for less than it costs to read an arrow's relationships.
+		stored := q.held.target == "" && n.definition.Relation(q.held.name).Expr == nil
+		if stored && slices.ContainsFunc(r.operands, func(e *schema.Expr) bool { return e.Op == schema.OpArrow }) {
+			r = nil
+		}
+	}
+	p.remainders[key] = r
+	return r
+}
+
+type narrowing struct {
+	definition *schema.Definition
+	held       operand
+	parts      int
+	// within holds the permissions that are being narrowed, which may name each other.
+	within []string
+}
+
+// narrow returns the remainder of an expression, or nil if the operand that holds is not in it.
+func (n *narrowing) narrow(e *schema.Expr) *schema.Expr {
+	n.parts++
+	switch {
+	case e == nil || n.parts > maxRemainderParts:
+		return nil
+	case (e.Op == schema.OpRef || e.Op == schema.OpArrow) && n.held == operand{e.Name, e.Target}:
+		return anyone
+	case e.Op == schema.OpRef && !slices.Contains(n.within, e.Name):
+		n.within = append(n.within, e.Name)
+		defer func() { n.within = n.within[:len(n.within)-1] }()
+		return n.narrow(n.definition.Relation(e.Name).Expr)
+	}
+	var rest *schema.Expr
+	for i, arg := range e.Args {
+		narrowed := n.narrow(arg)
+		switch {
+		case narrowed == nil:
+			continue
+		case e.Op == schema.OpUnion && narrowed == anyone:
+			return anyone
+		case rest == nil && e.Op == schema.OpUnion:
+			rest = &schema.Expr{Op: e.Op, Args: slices.Repeat([]*schema.Expr{unasked}, len(e.Args))}
+		case rest == nil:
+			rest = &schema.Expr{Op: e.Op, Args: slices.Clone(e.Args)}
+		}
+		rest.Args[i] = narrowed
+	}
+	return rest
+}
+
+// truth is an answer that may be unknown. A union takes the greatest of its operands', and an intersection the least.
+type truth int8
+
+const (
+	isFalse truth = iota - 1
+	isUnknown
+	isTrue
+)
+
+// evaluate returns an expression's truth, given those of the remainder's operands.
+func (r *remainder) evaluate(e *schema.Expr, operands []truth) truth {
+	switch {
+	case e == anyone:
+		return isTrue
+	case e == unasked || e.Op == schema.OpSelf || e.Op == schema.OpArrowAll:
+		return isUnknown
+	case e.Op == schema.OpNil:
+		return isFalse
+	case e.Op == schema.OpRef || e.Op == schema.OpArrow:
+		return operands[slices.Index(r.operands, e)]
+	}
+	t := r.evaluate(e.Args[0], operands)
+	for _, arg := range e.Args[1:] {
+		switch next := r.evaluate(arg, operands); e.Op {
+		case schema.OpUnion:
+			t = max(t, next)
+		case schema.OpIntersect:
+			t = min(t, next)
+		default:
+			t = min(t, -next)
+		}
+	}
+	return t
+}
+
+// answer returns the questions' outcomes at a snapshot, which must be the walk's if any of them has an operand that holds.
+// It checks the whole permission only where the remainder leaves it unknown.
+func (a *ascent) answer(ctx context.Context, c *call, at *replica.Snapshot, questions []question) ([]check.Outcome, error) {
+	truths, err := a.checkRemainders(ctx, c, questions)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]check.Outcome, len(questions))
+	var requests []check.Request
+	var unknown []int
+	for i, q := range questions {
+		switch truths[i] {
+		case isTrue:
+			outcomes[i].Answer = check.Yes
+		case isFalse:
+			outcomes[i].Answer = check.No
+		case isUnknown:
+			requests, unknown = append(requests, a.query.request(q.set)), append(unknown, i)
+		}
+	}
+	if len(requests) == 0 {
+		return outcomes, ctx.Err()
+	}
+	checked, err := c.checker.CheckAll(ctx, at, requests)
+	for i, outcome := range checked {
+		outcomes[unknown[i]] = outcome
+	}
+	return outcomes, err
+}
+
+// checkRemainders returns the truth of each question's remainder, with one round of reads and one of checks.
+func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []question) ([]truth, error) {
+	var u unions
+	// operands has, for each question, where its operands' truths begin.
+	operands := make([]int, len(questions))
+	for i, q := range questions {
+		operands[i] = len(u.truths)
+		if r := a.plan.remainderOf(q); r != nil {
+			for _, e := range r.operands {
+				u.add(a.plan.schema, q.set.Object, e)
+			}
+		}
+	}
+	if err := u.resolve(ctx, c, a.query); err != nil {
+		return nil, err
+	}
+	truths := make([]truth, len(questions))
+	for i, q := range questions {
+		if r := a.plan.remainderOf(q); r != nil {
+			truths[i] = r.evaluate(r.expr, u.truths[operands[i]:])
+		}
+	}
+	return truths, nil
+}
+
+// unions finds the truths of operands. Each is the union of some usersets: of one, or of those that an arrow leads to.
+type unions struct {
+	truths []truth
+	terms  []term
+	// arrows are the lists that lead to more terms, for the operands in arrowOf.
+	arrows  []*list
+	arrowOf []int
+}
+
+type term struct {
+	operand int
+	set     tuple.Subject
+	// atMost is isUnknown behind a condition.
+	atMost truth
+}
+
+func (u *unions) add(s *schema.Schema, object tuple.Object, e *schema.Expr) {
+	operand := len(u.truths)
+	u.truths = append(u.truths, isFalse)
+	if e.Op == schema.OpRef {
+		u.terms = append(u.terms, term{operand, tuple.Subject{Object: object, Relation: e.Name}, isTrue})
+		return
+	}
+	for _, l := range arrowLists(s, object, e) {
+		u.arrows, u.arrowOf = append(u.arrows, l), append(u.arrowOf, operand)
+	}
+}
+
+func (u *unions) resolve(ctx context.Context, c *call, q ResourcesQuery) error {
+	if err := c.fill(ctx, u.arrows, func(*list) int { return arrowRows }); err != nil {
+		return err
+	}
+	for i, l := range u.arrows {
+		if l.more != "" {
+			u.truths[u.arrowOf[i]] = isUnknown
+		}
+		for _, r := range l.rows {
+			t := term{u.arrowOf[i], tuple.Subject{Object: l.far(r), Relation: l.leads}, isTrue}
+			if r.condition != "" {
+				t.atMost = isUnknown
+			}
+			u.terms = append(u.terms, t)
+		}
+	}
+	if len(u.terms) == 0 {
+		return nil
+	}
+	var requests []check.Request
+	requestOf := make(map[tuple.Subject]int, len(u.terms))
+	for _, t := range u.terms {
+		if _, asked := requestOf[t.set]; !asked {
+			requestOf[t.set], requests = len(requests), append(requests, q.request(t.set))
+		}
+	}
+	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)
+	if err != nil {
+		return err
+	}
+	for _, t := range u.terms {
+		found, err := truthOf(outcomes[requestOf[t.set]])
+		if err != nil {
+			return err
+		}
+		u.truths[t.operand] = max(u.truths[t.operand], min(found, t.atMost))
+	}
+	return nil
+}
+
+// truthOf takes a failure that any node would meet for unknown, since the whole check may not depend on it.
+func truthOf(o check.Outcome) (truth, error) {
+	switch code := status.Code(o.Err); {
+	case code == codes.InvalidArgument || code == codes.FailedPrecondition:
+	case o.Err != nil:
+		return isUnknown, o.Err
+	case o.Answer == check.Yes:
+		return isTrue, nil
+	case o.Answer == check.No:
+		return isFalse, nil
+	}
+	return isUnknown, nil
+}
