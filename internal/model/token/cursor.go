@@ -119,12 +119,13 @@ func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
 		"give its token as at_exact_snapshot", cur.Mode, mode)
 }
 
-// Continues is Meets for a lookup, whose later pages are as fresh as they ask to be.
+// Continues is Meets for a lookup, whose later pages are as fresh as they ask to be. The cursor's Revision must be
+// the one that its own page was answered at.
 func (cur Cursor) Continues(mode Mode, rev tuple.Revision) error {
 	if cur.Mode == Unrecorded && mode != AtExactSnapshot {
 		return nil
 	}
-	if cur.Mode != AtExactSnapshot {
+	if mode != AtExactSnapshot {
 		cur.Revision = max(cur.Revision, rev)
 	}
 	return cur.Meets(mode, rev)

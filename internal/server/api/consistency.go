@@ -174,11 +174,15 @@ type view struct {
 	next token.Cursor
 }
 
-// open begins a long read. A cursor decides the snapshot. It must meet the consistency, and come from
+// open begins a long read. A cursor decides the snapshot. It must meet the consistency, if there is one, and come from
 // a call with the same query: the call's name and the fields that decide its results.
 func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
 	return s.openWith(ctx, c, cursor, query, func(from token.Cursor, want consistency) (consistency, error) {
-		return consistency{token.AtExactSnapshot, from.Stamp()}, from.Meets(want.mode, want.Revision)
+		resumed := consistency{token.AtExactSnapshot, from.Stamp()}
+		if c.GetRequirement() == nil { // zed resumes a backup so.
+			return resumed, nil
+		}
+		return resumed, from.Meets(want.mode, want.Revision)
 	})
 }
 

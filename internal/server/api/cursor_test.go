@@ -68,10 +68,10 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 			allowed, refused []*v1.Consistency
 		}{
 			{nil, []*v1.Consistency{fastest}, []*v1.Consistency{wire.Latest(), wire.AtLeast(spicedb), wire.AtLeast(older)}},
-			{wire.AtLeast(shared), []*v1.Consistency{wire.AtLeast(older), wire.Exactly(shared)}, []*v1.Consistency{wire.Latest(), wire.AtLeast(spicedb), nil}},
-			{wire.Exactly(shared), nil, []*v1.Consistency{wire.Latest(), wire.AtLeast(shared), nil}},
-			{wire.Latest(), nil, []*v1.Consistency{nil, wire.AtLeast(older)}},
-			{wire.AtLeast(spicedb), nil, []*v1.Consistency{nil}},
+			{wire.AtLeast(shared), []*v1.Consistency{wire.AtLeast(older), wire.Exactly(shared)}, []*v1.Consistency{wire.Latest(), wire.AtLeast(spicedb), fastest}},
+			{wire.Exactly(shared), nil, []*v1.Consistency{wire.Latest(), wire.AtLeast(shared), fastest}},
+			{wire.Latest(), nil, []*v1.Consistency{fastest, wire.AtLeast(older)}},
+			{wire.AtLeast(spicedb), nil, []*v1.Consistency{fastest}},
 		}
 		began := map[string][]*v1.Cursor{}
 		for name, page := range pagers(t, c) {
@@ -85,7 +85,13 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 			isLookup := name == "resources" || name == "subjects"
 			for i, k := range cases {
 				all := began[fmt.Sprint(name, i)]
-				for _, at := range append(k.allowed, k.first) {
+				allowed, refused := append(slices.Clone(k.allowed), k.first), append(slices.Clone(k.refused), wire.Exactly(older), wire.Exactly(revoked))
+				if !isLookup {
+					allowed = append(allowed, nil)
+				} else if k.first != nil {
+					refused = append(refused, nil)
+				}
+				for _, at := range allowed {
 					rest, err := page(at, all[0])
 					if isLookup && at.GetAtExactSnapshot() == nil {
 						if err != nil || len(rest) != 0 {
@@ -100,15 +106,10 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 						t.Errorf("%s began with %v: %v gave %d more of %d results, %v", name, k.first, at, len(rest), len(all), err)
 					}
 				}
-				refused := append(slices.Clone(k.refused), wire.Exactly(older))
-				for at, served := range map[*v1.Consistency]bool{
-					wire.AtLeast(revoked): k.first.GetAtLeastAsFresh() != nil, wire.Exactly(revoked): k.first.GetAtExactSnapshot() == nil,
-				} {
-					if !isLookup || !served {
-						refused = append(refused, at)
-					} else if rest, err := page(at, all[0]); err != nil || len(rest) != 0 {
-						t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
-					}
+				if at := wire.AtLeast(revoked); !isLookup || k.first.GetAtLeastAsFresh() == nil {
+					refused = append(refused, at)
+				} else if rest, err := page(at, all[0]); err != nil || len(rest) != 0 {
+					t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
 				}
 				for _, at := range refused {
 					_, err := page(at, all[0])
@@ -119,4 +120,45 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALookupCanBePinnedToItsCursorsOwnPageAndNoOther(t *testing.T) {
+	simulate(t, sharded, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		grants := append(numbered("doc:d%d#viewer@user:ana", 6), numbered("doc:plan#viewer@user:u%d", 6)...)
+		for _, name := range []string{"resources", "subjects"} {
+			page := pagers(t, c)[name]
+			early := c.MustWrite(testcluster.Touch(grants...))
+			cursor := must.Get(page(wire.AtLeast(early), nil))[0]
+			late := c.MustWrite(testcluster.Touch("doc:other#viewer@user:bo"))
+			_, err := page(wire.Exactly(late), cursor)
+			wantError(t, err, failed, "INVALID_CURSOR", "start again")
+
+			cursor, late = nextPageOf(t, c, name, wire.AtLeast(late), cursor)
+			_, err = page(wire.Exactly(early), cursor)
+			wantError(t, err, failed, "INVALID_CURSOR", "start again")
+			for left := 4; left > 0; left-- {
+				c.MustWrite(testcluster.Touch(fmt.Sprint("doc:other#viewer@user:", name, left)))
+				rest, err := page(wire.Exactly(late), cursor)
+				if err != nil || len(rest) != left {
+					t.Fatalf("%s gave %d results of %d, %v", name, len(rest), left, err)
+				}
+				cursor = rest[0]
+			}
+		}
+	})
+}
+
+// nextPageOf returns the first cursor of a page of one of the pagers' lookups, and the token of its snapshot.
+func nextPageOf(t *testing.T, c *testcluster.Client, name string, at *v1.Consistency, from *v1.Cursor) (*v1.Cursor, *v1.ZedToken) {
+	r := relationship(anaMayView)
+	if name == "subjects" {
+		first := must.Get(drain(c.LookupSubjects(t.Context(), &v1.LookupSubjectsRequest{
+			Consistency: at, OptionalCursor: from, Resource: r.Resource, Permission: "view", SubjectObjectType: "user",
+		})))[0]
+		return first.AfterResultCursor, first.LookedUpAt
+	}
+	first := must.Get(drain(c.LookupResources(t.Context(), &v1.LookupResourcesRequest{
+		Consistency: at, OptionalCursor: from, ResourceObjectType: "doc", Permission: "view", Subject: r.Subject,
+	})))[0]
+	return first.AfterResultCursor, first.LookedUpAt
 }

@@ -26,7 +26,8 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 	if err != nil {
 		return err
 	}
-	v, err := s.openLookup(stream.Context(), req, req.GetOptionalLimit(), &q.Context, "resources", q.Type, q.Permission, q.Subject.String())
+	v, err := s.openLookup(stream.Context(), req, req.GetOptionalLimit(), &q.Context, lookup.RevisionsSinceFirst,
+		"resources", q.Type, q.Permission, q.Subject.String())
 	if err != nil {
 		return err
 	}
@@ -69,7 +70,7 @@ func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.Serve
 	if err != nil {
 		return invalid(err)
 	}
-	v, err := s.openLookup(stream.Context(), req, req.GetOptionalConcreteLimit(), &q.Context,
+	v, err := s.openLookup(stream.Context(), req, req.GetOptionalConcreteLimit(), &q.Context, nil,
 		"subjects", q.Resource.String(), q.Permission, q.SubjectType, q.SubjectRelation, strconv.FormatBool(q.OmitWildcard))
 	if err != nil {
 		return err
@@ -92,8 +93,11 @@ type lookupMessage interface {
 }
 
 // openLookup checks the limit, converts the caveat context into *arguments, and opens a view whose
-// cursors are tied to that context as well as to the query.
-func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, arguments *map[string]any, query ...string) (v *view, err error) {
+// cursors are tied to that context as well as to the query. If they keep the first page's revision, since says how much
+// later a position's own page was answered.
+func (s *Server) openLookup(
+	ctx context.Context, m lookupMessage, limit uint32, arguments *map[string]any, since func(position []byte) tuple.Revision, query ...string,
+) (v *view, err error) {
 	if err := checkLimit(limit, maxLimit); err != nil {
 		return nil, err
 	}
@@ -105,8 +109,14 @@ func (s *Server) openLookup(ctx context.Context, m lookupMessage, limit uint32, 
 		return nil, invalid(err)
 	}
 	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded), func(from token.Cursor, want consistency) (consistency, error) {
-		// An older snapshot than the cursor's could lack what has been allowed since before the first page.
-		return consistency{want.mode, s.stamp(max(want.Revision, from.Revision))}, from.Continues(want.mode, want.Revision)
+		resumed := want
+		if want.Revision < from.Revision { // An older snapshot than the cursor's could lack what has been allowed since before the first page.
+			resumed.Stamp = from.Stamp()
+		}
+		if since != nil {
+			from.Revision += since(from.Position)
+		}
+		return resumed, from.Continues(want.mode, want.Revision)
 	})
 }
 
