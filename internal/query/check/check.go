@@ -28,6 +28,8 @@ type Request struct {
 	Context map[string]any
 	// Client names who asks, so that one client's flood or costly checks leave room for others.
 	Client string
+	// Lenient asks what the answer would be if no ban applied and every condition held. It is for explanations, never for access.
+	Lenient bool
 }
 
 // Answer is the outcome of a check.

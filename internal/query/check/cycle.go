@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -45,18 +46,24 @@ func (t *task) cycleError(out *eval.Outcome) error {
 		"the answer depends on its own negation, through a cycle of %s; remove a relationship on it", strings.Join(sets, ", "))
 }
 
+// name goes up to a visit whose object is known, and learns the names on the way back.
 func (n *namer) name(index int32) (tuple.Object, error) {
-	v := n.visits[index]
-	if object, known := n.names[v.ID]; known {
-		return object, nil
+	var unnamed []eval.Visit
+	for v := n.visits[index]; n.names[v.ID] == (tuple.Object{}); v = n.visits[v.Parent] {
+		unnamed = append(unnamed, v)
 	}
-	parent, err := n.name(v.Parent)
-	for _, kind := range n.task.view.Plan.Kinds {
-		if err == nil && kind.Walked && kind.Relation.Type == n.visits[v.Parent].Relation.Type && kind.Subject == v.Relation.Type {
-			err = n.learn(parent, kind)
+	for _, v := range slices.Backward(unnamed) {
+		parent := n.visits[v.Parent]
+		for _, kind := range n.task.view.Plan.Kinds {
+			if !kind.Walked || kind.Relation.Type != parent.Relation.Type || kind.Subject != v.Relation.Type {
+				continue
+			}
+			if err := n.learn(n.names[parent.ID], kind); err != nil {
+				return tuple.Object{}, err
+			}
 		}
 	}
-	return n.names[v.ID], err
+	return n.names[n.visits[index].ID], nil
 }
 
 // learn notes the subjects of an object's relationships of one kind.

@@ -45,6 +45,8 @@ type Thresholds struct {
 	Limits list.Limits
 	// QuickSteps is the length past which a pass leaves the caller's goroutine, and queues.
 	QuickSteps int
+	// RoundLists bounds the lists that one round fetches.
+	RoundLists int
 	// AlwaysAsk treats each list of another node as new, as most are in a large graph: checks copy none.
 	AlwaysAsk bool
 	// SkeletonBytes bounds the skeleton. By default it comes before all the store's own lists.
@@ -74,12 +76,15 @@ type Engine struct {
 	lanes                      [lanes]lane
 	tasks, passes, prefetchers sync.Pool
 	meetings                   atomic.Uint64
+	// longSteps counts the work of all long passes.
+	longSteps atomic.Uint64
 }
 
 // New starts an engine, and has it observe the replica.
 func New(cfg Config) *Engine {
 	t := &cfg.Thresholds
 	t.Limits, t.QuickSteps = cmp.Or(t.Limits, list.DefaultLimits), cmp.Or(t.QuickSteps, 2048)
+	t.RoundLists = cmp.Or(t.RoundLists, 1<<13)
 	t.SkeletonBytes = cmp.Or(t.SkeletonBytes, cfg.Replica.Store().ListBytes())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
@@ -138,6 +143,9 @@ const checkWindow = 128
 
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
+	if len(requests) > checkWindow { // Fewer end before their snapshot can be removed.
+		defer e.Replica.Pin(snapshot.Revision)()
+	}
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
 	batch := Batch{engine: e, paced: true}
 	for started, ended := 0, 0; ended < len(requests); ended++ {

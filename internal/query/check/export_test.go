@@ -4,3 +4,6 @@ import "quillhouse.example/pemba/internal/model/plan"
 
 // Plan returns the plan at the node's head.
 func (e *Engine) Plan() *plan.Plan { return e.cache.View(e.Replica.Head()).Plan }
+
+// LongSteps returns the work of all long passes so far.
+func (e *Engine) LongSteps() int { return int(e.longSteps.Load()) }

@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -22,8 +23,6 @@ import (
 const (
 	// MaxSteps bounds the sets and relationships that one check may visit.
 	MaxSteps = 4_000_000
-	// maxWants bounds the lists that one round fetches.
-	maxWants = 1 << 13
 	maxTime  = 30 * time.Second
 	// spareWork is what the conditions of a batch's quick passes share: under half a millisecond.
 	spareWork condition.Work = 4096
@@ -50,7 +49,9 @@ type job struct {
 	skeleton skeleton.View
 	receiver Receiver
 	tag      int
-	rounds   int
+	// fetches counts all rounds, and rounds those that asked another node.
+	fetches, rounds int
+	ahead           ahead
 	// ctx is the receiver's, once the check has taken long enough to ask for it.
 	ctx context.Context
 	// lane and since are set once the check has had to wait.
@@ -74,7 +75,7 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
-		Context:         r.Context,
+		Context:         r.Context, Lenient: r.Lenient,
 	}}
 	return t, nil
 }
@@ -91,7 +92,7 @@ func (t *task) run(spare *condition.Work) {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
+	if t.ahead.pass == nil && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: spare}) {
 		return
 	}
 	if err := t.mayWait(); err != nil {
@@ -103,10 +104,10 @@ func (t *task) run(spare *condition.Work) {
 
 // pass evaluates the check, and ends it or starts a round. If it is not long, it may return false instead.
 func (t *task) pass(effort eval.Effort) bool {
-	p := t.engine.passes.Get().(*pass)
-	if pause := effort.Pause; pause != nil {
-		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()), pause()) }
+	if t.ahead.pass != nil && t.goAhead(effort) {
+		return true
 	}
+	p := t.engine.passes.Get().(*pass)
 	out := t.evaluate(p, effort)
 	tooLong := out.Err != nil && errors.Is(out.Err, eval.ErrTooLong)
 	switch {
@@ -118,7 +119,7 @@ func (t *task) pass(effort eval.Effort) bool {
 			"the answer depends on more than %d sets and relationships", MaxSteps)
 	case len(out.Wants) > 0:
 		if out.Err = t.mayWait(); out.Err == nil {
-			t.fetch(p, out, effort.Spare)
+			t.fetch(p, &out, effort)
 			return true
 		}
 	}
@@ -131,7 +132,7 @@ func (t *task) pass(effort eval.Effort) bool {
 	return true
 }
 
-// evaluate turns a panic into an error, because a client would otherwise retry the check on each
+// evaluate runs a pass, or resumes the one that was kept. It turns a panic into an error, because a client would otherwise retry the check on each
 // node until it had stopped them all.
 func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
@@ -141,11 +142,22 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
 		}
 	}()
+	if pause := effort.Pause; pause != nil {
+		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()), pause()) }
+	}
 	v := &t.view
 	p.lists.Reset(v)
 	defer p.Release()
 	before := p.Searches().Meetings
-	out = p.Run(&t.query, eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}, &t.fetched, effort)
+	graph := eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}
+	if p == t.ahead.pass {
+		out = p.Resume(graph, effort)
+	} else {
+		out = p.Run(&t.query, graph, &t.fetched, effort)
+	}
+	if effort.Pause != nil {
+		t.engine.longSteps.Add(uint64(p.Steps()))
+	}
 	if meetings := p.Searches().Meetings - before; meetings > 0 {
 		t.engine.meetings.Add(uint64(meetings))
 	}
@@ -188,14 +200,28 @@ func (t *task) context() context.Context {
 	return t.ctx
 }
 
-// fetch starts a round. The count begins one too high, so that the round cannot end while it is being started.
-func (t *task) fetch(p *pass, out eval.Outcome, spare *condition.Work) {
-	wants := out.Wants[:min(len(out.Wants), maxWants)]
+// fetch starts a round for what a whole pass wants.
+func (t *task) fetch(p *pass, out *eval.Outcome, effort eval.Effort) {
+	if effort.Pause != nil && t.keeps(out) {
+		t.ahead = ahead{pass: p, wants: out.Wants, steps: p.Steps()}
+		t.ask(t.ahead.take(t.engine.Thresholds.RoundLists))
+	} else {
+		t.ask(out.Wants[:min(len(out.Wants), t.engine.Thresholds.RoundLists)])
+		t.engine.passes.Put(p)
+	}
+	t.await(effort.Spare)
+}
+
+// ask starts a round. The count begins one too high, so that the round cannot end until await is called.
+func (t *task) ask(wants []list.Name) {
+	t.fetches++
 	t.awaited, t.remote = len(wants)+1, false
 	for i := range wants {
 		t.engine.fetcher.Fetch(&wants[i], t)
 	}
-	t.engine.passes.Put(p)
+}
+
+func (t *task) await(spare *condition.Work) {
 	t.mu.Lock()
 	if t.countDown() {
 		t.run(cmp.Or(spare, new(spareWork)))
@@ -237,6 +263,7 @@ func (t *task) finish(o Outcome) {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.charge.end(t.lane)
 		t.fetched.Clear()
+		t.dropAhead()
 		t.roundErr = nil
 	}
 	receiver, tag := t.receiver, t.tag

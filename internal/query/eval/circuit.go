@@ -95,30 +95,54 @@ func (c *circuit) closeLoop(loop, v value) { c.gates[loop].a, c.gates[loop].b = 
 // gatesPerStep is how many gates can be solved in the time of one step of a walk.
 const gatesPerStep = 16
 
-// solve returns each gate's value in the well-founded model. It alternates between what is
-// possibly true, given what is surely so, and the reverse. Cycles take their least fixed point, and
-// a gate that depends on its own negation stays open. It gives up at steps that are not allowed.
+// solve returns each gate's value in the well-founded model. It alternates between deciding the gates that their inputs
+// settle, and denying those that only a cycle could hold up. So cycles take their least fixed point, a gate that
+// depends on its own negation stays open, and a chain of negations takes one turn. It gives up at steps that are not allowed.
 func (c *circuit) solve(allows func(steps int) bool) ([]Verdict, bool) {
 	readers := c.readers()
-	surely := make([]bool, len(c.gates))
-	for work := 0; allows(work / gatesPerStep); work += 2 * len(c.gates) {
-		possibly := c.least(readers, true, surely)
-		next := c.least(readers, false, possibly)
-		if !slices.Equal(next, surely) {
-			surely = next
-			continue
+	verdicts := slices.Repeat([]Verdict{Open}, len(c.gates))
+	verdicts[no], verdicts[yes] = No, Yes
+	decided := []value{no, yes}
+	for work := 0; len(decided) > 0; work += 2 * len(c.gates) {
+		if !allows(work / gatesPerStep) {
+			return nil, false
 		}
-		verdicts := make([]Verdict, len(c.gates))
-		for g := range verdicts {
-			if surely[g] {
-				verdicts[g] = Yes
-			} else if possibly[g] {
-				verdicts[g] = Open
+		c.propagate(decided, readers, verdicts)
+		decided = decided[:0]
+		for g, possible := range c.possible(readers, verdicts) {
+			if !possible && verdicts[g] == Open {
+				verdicts[g], decided = No, append(decided, value(g))
 			}
 		}
-		return verdicts, true
 	}
-	return nil, false
+	return verdicts, true
+}
+
+// propagate decides all that follows from some gates that have just been decided.
+func (c *circuit) propagate(decided []value, readers [][]value, verdicts []Verdict) {
+	for i := 0; i < len(decided); i++ {
+		for _, v := range readers[decided[i]] {
+			if verdict := c.gates[v].verdict(verdicts); verdicts[v] == Open && verdict != Open {
+				verdicts[v], decided = verdict, append(decided, v)
+			}
+		}
+	}
+}
+
+// verdict returns what its inputs make of a gate that has any.
+func (g gate) verdict(verdicts []Verdict) Verdict {
+	a, b := verdicts[g.a], verdicts[g.b]
+	switch {
+	case g.operator == notGate:
+		return [...]Verdict{No: Yes, Yes: No, Open: Open}[a]
+	case a == b:
+		return a
+	case g.operator == orGate && (a == Yes || b == Yes):
+		return Yes
+	case g.operator == andGate && (a == No || b == No):
+		return No
+	}
+	return Open
 }
 
 // readers lists the gates that read each gate.
@@ -132,13 +156,13 @@ func (c *circuit) readers() [][]value {
 	return readers
 }
 
-// least returns the least fixed point if unknown gates are as guessed and negations read assumed.
-func (c *circuit) least(readers [][]value, guess bool, assumed []bool) []bool {
+// possible returns the least fixed point if every unknown gate holds, and every negation that is not yet denied.
+func (c *circuit) possible(readers [][]value, verdicts []Verdict) []bool {
 	holds := make([]bool, len(c.gates))
 	var pending []value
 	for i, g := range c.gates {
 		v := value(i)
-		if v == yes || v >= wanted && (g.operator == unknownGate && guess || g.operator == notGate && !assumed[g.a]) {
+		if v == yes || v >= wanted && (g.operator == unknownGate || g.operator == notGate && verdicts[g.a] != Yes) {
 			holds[v], pending = true, append(pending, v)
 		}
 	}

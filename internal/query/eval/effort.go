@@ -81,6 +81,9 @@ func (s *spending) pause() error {
 // condition evaluates a relationship's condition. One that is put off does not end the pass, since
 // other relationships may settle the answer.
 func (p *Pass) condition(payload tuple.Payload) value {
+	if p.query.Lenient {
+		return yes
+	}
 	// The pause also ends a run that may have read the payload from a later snapshot, whose schema has other caveats.
 	if p.putOff || p.pause() != nil {
 		return wanted

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
@@ -185,16 +186,28 @@ func chain(t *testing.T, length int) *graph {
 	return parseGraph(t, folders, relationships...)
 }
 
-func TestAChainIsFollowedUpToTheLimitAndIsAnErrorPastIt(t *testing.T) {
-	for length, want := range map[int][2]string{eval.MaxDepth - 1: {"yes", "no"}, eval.MaxDepth + 1: {"error", "error"}} {
-		g := chain(t, length)
-		for i, user := range []string{"ana", "bo"} {
-			g.gets = 0
-			out := g.run(g.parse("folder:0#view@user:"+user), new(eval.Fetched), unbounded)
-			if describe(out) != want[i] || g.gets > 3*length {
-				t.Errorf("%s, under %d folders: %s after %d lists", user, length, describe(out), g.gets)
-			}
+func TestAChainOfAnyLengthIsFollowed(t *testing.T) {
+	const length = 20_000
+	g := chain(t, length)
+	for user, want := range map[string]string{"ana": "yes", "bo": "no"} {
+		g.gets = 0
+		out := g.run(g.parse("folder:0#view@user:"+user), new(eval.Fetched), unbounded)
+		if describe(out) != want || g.gets > 3*length {
+			t.Errorf("%s, under %d folders: %s after %d lists", user, length, describe(out), g.gets)
 		}
+	}
+}
+
+func TestAChainOfBansInsideBansIsSolvedInProportionToItsLength(t *testing.T) {
+	const length = 4500
+	relationships := []string{fmt.Sprintf("folder:%d#viewer@user:ana", length)}
+	for i := range length {
+		relationships = append(relationships, strings.Fields(fmt.Sprintf(
+			"folder:%[1]d#parent@folder:%[2]d folder:%[1]d#viewer@user:ana folder:%[1]d#banned@user:ana", i, i+1))...)
+	}
+	g := parseGraph(t, strings.Replace(folders, "(viewer + parent->view) - banned", "viewer - (banned - parent->view)", 1), relationships...)
+	if out := g.run(g.parse("folder:0#view@user:ana"), new(eval.Fetched), eval.Effort{Steps: 10 * length}); out.Verdict != eval.Yes {
+		t.Errorf("got %+v", out)
 	}
 }
 
@@ -222,11 +235,11 @@ func TestABanListThatIsNotAtHandAllowsNothing(t *testing.T) {
 }
 
 func TestALongPassEndsWhenItIsToldTo(t *testing.T) {
-	g, stop := chain(t, eval.MaxDepth-1), errors.New("stop")
+	g, stop := chain(t, 5000), errors.New("stop")
 	q := g.parse("folder:0#view@user:ana")
 	for want, effort := range map[error]eval.Effort{eval.ErrTooLong: {Steps: 100}, stop: {Steps: unbounded.Steps, Pause: func() error { return stop }}} {
 		g.gets = 0
-		if out := g.run(q, new(eval.Fetched), effort); out.Verdict != eval.Open || !errors.Is(out.Err, want) || g.gets > eval.MaxDepth/2 {
+		if out := g.run(q, new(eval.Fetched), effort); out.Verdict != eval.Open || !errors.Is(out.Err, want) || g.gets > 2500 {
 			t.Errorf("want %v, and got %+v after %d lists", want, out, g.gets)
 		}
 	}

@@ -7,12 +7,8 @@
 package eval
 
 import (
-	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -21,17 +17,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
-// MaxDepth is the longest chain of relationships that a check follows.
-const MaxDepth = 5000
-
-// maxNesting bounds the stack. A visit below it is postponed until the stack has unwound, which
-// also keeps a walk from wandering through a large cyclic graph until it seems too deep.
+// maxNesting bounds the stack. A visit below it is postponed until the stack has unwound, so a chain may have any length.
 const maxNesting = 256
-
-type postponed struct {
-	visit int32
-	depth int
-}
 
 // Lists is all that a pass knows of storage. What it gives must stay valid until the pass's outcome has been used.
 type Lists interface {
@@ -60,6 +47,8 @@ type Query struct {
 	SubjectName     string
 
 	Context map[string]any
+	// Lenient passes over exclusions and conditions.
+	Lenient bool
 }
 
 // Verdict is what is known of whether the subject is in a set.
@@ -94,8 +83,8 @@ type Visit struct {
 	// Parent indexes the visit that led here, which comes earlier.
 	Parent int32
 
-	value value
-	busy  bool
+	value         value
+	busy, stalled bool
 }
 
 // Pass holds the working memory of evaluation. It is reused, by one goroutine at a time.
@@ -110,11 +99,12 @@ type Pass struct {
 	wants []list.Name
 	held  lazyList
 
-	postponed []postponed
+	// Both index visits. Those that stalled lacked a list.
+	postponed, stalled []int32
 	searching
 
-	current        int32 // The visit in progress.
-	depth, nesting int
+	current int32 // The visit in progress.
+	nesting int
 }
 
 // Run evaluates the query.
@@ -144,22 +134,33 @@ func (p *Pass) SizeBytes() int {
 // Searches counts what the skeleton has done for the passes so far.
 func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 
-func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySearch bool) Outcome {
-	p.query, p.view, p.fetched = q, view, fetched
+// prepare forgets all but the visits and their gates.
+func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
+	p.view = view
 	p.begin(effort, view.Skeleton)
-	p.depth, p.current, p.held = 0, -1, lazyList{}
+	p.current, p.held = -1, lazyList{}
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
 	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
 	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
+}
+
+func (p *Pass) visitPostponed() {
+	for i := 0; i < len(p.postponed) && !p.exhausted(); i++ {
+		index := p.postponed[i]
+		p.visit(&object{id: p.memo.visits[index].ID}, index)
+	}
+}
+
+func (p *Pass) run(q *Query, view Graph, fetched *Fetched, effort Effort, maySearch bool) Outcome {
+	p.query, p.fetched, p.stalled = q, fetched, p.stalled[:0]
+	p.prepare(view, effort, maySearch)
 	p.reset()
 	p.memo.reset()
 
 	root := p.relation(&object{id: q.Resource}, q.Permission)
-	for i := 0; i < len(p.postponed) && root > yes && !p.exhausted(); i++ {
-		next := p.postponed[i]
-		p.depth = next.depth
-		p.visit(&object{id: p.memo.visits[next.visit].ID}, next.visit)
+	if root > yes {
+		p.visitPostponed()
 	}
 	switch {
 	case p.exhausted():
@@ -211,11 +212,4 @@ func (p *Pass) settle(root value) Outcome {
 		}
 	}
 	return out
-}
-
-// TooDeep returns the error of a check that passes MaxDepth.
-func TooDeep() error {
-	return fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
-		"the answer depends on a chain of more than %d relationships; flatten the hierarchy", MaxDepth).
-		With("maximum_depth_allowed", fmt.Sprint(MaxDepth))
 }

@@ -162,7 +162,7 @@ func (p *Pass) search(from *plan.Relation) value {
 			if way.Vertex != 0 {
 				o = p.numbered(way.Vertex)
 			}
-			beyond = p.onward(&o, way.Relation)
+			beyond = p.relation(&o, way.Relation)
 		}
 		if beyond != no && way.Caveat != "" {
 			beyond = p.and(p.condition(way.Payload), beyond)

@@ -46,6 +46,9 @@ func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 			o.tags |= 1 << (run.Tag() % 64)
 		}
 	}
+	if !o.found {
+		p.stall()
+	}
 	if o.tags&(1<<(kind.Tag%64)) == 0 {
 		return list.Run{}, o.found
 	}
@@ -73,15 +76,12 @@ func (p *Pass) relation(o *object, r *plan.Relation) value {
 	if p.exhausted() {
 		return wanted
 	}
-	if p.depth > MaxDepth {
-		return p.doubt(nil, TooDeep())
-	}
 	index, first := p.memo.enter(o.id, r, p.current)
 	switch {
 	case !first:
 		return p.revisit(index)
 	case p.nesting >= maxNesting:
-		p.postponed = append(p.postponed, postponed{visit: index, depth: p.depth})
+		p.postponed = append(p.postponed, index)
 		return p.revisit(index)
 	}
 	return p.visit(o, index)
@@ -147,9 +147,11 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 		}
 		return v
 	case schema.OpExclude:
-		if v := p.expression(o, e.Args[0]); v != no {
-			return p.and(v, p.not(p.expression(o, e.Args[1])))
+		v := p.expression(o, e.Args[0])
+		if v == no || p.query.Lenient {
+			return v
 		}
+		return p.and(v, p.not(p.expression(o, e.Args[1])))
 	case schema.OpArrow:
 		v := no
 		for i := 0; i < len(e.Steps) && v != yes; i++ {
@@ -224,15 +226,7 @@ func (p *Pass) follow(ps *peers, i int, target *plan.Relation) value {
 	if o.vertex != 0 && p.held.looked && !p.held.found {
 		return wanted // The skeleton would lead to no other list to want.
 	}
-	return p.and(guard, p.onward(&o, target))
-}
-
-// onward evaluates a relation of an object that a relationship has led to.
-func (p *Pass) onward(o *object, r *plan.Relation) value {
-	p.depth++
-	v := p.relation(o, r)
-	p.depth--
-	return v
+	return p.and(guard, p.relation(&o, target))
 }
 
 // direct evaluates whether a relationship names the subject itself, or its type's wildcard.

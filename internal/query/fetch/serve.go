@@ -168,7 +168,7 @@ func (s *session) answerFromDisk(d *diskReader, a *asking) {
 	f, answer := s.fetcher, response{number: a.number}
 	at, err := f.replica.Head(), error(nil)
 	if at.Revision > a.revision {
-		at, err = f.replica.At(f.ctx, a.revision)
+		at, err = f.replica.Kept(f.ctx, a.revision)
 	}
 	if err == nil && at.SchemaRevision == a.schemaRevision {
 		view := f.cache.View(at)

@@ -101,8 +101,18 @@ func (r *Replica) Sync(ctx context.Context) (*Snapshot, error) {
 	return r.Await(ctx, committed)
 }
 
-// At returns the snapshot at exactly the revision, or OUT_OF_RANGE if it is no longer kept.
+// At returns the snapshot at exactly the revision for a new read, or OUT_OF_RANGE if it has left the history.
 func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {
+	snapshot, err := r.Kept(ctx, revision)
+	head := r.Head()
+	if revision < min(head.Revision, r.history.horizon()) || err == nil && snapshot.Time < before(head.Time, r.config.History) {
+		return nil, errTooOld(revision)
+	}
+	return snapshot, err
+}
+
+// Kept is At for a read that is in progress, which may go on until its snapshot is removed.
+func (r *Replica) Kept(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {
 	head, err := r.Await(ctx, revision)
 	if err != nil || head.Revision == revision {
 		return head, err
@@ -124,14 +134,12 @@ func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, e
 		snapshot.Format = then.Format()
 	}
 	switch {
-	case revision < max(1, r.store.Oldest(), r.history.horizon()):
+	case revision < max(1, r.store.Oldest()):
 		return nil, errTooOld(revision)
 	case errors.Is(err, store.ErrCompacted):
 		return nil, fault.Unavailable("this node is still copying the history that revision %d is part of", revision)
 	case err != nil:
 		return nil, err
-	case snapshot.Time < before(head.Time, r.config.History):
-		return nil, errTooOld(revision)
 	}
 	return snapshot, nil
 }

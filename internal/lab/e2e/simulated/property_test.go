@@ -36,6 +36,7 @@ func shapes() map[string]testcluster.Options {
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
 		"no skeleton":      withThresholds(check.Thresholds{SkeletonBytes: 1}),
 		"no copies":        withThresholds(check.Thresholds{AlwaysAsk: true}),
+		"reading ahead":    withThresholds(check.Thresholds{QuickSteps: 1, RoundLists: 1, SkeletonBytes: 1, AlwaysAsk: true}),
 		"every probe":      withThresholds(check.Thresholds{QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),
 	}
 }
