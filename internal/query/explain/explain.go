@@ -49,6 +49,8 @@ type Step struct {
 	Skipped int
 	Parts   []*Step
 
+	// barred is that of the way that led here.
+	barred bool
 	// reach is the length of the longest chain from here to a grant, a ban or a condition, or zero if there is none.
 	reach int
 }
@@ -60,8 +62,8 @@ type Graph struct {
 	Snapshot *replica.Snapshot
 }
 
-// A denial has no one path, so it is searched in breadth for bans and conditions that fail. Sets that the schema
-// makes only of unions can hold neither, and just the nearest are shown.
+// A denial has no one path, so it is searched in breadth for bans and conditions that fail. The sets that those alone close
+// have a budget of their own. Sets that the schema makes only of unions can hold neither, and just the nearest are shown.
 const (
 	maxSets      = 2000
 	maxPlainSets = 32
@@ -81,12 +83,16 @@ type explainer struct {
 	plain map[schema.Member]bool
 }
 
-// Explain returns the trace of a check that had this result. If the context's deadline passes, the trace is cut there.
-func (g Graph) Explain(ctx context.Context, request *check.Request, result check.Result) (*Step, error) {
-	e := explainer{
+func (g Graph) newExplainer(ctx context.Context, request *check.Request) *explainer {
+	return &explainer{
 		Graph: g, ctx: ctx, request: request, operands: map[operandKey]*operand{}, plain: map[schema.Member]bool{},
 		proving: proving{proved: map[tuple.Subject]*reasons{}, barred: map[tuple.Subject]bool{}},
 	}
+}
+
+// Explain returns the trace of a check that had this result. If the context's deadline passes, the trace is cut there.
+func (g Graph) Explain(ctx context.Context, request *check.Request, result check.Result) (*Step, error) {
+	e := g.newExplainer(ctx, request)
 	root := &Step{Set: tuple.Subject{Object: request.Resource, Relation: request.Permission}, Outcome: outcomeOf(result)}
 	e.grow(root)
 	if e.err != nil && !errors.Is(e.err, errTooManyWays) && ctx.Err() == nil {
@@ -102,7 +108,7 @@ func outcomeOf(r check.Result) Outcome {
 
 // grow gives each set its parts where it is nearest to the root.
 func (e *explainer) grow(root *Step) {
-	seen, sets, plainSets := map[tuple.Subject]bool{}, 0, 0
+	seen, sets, barredSets, plainSets := map[tuple.Subject]bool{}, 0, 0, 0
 	for queue := []*Step{root}; len(queue) > 0; queue = queue[1:] {
 		step := queue[0]
 		member := memberOf(step.Set)
@@ -116,6 +122,9 @@ func (e *explainer) grow(root *Step) {
 		case denied && e.isPlain(member):
 			plainSets++
 			seen[step.Set] = e.expand(step, plainSets <= maxPlainSets)
+		case step.barred:
+			barredSets++
+			seen[step.Set] = e.expand(step, barredSets <= maxSets)
 		case denied:
 			sets++
 			seen[step.Set] = e.expand(step, sets <= maxSets)
@@ -143,7 +152,7 @@ func (e *explainer) expand(step *Step, affordable bool) bool {
 }
 
 func (w *way) step() *Step {
-	set := &Step{Set: w.to, Outcome: w.beyond}
+	set := &Step{Set: w.to, Outcome: w.beyond, barred: w.barred}
 	if w.relationship == nil || w.leads() && w.relationship.Payload == (tuple.Payload{}) {
 		return set
 	}

@@ -30,6 +30,16 @@ type way struct {
 	to           tuple.Subject
 	// Each is Yes if the way has no condition, or leads to no set.
 	condition, beyond Outcome
+	// barred is set if the subject is not in the set that it leads to, but would be without bans and conditions.
+	barred bool
+}
+
+// nearness is greater for a way that comes nearer to holding.
+func (w *way) nearness() int {
+	if w.barred {
+		return 1
+	}
+	return 2 * int(w.beyond.Verdict)
 }
 
 func (w *way) leads() bool      { return w.to.Relation != "" }
@@ -54,19 +64,24 @@ type operand struct {
 	partial [Yes + 1]bool
 	// every is set if each way must hold.
 	every bool
+	// unread is set if reading stopped before the last relationship, since the verdict was settled.
+	unread bool
+	// whole has it read to the end, and keep every way that may hold.
+	whole bool
 }
 
 type operandKey struct {
-	set  tuple.Subject
-	leaf *schema.Expr
+	set   tuple.Subject
+	leaf  *schema.Expr
+	whole bool
 }
 
-// add keeps the ways that come nearest to holding, so that one that only its condition closes is not lost.
+// add keeps the ways that come nearest to holding, so that one that only a ban or a condition closes is not lost.
 func (o *operand) add(w *way) {
 	v := w.verdict()
 	ways := append(o.ways[v], w)
-	if len(ways) > keptWays {
-		slices.SortStableFunc(ways, func(a, b *way) int { return cmp.Compare(b.beyond.Verdict, a.beyond.Verdict) })
+	if len(ways) > keptWays && (!o.whole || v < Conditional) {
+		slices.SortStableFunc(ways, func(a, b *way) int { return cmp.Compare(b.nearness(), a.nearness()) })
 		ways, o.partial[v] = ways[:keptWays], true
 	}
 	o.ways[v] = ways
@@ -81,18 +96,21 @@ func (o *operand) add(w *way) {
 }
 
 func (o *operand) settled() bool {
-	return o.every && len(o.ways[No]) > 0 || !o.every && o.verdict == Yes
+	return o.every && len(o.ways[No]) > 0 || !o.every && !o.whole && o.verdict == Yes
 }
 
 // operand reads a leaf of a set's expression, or a relation if the leaf is nil. What cannot be read is Undecided.
 func (e *explainer) operand(set tuple.Subject, leaf *schema.Expr) *operand {
-	key := operandKey{set, leaf}
+	return e.operandOf(operandKey{set: set, leaf: leaf})
+}
+
+func (e *explainer) operandOf(key operandKey) *operand {
 	if o := e.operands[key]; o != nil {
 		return o
 	}
-	o := &operand{every: leaf != nil && leaf.Op == schema.OpArrowAll}
+	o := &operand{every: key.leaf != nil && key.leaf.Op == schema.OpArrowAll, whole: key.whole}
 	if e.err == nil {
-		e.err = e.read(o, set, leaf)
+		e.err = e.read(o, key.set, key.leaf)
 	}
 	if e.err != nil {
 		return &operand{verdict: Undecided}
@@ -157,39 +175,70 @@ func (e *explainer) follow(o *operand, filter tuple.Filter, target *plan.Relatio
 		if after = next; err != nil || next == "" {
 			return err
 		}
+		if e.ways+len(o.ways[Yes])+len(o.ways[Conditional]) > maxWays {
+			return errTooManyWays
+		}
 	}
+	o.unread = true
 	return nil
 }
 
 // judge checks the sets that some ways lead to, and adds the ways.
 func (e *explainer) judge(o *operand, ways []way) error {
-	var requests []check.Request
-	for _, w := range ways {
-		if w.leads() {
-			r := *e.request
-			r.Resource, r.Permission = w.to.Object, w.to.Relation
-			requests = append(requests, r)
-		}
+	leading := pointersTo(ways, (*way).leads)
+	outcomes, err := e.checkAll(leading, false)
+	for i, outcome := range outcomes {
+		leading[i].beyond = outcome
 	}
-	outcomes, err := e.Checker.CheckAll(e.ctx, e.Snapshot, requests)
+	denied := pointersTo(ways, func(w *way) bool { return w.leads() && w.beyond.Verdict == No && !e.isPlain(memberOf(w.to)) })
+	if err == nil {
+		outcomes, err = e.checkAll(denied, true)
+	}
 	if err != nil {
 		return err
 	}
+	for i, outcome := range outcomes {
+		denied[i].barred = outcome.Verdict == Yes
+	}
 	for _, w := range ways {
-		if w.leads() {
-			switch err := outcomes[0].Err; status.Code(err) {
-			case codes.OK:
-				w.beyond = outcomeOf(outcomes[0].Result)
-			case codes.FailedPrecondition, codes.InvalidArgument:
-				w.beyond.Verdict = Undecided
-			default:
-				return err
-			}
-			outcomes = outcomes[1:]
-		}
 		o.add(&w)
 	}
 	return nil
+}
+
+func pointersTo(ways []way, wanted func(*way) bool) (some []*way) {
+	for i := range ways {
+		if wanted(&ways[i]) {
+			some = append(some, &ways[i])
+		}
+	}
+	return some
+}
+
+// checkAll checks the sets that some ways lead to.
+func (e *explainer) checkAll(ways []*way, lenient bool) ([]Outcome, error) {
+	requests := make([]check.Request, len(ways))
+	for i, w := range ways {
+		r := &requests[i]
+		*r = *e.request
+		r.Resource, r.Permission, r.Lenient = w.to.Object, w.to.Relation, lenient
+	}
+	checked, err := e.Checker.CheckAll(e.ctx, e.Snapshot, requests)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]Outcome, len(ways))
+	for i, c := range checked {
+		switch status.Code(c.Err) {
+		case codes.OK:
+			outcomes[i] = outcomeOf(c.Result)
+		case codes.FailedPrecondition, codes.InvalidArgument:
+			outcomes[i].Verdict = Undecided
+		default:
+			return nil, c.Err
+		}
+	}
+	return outcomes, nil
 }
 
 func (e *explainer) condition(p tuple.Payload) Outcome {

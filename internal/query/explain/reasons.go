@@ -27,13 +27,14 @@ type proving struct {
 	stack  []tuple.Subject
 }
 
-// reasonsOf returns nil if the set's relationships can no longer be read.
+// reasonsOf returns nil if the set's relationships can no longer be read. What fails here failed with no other set
+// being proved, so it stays barred.
 func (e *explainer) reasonsOf(set tuple.Subject, verdict Verdict) *reasons {
 	if e.prove(set, verdict); e.proved[set] != nil {
 		return e.proved[set]
 	}
-	e.unbar(0)
 	j := justification{explainer: e, set: set}
+	j.partial = verdict >= Conditional // Without a proof, the ways shown may only go round a cycle.
 	if expr := e.exprOf(set); j.verdict(expr) != verdict || !j.justify(expr, false) {
 		return nil
 	}
@@ -49,7 +50,7 @@ func (e *explainer) prove(set tuple.Subject, verdict Verdict) bool {
 		return false
 	}
 	j, expr, below := justification{explainer: e, set: set, strict: true}, e.exprOf(set), len(e.stack)
-	if j.verdict(expr) != verdict {
+	if e.ctx.Err() != nil || j.verdict(expr) != verdict {
 		return true // The trace is cut here.
 	}
 	e.barred[set], e.stack = true, append(e.stack, set)
@@ -151,6 +152,10 @@ func (j *justification) justifyOperand(leaf *schema.Expr, negated bool) bool {
 		}
 	default:
 		i := slices.IndexFunc(ways, holds)
+		if i < 0 && (partial || o.unread) { // All that were kept lead back here.
+			ways = j.operandOf(operandKey{set: j.set, leaf: leaf, whole: true}).ways[o.verdict]
+			i = slices.IndexFunc(ways, holds)
+		}
 		if i < 0 {
 			return false
 		}

@@ -14,6 +14,17 @@ function parseObject(text) {
   return { objectType, objectId };
 }
 
+// A number is a double. The API takes a larger integer as an object with this one key, and the digits.
+const integerKey = "\0integer";
+
+function parseContext(text) {
+  const wouldRound = (token) => /^-?\d+$/.test(token) && !Number.isSafeInteger(Number(token)) && BigInt(token) >= -(2n ** 63n) && BigInt(token) < 2n ** 64n;
+  JSON.parse(text); // Its error must speak of the text as it was typed.
+  return JSON.parse(text.replace(/"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g, (token) => (wouldRound(token) ? JSON.stringify({ [integerKey]: token }) : token)));
+}
+
+const showContext = (context) => JSON.stringify(context).replace(/\{"\\u0000integer":"(-?\d+)"\}/g, "$1");
+
 function parseCheck(form) {
   const field = (name) => form.elements[name].value.trim();
   const [, subject, optionalRelation] = field("subject").match(/^([^#]*)#?(.*)$/);
@@ -21,7 +32,7 @@ function parseCheck(form) {
     resource: parseObject(field("resource")),
     permission: field("permission"),
     subject: { object: parseObject(subject), optionalRelation },
-    context: field("context") ? JSON.parse(field("context")) : undefined,
+    context: field("context") ? parseContext(field("context")) : undefined,
     withTracing: true,
   };
 }
@@ -35,7 +46,7 @@ function condition({ caveatName, expression, result, context, partialCaveatInfo 
   const [outcome, style] = outcomes[result], missing = partialCaveatInfo?.missingRequiredContext;
   return element("div", "remark", "Condition ", element("code", "", caveatName), " ",
     element("strong", style, missing ? `lacks ${missing.join(", ")}` : outcome), expression ? ": " : "", element("code", "", expression ?? ""),
-    Object.keys(context ?? {}).length ? ` with ${JSON.stringify(context)}` : "");
+    Object.keys(context ?? {}).length ? ` with ${showContext(context)}` : "");
 }
 
 const partsOf = (trace) => trace.subProblems?.traces ?? [];
@@ -70,7 +81,7 @@ function step(trace, depth) {
 // The form may have been edited since, so an answer says what it answers.
 function question({ resource, permission, subject: { object, optionalRelation }, context }) {
   const subject = `${object.objectType}:${object.objectId}${optionalRelation && `#${optionalRelation}`}`;
-  return `${resource.objectType}:${resource.objectId}#${permission}@${subject}${context ? ` with ${JSON.stringify(context)}` : ""}`;
+  return `${resource.objectType}:${resource.objectId}#${permission}@${subject}${context ? ` with ${showContext(context)}` : ""}`;
 }
 
 async function explain(form) {

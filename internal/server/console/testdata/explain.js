@@ -7,7 +7,8 @@ const form = new Element(), box = new Element(), waiting = [];
 form.elements = { resource: { value: "doc:plan" }, permission: { value: "view" }, subject: {}, context: { value: "" } };
 globalThis.document = { createElement: () => new Element(), getElementById: (id) => ({ explain: form, explanation: box })[id] };
 globalThis.location = { origin: "" };
-globalThis.fetch = () => new Promise((resolve) => waiting.push(resolve));
+let sent;
+globalThis.fetch = (_, { body }) => new Promise((resolve) => { sent = body; waiting.push(resolve); });
 await import("./page/explain.js");
 
 // ask submits the form, and returns a function that delivers the reply.
@@ -30,3 +31,11 @@ assert.doesNotMatch(`${box}`, /Denied/);
 form.elements.subject.value = "user:bob";
 await answerGroup("HAS");
 assert.match(`${box}`, /Allowed: doc:plan#view@group:eng#member/);
+
+const context = '{"id":9007199254740993,"ids":[-9007199254740993,3],"share":0.9007199254740993,"note":"\\" 9007199254740993"}';
+form.elements.context.value = context;
+await ask("user:ana")("HAS");
+assert.deepEqual(JSON.parse(sent).context, {
+  id: { "\0integer": "9007199254740993" }, ids: [{ "\0integer": "-9007199254740993" }, 3], share: 0.9007199254740993, note: '" 9007199254740993',
+});
+assert.ok(`${box}`.includes(context), `${box}`);
