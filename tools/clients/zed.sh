@@ -6,6 +6,7 @@
 set -euo pipefail
 key=$1 writer=$2 reader=${3:-$2}
 port=${BASE_PORT:-16510} # SpiceDB uses this and the next.
+guide=$(realpath "$(dirname "$0")/../../docs/migrating.md")
 dir=$(mktemp -d)
 pids=() failed=0
 trap 'kill "${pids[@]}" 2>/dev/null || true; wait; rm -rf "$dir"' EXIT
@@ -77,7 +78,9 @@ diff <(dump "$source") <(dump "$reader")
 echo "ok: restored SpiceDB's backup"
 expect 'duplicate relationships' at "$writer" backup restore from-spicedb.zedbackup
 at "$writer" backup restore from-spicedb.zedbackup --conflict-strategy skip
-at "$writer" backup restore from-spicedb.zedbackup --conflict-strategy touch
+# The flags that the guide prints must also serve to resume a restore.
+# shellcheck disable=SC2046
+at "$writer" backup restore from-spicedb.zedbackup --conflict-strategy touch $(grep -e '^ *--batch-size' "$guide")
 expect '^true' at "$reader" permission check doc:d7 view user:u7 --consistency-at-least "$old_token"
 
 # And back.
