@@ -26,6 +26,8 @@ const (
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
 	//   - a flag in a deletion's result which says that it must be counted again.
 	//   - schemas with a block comment in a caveat, or a line break after `#...`.
+	//   - an order of LookupResources that goes level by level, in cursors.
+	//   - a mode in cursors for a token that SpiceDB issued.
 	Level3
 
 	// Newest is the highest level that this program reads.

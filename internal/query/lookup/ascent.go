@@ -22,6 +22,7 @@ import (
 // So a grant whose role lacks the permission ends there, and what lies under one that has it needs no checks.
 type ascent struct {
 	frontier
+	levels
 	plan  *plan
 	query ResourcesQuery
 	// seen holds the usersets whose probes are queued. Objects that nothing points to, which most
@@ -52,13 +53,22 @@ const (
 	// unpruned checks only the resources. It is for snapshots that nodes of format.Level1 may walk too.
 	unpruned order = iota + 1
 	pruned
+	// byLevel is pruned too, and reads all that is nearer before anything farther.
+	byLevel
 )
 
 func orderAt(s *replica.Snapshot) order {
-	if s.Format < format.Level2 {
+	switch {
+	case s.Format < format.Level2:
 		return unpruned
+	case s.Format < format.Level3:
+		return pruned
 	}
-	return pruned
+	return byLevel
+}
+
+func memberOf(set tuple.Subject) schema.Member {
+	return schema.Member{Type: set.Type, Name: set.Relation}
 }
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
@@ -71,9 +81,10 @@ func (c *call) newAscent(q ResourcesQuery) *ascent {
 }
 
 func (a *ascent) start() {
-	a.frontier, a.seen = frontier{}, map[tuple.Subject]struct{}{}
+	a.frontier, a.levels, a.seen = frontier{}, levels{}, map[tuple.Subject]struct{}{}
 	subject := a.query.Subject
 	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
+	a.refill(1)
 	if subject.Relation == "" {
 		a.push(appendLists(nil, a.plan.wildcards[subject.Type], tuple.Wildcard, wholeAnswer)...)
 	}
@@ -84,14 +95,13 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, a
 	if r&sufficient != 0 {
 		held = operand{name: name}
 	}
-	var lists []*list
+	var onward []reached
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
 		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role
 		if member == a.plan.goal && a.distinct.first(object.ID) {
 			a.pending = append(a.pending, candidate{object.ID, r, held, arrow})
 		}
-		probes := a.plan.probes[member]
-		if probes == nil {
+		if a.plan.probes[member] == nil {
 			continue
 		}
 		set := tuple.Subject{Object: object, Relation: implied.leads}
@@ -99,13 +109,13 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, a
 			continue
 		}
 		a.seen[set] = struct{}{}
-		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order == pruned {
+		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order >= pruned {
 			a.doubtful = append(a.doubtful, question{set, held})
 		} else {
-			lists = appendLists(lists, probes, object.ID, r)
+			onward = append(onward, reached{set, r})
 		}
 	}
-	a.push(lists...)
+	a.enqueue(onward...)
 }
 
 func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list {
@@ -153,8 +163,7 @@ func (a *ascent) settle(ctx context.Context, c *call) error {
 		case outcome.Answer == check.Yes:
 			r = wholeAnswer
 		}
-		set := questions[i].set
-		a.push(appendLists(nil, a.plan.probes[schema.Member{Type: set.Type, Name: set.Relation}], set.ID, r)...)
+		a.enqueue(reached{questions[i].set, r})
 	}
 	return nil
 }
@@ -169,7 +178,7 @@ func undefined(err error) bool {
 // advance reads until some candidate is pending, or none is left.
 func (a *ascent) advance(ctx context.Context, c *call) error {
 	for len(a.pending) == 0 {
-		if len(a.queue)+len(a.doubtful) == 0 {
+		if len(a.queue)+len(a.doubtful)+len(a.present)+len(a.next) == 0 {
 			if !a.distinct.nextPass() {
 				return nil
 			}
@@ -180,6 +189,7 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 			if len(a.doubtful) > 0 {
 				return a.settle(ctx, c)
 			}
+			a.refill(c.sizes.chunk)
 			return a.step(ctx, c, a.read)
 		})
 		if err != nil {

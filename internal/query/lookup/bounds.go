@@ -1,5 +1,7 @@
 package lookup
 
+import "slices"
+
 // bounds answers for one subject from the leaves that name it, by following a circuit upward from those alone. A check
 // would go down from the permission, through every group that may have the subject: with an exclusion in each, all of them.
 //
@@ -11,6 +13,9 @@ type bounds struct {
 	subject int32
 	marks   [passes][]int32
 	pending []gateID
+	// suffices marks the gates that give the permission to a subject that no exclusion names, which most are.
+	// Such a subject need not be followed up through each level of a deep nest.
+	suffices []bool
 }
 
 type pass int
@@ -23,15 +28,42 @@ const (
 )
 
 func newBounds(c *circuit) *bounds {
-	b := &bounds{circuit: c}
+	b := &bounds{circuit: c, subject: 1, suffices: make([]bool, len(c.gates))}
 	for p := range passes {
 		b.marks[p] = make([]int32, len(c.gates))
 	}
+	b.findSufficient()
 	return b
+}
+
+// findSufficient goes down from the permission, for a subject that has no marks.
+func (b *bounds) findSufficient() {
+	b.suffices[0] = true
+	for pending := []gateID{0}; len(pending) > 0; pending = pending[1:] {
+		g := &b.gates[pending[0]]
+		var open []gateID
+		for w := g.firstIn; w != 0; w = b.wires[w-1].nextIn {
+			if from := b.wires[w-1].from; !b.holds(surely, from) {
+				open = append(open, from)
+			}
+		}
+		if g.operator != union && (g.operator != intersection || len(open) != 1) {
+			continue
+		}
+		for _, from := range open {
+			if !b.suffices[from] {
+				b.suffices[from], pending = true, append(pending, from)
+			}
+		}
+	}
 }
 
 // decide returns the truth of the permission for the subject that is in exactly the given leaves.
 func (b *bounds) decide(hits []leafHit) truth {
+	named := slices.ContainsFunc(hits, func(l leafHit) bool { return b.gates[l.gate].role&hinders != 0 })
+	if !named && slices.ContainsFunc(hits, func(l leafHit) bool { return !l.conditional && b.suffices[l.gate] }) {
+		return isTrue
+	}
 	b.subject++
 	b.spread(mayExclude, hits)
 	switch {

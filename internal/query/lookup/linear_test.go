@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -116,4 +117,22 @@ func TestAnArrowThatIsTooLongToReadIsLeftToTheCheck(t *testing.T) {
 	if found, err := w.resources(t, query("folder:any#inside@user:ana")).all(0, w.engine()); err != nil || len(found) != 2 {
 		t.Errorf("found %v, %v", found, err)
 	}
+}
+
+func TestALaterPageOfATangledLookupTakesNoCheckForEachResult(t *testing.T) {
+	knownbug.Expect(t, "lookups-grow-as-the-square", "checks of the permission", func(t *testing.T) {
+		const n = 50
+		c := &randomcase.Case{Steps: []randomcase.Step{
+			{Schema: tangledSchema}, touch([]string{"folder:top#viewer@user:ana"}, n, "folder:f%d#parent@folder:top", "folder:top#child@folder:f%d"),
+			touch([]string{"org:o#staff@user:bo"}, 0),
+		}}
+		first, later := worldOf(c, 2), worldOf(c, 3)
+		whole, lookup := later.wholeChecks(), later.resources(t, query("folder:any#view@user:ana"))
+		if err := lookup(timeline{first, later}.engine(), Page{First: first.snapshot}, func(Found) error { return nil }); err != nil {
+			t.Fatal(err)
+		}
+		if len(whole) > n/10 {
+			t.Errorf("%d ids were in checks of the permission", len(whole))
+		}
+	})
 }

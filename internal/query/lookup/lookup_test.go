@@ -69,7 +69,7 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 		w := worldOf(c, len(c.Steps))
 		for i, q := range c.Queries[:min(30, len(c.Queries))] {
 			e := []*Engine{w.engine(), w.tinyEngine()}[i%2]
-			w.snapshot.Format = []format.Level{format.Level1, format.Newest, format.Newest}[i%3]
+			w.snapshot.Format = []format.Level{format.Level1, format.Level2, format.Newest}[i%3]
 			if err := errors.Join(w.verifyResources(t, e, q), w.verifySubjects(t, e, q)); err != nil {
 				t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
 			}

@@ -109,7 +109,7 @@ func (p *plan) public(typeName string, e *schema.Expr) (found bool) {
 		case e.Op == schema.OpRef:
 			allowed := p.schema.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
 			found = found || slices.ContainsFunc(allowed, func(a schema.Allowed) bool { return a.Wildcard })
-		case e.Op == schema.OpArrow && p.order == pruned:
+		case e.Op == schema.OpArrow && p.order >= pruned:
 			found = found || !slices.ContainsFunc(p.schema.Targets(typeName, e), p.namesSubjects)
 		}
 	})
