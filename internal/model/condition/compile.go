@@ -29,6 +29,7 @@ type Compiled struct {
 type program struct {
 	cel.Program
 	unknowns []ref.Val // what stands for each parameter when it is missing
+	indexes  []index
 	work     workTable
 }
 
@@ -127,7 +128,7 @@ func (c *Compiled) prepare() (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters)}
+	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters), indexes: indexesOf(tree.NativeRep(), c.parameters)}
 	for i, parameter := range c.parameters {
 		p.unknowns = append(p.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(parameter.Name)))
 	}

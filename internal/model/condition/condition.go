@@ -127,12 +127,7 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 	case types.Bool:
 		return Outcome{Holds: bool(value)}, nil
 	case *types.Unknown:
-		var missing []string
-		for _, id := range value.IDs() {
-			missing = append(missing, c.parameters[id].Name)
-		}
-		slices.Sort(missing)
-		return Outcome{Missing: missing}, nil
+		return Outcome{Missing: program.missing(value, args)}, nil
 	}
 	return Outcome{}, c.evaluationError(err)
 }
@@ -181,6 +176,8 @@ func decode(stored string) (map[string]*structpb.Value, error) {
 type arguments struct {
 	parameters []Parameter
 	values     []ref.Val
+	// lacked names the parameters that were read and have no value.
+	lacked []string
 	// pause may be nil. stopped is its error.
 	pause   func() error
 	stopped error
@@ -191,6 +188,9 @@ type arguments struct {
 func (a *arguments) ResolveName(name string) (any, bool) {
 	for i := range a.parameters {
 		if a.parameters[i].Name == name {
+			if types.IsUnknown(a.values[i]) && !slices.Contains(a.lacked, name) {
+				a.lacked = append(a.lacked, name)
+			}
 			return a.values[i], true
 		}
 	}
