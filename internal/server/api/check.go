@@ -47,7 +47,7 @@ func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionReq
 func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
 	items := req.GetItems()
 	if len(items) > maxBulkChecks {
-		return nil, exceeds("UNSPECIFIED", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
+		return nil, exceeds("TOO_MANY_CHECKS_IN_REQUEST", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
 	}
 	requests := make([]check.Request, len(items))
 	for i, item := range items {

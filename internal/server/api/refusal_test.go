@@ -130,7 +130,7 @@ func TestBadInputIsRefusedAndChangesNothing(t *testing.T) {
 		wantError(t, withToken(token.Lineage("").Encode(&ident.Cluster{}, token.Stamp{Revision: 1})), invalid, "", "another cluster")
 
 		_, err = c.CheckBulkPermissions(ctx, &v1.CheckBulkPermissionsRequest{Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{{}}, 10_001)})
-		wantError(t, err, invalid, "UNSPECIFIED", "10001")
+		wantError(t, err, invalid, "TOO_MANY_CHECKS_IN_REQUEST", "10001")
 		_, err = drain(c.ReadRelationships(ctx, &v1.ReadRelationshipsRequest{RelationshipFilter: docs, OptionalCursor: &v1.Cursor{Token: "x"}}))
 		wantError(t, err, invalid, "INVALID_CURSOR", "garbled")
 		_, err = drain(c.Watch(ctx, &v1.WatchRequest{OptionalObjectTypes: []string{"doc"}, OptionalRelationshipFilters: []*v1.RelationshipFilter{docs}}))

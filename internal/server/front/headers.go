@@ -23,7 +23,7 @@ func IsRequestID(id string) bool {
 	return id != "" && len(id) <= maxRequestIDBytes && httpguts.ValidHeaderFieldValue(id)
 }
 
-// echo completes the first header block of a response.
+// echo completes the headers of a response, and its trailers, where SpiceDB's clients look.
 func (r *request) echo(block []byte) []byte {
 	if !IsRequestID(r.requestID) {
 		return block

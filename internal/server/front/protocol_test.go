@@ -227,6 +227,18 @@ func TestProtocol(t *testing.T) {
 				p.expect(0, fmt.Sprint(RequestID, ": ", i))
 			}
 		},
+		"trailers repeat the request's id too": func(t *testing.T) {
+			for _, size := range []uint32{1000, 1} {
+				p := connectPeer(t, window(size))
+				for i, method := range []string{echoMethod, chatMethod} {
+					p.open(uint32(2*i+1), method, RequestID, "r")
+					p.say(uint32(2*i+1), "now", true)
+					synctest.Wait()
+					_ = p.WriteWindowUpdate(uint32(2*i+1), 1000)
+					p.expect(0, RequestID+": r", ok, RequestID+": r")
+				}
+			}
+		},
 		"an old connection is asked to go, and its streams go on": func(t *testing.T) {
 			p := connectPeer(t)
 			p.open(1, chatMethod)

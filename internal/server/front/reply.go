@@ -30,7 +30,7 @@ func (call *Call) Reply(message []byte) {
 		c.header(http2.FrameData, 0, call.id, size)
 		c.pending = append(appendPrefix(c.pending, len(message)), message...)
 		c.window -= size
-		c.headers(call.id, []byte(okTrailers), true)
+		c.headers(call.id, call.echo([]byte(okTrailers)), true)
 	}
 	call.release()
 	c.wakeWriterSoon(call.readAt)
@@ -59,7 +59,7 @@ func (call *Call) resumeReply() bool {
 			return false
 		}
 	}
-	call.end([]byte(okTrailers))
+	call.end(call.echo([]byte(okTrailers)))
 	call.release()
 	return true
 }

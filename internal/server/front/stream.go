@@ -171,7 +171,7 @@ func (s *stream) finish(err error) {
 		call.end(nil)
 	case s.headerSent || len(s.header) > 0:
 		s.sendHeader()
-		call.end(appendMetadata(appendStatus(nil, st), s.trailer))
+		call.end(appendMetadata(call.echo(appendStatus(nil, st)), s.trailer))
 	default:
 		call.end(appendMetadata(call.echo(statusBlock(st)), s.trailer))
 	}
