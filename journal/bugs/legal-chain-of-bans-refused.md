@@ -1,6 +1,6 @@
 # A legal chain was refused if each level had a ban inside a ban
 
-State: fixed.
+State: partly fixed.
 
 Found by an independent tester (a model), working on checks and lookups.
 
@@ -10,6 +10,8 @@ Found by an independent tester (a model), working on checks and lookups.
 
 **Fix.** It now carries each decided gate on to its readers, and goes over all gates only to deny those that a cycle alone holds up.
 
-**Cost.** None. A chain that has a cycle of its own at every level, each fed through a negation, still takes a turn for each level, and is bounded by the limit on work. That was not run.
+**Cost.** None.
 
 **Test.** `TestAChainOfBansInsideBansIsSolvedInProportionToItsLength` fails without the fix. The script passes, in 0.02 s for the check.
+
+**Still open.** A chain that also has a cycle of its own at every level, each fed through a negation, takes a turn for each level, and is refused at a few thousand. Solving one strongly connected component at a time would mend that, unless the levels are in one component; it was not built. `TestAChainOfBansInsideBansWithACycleAtEachLevelIsAnswered` is expected to fail.
