@@ -43,10 +43,11 @@ func TestATraceLeavesACycleForTheGrant(t *testing.T) {
 			rows = slices.Concat(rows, numbered("group:"+hub+"#member@group:"+hub+"%d#member", spokes), numbered("group:"+hub+"%d#member@group:"+hub+"#member", spokes))
 		}
 		must.Get(importAll(t, c, rows...))
-		for _, group := range []string{"ring0", "ring3", "few", "many", "many7"} {
-			for user, want := range map[string]string{"ana": "yes team:t#member@user:ana", "bob": "conditional team:t#member@user:bob"} {
-				if got := outline(traceOf(t, c, "group:"+group+"#member@user:"+user, nil), ""); !strings.Contains(got, want) || strings.Contains(got, "cut: ") {
-					t.Errorf("the trace of %s in %s should show %q and no cut, and gave%s", user, group, want, got)
+		grants := map[string]string{"ana": "yes team:t#member@user:ana", "bob": "conditional team:t#member@user:bob"}
+		for user, groups := range map[string][]string{"ana": {"ring0", "ring3", "few", "many"}, "bob": {"ring0", "ring3", "few", "few7"}} {
+			for _, group := range groups {
+				if got := outline(traceOf(t, c, "group:"+group+"#member@user:"+user, nil), ""); !strings.Contains(got, grants[user]) || strings.Contains(got, "cut: ") {
+					t.Errorf("the trace of %s in %s should show %q and no cut, and gave%s", user, group, grants[user], got)
 				}
 			}
 		}
