@@ -95,6 +95,9 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, a
 	if r&sufficient != 0 {
 		held = operand{name: name}
 	}
+	if object == a.query.Subject.Object {
+		held = operand{} // A userset is in itself whatever its expression says, which only a whole check knows.
+	}
 	var onward []reached
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
 		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role

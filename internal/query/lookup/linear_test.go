@@ -136,3 +136,20 @@ func TestALaterPageOfATangledLookupTakesNoCheckForEachResult(t *testing.T) {
 		}
 	})
 }
+
+func TestAUsersetIsInItselfWhateverItsPermissionSays(t *testing.T) {
+	own := must.Get(schema.Compile(`definition doc {
+		relation viewer: doc#edit
+		relation approved: doc#edit
+		permission edit = viewer & approved
+		permission only_view = viewer - edit
+		permission both = viewer & edit
+	}`))
+	rows := touch([]string{"doc:a#viewer@doc:a#edit", "doc:b#viewer@doc:a#edit"}, 0)
+	w := worldOf(&randomcase.Case{Steps: []randomcase.Step{{Schema: own}, rows}}, 2)
+	for _, permission := range []string{"only_view", "both"} {
+		if err := w.verifyResources(t, w.engine(), query("doc:any#"+permission+"@doc:a#edit")); err != nil {
+			t.Errorf("%s: %v", permission, err)
+		}
+	}
+}
