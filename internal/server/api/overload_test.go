@@ -111,6 +111,7 @@ func (c *rawClient) call(method, key string, data []byte, whole bool) error {
 }
 
 // dialSmall connects over TCP with small buffers at the client, so that few unread replies fill them.
+// Its tests are on the real clock, so they must not share a processor with the parallel ones.
 func dialSmall(t *testing.T) *rawClient {
 	node := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
 	node.Client().MustWriteSchema(documents)
@@ -123,7 +124,6 @@ func dialSmall(t *testing.T) *rawClient {
 
 // In a flood, grpc-go stops reading until its own writes have gone through.
 func TestAClientThatReadsOnlyOnceItHasWrittenIsServed(t *testing.T) {
-	t.Parallel()
 	c, long := dialSmall(t), relationship("doc:"+strings.Repeat("x", 1000)+"#view@user:ana")
 	item := &v1.CheckBulkPermissionsRequestItem{Resource: long.Resource, Permission: long.Relation, Subject: long.Subject}
 	request := framed(&v1.CheckBulkPermissionsRequest{Items: []*v1.CheckBulkPermissionsRequestItem{item, item, item, item, item, item}})
@@ -146,7 +146,6 @@ func TestAClientThatReadsOnlyOnceItHasWrittenIsServed(t *testing.T) {
 }
 
 func TestAClientThatNeverReadsIsCutOff(t *testing.T) {
-	t.Parallel()
 	c := dialSmall(t)
 	var err error
 	// The error that each of these gets repeats its name.
