@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/log/voter/sequence"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -146,7 +147,8 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 	if c.lossAccepted && c.recordedAt.IsZero() {
 		s.Break()
 	}
-	if first && before != 0 && c.mayHaveLostRecords() {
+	// Below Level3 nothing records that an epoch is owed, so any leader may have inherited that debt.
+	if first && before != 0 && (c.machine.Format() < format.Level3 || c.mayHaveLostRecords()) {
 		s.BeginEpoch(newEpochID())
 	}
 	for lane := range Lanes {

@@ -173,6 +173,29 @@ func TestTokensFromBeforeEpochsStayValidAndThoseLostAreRefused(t *testing.T) {
 	})
 }
 
+func TestALeaderThatRaisesTheFormatBeginsTheEpochThatAnotherOwed(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(3 * time.Second)
+		putBack := copyDisks(cluster.Processes()...)
+		time.Sleep(3 * time.Minute)
+		lost := c.MustWrite(testcluster.Delete(sharedPlan))
+		putBack()
+		cluster.AwaitServing()
+		for _, v := range cluster.Voters {
+			v.Stop()
+			time.Sleep(5 * time.Second)
+			v.Start()
+			time.Sleep(10 * time.Second)
+		}
+		cluster.RaiseFormat()
+		time.Sleep(3 * time.Minute)
+		wantLost(t, cluster.Nodes[0].Client(), lost)
+	})
+}
+
 func TestATokenOfAWriteWhoseLossWasAcceptedIsRefused(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
 		survivor, writer := cluster.Nodes[0], cluster.Nodes[1].Client()
