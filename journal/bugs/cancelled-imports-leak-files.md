@@ -13,3 +13,5 @@ State: fixed. X102.
 **Cost.** An import that fails may wait up to 3 s for a node that is down.
 
 **Tests.** `TestACancelledImportLeavesNoShare` and `TestAShareThatArrivesAfterItsUnstagingIsNotKept` fail without the fix. The bound on files has no test.
+
+The script passes.

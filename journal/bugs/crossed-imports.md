@@ -13,3 +13,5 @@ State: fixed. X55.
 **Cost.** None that was seen.
 
 **Test.** `TestNodesThatMissedEachOthersImportsMendEachOther`, with two and three nodes, fails without the fix. It restarts the stuck nodes before they can reach each other.
+
+The script passes.

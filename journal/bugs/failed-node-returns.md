@@ -9,3 +9,5 @@ State: fixed. X56.
 **Cause and fix.** Those of [settle-loses-import](settle-loses-import.md), which also has the cost. The node still returns at once, but its heir keeps the slots until it vouches for them, and is asked for the rows.
 
 **Test.** `TestSlotsAreKeptUntilTheirOwnerHasEveryImport` commits this sequence of placements, and fails without the fix.
+
+The script passes.

@@ -15,3 +15,5 @@ State: fixed. X91.
 **Cost.** None that was seen.
 
 **Test.** `TestTheLongHistoryOfOneRowTravelsInSmallFrames` fails without the fix, and compares the copy at every revision.
+
+Both scripts pass.

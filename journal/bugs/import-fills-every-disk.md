@@ -15,3 +15,5 @@ State: fixed. X92.
 **Cost.** Up to 512 MiB of each disk, and some more, cannot be filled by imports. One node without room refuses every large import. A write that adds a ban is refused like any other that adds.
 
 **Tests.** `TestAnImportThatDoesNotFitOneDiskIsRefused` and `TestANodeWithAFullDiskStartsAndTakesDeletions` fail without the fix.
+
+The script passes.

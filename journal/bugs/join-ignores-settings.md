@@ -13,3 +13,5 @@ State: fixed. X113.
 **Cost.** None. A change to the settings reaches a joined node when it is restarted after its seed.
 
 **Test.** `TestANodeThatJoinsTakesTheClustersSettings`. It uses what the fix added, so it cannot be built without it.
+
+The script passes.

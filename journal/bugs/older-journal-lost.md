@@ -14,3 +14,5 @@ The seal is read under Pebble's lock, so that a second start on a live directory
 **Cost.** Four to six more syncs each time Pebble begins a journal, which is once for each write buffer. Removing a journal that Pebble had finished with, and kept for reuse, now counts as damage too.
 
 **Test.** `TestALostOrCutJournalIsCorruption` fails without the fix.
+
+Both scripts pass.

@@ -11,3 +11,5 @@ State: fixed. X116.
 **Fix.** A file that Pebble would refuse is removed first. It holds no data, so that is better than setting the store aside, above all on a single node. It cost nothing.
 
 **Test.** `TestDamagedOptionsLoseNothing` fails without the fix.
+
+The script passes.

@@ -11,3 +11,5 @@ State: fixed. X115.
 **Fix.** Members that are `out` are not counted. It cost nothing.
 
 **Test.** `TestNodesThatAreOutDoNotCountAgainstTheirCell` fails without the fix.
+
+The script passes.

@@ -13,3 +13,5 @@ State: fixed. X98.
 **Cost.** A node that cannot get an import from anyone falls behind the log once its delta is three times its budget, and then refuses checks until it can.
 
 **Test.** `TestANodeThatMissedAnImportReplaysTheLogWithinItsBudget` fails without the fix.
+
+The script passes.

@@ -15,3 +15,6 @@ State: fixed. X54.
 **Cost.** One call to the new owner before a drop. Slots stay on the old owner while the new one is down, or runs an older release. An import waits up to 5 s for a node that serves slots but is behind the log, and does not count it. A region does not count while its only live copy of a slot is on a joining node, or on a leaving one whose heir is down.
 
 **Tests.** `TestSlotsAreKeptUntilTheirOwnerHasEveryImport` and `TestSlotsThatHaveMovedAreKeptThroughALaterImport` fail without the fix. `TestACopyThatMayBeRemovedCountsOnlyWithItsHeirs` covers the counting, and `TestMoveSeeds` simulates moves during imports.
+
+The script passes.
+Without the fix `TestMoveSeeds` fails at least 6 of its first 24 seeds, and with it 150 seeds passed.

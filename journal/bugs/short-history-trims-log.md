@@ -13,3 +13,5 @@ State: fixed. X111.
 **Cost.** Those notes are in memory. Where the history is the shorter, the log is trimmed by age only while some region's controller has run for longer than `log_tail`.
 
 **Test.** `TestTheLogKeepsItsTailThoughTheHistoryIsShorter` fails without the fix.
+
+The script passes.

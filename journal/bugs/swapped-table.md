@@ -15,3 +15,5 @@ State: partly fixed. X10.
 **No fix is possible** for files that an earlier release wrote and that were swapped before the first start of a release that lists them: nothing recorded which file was meant. That is Pebble's tables before this release, and the segments of the second release. For those segments the store still checks the slots and revisions of the rows that it can see cheaply. An old table is listed at that first start, and has no random number until Pebble rewrites it.
 
 **Tests.** `TestAnotherTableOfTheSameSizeIsCorruption` fails without the fix. `TestEverySwapAmongTheSecondReleasesSegmentsIsNoticed` shows what is left, and is expected to fail.
+
+The script passes.

@@ -13,3 +13,5 @@ State: fixed. X112.
 **Cost.** One pass over the timeline after a start, in the background.
 
 **Test.** `TestATimelineThatWasCutShortIsNotWhole` fails with the old rule.
+
+The script passes.

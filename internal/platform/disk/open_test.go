@@ -126,8 +126,9 @@ func TestADatabaseThatIsOpenIsNotJudged(t *testing.T) {
 	fs := withTable("kept")
 	db := must.Get(open(fs))
 	defer db.Close()
-	path, _ := find(fs, ".log")
-	must.Do(fs.Remove(path)) // As Pebble may do after another process has read the seal.
+	// The newest, since Pebble is removing the others.
+	journals := slices.DeleteFunc(must.Get(fs.List("db")), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	must.Do(fs.Remove("db/" + slices.Max(journals))) // As Pebble may do after another process has read the seal.
 	if _, err := open(fs); err == nil || disk.IsCorrupt(err) {
 		t.Errorf("opening it again gave %v", err)
 	}
