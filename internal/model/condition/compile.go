@@ -139,7 +139,7 @@ func (c *Compiled) prepare() (*program, error) {
 	}
 	long := p.work.of(maxValueSize) > pausingWork
 	if long {
-		options = append(options, cel.CustomDecoratorV2(addCheckpoints))
+		options = append(options, cel.CustomDecoratorV2(addCheckpoints), cel.CustomDecoratorV2(constants{}.measureLiterals))
 	}
 	rewriteLoops(tree.NativeRep(), long)
 	p.Program, err = env.Program(tree, options...)

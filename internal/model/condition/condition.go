@@ -181,8 +181,10 @@ type arguments struct {
 	// pause may be nil. stopped is its error.
 	pause   func() error
 	stopped error
-	// allocated is the size of what the evaluation has built, and measured counts the values that it has looked at for that.
-	allocated, measured int
+	// allocated is the size of the texts that the evaluation has built, and containers that of the lists and maps that it may still hold.
+	allocated, containers int
+	// measured counts the values that it has looked at for those.
+	measured int
 }
 
 func (a *arguments) ResolveName(name string) (any, bool) {

@@ -2,6 +2,7 @@ package condition
 
 import (
 	"fmt"
+	"slices"
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -25,9 +26,9 @@ func exceed(what string, limit int) {
 	})
 }
 
-// built accounts for a new value, which has taken memory for so many items of its own.
-func (a *arguments) built(value ref.Val, items int) ref.Val {
-	if a.allocated += textSize(value) + items*itemSize; a.allocated > maxAllocatedSize {
+// built accounts for a new value.
+func (a *arguments) built(value ref.Val) ref.Val {
+	if a.allocated += textSize(value); a.allocated+a.containers > maxAllocatedSize {
 		exceed("the values that it builds take", maxAllocatedSize)
 	}
 	left := maxBuiltSize
@@ -73,6 +74,46 @@ func (a *arguments) measure(value ref.Val, left *int) {
 	}
 }
 
+// constants holds the IDs of a program's lists and maps that are made of constants alone.
+type constants map[int64]bool
+
+// measureLiterals decorates a program so that a constant list or map is built once, and any other is measured each time.
+func (c constants) measureLiterals(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
+	literal, ok := step.(interpreter.InterpretableConstructor)
+	if !ok {
+		return step, nil
+	}
+	parts := literal.InitVals()
+	if !isMessage(literal) && !slices.ContainsFunc(parts, c.varies) {
+		if value := literal.Eval(interpreter.EmptyActivation()); !types.IsError(value) {
+			c[literal.ID()] = true
+			return &constantLiteral{literal, value}, nil
+		}
+	}
+	return &measuredLiteral{literal, len(parts)}, nil
+}
+
+func (c constants) varies(part interpreter.InterpretableV2) bool {
+	_, isScalar := part.(interpreter.InterpretableConst)
+	return !isScalar && !c[part.ID()]
+}
+
+func isMessage(literal interpreter.InterpretableConstructor) bool {
+	return literal.Type() != types.ListType && literal.Type() != types.MapType
+}
+
+// constantLiteral is a list or a map that all evaluations share.
+type constantLiteral struct {
+	interpreter.InterpretableConstructor
+	value ref.Val
+}
+
+func (c *constantLiteral) Eval(interpreter.Activation) ref.Val      { return c.value }
+func (c *constantLiteral) Exec(*interpreter.ExecutionFrame) ref.Val { return c.value }
+
+// InitVals tells CEL's meter that no parts were evaluated.
+func (c *constantLiteral) InitVals() []interpreter.InterpretableV2 { return nil }
+
 // measuredLiteral is a list or a map that an expression spells out.
 type measuredLiteral struct {
 	interpreter.InterpretableConstructor
@@ -84,5 +125,7 @@ func (m *measuredLiteral) Eval(vars interpreter.Activation) ref.Val {
 }
 
 func (m *measuredLiteral) Exec(frame *interpreter.ExecutionFrame) ref.Val {
-	return argumentsOf(frame).built(m.InterpretableConstructor.Exec(frame), m.items)
+	args, value := argumentsOf(frame), m.InterpretableConstructor.Exec(frame)
+	args.containers += m.items * itemSize
+	return args.built(value)
 }

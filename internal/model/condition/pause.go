@@ -33,11 +33,8 @@ func (a *arguments) checkpoint() {
 }
 
 // addCheckpoints decorates a program with one at each call, and at each character that a regular
-// expression reads. CEL's own interrupts reach only comprehensions. It also has each new value measured.
+// expression reads. CEL's own interrupts reach only comprehensions. It also has each call's new value measured.
 func addCheckpoints(step interpreter.InterpretableV2) (interpreter.InterpretableV2, error) {
-	if literal, ok := step.(interpreter.InterpretableConstructor); ok {
-		return &measuredLiteral{literal, len(literal.InitVals())}, nil
-	}
 	call, ok := step.(interpreter.InterpretableCall)
 	if !ok {
 		return step, nil
@@ -78,12 +75,16 @@ func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 	if p.compile != nil {
 		return replaced(p, func(values ...ref.Val) ref.Val { return p.match(args, values[0], values[1]) }).Exec(frame)
 	}
+	before := args.containers
 	result := p.InterpretableCall.Exec(frame)
+	if types.IsBool(result) || types.IsUnknown(result) { // It holds none of the lists and maps that were built for it.
+		args.containers = before
+	}
 	// A loop's growing result is measured once, at the end.
 	if _, growing := result.(traits.MutableLister); !p.builds || growing && p.Function() != gathered {
 		return result
 	}
-	return args.built(result, 0)
+	return args.built(result)
 }
 
 func (p *pausingCall) match(args *arguments, textValue, patternValue ref.Val) ref.Val {
