@@ -15,7 +15,7 @@ import (
 const (
 	// maxBuiltSize bounds each value that an evaluation builds, with shared parts counted each time, and so bounds any one operation.
 	maxBuiltSize = 4 << 20
-	// maxAllocatedSize bounds the texts and literals that it builds, all together, and so its memory.
+	// maxAllocatedSize bounds the texts, literals and copies that it builds, all together, and so its memory.
 	maxAllocatedSize = 16 << 20
 )
 
@@ -31,9 +31,15 @@ func (a *arguments) built(value ref.Val) ref.Val {
 	if a.allocated += textSize(value); a.allocated+a.containers > maxAllocatedSize {
 		exceed("the values that it builds take", maxAllocatedSize)
 	}
+	a.sizeOf(value)
+	return value
+}
+
+// sizeOf ends the evaluation if the value is over maxBuiltSize.
+func (a *arguments) sizeOf(value ref.Val) int {
 	left := maxBuiltSize
 	a.measure(value, &left)
-	return value
+	return maxBuiltSize - left
 }
 
 func textSize(value ref.Val) int {
@@ -127,5 +133,8 @@ func (m *measuredLiteral) Eval(vars interpreter.Activation) ref.Val {
 func (m *measuredLiteral) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 	args, value := argumentsOf(frame), m.InterpretableConstructor.Exec(frame)
 	args.containers += m.items * itemSize
+	if isMessage(m) { // One of protobuf's messages copies all that it is given.
+		args.containers += args.sizeOf(value)
+	}
 	return args.built(value)
 }

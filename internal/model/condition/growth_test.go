@@ -24,3 +24,19 @@ func TestALiteralInALoopIsNotCountedOnEveryTurn(t *testing.T) {
 		}
 	}
 }
+
+// A loop's result is measured at its end, which is too late if it holds copies that were not counted.
+func TestEveryCopyOfAListIsCounted(t *testing.T) {
+	for _, copied := range []string{
+		"optional.unwrap(options)",
+		"options.unwrapOpt()",
+		"google.protobuf.ListValue{values: [text]}",
+		"google.protobuf.Struct{fields: {'k': text}}",
+	} {
+		expression := "text != '' && [x.map(i, optional.of(i))].all(options, x.map(i, " + copied + ").size() > 0)"
+		got := evaluate(t, "x list<int>, text string", expression, `{"x": `+listOf("1", 1100)+`, "text": `+textOf(20_000)+`}`)
+		if !strings.Contains(got, "the values that it builds take") {
+			t.Errorf("%s gave %.200s", copied, got)
+		}
+	}
+}

@@ -43,6 +43,8 @@ func addCheckpoints(step interpreter.InterpretableV2) (interpreter.Interpretable
 	switch call.Function() {
 	case operators.Add, overloads.TypeConvertString, overloads.TypeConvertBytes, gathered:
 		p.builds = true
+	case "optional.unwrap", "unwrapOpt":
+		p.builds, p.copies = true, true
 	}
 	if call.Function() != overloads.Matches {
 		return p, nil
@@ -61,6 +63,8 @@ type pausingCall struct {
 	interpreter.InterpretableCall
 	// builds is set if its result may take new memory, or be larger than its arguments.
 	builds bool
+	// copies is set if its result is a list with its own memory for each item.
+	copies bool
 	// compile is set for a call of matches.
 	compile func(pattern string) (*regexp.Regexp, error)
 }
@@ -79,6 +83,9 @@ func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 	result := p.InterpretableCall.Exec(frame)
 	if types.IsBool(result) || types.IsUnknown(result) { // It holds none of the lists and maps that were built for it.
 		args.containers = before
+	}
+	if list, isList := result.(traits.Lister); isList && p.copies {
+		args.containers += int(list.Size().(types.Int)) * itemSize
 	}
 	// A loop's growing result is measured once, at the end.
 	if _, growing := result.(traits.MutableLister); !p.builds || growing && p.Function() != gathered {
