@@ -23,7 +23,7 @@ const (
 // foldingFlag finds whatever may turn on (?i).
 var foldingFlag = regexp.MustCompile(`\(\?[imsU]*i`)
 
-func compilePattern(pattern string) (*regexp.Regexp, error) {
+func parsePattern(pattern string) (*syntax.Regexp, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, fmt.Errorf("the pattern is over the limit of %d bytes", maxPatternBytes)
 	}
@@ -37,7 +37,7 @@ func compilePattern(pattern string) (*regexp.Regexp, error) {
 	if stepsOf(tree) > maxPatternSteps {
 		return nil, fmt.Errorf("with its repetitions written out, the pattern is over the limit of %d steps", maxPatternSteps)
 	}
-	return regexp.Compile(pattern)
+	return tree, nil
 }
 
 // lettersOf errs on the high side: it takes each dash for a range that begins at zero. Without regard to case, the

@@ -1,9 +1,7 @@
 package condition
 
 import (
-	"regexp"
 	"strings"
-	"sync"
 
 	"cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/overloads"
@@ -46,16 +44,6 @@ func addCheckpoints(step interpreter.InterpretableV2) (interpreter.Interpretable
 	case "optional.unwrap", "unwrapOpt":
 		p.builds, p.copies = true, true
 	}
-	if call.Function() != overloads.Matches {
-		return p, nil
-	}
-	p.compile = compilePattern
-	if literal, ok := call.Args()[1].(interpreter.InterpretableConst); ok {
-		if pattern, ok := literal.Value().(types.String); ok {
-			once := sync.OnceValues(func() (*regexp.Regexp, error) { return compilePattern(string(pattern)) })
-			p.compile = func(string) (*regexp.Regexp, error) { return once() }
-		}
-	}
 	return p, nil
 }
 
@@ -65,8 +53,6 @@ type pausingCall struct {
 	builds bool
 	// copies is set if its result is a list with its own memory for each item.
 	copies bool
-	// compile is set for a call of matches.
-	compile func(pattern string) (*regexp.Regexp, error)
 }
 
 func (p *pausingCall) Eval(vars interpreter.Activation) ref.Val {
@@ -76,7 +62,7 @@ func (p *pausingCall) Eval(vars interpreter.Activation) ref.Val {
 func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 	args := argumentsOf(frame)
 	args.checkpoint()
-	if p.compile != nil {
+	if p.Function() == overloads.Matches {
 		return replaced(p, func(values ...ref.Val) ref.Val { return p.match(args, values[0], values[1]) }).Exec(frame)
 	}
 	before := args.containers
@@ -100,7 +86,7 @@ func (p *pausingCall) match(args *arguments, textValue, patternValue ref.Val) re
 	if !isText || !isPattern {
 		return types.NoSuchOverloadErr()
 	}
-	expression, err := p.compile(string(pattern))
+	expression, err := patterns.compile(string(pattern))
 	if err != nil {
 		return types.WrapErr(err)
 	}
