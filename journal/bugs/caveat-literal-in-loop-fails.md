@@ -13,4 +13,4 @@ that they were built for gives a boolean or an unknown, which cannot hold them.
 
 **Cost.** A prepared caveat keeps its constants, in proportion to its text. Strings that a loop builds still count on every turn.
 
-**Test.** `TestALiteralInALoopIsNotCountedOnEveryTurn` failed in all five cases without the fix.
+**Test.** `TestALiteralInALoopIsNotCountedOnEveryTurn` failed in all five cases without the fix. The script passes.

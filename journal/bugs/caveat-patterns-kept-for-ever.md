@@ -12,4 +12,4 @@ State: fixed.
 
 **Cost.** Patterns that do not fit are compiled again, so such a caveat is slow on every check, up to the check's deadline. Each match takes a read lock.
 
-**Test.** `TestCompiledPatternsAreKeptWithinALimit` found 66 MB and 89 MB kept without the fix.
+**Test.** `TestCompiledPatternsAreKeptWithinALimit` found 66 MB and 89 MB kept without the fix. The script passes.

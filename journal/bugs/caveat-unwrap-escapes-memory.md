@@ -13,4 +13,4 @@ protobuf's messages, such as `google.protobuf.ListValue{values: l}`, which count
 
 **Cost.** A caveat that holds over 16 MiB of such copies now fails.
 
-**Test.** `TestEveryCopyOfAListIsCounted` failed in all four cases without the fix.
+**Test.** `TestEveryCopyOfAListIsCounted` failed in all four cases without the fix. The script passes.

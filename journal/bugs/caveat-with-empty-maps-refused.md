@@ -15,4 +15,4 @@ opening. `orValue` no longer passes for closing a type, which had let `dyn(x).or
 
 **Cost.** The estimate still errs on the high side where about five `{}` feed one loop through conditions, or are inside loops over one another.
 
-**Test.** `TestEmptyListsAndMapsDoNotMakeACaveatComplex` failed without the fix, as did the `orValue` case of `TestTypesThatDoubleByInferenceAreRefused`.
+**Test.** `TestEmptyListsAndMapsDoNotMakeACaveatComplex` failed without the fix, as did the `orValue` case of `TestTypesThatDoubleByInferenceAreRefused`. The script passes.
