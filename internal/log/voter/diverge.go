@@ -11,13 +11,19 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// greetingTime is how long a lone voter that restarts listens for others, which call many times a second.
+// greetingTime is how long a voter of a small log that restarts listens for others, which call many times a second.
 const greetingTime = time.Second
 
-// unheard names the voters that a lone voter must hear from before it leads. Nobody vouches for it, so only they can
-// tell it that its disk is a copy from before the log grew. They are those that are listed, or that have called.
+// fewVoters reports whether all the voters on this one's disk could be a minority of a log that has grown since.
+// Their disks may then all be old copies, and vouch for each other.
+func (c *core) fewVoters() bool {
+	return c.raft == nil && c.roster.votes(c.id) && c.roster.voters() <= 2
+}
+
+// unheard names the voters that one of few must hear from before it leads, since only they can tell it that the log
+// has grown. They are those that are listed, or that have called, if they are enough to have made the few a minority.
 func (c *core) unheard() (names []string) {
-	if c.raft != nil || !c.roster.onlyVoter(c.id) {
+	if !c.fewVoters() || c.roster.voters() == 2 && len(c.peers) < 4 {
 		return nil
 	}
 	for _, p := range c.peers {
@@ -29,10 +35,10 @@ func (c *core) unheard() (names []string) {
 	return names
 }
 
-// listening reports whether a lone voter is still giving others the time to call.
+// listening reports whether one of few voters is still giving others the time to call.
 func (c *core) listening() bool {
 	reachable := c.config.Endpoint != nil && !c.config.Private
-	return reachable && c.raft == nil && c.roster.Index > 0 && c.roster.onlyVoter(c.id) && c.uptime() < greetingTime
+	return reachable && c.roster.Index > 0 && c.fewVoters() && c.uptime() < greetingTime
 }
 
 // outgrown reports whether Raft would let this voter lead alone, although the members are known to have changed since.

@@ -14,6 +14,9 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 )
 
+// laterDiskWait is how long a later disk is given to be heard from. A voter that has just started needs a moment.
+const laterDiskWait = 2 * healthyTime
+
 // claim is one run's title to a voter's name. Of two processes with one name, only the later claim counts.
 //
 // A run greets the others with its claim. Each keeps the latest that it has heard of for every name, passes those on
@@ -21,13 +24,16 @@ import (
 // that run's claim is on its disk. So every majority that could include a replaced run includes a voter that refuses
 // it, and that has told the leader or the candidate. A generation is a time only so that a first guess is seldom too
 // low: a run that has not been vouched for claims again, above the one that it was refused for.
+//
+// Claims are ordered first by the disk that they are made with. So the runs of a machine that has been replaced, however
+// late they start, come before its replacement's, and no voter that takes one can pass it on as the later.
 type claim struct {
-	_                      struct{} `cbor:",toarray"`
-	Voter, Generation, Run uint64
+	_                            struct{} `cbor:",toarray"`
+	Voter, Disk, Generation, Run uint64
 }
 
 func (a claim) before(b claim) bool {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Run, b.Run)) < 0
+	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Run, b.Run)) < 0
 }
 
 // claims holds the latest claim to each name. It is replaced, never changed, since envelopes share it.
@@ -69,6 +75,9 @@ type identifying struct {
 	// rival says where another process with this voter's name was running, as of the uptime rivalAt.
 	rival   string
 	rivalAt time.Duration
+	// laterDisk is the claim of a later disk than this run's, or nil. It was first heard of at the uptime laterDiskAt.
+	laterDisk   *claim
+	laterDiskAt time.Duration
 }
 
 func (c *core) identity() *identity {
@@ -148,11 +157,26 @@ func (c *core) hearClaim(heard claim) {
 			c.forgetRun(p)
 			c.doubtReads(heard)
 		}
+	case c.raft == nil && heard.Disk > c.claims.of(c.id).Disk && c.lastPosition().Index > 0:
+		if c.laterDisk == nil {
+			c.laterDiskAt, c.standing = c.uptime(), recovery.Lossy // It lacks whatever the later disk has acknowledged.
+			c.takeNote()
+		}
+		c.laterDisk = &heard
 	case c.raft == nil:
 		c.claimAbove(heard)
 	default:
 		c.stop(fmt.Errorf("a later process named %s has taken its place in the log, so this one must stay stopped", c.self.Name))
 	}
+}
+
+// superseded reports whether this run must still leave its name to a later disk. Once no voter has heard from that for
+// a while, this disk is just an old copy, and claims the name anew.
+func (c *core) superseded() bool {
+	if c.laterDisk != nil && c.uptime()-max(c.laterDiskAt, c.rivalAt) > laterDiskWait {
+		c.claimAbove(*c.laterDisk)
+	}
+	return c.laterDisk != nil
 }
 
 // claimAbove begins a new run, for which nobody has vouched yet.
@@ -161,7 +185,12 @@ func (c *core) claimAbove(earlier claim) {
 	rand.Read(random[:])
 	now := uint64(max(c.config.Clock().UnixMicro(), 0))
 	c.incarnation = binary.BigEndian.Uint64(random[:])
-	c.setClaim(claim{Voter: c.id, Generation: max(earlier.Generation+1, now), Run: c.incarnation})
+	disk := c.claims.of(c.id).Disk
+	if earlier.Disk > disk || c.lastPosition().Index == 0 {
+		disk = max(earlier.Disk+1, now)
+	}
+	c.laterDisk = nil
+	c.setClaim(claim{Voter: c.id, Disk: disk, Generation: max(earlier.Generation+1, now), Run: c.incarnation})
 	for _, p := range c.peers {
 		p.report = nil
 		p.disconnect()

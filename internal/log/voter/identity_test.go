@@ -96,6 +96,71 @@ func TestOldMachineThatBootsLeavesItsReplacementAlone(t *testing.T) {
 	})
 }
 
+func TestOldMachineNeverUnseatsItsReplacement(t *testing.T) {
+	replace := func(g *group) (old, twin *host) {
+		old = g.hosts[2]
+		g.kill(old)
+		twin = g.addTwin(old)
+		g.start(twin)
+		g.awaitServing(twin)
+		return old, twin
+	}
+	t.Run("through a voter that restarts", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			old, twin := replace(g)
+			g.start(old)
+			for range 4 {
+				time.Sleep(2 * time.Second)
+				g.kill(g.hosts[1])
+				g.start(g.hosts[1])
+			}
+			g.mustStop(old, "is running at "+twin.member.Addr)
+			g.mustHold(twin, g.write(g.hosts[0], "kept"), "kept")
+		})
+	})
+	for name, twinRestarts := range map[string]bool{"that has the only copy of a write": false, "in a cold start": true} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				old, twin := replace(g)
+				resting, lost := g.hosts[0], g.hosts[1]
+				g.kill(resting)
+				revision := g.write(twin, "kept")
+				g.kill(lost)
+				wipe(lost)
+				if twinRestarts {
+					g.kill(twin)
+				}
+				g.start(old)
+				time.Sleep(3 * time.Second)
+				g.start(lost, resting)
+				if twinRestarts {
+					time.Sleep(time.Second)
+					g.start(twin)
+				}
+				g.mustHold(resting, revision, "kept")
+				g.mustHold(twin, revision, "kept")
+			})
+		})
+	}
+}
+
+func TestDisksOfTwoVotersDoNotLeadALogOfFive(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		first := slices.Clone(g.hosts)
+		old := []*vfs.MemFS{first[0].copyDisk(), first[1].copyDisk()}
+		g.grow(5)
+		revision := g.write(g.hosts[4], "kept")
+		time.Sleep(time.Second)
+		g.kill(g.hosts...)
+		first[0].disk, first[1].disk = old[0], old[1]
+		g.start(first...)
+		time.Sleep(5 * time.Second)
+		g.mustNotWrite(first...)
+		g.start(g.hosts[2:]...)
+		g.mustHold(first[0], revision, "kept")
+	})
+}
+
 // grow adds voters in the next regions.
 func (g *group) grow(to int) {
 	g.Helper()

@@ -157,7 +157,8 @@ func (c *core) openLinks(p *peer) {
 
 func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
 	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
-	greeting := hello{From: c.self, To: to.Name, Incarnation: c.incarnation, Generation: c.claims.of(c.id).Generation}
+	own := c.claims.of(c.id)
+	greeting := hello{From: c.self, To: to.Name, Incarnation: c.incarnation, Disk: own.Disk, Generation: own.Generation}
 	if c.config.Endpoint != nil {
 		c.workers.Go(func() { c.keepOpen(ctx, l, to.Addr, greeting, opened) })
 	}

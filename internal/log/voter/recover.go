@@ -70,7 +70,7 @@ func (c *core) gather() recovery.Survey {
 // survey acts on the others' reports. It goes on after Raft has started, because the entry at the floor may
 // never have been committed, and may be gone with its only holder: then a later survey gives a lower one.
 func (c *core) survey() {
-	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy {
+	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy || c.superseded() {
 		return
 	}
 	s := c.gather()
@@ -271,7 +271,8 @@ func (c *core) problem() string {
 	case !seated:
 		return fmt.Sprintf("voter %s is not a member of the log; `pemba voter add` makes it one", c.self.Name)
 	case len(c.unheard()) > 0:
-		return fmt.Sprintf("voter %s is the only one that its disk names, which may be an old copy, so it must hear from %s, or be started without them in its list",
+		return fmt.Sprintf("voter %s has a disk that may be a copy from before the log grew, so it must hear from %s. If they are gone for good, "+
+			"take them out of its list, and if that is not enough run `pemba voter override`",
 			c.self.Name, strings.Join(c.unheard(), ", "))
 	case c.raft == nil && c.roster.onlyVoter(c.id):
 		return fmt.Sprintf("voter %s is starting", c.self.Name)

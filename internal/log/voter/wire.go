@@ -22,14 +22,14 @@ type hello struct {
 	From        Member
 	To          string
 	Incarnation uint64
-	// Generation is that of the sender's claim. Earlier releases make none, and would take a refusal for a welcome.
-	Generation uint64
+	// Disk and Generation are those of the sender's claim. Earlier releases make none, and would take a refusal for a welcome.
+	Disk, Generation uint64
 	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
 	Cluster [8]byte
 }
 
 func (h hello) claim() claim {
-	return claim{Voter: h.From.id(), Generation: h.Generation, Run: h.Incarnation}
+	return claim{Voter: h.From.id(), Disk: h.Disk, Generation: h.Generation, Run: h.Incarnation}
 }
 
 // envelope is one frame from a voter to another.
