@@ -21,6 +21,8 @@ type charge struct {
 	own                                *budget.Grant
 	// workBytes is the most that one of its long passes has been charged for.
 	workBytes int
+	// refused is set once the budget has refused it more.
+	refused bool
 }
 
 func (c *charge) begin(l *lane, r *Request) error {
@@ -49,6 +51,7 @@ func (c *charge) add(l *lane, listBytes int) (err error) {
 		err, c.ownBytes = c.own.Take(more), c.ownBytes+more
 	}
 	c.spareBytes += more
+	c.refused = c.refused || err != nil
 	return err
 }
 

@@ -56,6 +56,8 @@ type Result struct {
 type Outcome struct {
 	Result
 	Err error
+	// crowded is set if the check was refused memory.
+	crowded bool
 }
 
 // Receiver is told of checks that were started.

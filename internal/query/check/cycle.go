@@ -17,7 +17,9 @@ import (
 const (
 	// An error names the first cycleSteps steps of a cycle.
 	cycleSteps = 12
-	namingPage = 1000
+	// Naming reads up to namingPages pages, at least one for each level. Objects beyond that go by their type.
+	namingPage  = 1000
+	namingPages = 1000
 )
 
 // namer recovers the names of visited objects, which lists do not hold, from the stored
@@ -26,6 +28,7 @@ type namer struct {
 	task   *task
 	visits []eval.Visit
 	names  map[ident.ID]tuple.Object
+	pages  int
 }
 
 // cycleError names the sets that depend on their own negation.
@@ -37,7 +40,11 @@ func (t *task) cycleError(out *eval.Outcome) error {
 		if err != nil {
 			return err
 		}
-		sets = append(sets, tuple.Subject{Object: object, Relation: n.visits[i].Relation.Name}.String())
+		if r := n.visits[i].Relation; object == (tuple.Object{}) {
+			sets = append(sets, r.Type.Name+"#"+r.Name)
+		} else {
+			sets = append(sets, tuple.Subject{Object: object, Relation: r.Name}.String())
+		}
 	}
 	if len(cycle) > cycleSteps {
 		sets = append(sets, "...")
@@ -71,7 +78,11 @@ func (n *namer) learn(object tuple.Object, kind *plan.Kind) error {
 	r := n.task.engine.Replica
 	filter := kind.Filter()
 	filter.ResourceID = object.ID
-	for after := replica.Cursor(""); ; {
+	for after := replica.Cursor(""); n.pages < namingPages; {
+		if err := n.task.overdue(n.task.engine.clock()); err != nil {
+			return err
+		}
+		n.pages++
 		tuples, next, err := r.Scan(n.task.context(), n.task.view.Snapshot, filter, after, namingPage)
 		for _, t := range tuples {
 			n.names[r.Cluster().Of(t.Subject.Object)] = t.Subject.Object
@@ -80,4 +91,5 @@ func (n *namer) learn(object tuple.Object, kind *plan.Kind) error {
 			return err
 		}
 	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -146,6 +147,28 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 	if len(requests) > checkWindow { // Fewer end before their snapshot can be removed.
 		defer e.Replica.Pin(snapshot.Revision)()
 	}
+	outcomes, err := e.checkTogether(ctx, snapshot, requests)
+	if err != nil || len(requests) == 1 || !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.crowded }) {
+		return outcomes, err
+	}
+	// The call's own checks may have taken the room that one needed. So each is tried alone, until one is refused even then.
+	defer e.Replica.Pin(snapshot.Revision)()
+	for i := range outcomes {
+		if !outcomes[i].crowded {
+			continue
+		}
+		alone, err := e.checkTogether(ctx, snapshot, requests[i:i+1])
+		if err != nil {
+			return nil, err
+		}
+		if outcomes[i] = alone[0]; outcomes[i].crowded {
+			break
+		}
+	}
+	return outcomes, nil
+}
+
+func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
 	batch := Batch{engine: e, paced: true}
 	for started, ended := 0, 0; ended < len(requests); ended++ {

@@ -257,7 +257,7 @@ func (t *task) countDown() bool {
 
 func (t *task) finish(o Outcome) {
 	if o.Err != nil {
-		o.Result = Result{}
+		o.Result, o.crowded = Result{}, t.charge.refused
 	}
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)

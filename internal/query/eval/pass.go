@@ -83,7 +83,8 @@ type Visit struct {
 	// Parent indexes the visit that led here, which comes earlier.
 	Parent int32
 
-	value         value
+	// loop is the gate that stood in for value while the visit was busy, if any did.
+	value, loop   value
 	busy, stalled bool
 }
 
@@ -205,8 +206,10 @@ func (p *Pass) settle(root value) Outcome {
 	if out.Missing = slices.Compact(out.Missing); len(out.Missing) == 0 {
 		out.Visits = p.memo.visits
 		onCycle := p.negativeCycle(root, verdicts)
+		// Visits on the way to the cycle may share a gate with it, but it does not lead back to them.
+		first := slices.IndexFunc(out.Visits, func(v Visit) bool { return onCycle[v.loop] })
 		for i, v := range out.Visits {
-			if onCycle[v.value] {
+			if i >= first && onCycle[v.value] {
 				out.Cycle = append(out.Cycle, int32(i))
 			}
 		}

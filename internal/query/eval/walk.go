@@ -126,6 +126,7 @@ func (p *Pass) revisit(index int32) value {
 	visit := &p.memo.visits[index]
 	if visit.busy && visit.value == no {
 		visit.value = p.openLoop()
+		visit.loop = visit.value
 	}
 	return visit.value
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/lab/must"
@@ -12,33 +13,58 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-func TestALongCheckIsChargedForItsWorkingMemory(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-		c.MustWriteSchema(`definition user {}
+func writeLongCheck(c *testcluster.Client) {
+	c.MustWriteSchema(`definition user {}
 			definition doc {
 				relation parent: doc
 				relation viewer: user
 				relation banned: user
 				permission view = (viewer + parent.all(view)) - banned
 			}`)
-		rows := slices.Concat(numbered("doc:plan#parent@doc:d%d", 10_000), numbered("doc:d%d#viewer@user:ana", 10_000))
-		for page := range slices.Chunk(rows, 1000) {
-			c.MustWrite(testcluster.Touch(page...))
+	rows := slices.Concat(numbered("doc:plan#parent@doc:d%d", 10_000), numbered("doc:d%d#viewer@user:ana", 10_000))
+	for page := range slices.Chunk(rows, 1000) {
+		c.MustWrite(testcluster.Touch(page...))
+	}
+}
+
+// leaveForChecks has other keys each take half of what is left of the budget. Eight leave 512 KiB.
+func leaveForChecks(cluster *testcluster.Cluster, halvings int) {
+	overdraft := cluster.Nodes[0].Node.Budget.Open("other", budget.Checks)
+	must.Do(overdraft.Take(1 << 30))
+	for _, key := range numbered("key%d", halvings) {
+		for grant := cluster.Nodes[0].Node.Budget.Open(key, budget.Checks); grant.Spare(16<<10) == nil; {
+			continue
 		}
+	}
+}
+
+func TestALongCheckIsChargedForItsWorkingMemory(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		writeLongCheck(c)
 		for range 3 { // Its lists are then in memory.
 			if !c.MustAllow(wire.Latest(), anaMayView) {
 				t.Fatal("the check was denied")
 			}
 		}
-		overdraft := cluster.Nodes[0].Node.Budget.Open("other", budget.Checks)
-		defer overdraft.Close()
-		must.Do(overdraft.Take(1 << 30))
-		for _, key := range numbered("key%d", 8) { // Each takes half of what is left, which leaves 512 KiB.
-			for grant := cluster.Nodes[0].Node.Budget.Open(key, budget.Checks); grant.Spare(16<<10) == nil; {
-				continue
-			}
-		}
+		leaveForChecks(cluster, 8)
 		_, err := c.CheckPermission(t.Context(), checkRequest(wire.Latest(), anaMayView))
 		wantError(t, err, codes.Unavailable, "", "overloaded")
+	})
+}
+
+func TestTheChecksOfOneCallDoNotCrowdEachOtherOut(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		writeLongCheck(c)
+		leaveForChecks(cluster, 5)
+		check := checkRequest(wire.Latest(), anaMayView)
+		item := &v1.CheckBulkPermissionsRequestItem{Resource: check.Resource, Permission: check.Permission, Subject: check.Subject}
+		reply := must.Get(c.CheckBulkPermissions(t.Context(), &v1.CheckBulkPermissionsRequest{
+			Consistency: wire.Latest(), Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{item}, 16),
+		}))
+		for i, pair := range reply.Pairs {
+			if pair.GetItem().GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+				t.Errorf("item %d: %v", i, pair.GetResponse())
+			}
+		}
 	})
 }
