@@ -92,6 +92,9 @@ func (a *ascent) start() {
 
 // reach notes that the subject may be in object#name. The other arguments are as in candidate.
 func (a *ascent) reach(object tuple.Object, name string, r role, held operand, arrow *list) {
+	if _, seen := a.seen[tuple.Subject{Object: object, Relation: name}]; seen {
+		return // So is all that it leads to.
+	}
 	if r&sufficient != 0 {
 		held = operand{name: name}
 	}
@@ -133,17 +136,18 @@ func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list
 	return lists
 }
 
-func (a *ascent) read(l *list) {
+func (a *ascent) read(ctx context.Context, c *call, l *list) error {
 	var arrow *list
 	if l.from != "" {
 		arrow = l
 	}
-	a.follow(l, func(far tuple.Object, conditional bool) {
+	return a.follow(l, func(far tuple.Object, conditional bool) error {
 		if conditional {
 			a.reach(far, l.leads, l.role&^sufficient, operand{}, arrow)
 		} else {
 			a.reach(far, l.leads, l.role, l.held, arrow)
 		}
+		return c.keepUp(ctx, a.sizeBytes())
 	})
 }
 
@@ -192,7 +196,12 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 			if len(a.doubtful) > 0 {
 				return a.settle(ctx, c)
 			}
-			a.refill(c.sizes.chunk)
+			for width := range c.sizes.chunk {
+				a.refill(width + 1)
+				if err := c.keepUp(ctx, a.sizeBytes()); err != nil {
+					return err
+				}
+			}
 			return a.step(ctx, c, a.read)
 		})
 		if err != nil {
@@ -206,7 +215,7 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 }
 
 func (a *ascent) sizeBytes() int {
-	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes
+	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes
 }
 
 // take drops the first n pending candidates.

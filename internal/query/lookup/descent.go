@@ -31,7 +31,7 @@ func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, _ 
 		if err := c.page(ctx, func() error { return d.step(ctx, c, d.read) }); err != nil {
 			return nil, nil, err
 		}
-		if err := c.charge(ctx, d.heldBytes+len(d.gates)*gateBytes); err != nil {
+		if err := c.charge(ctx, d.sizeBytes()); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -42,17 +42,20 @@ func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, _ 
 	return slices.DeleteFunc(d.leaves, func(l *list) bool { return l.role == 0 }), new(d.circuit), nil
 }
 
-func (d *descent) read(l *list) {
+func (d *descent) sizeBytes() int { return d.heldBytes + len(d.gates)*gateBytes }
+
+func (d *descent) read(ctx context.Context, c *call, l *list) error {
 	if l.leads == "" {
 		d.addLeaf(l)
-		return
+		return nil
 	}
-	d.follow(l, func(far tuple.Object, conditional bool) {
+	return d.follow(l, func(far tuple.Object, conditional bool) error {
 		to := l.gate
 		if conditional {
 			to = d.add(opaque, to)
 		}
 		d.push(d.visit(nil, far, l.leads, to)...)
+		return c.keepUp(ctx, d.sizeBytes())
 	})
 }
 
@@ -145,12 +148,14 @@ func arrowLists(s *schema.Schema, object tuple.Object, arrow *schema.Expr) []*li
 // formLists returns a list for each type and userset that object#relation allows.
 func formLists(object tuple.Object, relation *schema.Relation) []*list {
 	var lists []*list
+	seen := map[schema.Member]bool{}
 	for _, a := range relation.Allowed {
 		filter := tuple.Filter{
 			ResourceType: object.Type, ResourceID: object.ID, Relation: relation.Name,
 			SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
 		}
-		if !slices.ContainsFunc(lists, func(l *list) bool { return l.filter == filter }) {
+		if form := (schema.Member{Type: a.Type, Name: a.Relation}); !seen[form] {
+			seen[form] = true
 			lists = append(lists, &list{leads: a.Relation, filter: filter})
 		}
 	}

@@ -144,7 +144,7 @@ func (f *frontier) push(lists ...*list) {
 
 // step reads the next pages and hands each list to visit, which pushes it again if it wants more.
 // Steps start narrow, so that the first results do not wait for reads that they do not need.
-func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
+func (f *frontier) step(ctx context.Context, c *call, visit func(context.Context, *call, *list) error) error {
 	f.steps++
 	width := 0
 	for rows := min(c.sizes.chunk, 16*f.steps) * c.sizes.firstRows; rows > 0 && width < len(f.queue); width++ {
@@ -161,18 +161,23 @@ func (f *frontier) step(ctx context.Context, c *call, visit func(*list)) error {
 		groups[i] = nil
 		f.heldBytes -= len(group) * listBytes
 		for _, l := range group {
-			visit(l)
+			if err := visit(ctx, c, l); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
 // follow calls visit for each row that the list has read, and queues the list for the rest.
-func (f *frontier) follow(l *list, visit func(far tuple.Object, conditional bool)) {
+func (f *frontier) follow(l *list, visit func(far tuple.Object, conditional bool) error) error {
 	for _, r := range l.rows {
-		visit(l.far(r), r.condition != "")
+		if err := visit(l.far(r), r.condition != ""); err != nil {
+			return err
+		}
 	}
 	if l.rows = nil; l.more != "" {
 		f.push(l)
 	}
+	return nil
 }

@@ -16,6 +16,8 @@ import (
 const (
 	maxParked = 64
 	parkFor   = time.Minute
+	// stepBytes is how far a walk may run ahead of what it has been charged.
+	stepBytes = 8 << 20
 )
 
 // parking keeps walks between the pages of an answer. Without them each page would replay the reads of
@@ -59,6 +61,15 @@ func (c *call) charge(ctx context.Context, sizeBytes int) error {
 	}
 	c.chargedBytes += more
 	return nil
+}
+
+// keepUp is charge for the midst of a step, in which each row may add as much as the schema is long.
+// It lets through what an ordinary step adds, and ends the step if the call has ended.
+func (c *call) keepUp(ctx context.Context, sizeBytes int) error {
+	if err := ctx.Err(); err != nil || sizeBytes <= c.chargedBytes+stepBytes {
+		return err
+	}
+	return c.charge(ctx, sizeBytes)
 }
 
 // park keeps a copy of the walk, unless replaying it would be cheap or there is no room.

@@ -18,10 +18,17 @@ type plan struct {
 	// Under a member without a name are those from the object as a plain subject.
 	probes map[schema.Member][]rule
 	// wildcards holds the relationships to look for from a type's wildcard.
-	wildcards  map[string][]rule
-	closures   map[schema.Member][]rule
-	remainders map[remainderKey]*remainder
+	wildcards map[string][]rule
+	// closures is a cache, with room for closureRules rules. All of a chain's would take the square of its length.
+	closures     map[schema.Member][]rule
+	closureRules int
+	remainders   map[remainderKey]*remainder
 }
+
+const (
+	maxClosureRules = 1 << 15
+	ruleBytes       = 224
+)
 
 // rule leads to a member, by way of the relationships that match filter if it is a probe.
 type rule struct {
@@ -143,6 +150,11 @@ func (p *plan) closure(m schema.Member) []rule {
 		member := schema.Member{Type: m.Type, Name: r.leads}
 		return r.role != roles[r.leads] || member != p.goal && p.probes[member] == nil
 	})
+	if p.closureRules > maxClosureRules {
+		clear(p.closures)
+		p.closureRules = 0
+	}
 	p.closures[m] = found
+	p.closureRules += cap(found)
 	return found
 }
