@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -19,6 +20,13 @@ import (
 
 // callTimeout bounds one try of a standard call. It is longer than a node waits for the log.
 const callTimeout = 30 * time.Second
+
+const (
+	// slowestUplink is the fewest bytes in a second that uploadGrace allows for.
+	slowestUplink = 16 << 10
+	// firstUploadGrace bounds the uploadGrace of a second try. That of a third may fill callTimeout.
+	firstUploadGrace = 8 * time.Second
+)
 
 // repeatable lists the standard unary calls that only read.
 var repeatable = []string{
@@ -33,10 +41,10 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), c.key())...)
 	}
 	if deleted, ok := reply.(*v1.DeleteRelationshipsResponse); ok {
-		return inRound(ctx, deleted, func(ctx context.Context) error { return c.write(ctx, send) })
+		return inRound(ctx, deleted, func(ctx context.Context) error { return c.write(ctx, request, send) })
 	}
 	if slices.Contains(keyed, path.Base(method)) {
-		return c.write(ctx, send)
+		return c.write(ctx, request, send)
 	}
 	onlyReads, grace := slices.Contains(repeatable, path.Base(method)), callTimeout
 	if onlyReads {
@@ -47,23 +55,38 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 		if err != nil {
 			return err
 		}
-		if err := l.try(ctx, grace, send); !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
+		if err := l.try(ctx, grace, uploadGrace(request, refusals), send); !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
 			return err
 		}
 	}
 }
 
+// uploadGrace is the time that a try gets for its request to arrive. A ping waits behind a large request, so on a slow
+// uplink a healthy node looks down. A first try gets none, and so leaves a node that is down as soon as ever.
+func uploadGrace(request any, earlierTries int) time.Duration {
+	message, ok := request.(proto.Message)
+	if !ok || earlierTries == 0 {
+		return 0
+	}
+	slowest := time.Duration(proto.Size(message)) * time.Second / slowestUplink
+	return min(slowest, time.Duration(earlierTries*earlierTries)*firstUploadGrace)
+}
+
 // try makes a call once, and releases the link. If its node goes down, it waits for the answer only a grace longer.
-func (l *link) try(ctx context.Context, grace time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
+// That grows by upload only for a node that answers a ping first, which a frozen one cannot.
+func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
 	defer l.release()
 	try, cancel := context.WithTimeout(l.tie(ctx), callTimeout)
 	defer cancel()
+	l.addStandard(1)
+	defer l.addStandard(-1)
+	if upload > watchInterval && l.ping(try) {
+		grace += upload
+	}
 	defer context.AfterFunc(l.ctx, func() {
 		pause.For(try, grace)
 		cancel()
 	})()
-	l.addStandard(1)
-	defer l.addStandard(-1)
 	return l.failure(ctx, send(try, l.conn))
 }
 

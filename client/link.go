@@ -62,6 +62,8 @@ type link struct {
 	roundTrip time.Duration
 	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
 	silence time.Duration
+	// answered, unless it is nil, is closed by the node's next message.
+	answered chan struct{}
 }
 
 func newLink(n *node) *link {
@@ -208,10 +210,32 @@ func (l *link) await(wake chan struct{}, timer *time.Timer, limit time.Duration)
 	return true
 }
 
+// ping reports whether the node is heard from before the link or the context ends.
+func (l *link) ping(ctx context.Context) bool {
+	l.mu.Lock()
+	if l.answered == nil {
+		l.answered = make(chan struct{})
+	}
+	answered := l.answered
+	l.mu.Unlock()
+	pause.Wake(l.queued)
+	select {
+	case <-answered:
+		return true
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return false
+}
+
 func (l *link) receive(message []byte) error {
 	pause.Wake(l.heard)
 	l.mu.Lock()
 	l.silence = 0
+	if l.answered != nil {
+		close(l.answered)
+		l.answered = nil
+	}
 	l.mu.Unlock()
 	switch {
 	case len(message) > 0 && message[0] == checkstream.DirectoryFollows:

@@ -37,7 +37,7 @@ var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema"}
 //
 // A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.
 // So once one try is in doubt, only a token settles the write.
-func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.ClientConn) error) error {
+func (c *Client) write(ctx context.Context, request any, send func(context.Context, *grpc.ClientConn) error) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}
@@ -53,7 +53,7 @@ func (c *Client) write(ctx context.Context, send func(context.Context, *grpc.Cli
 			break
 		}
 		if err == nil {
-			err = l.try(l.limitLife(ctx), writeGrace, send)
+			err = l.try(l.limitLife(ctx), writeGrace, uploadGrace(request, tries), send)
 			if inDoubt(err) {
 				doubter = l
 			}
