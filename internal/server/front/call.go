@@ -121,6 +121,7 @@ func (call *Call) end(block []byte) {
 func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
+	c.hasCalls.Store(len(c.calls) > 0)
 	if call.cancelled {
 		c.cancelled--
 	}

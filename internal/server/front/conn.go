@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -47,6 +48,8 @@ type conn struct {
 	held     budget.Tally
 	ctx      context.Context
 	handlers sync.WaitGroup
+	// hasCalls says whether calls has any, to those who cannot take the lock.
+	hasCalls atomic.Bool
 
 	// The reader's own.
 	in                *bufio.Reader
@@ -315,17 +318,25 @@ func (c *conn) drain() {
 	c.wakeWriter()
 }
 
-// closeIfIdle has the reader end the connection, and tell the client that a call on its way may be sent again.
+// closeIfIdle begins to end the connection if it has no call. It does not wait for the lock, whose holder may be closing the socket.
 func (c *conn) closeIfIdle() bool {
-	if !c.mu.TryLock() {
+	if c.hasCalls.Load() {
 		return false
 	}
+	go c.leave()
+	return true
+}
+
+// leave has the reader end the connection, and tell the client that a call on its way may be sent again. One that has just begun is served.
+func (c *conn) leave() {
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.calls) > 0 {
-		return false
-	}
 	// This must come before the refusal of any stream, or the client would spend its one retry on this connection.
 	c.finalStream = min(c.finalStream, c.lastStream)
 	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
-	return c.socket.SetReadDeadline(time.Unix(1, 0)) == nil
+	if len(c.calls) > 0 {
+		c.wakeWriter() // The client closes it once it has its answers.
+		return
+	}
+	_ = c.socket.SetReadDeadline(time.Unix(1, 0)) // It fails only if the socket is closed already.
 }

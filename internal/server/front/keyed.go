@@ -21,7 +21,7 @@ type keyedSockets struct {
 func (k *keyedSockets) admit(s *socket) *status.Status {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	// A socket that has been read since the last round is spared for one more.
+	// A socket that has been read since the last round is spared in the first round, but not in the second.
 	for tries := 2 * k.order.Len(); k.order.Len() >= k.limit; tries-- {
 		if tries == 0 {
 			return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its limit on open files allows; "+
@@ -29,7 +29,9 @@ func (k *keyedSockets) admit(s *socket) *status.Status {
 		}
 		next := k.order.Front()
 		k.order.MoveToBack(next)
-		if other := next.Value.(*socket); !other.used.Swap(false) && other.closeIfIdle() {
+		other := next.Value.(*socket)
+		spared := other.used.Swap(false) && tries > k.order.Len()
+		if !spared && other.closeIfIdle() {
 			k.order.Remove(next)
 		}
 	}

@@ -1,11 +1,16 @@
 package front
 
 import (
+	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 func TestOnlyIdleConnectionsMakeRoom(t *testing.T) {
@@ -39,4 +44,21 @@ func TestOnlyIdleConnectionsMakeRoom(t *testing.T) {
 			t.Error(err)
 		}
 	}
+}
+
+func TestAnIdleConnectionMakesRoomWhileItsLockIsHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, client := serveInMemory(t)
+		must.Do(client.Invoke(withKey(t.Context()), echoMethod, wrapperspb.String("now"), new(text)))
+		synctest.Wait()
+		s.mu.Lock()
+		idle := slices.Collect(maps.Values(s.conns))[0]
+		s.mu.Unlock()
+		s.keyed.limit = 1
+		idle.mu.Lock() // As its writer does for a moment after each reply.
+		defer idle.mu.Unlock()
+		if refusal := s.keyed.admit(new(socket)); refusal != nil {
+			t.Error(refusal.Message())
+		}
+	})
 }

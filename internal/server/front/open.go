@@ -46,6 +46,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	}
 	client, identified := c.server.config.Identify(authorization)
 	c.client = client
+	c.hasCalls.Store(true) // From here on another connection may ask.
 	crowded := c.server.requested(c.socket, identified)
 	if identified && !c.keyed {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
@@ -60,6 +61,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer func() { c.hasCalls.Store(len(c.calls) > 0) }()
 	c.keyed = c.keyed || identified
 	c.lastStream = o.stream
 	switch {
