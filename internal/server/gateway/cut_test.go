@@ -12,6 +12,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -42,12 +43,7 @@ func wholeLines(body string) (count int, whole bool) {
 func TestAStreamIsWholeJSONOnlyOnceItHasEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reads, response := pausingReads{rows: make(chan struct{})}, httptest.NewRecorder()
-		handler := New(Config{
-			Register:     func(r grpc.ServiceRegistrar) { v1.RegisterPermissionsServiceServer(r, reads) },
-			Authenticate: func(string) error { return nil },
-			Open:         func(string, string) *budget.Grant { return nil }, MaxMessageBytes: 1 << 10,
-		})
-		go handler.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/relationships/read", strings.NewReader("{}")))
+		go reads.serve(t, response)
 		const rows = 3
 		for range rows {
 			reads.rows <- struct{}{}
@@ -62,4 +58,26 @@ func TestAStreamIsWholeJSONOnlyOnceItHasEnded(t *testing.T) {
 			t.Errorf("the stream is %q", response.Body)
 		}
 	})
+}
+
+func TestNoPartOfAStreamLooksWhole(t *testing.T) {
+	knownbug.Expect(t, "cut-stream-looks-whole", "looks whole", func(t *testing.T) {
+		reads, response := pausingReads{rows: make(chan struct{}, 2)}, httptest.NewRecorder()
+		reads.rows <- struct{}{}
+		reads.rows <- struct{}{}
+		close(reads.rows)
+		reads.serve(t, response)
+		first, _, _ := strings.Cut(response.Body.String(), "\n")
+		if _, whole := wholeLines(first); whole {
+			t.Error("a stream that a proxy cuts after its first line looks whole")
+		}
+	})
+}
+
+func (p pausingReads) serve(t *testing.T, response http.ResponseWriter) {
+	New(Config{
+		Register:     func(r grpc.ServiceRegistrar) { v1.RegisterPermissionsServiceServer(r, p) },
+		Authenticate: func(string) error { return nil },
+		Open:         func(string, string) *budget.Grant { return nil }, MaxMessageBytes: 1 << 10,
+	}).ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/relationships/read", strings.NewReader("{}")))
 }
