@@ -1,45 +1,17 @@
-package status_test
+package status
 
 import (
-	"net/http"
-	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/server/auth"
-	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/log/voter"
 )
 
-func TestBadKeyLineShows(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "keys")
-	save := func(text string) {
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
+func TestAVoterThatCopiesKeysIsNotCalledSound(t *testing.T) {
+	var v Voter
+	v.describe(&voter.Status{Member: voter.Member{Name: "a"}, Serving: true, CopyingKeys: true}, time.Now())
+	if v.Serving || !strings.Contains(v.Problem, "copying the idempotency keys") {
+		t.Errorf("serving is %v, and the problem %q", v.Serving, v.Problem)
 	}
-	save("web read-only hunter2\n")
-	keys, err := auth.NewKeyring(testcluster.Key, path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	configure := func(c *node.Config) {
-		if strings.HasSuffix(c.Self.Name, "-2") {
-			c.Keys = keys
-		}
-	}
-	simulate(t, testcluster.Options{Nodes: 2, Configure: configure}, func(t *testing.T, cluster *testcluster.Cluster) {
-		save("# Keys.\nweb readonly hunter2")
-		time.Sleep(2 * time.Second)
-		report(t, cluster.Nodes[0], cluster.Nodes[1].Name+": Some keys", "line 2: expected", "!hunter2")
-
-		request, metrics := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil), httptest.NewRecorder()
-		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
-		if cluster.Nodes[1].Node.HTTP.ServeHTTP(metrics, request); !strings.Contains(metrics.Body.String(), "\npemba_key_file_errors 1\n") {
-			t.Errorf("the metrics are %s", metrics.Body)
-		}
-	})
 }

@@ -33,6 +33,8 @@ const (
 	keyTimeout = 30 * time.Second
 	// keySurveyTimeout is how long the voters have to say what their indexes hold.
 	keySurveyTimeout = 2 * time.Second
+	// keyPatience is how long a silent voter is waited for, before keys that only it may have are given up.
+	keyPatience = 15 * time.Second
 )
 
 // keyQuestion is put to another voter's index, which must have reached a revision of the same history.
@@ -177,22 +179,46 @@ func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyA
 
 // completeKeys copies the keys that this voter never applied, whenever there are any.
 func (v *Voter) completeKeys() {
+	var since time.Time // Of the first try, or the last at which a voter had them all.
 	for v.keys.AwaitIncomplete(v.running) {
+		if since.IsZero() {
+			since = time.Now()
+		}
 		missed := v.keys.Incomplete()
-		if err := v.copyKeys(missed); err != nil {
+		err := v.copyKeys(missed, time.Since(since) > keyPatience)
+		if source := v.keySource.Swap(nil); source != nil || err == nil {
+			since = time.Time{}
+		}
+		if err != nil {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
 			pause.For(v.running, keyPause)
 		} else {
 			v.keys.Complete(missed)
 		}
-		v.keySource.Store(nil)
 	}
 }
 
+// lacksKeys reports whether the index has yet to be copied, or to learn that it must be.
+func (c *core) lacksKeys() bool {
+	return c.machine.Format() >= format.Level3 && (c.keys.Reached() < c.machine.Revision || c.keys.Incomplete() != 0)
+}
+
+// mayNeedKeysOf reports whether a member is up, and another has yet to copy the keys.
+func (c *core) mayNeedKeysOf(id uint64) bool {
+	if p := c.peers[id]; p != nil && !c.healthy(p) {
+		return false
+	}
+	return slices.ContainsFunc(c.members.Seats, func(s seat) bool {
+		p := c.peers[s.id()]
+		return s.id() != id && (p == nil && c.lacksKeys() || p != nil && c.healthy(p) && p.report.LacksKeys)
+	})
+}
+
 // copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,
-// it takes what a majority has.
-func (v *Voter) copyKeys(through tuple.Revision) error {
+// it takes what a majority has, but not while one that may have them all is healthy, or has only just gone silent.
+func (v *Voter) copyKeys(through tuple.Revision, waited bool) error {
 	peers := slices.Clone(v.Status().Peers)
+	mayGiveUp := slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == v.config.Name })
 	slices.SortStableFunc(peers, comparePeers)
 	var partial []string
 	for _, p := range peers {
@@ -201,6 +227,7 @@ func (v *Voter) copyKeys(through tuple.Revision) error {
 		}
 		switch a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through}); {
 		case err != nil:
+			mayGiveUp = mayGiveUp && waited && !p.Healthy
 		case a.Incomplete:
 			partial = append(partial, p.Addr)
 		default:
@@ -208,7 +235,7 @@ func (v *Voter) copyKeys(through tuple.Revision) error {
 			return v.copyKeysFrom(p.Addr, through, true)
 		}
 	}
-	if len(peers) == 0 || 2*(len(partial)+1) <= len(peers) {
+	if !mayGiveUp || 2*(len(partial)+1) <= len(peers) {
 		return errors.New("too few voters answer")
 	}
 	for _, addr := range partial {

@@ -3,11 +3,14 @@ package voter
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -95,6 +98,51 @@ func TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas(t *testing.T) {
 			wantKept(h)
 			g.eventually("the keys to be copied", func() bool { return h.keys.Incomplete() == 0 })
 		}
+		wantKept(g.hosts...)
+	})
+}
+
+// slowKeys makes each write to a voter's index take seconds, as the copy of a large one does.
+func slowKeys(fs vfs.FS) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, keysFolder) && strings.HasSuffix(op.Path, ".log") {
+			time.Sleep(4 * time.Second)
+		}
+		return nil
+	}))
+}
+
+func TestAVoterLeavesOnlyOnceItsKeysHaveBeenCopied(t *testing.T) {
+	withForgottenKey(t, 1, func(g *group, wantKept func(...*host)) {
+		old := g.hosts[0]
+		fresh := g.addHost("fresh", old.member.Region)
+		fresh.wrap = slowKeys
+		g.members = append(g.members, fresh.member)
+		g.start(fresh)
+		g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		g.kill(old)
+		if fresh.keys.Incomplete() != 0 {
+			g.Error("the old voter left before its keys were copied")
+		}
+		wantKept(fresh)
+	})
+}
+
+func TestKeysAreNotGivenUpWhileAVoterIsBrieflySilent(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		emptied, whole := g.hosts[:2], g.hosts[2]
+		g.kill(g.hosts...)
+		for _, h := range emptied {
+			g.must(h.disk.RemoveAll(h.disk.PathJoin("log", keysFolder)))
+		}
+		g.start(g.hosts...)
+		for slices.ContainsFunc(emptied, func(h *host) bool { return h.Status().Recovering }) {
+			time.Sleep(time.Millisecond)
+		}
+		heal := g.cut(emptied, []*host{whole})
+		time.Sleep(keyPatience * 3 / 4)
+		heal()
+		g.awaitServing(g.hosts...)
 		wantKept(g.hosts...)
 	})
 }

@@ -84,6 +84,9 @@ func (c *core) completeSwap() {
 }
 
 func (c *core) unseat(name string) {
+	if c.mayNeedKeysOf(Member{Name: name}.id()) {
+		return
+	}
 	seats := slices.DeleteFunc(slices.Clone(c.members.Seats), func(s seat) bool { return s.Name == name })
 	for i := range seats {
 		if seats[i].Replaces == name {

@@ -27,6 +27,8 @@ type Status struct {
 	Problem string
 	// Recovering is set from a start until the voter holds all that it may have acknowledged before.
 	Recovering bool
+	// CopyingKeys is set while it copies the idempotency keys of another voter, which must keep its disk until then.
+	CopyingKeys bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
 	// Testimony is what it tells a voter that has restarted.
@@ -68,7 +70,7 @@ func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.stranded(), Testimony: c.ownReport(),
+		Unvouched: c.stranded(), Testimony: c.ownReport(), CopyingKeys: c.keys.Incomplete() != 0,
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
 		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}

@@ -90,6 +90,8 @@ type report struct {
 	Format format.Level
 	// Cold is set until it has applied a sitting leader's batch in this run. See epoch.go.
 	Cold bool
+	// LacksKeys is set until it has copied the idempotency keys that it never applied.
+	LacksKeys bool
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {
