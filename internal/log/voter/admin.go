@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -101,7 +102,7 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 		switch absent := first && !leaving && r.Remove != ""; {
 		case absent && r.Add == nil:
 			return fmt.Errorf("there is no voter named %s", r.Remove)
-		case absent && !leader.Reseated:
+		case absent && !leader.Reseated && leader.Format >= format.Level3: // Earlier releases do not say.
 			return fmt.Errorf("the log that %s leads has never had a voter named %s, so do not retire that one. If %s was started with no voter of "+
 				"the old log in its list, it has founded another cluster: list both, and start it again with an empty disk", leader.Name, r.Remove, r.Add.Name)
 		}

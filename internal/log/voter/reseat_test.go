@@ -1,9 +1,13 @@
 package voter
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 func TestSwapUnderLoad(t *testing.T) {
@@ -51,4 +55,18 @@ func TestSwapUnderLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASwapThatAnEarlierReleaseHasFinishedMayBeRepeated(t *testing.T) {
+	withHosts(t, 0, func(g *group) {
+		fresh := Member{Name: "fresh", Region: "us-east", Addr: "fresh:1"}
+		earlier, err := mesh.Listen(g.network.Host(fresh.Name), fresh.Addr, nil)
+		g.must(err)
+		defer earlier.Close()
+		mesh.Handle(earlier, statusMethod, func(context.Context, struct{}) (Status, error) {
+			return Status{Member: fresh, Format: format.Level2, Leader: fresh.Name, Peers: []Peer{{Member: fresh}}}, nil
+		})
+		g.members = []Member{fresh}
+		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh, Remove: "gone"}))
+	})
 }

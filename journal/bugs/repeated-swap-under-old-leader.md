@@ -1,0 +1,15 @@
+# Repeating a finished swap failed under a leader of 0d57b4c
+
+State: fixed. Caused in this round.
+
+**Found by** an independent tester (a model), working on the fixes of voters' identity.
+
+**How it showed.** During an upgrade, a second `pemba voter add --replace` said that the log had never had the replaced voter.
+
+**Cause.** The command reads that from a field which earlier releases do not send.
+
+**Fix.** It reads the field only from a leader of this release. A cluster that a new voter founds by mistake has one.
+
+**Cost.** None.
+
+**Test.** `TestASwapThatAnEarlierReleaseHasFinishedMayBeRepeated`, against a stand-in for the old leader, fails without the fix.
