@@ -1,0 +1,48 @@
+# The manual's exceptions and contradictions
+
+A reading of the manual at 0d57b4c, by a model that had not written it, found 18 exceptions to the promises and 16 places where documents contradicted each other or the brief. This is how each was settled.
+A name links to the file of that bug.
+
+## Exceptions
+
+| | The exception | Now |
+|---|---|---|
+| 1 | A write that failed may be saved, and a retry without a key can undo a revocation | Stays: a lost reply cannot be told from a lost request. But [a refusal is now definite](bugs/refused-write-lands.md), and [an old try cannot land late](bugs/acked-write-applied-twice.md) |
+| 2 | A key lasts a day only below 40 writes a second | [Mended](bugs/keys-forgotten-early.md), up to a rate that the voters' disks set |
+| 3 | Disks, clocks and credentials are assumed sound | Narrowed: a node [notices a stopped or slow clock](bugs/stopped-node-clock.md). The rest stays |
+| 4 | A restart needs four voters of five, and only one disk may be old | [Any minority may be old](bugs/two-old-voter-disks.md). That costs availability: a cold start needs all five |
+| 5 | `--accept-loss` reuses revisions, and a restore loses history | [The tokens of lost writes are refused](bugs/reused-revisions.md). [A restore still loses later writes](bugs/restore-loses-later-writes.md) |
+| 6 | `pemba serve` has one copy, and three regions can lose only one | Stays: that is what a majority is |
+| 7 | A busy node may answer from before a large import | No exception: it is within P4's 5 s, and tokens are honoured |
+| 8 | History shrinks on a full disk | Stays. The alternative is to stop. A snapshot that is gone is refused, and undo refuses a period that it cannot see |
+| 9 | Deep unions fail at some snapshots and not at others | [Mended](bugs/depth-depends-on-node.md) |
+| 10 | Large deletions and imports delay other calls | Stays. It fails none, and removing it is speed work |
+| 11 | A cut pipe looks whole, and `--dry-run` does not look for existing rows | [No reader can see such a cut](bugs/import-changes-rows.md). The real run finds existing rows, and then imports nothing |
+| 12 | Undo's options, and the same filter from the same key | [The filter now blocks an undo](bugs/undo-gives-back-access.md). `--in-parts` and `--allow-skips` stay, since the operator asks for them |
+| 13 | A key with types learns about other types | [No fix keeps answers exact](bugs/limited-key-learns-members.md) |
+| 14 | Stored dead bans stay unapplied, and status is one node's view | See [the ban](bugs/stored-dead-ban.md). Status now [says what it does not know](bugs/status-untrue.md) |
+| 15 | The Go client resumes no stream, and other clients must retry | Stays, but [streams leave a paused node](bugs/streams-never-fail-over.md), and the API page gives other clients a config that retries |
+| 16 | No downgrade; the first version's nodes ignore keys; an old segment may be swapped | Stays: [released programs](bugs/first-release-upgrade.md) and [their files](bugs/swapped-table.md) cannot be changed |
+| 17 | Much was never run | Stays, and the README says so |
+| 18 | Checks are fast only in memory, and some workloads fail checks | Stays: see [heavy writes](bugs/heavy-writes-fail-checks.md) and [starts](bugs/checks-fail-after-a-start.md) |
+
+## Contradictions
+
+| | The contradiction | Now |
+|---|---|---|
+| 1 | A write is saved "only" when acknowledged, yet a failed one may be saved | P1 keeps the brief's words, and its page says that they are about what a caller can count on |
+| 2 | The brief's peak, against the README's figures | The README says that the peak is missed, and that 30 billion are [beyond this version](bugs/beyond-this-version.md) |
+| 3 | The brief shares subproblems, and we share lists | The README says so |
+| 4 | P4, against later pages of a read | P4 is about checks, and now says so. [The pages stay old](bugs/later-pages-are-old.md), which is a known issue |
+| 5 | A lookup's later page may omit what was granted since the first | Stays, and the page says how to get one snapshot. It lists nothing that was revoked |
+| 6 | A key lasts a day, 5 minutes or 6 | A day everywhere, with the disk that this needs |
+| 7 | Upgrades go in any order, but not from the first version | The procedure now names that case |
+| 8 | When a new node is healthy, and whether it answers before it has caught up | Health waits for the skeleton. A node without its slots reads from peers at a proven snapshot, and never from its own old disk, so P6 holds. The changelog's line is of the second version |
+| 9 | Service goes on without two regions, but one more restart stops it | The table of what failures cost has [that row](bugs/restart-in-a-bare-majority.md) |
+| 10 | A request past a limit changes nothing, but writes past 256 MiB are kept | See [that bug](bugs/object-past-its-limit.md) |
+| 11 | `UNAVAILABLE` means "retry", but lasts past 256 MiB | The same |
+| 12 | 4,000,000 visits, or four times that | The table of limits gives both |
+| 13 | Clients work "unchanged", but some schemas and calls differ | The libraries do. The README and the migration page point to the differences |
+| 14 | A restart behind a balancer fails no check, or only if it notices in time; one process at a time, or three | The procedure has the condition, and allows one node of each region |
+| 15 | A token costs nothing and never expires, but a check may wait, and a restore refuses later ones | The table says when a check waits, and that a token does not expire with age. That of a lost write must be refused |
+| 16 | The changelog called 0d57b4c unreleased | It is the third version |
