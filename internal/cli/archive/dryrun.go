@@ -17,7 +17,7 @@ func (im *Importer) DryRun(ctx context.Context, report func(error), files ...Fil
 		line int
 	}
 	seen := map[[16]byte]place{}
-	for next, err := range im.rows(files) {
+	for next, err := range r.rows(files) {
 		if ctx.Err() != nil {
 			return sound, context.Cause(ctx)
 		}

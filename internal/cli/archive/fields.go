@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode"
 
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -19,6 +20,9 @@ type Columns struct {
 	// Zone, if set, is that of the times that name none.
 	Zone        *time.Location
 	Backslashes Backslashes
+
+	// schema, if set, tells a row from prose.
+	schema *schema.Schema
 }
 
 // field is a part of a relationship. Those before subjectRelation are required.

@@ -54,6 +54,13 @@ const overwriteRemedy = "remove it, or pass --overwrite"
 // visitor takes a row, or why there is none on its line, and reports whether to go on.
 type visitor func(row, error) bool
 
+// rows reads the files by the run's columns and schema.
+func (r *run) rows(files []File) iter.Seq2[row, error] {
+	c := r.Columns
+	c.schema = r.schema
+	return c.rows(files)
+}
+
 // rows yields the rows of the files. After an error it goes on with the next row or, if it cannot, the next file.
 func (c Columns) rows(files []File) iter.Seq2[row, error] {
 	return func(yield func(row, error) bool) {

@@ -1,6 +1,9 @@
 package archive
 
 import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,6 +11,7 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 // readExport returns the rows of a file up to its first error.
@@ -57,6 +61,58 @@ func TestWhatPsqlWroteGivesItsRowsOrNamesTheCause(t *testing.T) {
 			}
 		}
 	}
+}
+
+// withNotes returns a header and a row for each note, whose column is the given one.
+func withNotes(column int, notes ...string) (table [][]string, rows []string) {
+	table = append(table, slices.Insert(slices.Clone(fieldNames[:subjectRelation]), column, "note"))
+	for i, note := range notes {
+		id := fmt.Sprint(column, "-", i)
+		table, rows = append(table, slices.Insert([]string{"doc", id, "viewer", "user", "ana"}, column, note)), append(rows, "doc:"+id+"#viewer@user:ana")
+	}
+	return table, rows
+}
+
+func TestAQuotedNoteOfSeveralLinesImportsInAnyColumn(t *testing.T) {
+	f := start(t, testSchema)
+	f.Ignored, f.Overwrite = []string{"note"}, true
+	var all []string
+	for column := range int(subjectRelation) + 1 {
+		table, rows := withNotes(column, "two\nlines", "\n", "a, b\n\n\"c\"\n", "cc: ana, bob, carl, dave, erin, fred\nred;green;blue;black;white;pink\nbye")
+		for _, delimiter := range delimiters {
+			var text bytes.Buffer
+			w := csv.NewWriter(&text)
+			w.Comma = delimiter
+			must.Do(w.WriteAll(table))
+			sound, err := f.DryRun(t.Context(), func(err error) { t.Errorf("%q: %v", &text, err) }, File{Name: "dry", Reader: bytes.NewReader(text.Bytes())})
+			if err != nil || sound != len(rows) {
+				t.Fatalf("%d rows are sound: %v", sound, err)
+			}
+			must.Get(f.Import(t.Context(), File{Name: "notes.csv", Reader: &text}))
+		}
+		all = append(all, rows...)
+	}
+	f.want(all)
+}
+
+func TestStrayQuotesInAnyColumnHideNoRow(t *testing.T) {
+	f := start(t, testSchema)
+	f.Ignored = []string{"note"}
+	for column := range int(subjectRelation) + 1 {
+		for _, notes := range [][]string{{`"`, `"`}, {`"big`, "", `5"`}, {"\"two\nlines", "", `5"`}} {
+			table, _ := withNotes(column, notes...)
+			for _, delimiter := range delimiters {
+				var text bytes.Buffer
+				for _, cells := range table {
+					fmt.Fprintln(&text, strings.Join(cells, string(delimiter)))
+				}
+				if _, err := f.Import(t.Context(), File{Name: "notes", Reader: bytes.NewReader(text.Bytes())}); err == nil || !strings.Contains(err.Error(), "a quote opens") {
+					t.Errorf("%q gave %v", &text, err)
+				}
+			}
+		}
+	}
+	f.want(nil)
 }
 
 func TestAFileThatWasCutInsideItsLastIDIsRefused(t *testing.T) {

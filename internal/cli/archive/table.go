@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const delimiters = ",\t;|"
@@ -32,8 +34,8 @@ type table struct {
 	// unread is what the parser has yet to be given of the current line, and rowBytes what it has had of this row.
 	unread   bytes.Buffer
 	rowBytes int
-	// swallowed is a further line of this row that would be a sound row by itself, or zero.
-	swallowed int
+	// span holds the lines of this row.
+	span []row
 }
 
 // tableAt returns the table whose header is the current line, or nil if that does not name two fields.
@@ -122,7 +124,7 @@ func (t *table) cells() ([]string, error) {
 	if t.Backslashes == Copy {
 		return splitCopy(first.text, t.delimiter), nil
 	}
-	t.rowBytes, t.swallowed = 0, 0
+	t.rowBytes, t.span = 0, append(t.span[:0], first)
 	t.unread.WriteString(first.text + "\n")
 	cells, err := t.parser.Read()
 	if errors.Is(err, csv.ErrBareQuote) && t.lines.line == first.line {
@@ -135,10 +137,37 @@ func (t *table) cells() ([]string, error) {
 	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 		return nil, bad.Err
 	}
-	if t.swallowed != 0 {
-		return nil, fmt.Errorf("a quote opens here and takes in line %d, which is a row itself if quotes are plain text; %s", t.swallowed, csvRemedy)
+	if err != nil || len(t.span) == 1 {
+		return cells, err
 	}
-	return cells, err
+	return cells, t.checkNoneHidden(cells)
+}
+
+// checkNoneHidden refuses a row of several lines if one of them is another row by itself, as it is between two stray
+// quotes. The line that holds all of this row's values is no other, and neither is prose that names no type.
+func (t *table) checkNoneHidden(cells []string) error {
+	quoted, _ := t.relationship(cells) // The caller reports a bad row.
+	plainRows, hidden := 0, 0
+	for _, line := range t.span {
+		plain, err := t.relationship(strings.Split(line.text, string(t.delimiter)))
+		if err != nil || !t.namesAType(plain) {
+			continue
+		}
+		if plainRows++; plain != quoted {
+			hidden = line.line
+		}
+	}
+	// The first and last lines hold real values, which a few words of prose and their punctuation may complete.
+	atEdge := hidden == t.span[0].line || hidden == t.lines.line
+	if hidden == 0 || plainRows == 1 && atEdge && strings.ContainsRune(",;", t.delimiter) {
+		return nil
+	}
+	return fmt.Errorf("a quote opens here and takes in line %d, which is a row itself if quotes are plain text; %s, or leave the quoted column out", hidden, csvRemedy)
+}
+
+func (t *table) namesAType(text string) bool {
+	parsed, err := tuple.Parse(text)
+	return err != nil || t.schema == nil || t.schema.Definition(parsed.Resource.Type) != nil || t.schema.Definition(parsed.Subject.Type) != nil
 }
 
 // Read gives the parser a further line only when it asks, for a quoted cell that goes on there.
@@ -147,9 +176,7 @@ func (t *table) Read(into []byte) (int, error) {
 		if t.rowBytes > maxLineBytes || !t.lines.next() {
 			return 0, io.EOF
 		}
-		if _, err := t.relationship(strings.Split(t.lines.text, string(t.delimiter))); err == nil {
-			t.swallowed = t.lines.line
-		}
+		t.span = append(t.span, t.lines.row)
 		t.unread.WriteString(t.lines.text + "\n")
 	}
 	n, err := t.unread.Read(into)
