@@ -32,7 +32,7 @@ func TestEveryStepIsAValidWrite(t *testing.T) {
 		var current *schema.Schema
 		for i, step := range c.Steps {
 			if step.Schema != nil {
-				if strands, err := schema.Stranded(current, step.Schema); err != nil || len(strands) > 0 {
+				if strands, err := schema.Stranded(current, step.Schema, schema.Free); err != nil || len(strands) > 0 {
 					t.Fatalf("%s, step %d strands %v: %v", c.Name, i, strands, err)
 				}
 				current = step.Schema

@@ -70,7 +70,7 @@ func TestStranded(t *testing.T) {
 		{"level int", "level any", "group:g#member@user:ana", "change the type of parameter `level`"},
 	} {
 		existing := tuple.MustParse(c.existing)
-		strands, err := schema.Stranded(old, mustCompile(t, strings.Replace(sharing, c.from, c.to, 1)))
+		strands, err := schema.Stranded(old, mustCompile(t, strings.Replace(sharing, c.from, c.to, 1)), schema.Free)
 		for _, s := range strands {
 			if err == nil && s.Filter.Matches(existing.Key) {
 				err = s.Check(existing)

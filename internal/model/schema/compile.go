@@ -23,13 +23,14 @@ func Compile(text string) (*Schema, error) { return CompileWithImports(text, nil
 
 // CompileWithImports is Compile for a schema that may import the given files. The result's Text leaves them out.
 func CompileWithImports(text string, files fs.FS) (*Schema, error) {
-	return compileNew(text, files, condition.Compile)
+	return compiler{files: files, caveats: condition.Compile, pay: Free}.compile(text)
 }
 
 // CompileInTurns is Compile for a server. Each caveat, which may take a second, waits for a place in turns, and the
-// context's end stops the work there.
-func CompileInTurns(ctx context.Context, text string, turns chan struct{}) (*Schema, error) {
-	s, err := compileNew(text, nil, func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
+// context's end stops the work there. It also pays for one use of the result at a time: its
+// description, or CheckArrows.
+func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay Payer) (*Schema, error) {
+	s, err := compiler{pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
@@ -39,44 +40,44 @@ func CompileInTurns(ctx context.Context, text string, turns chan struct{}) (*Sch
 			return nil, ctx.Err()
 		}
 		return condition.Compile(name, parameters, body)
-	})
+	}}.compile(text)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	return s, err
 }
 
-func compileNew(text string, files fs.FS, caveats caveatCompiler) (*Schema, error) {
-	s, err := compile(text, files, caveats)
-	if err == nil {
-		err = s.CheckParts(MaxParts)
-	}
-	if err == nil {
-		err = s.checkAnnotations()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return s, nil
-}
-
 // Load reads a schema that some release's Compile has accepted, in time that is linear in its size. It leaves out the
 // limits that earlier releases lacked, and the checks of caveats and annotations.
-func Load(text string) (*Schema, error) {
-	return compile(text, nil, func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
+func Load(text string) (*Schema, error) { return LoadPaying(text, Free) }
+
+// LoadPaying is Load for a text that a client has sent.
+func LoadPaying(text string, pay Payer) (*Schema, error) {
+	return compiler{stored: true, pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
 		return condition.Load(name, parameters, body), nil
-	})
+	}}.compile(text)
 }
 
-type caveatCompiler func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error)
+// compiler says how a text is to be read.
+type compiler struct {
+	caveats func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error)
+	pay     Payer
+	// files is nil if nothing may be imported.
+	files fs.FS
+	// stored leaves out the limits that earlier releases lacked.
+	stored bool
+}
 
-func compile(text string, files fs.FS, caveats caveatCompiler) (_ *Schema, err error) {
+func (c compiler) compile(text string) (_ *Schema, err error) {
 	source := &file{partials: map[string]*block{}, imported: map[string]bool{}}
-	if err := (&parser{files: files, caveats: caveats, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
+	if err := (&parser{compiler: c, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Format: max(source.format, format.Level1), Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
-	if s.Definitions, err = expandPartials(source); err != nil {
+	if err := c.payForExpansion(source); err != nil {
+		return nil, err
+	}
+	if s.Definitions, err = c.expand(source); err != nil {
 		return nil, err
 	}
 	for _, d := range s.Definitions {
@@ -85,8 +86,21 @@ func compile(text string, files fs.FS, caveats caveatCompiler) (_ *Schema, err e
 	for _, c := range s.Caveats {
 		s.caveats[c.Name] = c
 	}
-	if err := s.typecheck(); err != nil {
+	if err = s.typecheck(); err == nil && !c.stored {
+		err = c.checkNew(s)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+func (c compiler) checkNew(s *Schema) error {
+	if err := s.CheckParts(MaxParts); err != nil {
+		return err
+	}
+	if err := c.pay(max(s.GraphBytes(), s.DescriptionBytes())); err != nil {
+		return err
+	}
+	return s.checkAnnotations()
 }

@@ -36,7 +36,7 @@ func (p *parser) importFile(start token, f *file) {
 			return
 		}
 		f.imported[name] = false
-		if err := (&parser{files: p.files, caveats: p.caveats, flags: maps.Clone(p.flags), names: p.names}).parse(name, string(text), f); err != nil {
+		if err := (&parser{compiler: p.compiler, flags: maps.Clone(p.flags), names: p.names}).parse(name, string(text), f); err != nil {
 			p.stop(err)
 		}
 		f.imported[name] = true

@@ -106,7 +106,7 @@ func inWord(r rune) bool { return r == '_' || unicode.IsLetter(r) || unicode.IsD
 
 // skipSpace consumes white space and comments, and returns the comments with each line trimmed.
 func (l *lexer) skipSpace() (string, error) {
-	var lines []string
+	var lines strings.Builder
 	for rest := l.rest(); rest != ""; rest = l.rest() {
 		switch r, size := utf8.DecodeRuneInString(rest); {
 		case r == ' ', r == '\t', r == '\n' && !l.mayEndThere:
@@ -116,17 +116,17 @@ func (l *lexer) skipSpace() (string, error) {
 			l.take(size)
 		case strings.HasPrefix(rest, "//"):
 			line, _, _ := strings.Cut(rest, "\n")
-			lines = append(lines, strings.TrimSpace(l.take(len(line))))
+			lines.WriteString(strings.TrimSpace(l.take(len(line))) + "\n")
 		case strings.HasPrefix(rest, "/*"):
 			body, _, closed := strings.Cut(rest[2:], "*/")
 			if !closed {
 				return "", parseError(l.at, "/*", "this comment is never closed with `*/`")
 			}
 			for line := range strings.Lines(l.take(len(body) + 4)) {
-				lines = append(lines, strings.TrimSpace(line))
+				lines.WriteString(strings.TrimSpace(line) + "\n")
 			}
 		default:
-			return strings.Join(lines, "\n"), nil
+			return strings.TrimSuffix(lines.String(), "\n"), nil
 		}
 	}
 	return "", nil

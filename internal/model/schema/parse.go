@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"io/fs"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -54,13 +53,13 @@ type member struct {
 // parser descends recursively. Its first error sticks: from then on it sees only the end of the
 // text, so every loop stops and the rules need not check for errors.
 type parser struct {
-	lexer   lexer
-	token   token
-	err     error
-	caveats caveatCompiler
-	files   fs.FS           // is nil if nothing may be imported
-	flags   map[string]bool // from `use` lines
-	names   map[string]bool // of definitions, caveats and partials, which share one space
+	compiler
+	lexer     lexer
+	token     token
+	err       error
+	owedBytes int
+	flags     map[string]bool // from `use` lines
+	names     map[string]bool // of definitions, caveats and partials, which share one space
 }
 
 // parse adds the declarations of one file to f.
@@ -69,6 +68,9 @@ func (p *parser) parse(name, text string, f *file) error {
 	f.sizeBytes += len(text) - len(lastMemberEnd)*strings.Count(text, lastMemberEnd+"}")
 	if f.sizeBytes > MaxSizeBytes {
 		return fault.New(codes.InvalidArgument, "", "the schema has %d bytes, over the limit of %d", f.sizeBytes, MaxSizeBytes)
+	}
+	if err := p.pay(textCopies * len(text)); err != nil {
+		return err
 	}
 	if p.lexer.at = (position{1, 1, name}); !utf8.ValidString(text) {
 		return parseError(p.lexer.at, "", "the schema is not UTF-8 text")
@@ -155,6 +157,7 @@ func (p *parser) word(what string) token {
 	} else if p.reserved(t.text) {
 		p.fail(t, "expected %s, found the keyword %s", what, t)
 	}
+	p.countName()
 	p.advance()
 	return t
 }

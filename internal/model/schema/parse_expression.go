@@ -67,8 +67,10 @@ func (p *parser) operand(depth int) *Expr {
 		p.expect(")")
 	case p.accept("nil"):
 		e.Op = OpNil
+		p.countName()
 	case p.flags["self"] && p.accept("self"):
 		e.Op = OpSelf
+		p.countName()
 	default:
 		e.Op, e.Name = OpRef, p.relationName("a relation or permission")
 		p.arrow(e)

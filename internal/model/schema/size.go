@@ -16,12 +16,7 @@ const (
 
 // CheckParts refuses a schema that has more parts than the limit.
 func (s *Schema) CheckParts(limit int) error {
-	parts := len(s.Definitions)
-	for _, d := range s.Definitions {
-		for _, r := range d.Relations {
-			parts += 1 + len(r.Allowed) + d.partsOf(r.Expr)
-		}
-	}
+	parts := s.parts()
 	if parts <= limit {
 		return nil
 	}
@@ -29,6 +24,16 @@ func (s *Schema) CheckParts(limit int) error {
 		"the schema has %d parts, over the limit of %d. Each definition, relation, permission, allowed subject and operand is a part, "+
 			"and an arrow has one for each subject that its relation allows; share definitions among tenants, or allow fewer types before arrows",
 		parts, limit)
+}
+
+func (s *Schema) parts() int {
+	parts := len(s.Definitions)
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			parts += 1 + len(r.Allowed) + d.partsOf(r.Expr)
+		}
+	}
+	return parts
 }
 
 func (d *Definition) partsOf(body *Expr) (parts int) {

@@ -51,7 +51,7 @@ func TestCompilingEndsWithItsCall(t *testing.T) {
 		turns <- struct{}{}
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {
-			_, err := schema.CompileInTurns(ctx, "caveat one(x bool) { x }", turns)
+			_, err := schema.CompileInTurns(ctx, "caveat one(x bool) { x }", turns, schema.Free)
 			ended <- err
 		}()
 		synctest.Wait()
@@ -84,5 +84,20 @@ func TestSyntaxThatEarlierReleasesRefuseWaitsForItsFormat(t *testing.T) {
 		if err := s.CheckFormat(format.Level2); (err != nil) != isNew || s.CheckFormat(format.Level3) != nil {
 			t.Errorf("%q gave %v at the old format", text, err)
 		}
+	}
+}
+
+func TestCommentsInPartialsCountEachTimeUnlessTheSchemaWasStored(t *testing.T) {
+	text := "use partial\npartial noted {\n//" + strings.Repeat("a", schema.MaxSizeBytes/4) + "\npermission view = nil\n}\n"
+	for i := range 3 {
+		text += fmt.Sprintf("definition d_%d { ...noted }\n", i)
+	}
+	mustCompile(t, text)
+	text += "definition last { ...noted }"
+	if _, err := schema.Compile(text); err == nil || !strings.Contains(err.Error(), "with its partials expanded") {
+		t.Errorf("a fourth copy gave %v", err)
+	}
+	if _, err := schema.Load(text); err != nil {
+		t.Errorf("as a stored schema, it gave %v", err)
 	}
 }

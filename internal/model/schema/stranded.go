@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"iter"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -34,7 +35,7 @@ func (s Strand) Check(t tuple.Tuple) error {
 //
 // Every stored relationship has a form that old allows, so the forms that next drops cover every
 // way of stranding one: dropping its type, its relation, its subject's relation or its caveat.
-func Stranded(old, next *Schema) ([]Strand, error) {
+func Stranded(old, next *Schema, pay Payer) ([]Strand, error) {
 	if old == nil {
 		return nil, nil
 	}
@@ -46,38 +47,45 @@ func Stranded(old, next *Schema) ([]Strand, error) {
 	var strands []Strand
 	for _, d := range old.Definitions {
 		for _, r := range d.Relations {
-			strands = append(strands, droppedForms(d.Name, r, next.Definition(d.Name))...)
+			for strand := range droppedForms(d.Name, r, next.Definition(d.Name)) {
+				if err := pay(strandBytes); err != nil {
+					return nil, err
+				}
+				strands = append(strands, strand)
+			}
 		}
 	}
 	return strands, nil
 }
 
-func droppedForms(typeName string, r *Relation, next *Definition) []Strand {
+func droppedForms(typeName string, r *Relation, next *Definition) iter.Seq[Strand] {
 	kept := map[Allowed]bool{}
 	if successor := next.Relation(r.Name); successor != nil {
 		for _, a := range successor.Allowed {
 			kept[a] = true
 		}
 	}
-	var strands []Strand
-	for _, a := range r.Allowed {
-		if kept[a] {
-			continue
+	return func(yield func(Strand) bool) {
+		for _, a := range r.Allowed {
+			if kept[a] {
+				continue
+			}
+			s := Strand{Form: a, lost: "relation `" + typeName + "#" + r.Name + "`", Filter: tuple.Filter{
+				ResourceType: typeName, Relation: r.Name, SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
+			}}
+			if a.Wildcard {
+				s.Filter.SubjectID = tuple.Wildcard
+			}
+			if next == nil {
+				s.lost = "definition `" + typeName + "`"
+			} else if len(kept) > 0 {
+				s.lost = "`" + a.String() + "` from " + s.lost
+			}
+			if !yield(s) {
+				return
+			}
 		}
-		s := Strand{Form: a, lost: "relation `" + typeName + "#" + r.Name + "`", Filter: tuple.Filter{
-			ResourceType: typeName, Relation: r.Name, SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true,
-		}}
-		if a.Wildcard {
-			s.Filter.SubjectID = tuple.Wildcard
-		}
-		if next == nil {
-			s.lost = "definition `" + typeName + "`"
-		} else if len(kept) > 0 {
-			s.lost = "`" + a.String() + "` from " + s.lost
-		}
-		strands = append(strands, s)
 	}
-	return strands
 }
 
 func keepsParameters(old, next *Caveat) error {

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
@@ -17,7 +18,7 @@ import (
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
 func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage) (finished bool, _ error) {
-	restored, err := schema.Load(schemaText)
+	restored, err := schema.LoadPaying(schemaText, budget.Payer(ctx))
 	if err == nil {
 		err = restored.CheckParts(schema.MaxRestoredParts)
 	}

@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -18,11 +19,17 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 		return 0, err
 	}
 	var safeAt *replica.Snapshot
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
 	receipt, err := w.commit(ctx, key.of(describeSchema(text)), func(a *attempt) error {
 		if err := next.CheckFormat(a.snap.Format); err != nil {
 			return err
 		}
-		strands, err := schema.Stranded(a.snap.Schema, next)
+		strandBytes := 0
+		strands, err := schema.Stranded(a.snap.Schema, next, func(sizeBytes int) error {
+			strandBytes += sizeBytes
+			return held.Resize(ctx, strandBytes)
+		})
 		if err != nil {
 			return err
 		}

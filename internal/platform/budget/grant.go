@@ -50,6 +50,11 @@ func FromContext(ctx context.Context) *Grant {
 	return g
 }
 
+// Payer returns a function that awaits memory for a call, which then holds it until it ends.
+func Payer(ctx context.Context) func(sizeBytes int) error {
+	return func(sizeBytes int) error { return FromContext(ctx).Await(ctx, sizeBytes) }
+}
+
 // Sibling returns an empty grant in the same account, for memory that outlives the call.
 func (g *Grant) Sibling() *Grant {
 	if g == nil {

@@ -7,14 +7,22 @@ import (
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/schema/describe"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
+
+// chargedSnapshot returns a snapshot once the call has the memory for some work on its schema.
+func (s *Server) chargedSnapshot(ctx context.Context, at *v1.Consistency, workBytes func(*schema.Schema) int) (*replica.Snapshot, error) {
+	snap, err := s.snapshot(ctx, at)
+	if err != nil {
+		return nil, err
+	}
+	return snap, budget.Payer(ctx)(workBytes(snap.Schema))
+}
 
 // ReflectSchema returns the definitions and caveats that match any of the filters.
 func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest) (*v1.ReflectSchemaResponse, error) {
-	snap, err := s.snapshot(ctx, req.GetConsistency())
-	if err == nil && snap.Schema != nil {
-		err = chargeSchema(ctx, snap.Schema.Text)
-	}
+	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).DescriptionBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -27,14 +35,11 @@ func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest
 
 // DiffSchema returns what would change if the given schema were written.
 func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1.DiffSchemaResponse, error) {
-	if err := chargeSchema(ctx, req.GetComparisonSchema()); err != nil {
-		return nil, err
-	}
-	next, err := schema.CompileInTurns(ctx, req.GetComparisonSchema(), s.turns.diffs)
+	next, err := schema.CompileInTurns(ctx, req.GetComparisonSchema(), s.turns.diffs, budget.Payer(ctx))
 	if err != nil {
 		return nil, err
 	}
-	snap, err := s.snapshot(ctx, req.GetConsistency())
+	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).DescriptionBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +52,7 @@ func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1
 
 // ComputablePermissions returns the permissions and relations that depend on a relation.
 func (s *Server) ComputablePermissions(ctx context.Context, req *v1.ComputablePermissionsRequest) (*v1.ComputablePermissionsResponse, error) {
-	snap, err := s.snapshot(ctx, req.GetConsistency())
+	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).GraphBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +66,7 @@ func (s *Server) ComputablePermissions(ctx context.Context, req *v1.ComputablePe
 
 // DependentRelations returns the relations and permissions that a permission depends on.
 func (s *Server) DependentRelations(ctx context.Context, req *v1.DependentRelationsRequest) (*v1.DependentRelationsResponse, error) {
-	snap, err := s.snapshot(ctx, req.GetConsistency())
+	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).GraphBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -47,11 +47,7 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 	if request.Backup == "" {
 		return loading.Begun{}, invalidf("a restore needs the snapshot of its backup")
 	}
-	text := string(request.Schema)
-	if err := chargeSchema(ctx, text); err != nil {
-		return loading.Begun{}, err
-	}
-	finished, err := s.Importer.BeginRestore(ctx, text, request.Backup)
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup)
 	return loading.Begun{Cluster: s.Replica.Cluster().Name[:], Finished: finished}, err
 }
 

@@ -35,10 +35,7 @@ func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*
 	if size := len(req.GetSchema()); size > maxSchemaBytes {
 		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
 	}
-	if err := chargeSchema(ctx, req.GetSchema()); err != nil {
-		return nil, err
-	}
-	compiled, err := schema.CompileInTurns(ctx, req.GetSchema(), s.turns.writes)
+	compiled, err := schema.CompileInTurns(ctx, req.GetSchema(), s.turns.writes, budget.Payer(ctx))
 	if err == nil {
 		err = compiled.CheckArrows()
 	}
@@ -62,12 +59,4 @@ type schemaTurns struct{ writes, diffs chan struct{} }
 func newSchemaTurns() schemaTurns {
 	places := max(1, runtime.GOMAXPROCS(0)/4)
 	return schemaTurns{writes: make(chan struct{}, places), diffs: make(chan struct{}, places)}
-}
-
-// schemaBytes is about what each byte of a schema's text becomes, once it is compiled or described.
-const schemaBytes = 24
-
-// chargeSchema waits for the memory to compile or describe a schema, which the call then holds until it ends.
-func chargeSchema(ctx context.Context, text string) error {
-	return budget.FromContext(ctx).Await(ctx, budget.Excess(schemaBytes*len(text)))
 }

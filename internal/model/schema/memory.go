@@ -1,0 +1,58 @@
+package schema
+
+// Estimates of memory. A few kilobytes of partials can expand to hundreds of thousands of parts, and a part may be
+// four bytes of text, so the length of the text says little.
+const (
+	// textCopies is the text with plain line feeds, mended, and as comments or laid-out caveats.
+	textCopies = 4
+	// partBytes is one part in one form: parsed, expanded, described, or in an index.
+	partBytes = 208
+	// sharedSubjectBytes is what type checking holds for an allowed subject, which the copies of a partial share.
+	sharedSubjectBytes = 16
+	// strandBytes is a Strand, with the condition that a write makes of it.
+	strandBytes = 768
+	// unpaidBytes is how much a parser takes between payments.
+	unpaidBytes = 4 << 10
+)
+
+// Payer is asked for memory before it is taken, and may wait or refuse.
+type Payer func(sizeBytes int) error
+
+// Free is the Payer of work that no client has asked for.
+func Free(int) error { return nil }
+
+// countName notes that a name has been read, and stops the parser if its memory is refused.
+func (p *parser) countName() {
+	if p.owedBytes += partBytes; p.owedBytes < unpaidBytes || p.err != nil {
+		return
+	}
+	if err := p.pay(p.owedBytes); err != nil {
+		p.stop(err)
+	}
+	p.owedBytes = 0
+}
+
+// DescriptionBytes estimates the memory that it takes to list what the schema declares. A nil schema takes none.
+func (s *Schema) DescriptionBytes() int {
+	if s == nil {
+		return 0
+	}
+	items := len(s.Definitions) + len(s.Caveats)
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			items += 1 + len(r.Allowed)
+		}
+	}
+	for _, c := range s.Caveats {
+		items += len(c.Parameters)
+	}
+	return partBytes*items + len(s.Text)
+}
+
+// GraphBytes estimates the memory that it takes to follow what depends on what. A nil schema takes none.
+func (s *Schema) GraphBytes() int {
+	if s == nil {
+		return 0
+	}
+	return partBytes * s.parts()
+}
