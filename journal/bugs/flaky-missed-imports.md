@@ -10,4 +10,6 @@ State: fixed. Part of X45.
 
 **Fix.** The test lists the disk as it is, once every goroutine is idle. Its limits, timing and workload are the same. It is stricter in one way: a large segment that had been removed could count as kept before.
 
+That wait exists only on the simulated clock, so the first mend crashed CI's run on the real one. That run now judges the answers of these tests, and leaves the count of rows to the simulated run.
+
 The mended test passed 1,000 runs of 1,000.
