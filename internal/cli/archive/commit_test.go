@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,7 +18,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -276,6 +279,130 @@ func TestSteadyWritesToTheSameRelationDoNotStarveACommit(t *testing.T) {
 			return err
 		})
 		f.mustLoad(viewers(200))
+	})
+}
+
+func TestSteadySchemasAndImportsDoNotStarveACommit(t *testing.T) {
+	for name, rival := range map[string]func(f fixture, n int){
+		"the same schema": func(f fixture, _ int) { f.client.MustWriteSchema(testSchema) },
+		"new schemas": func(f fixture, n int) {
+			f.client.MustWriteSchema(fmt.Sprintf("%s\ndefinition other%d {}", testSchema, n))
+		},
+		"imports": func(f fixture, n int) { f.mustLoad(viewersOf(fmt.Sprint("rival", n), 5)) },
+	} {
+		for _, overwrite := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, overwrite), func(t *testing.T) {
+				simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+					var rivals sync.WaitGroup
+					defer rivals.Wait()
+					var ended atomic.Bool
+					defer ended.Store(true)
+					for first := range 6 {
+						near := through(f.T, cluster.Nodes[0], "")
+						near.ChunkRows, near.Overwrite = 3, true
+						rivals.Go(func() {
+							for n := first; !ended.Load(); n += 6 {
+								rival(near, n)
+								time.Sleep(50 * time.Millisecond)
+							}
+						})
+						time.Sleep(70 * time.Millisecond)
+					}
+					far := through(f.T, cluster.Nodes[4], "")
+					far.Overwrite = overwrite
+					far.onCommit(func(call func() error) error {
+						err := call()
+						if err != nil {
+							f.Errorf("beside its rivals, the commit gave %v", err)
+						}
+						return err
+					})
+					far.mustLoad(viewers(100))
+				})
+			})
+		}
+	}
+}
+
+func viewersOf(user string, n int) (rows []string) {
+	for i := range n {
+		rows = append(rows, fmt.Sprintf("doc:%d#viewer@user:%s", i, user))
+	}
+	return rows
+}
+
+// race commits some rows while a rival acts, at each moment of the commit in turn. Exactly one of them must succeed.
+func race(t *testing.T, rowsOf func(round int) []string, prepare func(rival fixture, round int) (act func() error)) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		near, far, wins := through(f.T, cluster.Nodes[0], ""), through(f.T, cluster.Nodes[4], ""), map[bool]int{}
+		for round := range 10 {
+			act, rivalErr := prepare(near, round), make(chan error, 1)
+			far.onCommit(func(call func() error) error {
+				time.AfterFunc(time.Duration(round)*150*time.Millisecond, func() { rivalErr <- act() })
+				return call()
+			})
+			_, err := far.load(rowsOf(round))
+			if other := <-rivalErr; (err == nil) == (other == nil) {
+				f.Fatalf("in round %d, the import gave %v, and its rival %v", round, err, other)
+			}
+			wins[err == nil]++
+		}
+		if len(wins) != 2 {
+			f.Errorf("the race was one-sided: %v", wins)
+		}
+	})
+}
+
+func TestImportsThatShareARowNeverBothSucceed(t *testing.T) {
+	race(t, func(round int) []string { return viewersOf(fmt.Sprint("u", round), 100) }, func(rival fixture, round int) func() error {
+		rival.ChunkRows = 2
+		turn, ended := make(chan struct{}), make(chan error, 1)
+		rival.onCommit(func(call func() error) error {
+			turn <- struct{}{}
+			<-turn
+			return call()
+		})
+		go func() {
+			_, err := rival.load(append(viewersOf(fmt.Sprint("other", round), 4), fmt.Sprint("doc:50#viewer@user:u", round)))
+			ended <- err
+		}()
+		<-turn // Its rows are staged.
+		return func() error {
+			close(turn)
+			return <-ended
+		}
+	})
+}
+
+// A load that overwrites has no claims. Only its validators can see a commit that lands while they read.
+func TestALoadThatIsCommittedDuringItsValidationIsNotCommittedAgain(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		near, far := loading.Client{Conn: f.client.Conn}, loading.Client{Conn: cluster.Nodes[4].Client().Conn}
+		for round := range 20 {
+			commit := func() loading.Commit {
+				part := must.Get(near.Stage(f.Context(), func(send func([]*v1.Relationship) error) error {
+					return send([]*v1.Relationship{must.Get(wire.Relationship(tuple.MustParse("doc:a#viewer@user:ana")))})
+				}))
+				return loading.Commit{Load: loading.LoadID(fmt.Sprint(round), "run"), Parts: []loading.ID{part}, Overwrite: true}
+			}
+			one, other, rival := commit(), commit(), make(chan loading.Outcome, 1)
+			time.AfterFunc(time.Duration(round)*40*time.Millisecond, func() { rival <- must.Get(near.Commit(f.Context(), other)) })
+			if a, b := must.Get(far.Commit(f.Context(), one)), <-rival; a.WrittenAt != b.WrittenAt {
+				f.Fatalf("in round %d, the commits gave %+v and %+v", round, a, b)
+			}
+		}
+	})
+}
+
+func TestAnImportAndASchemaThatForbidsARowNeverBothSucceed(t *testing.T) {
+	const wildcard = "doc:a#viewer@user:*"
+	race(t, func(round int) []string { return append(viewersOf(fmt.Sprint("u", round), 100), wildcard) }, func(rival fixture, _ int) func() error {
+		rival.client.MustWriteSchema(testSchema)
+		rival.client.MustWrite(testcluster.Delete(wildcard))
+		return func() error {
+			_, err := rival.client.WriteSchema(rival.Context(), &v1.WriteSchemaRequest{Schema: strings.Replace(testSchema, "user:* |", "", 1)})
+			return err
+		}
 	})
 }
 

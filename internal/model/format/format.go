@@ -28,6 +28,7 @@ const (
 	//   - schemas with a block comment in a caveat, or a line break after `#...`.
 	//   - an order of LookupResources that goes level by level, in cursors.
 	//   - a mode in cursors for a token that SpiceDB issued.
+	//   - tickets on imports.
 	Level3
 
 	// Newest is the highest level that this program reads.

@@ -17,8 +17,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// proposalsPerValidation is how often one validation may end in a proposal that the log rejects.
-const proposalsPerValidation = 5
+// proposalsPerValidation is how often one validation may end in a proposal that the log rejects. Rivals go in turn.
+const proposalsPerValidation = 16
 
 // Load is any number of relationships, to be committed at one revision, and at most once.
 //
@@ -26,14 +26,14 @@ const proposalsPerValidation = 5
 //
 //  1. Survey (keep.go). Every node says for which slots it holds all the parts. Each slot needs a majority of regions.
 //  2. Validate (validation.go). For each slot, one node checks that the schema admits the rows, and that none repeats
-//     or exists. From then on it checks each write that the log commits against them.
+//     or exists. From then on it checks each write, import and schema that the log commits against them (follow.go).
 //  3. Reserve. Once the validators have caught up with the log, its leader is asked to hold back writes to the
 //     load's relations. The validators catch up with that point.
 //  4. Commit. One Import record lists the parts, and claims that nothing was written to those relations since.
 //
 // The claims make it safe, and the reservation only lets it finish under steady writes. The record also conflicts
-// with any other import since that point, and the validators report any before it. So a second commit of a load,
-// however it races with the first, has to start again, and then finds the first in the store.
+// with any other import since that point, and the validators report one of the same load before it. So a second commit
+// of a load, however it races with the first, has to start again, and then finds the first in the store.
 type Load struct {
 	store.Load
 	// Small is all the relationships of a load that has no parts.
@@ -89,6 +89,7 @@ type committer struct {
 	committedAt tuple.Revision
 	// failures counts those of each validator.
 	failures map[string]int
+	ticket   ticket
 }
 
 // begin returns a current snapshot, and looks for a commit of the load up to it.
@@ -141,6 +142,7 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 		if proposal, err = c.prepare(ctx, validators); err != nil || c.committedAt != 0 {
 			return c.committedAt, err
 		}
+		proposal.Ticket = c.ticket.next(c.Replica.Head().Format)
 		var revision tuple.Revision
 		if revision, err = c.commitRecord(ctx, proposal); !errors.As(err, new(againError)) {
 			return revision, err

@@ -19,7 +19,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -31,6 +30,8 @@ const validationService = "bulk.audit" // Every release calls it so.
 
 // validation asks whether the rows of a load whose resources are in the slots could be committed.
 type validation struct {
+	// Load is zero for a restore, and from an earlier release. Any schema or import then voids the validation.
+	Load      store.ImportID
 	Parts     []store.ImportID
 	Slots     ident.SlotSet
 	Overwrite bool
@@ -51,8 +52,6 @@ type report struct {
 // refusalError marks the Refusal of a report.
 type refusalError struct{ error }
 
-var errVoided = errors.New("the schema changed, or another import was committed")
-
 // validator is a node's end of one validation.
 type validator struct {
 	*Importer
@@ -63,8 +62,13 @@ type validator struct {
 	followed atomic.Uint64
 	advanced chan struct{}
 
-	mu        sync.Mutex // guards relations and touched while the shards are read
+	// admitting is the schema that the rows were checked against.
+	admitting *schema.Schema
+
+	mu sync.Mutex // guards the fields below while the shards are read
+	// relations is empty if the load overwrites.
 	relations map[schema.Member]bool
+	forms     map[form]bool
 	touched   *list.Touched
 }
 
@@ -75,7 +79,7 @@ type shard struct {
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
-	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}}
+	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]bool{}}
 	if stream.RecvValue(&a.validation) != nil || a.Slots.Empty() {
 		return
 	}
@@ -112,7 +116,7 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if err != nil {
 		return err
 	}
-	a.touched = list.NewTouched(snap.Plan, a.Replica.Cluster())
+	a.admitting, a.touched = snap.Schema, list.NewTouched(snap.Plan, a.Replica.Cluster())
 	if err := a.eachShard(ctx, func(ctx context.Context, s *shard) error { return a.read(ctx, s, snap) }); err != nil {
 		return err
 	}
@@ -120,9 +124,14 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if snap, err = a.current(ctx); err != nil {
 		return err
 	}
+	if err := a.checkSchema(snap.Schema); err != nil {
+		return err
+	}
 	a.followed.Store(uint64(snap.Revision))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.Feed.Follow(ctx, snap.Revision, a.checkRecords) })
+	group.Go(func() error {
+		return a.Feed.Follow(ctx, snap.Revision, func(records []change.Record) error { return a.checkRecords(ctx, records) })
+	})
 	group.Go(func() error {
 		if err := a.search(ctx, snap); err != nil {
 			return err
@@ -173,13 +182,13 @@ func (a *validator) eachShard(ctx context.Context, do func(context.Context, *sha
 	return group.Wait()
 }
 
-// current returns the head, once it is on disk, if it has the validation's schema.
+// current returns the head, once it is on disk.
 func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 	if _, err := a.Replica.Await(ctx, a.At); err != nil {
 		return nil, err
 	}
 	snap := a.Replica.Head()
-	if snap.SchemaRevision != a.SchemaRevision {
+	if a.Load == (store.ImportID{}) && snap.SchemaRevision != a.SchemaRevision {
 		return nil, errVoided
 	}
 	return snap, a.Replica.AwaitDisk(ctx, snap.Revision)
@@ -188,18 +197,19 @@ func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 // read checks a shard's rows against the schema and one another, and indexes them.
 func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
 	var previous row.Position
-	relations, touched := map[schema.Member]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
+	forms, touched := map[form]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
 	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
 		if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
 			return refusalError{fault.From(err).With("relationship", t.Key.String())}
 		}
+		forms[formOf(t)] = true
 		if touched.Add(t.Key); a.Overwrite {
 			return nil
 		}
 		if bytes.Equal(position, previous) {
 			return refusalError{write.AlreadyExists(t.Key)}
 		}
-		previous, relations[schema.Member{Type: t.Resource.Type, Name: t.Relation}] = append(previous[:0], position...), true
+		previous = append(previous[:0], position...)
 		return s.index.add(position)
 	})
 	if err != nil {
@@ -207,10 +217,13 @@ func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) 
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	maps.Copy(a.forms, forms)
 	if a.touched.Join(touched); a.Overwrite {
 		return nil
 	}
-	maps.Copy(a.relations, relations)
+	for f := range forms {
+		a.relations[schema.Member{Type: f.Resource.Type, Name: f.Relation}] = true
+	}
 	return s.index.flush()
 }
 
@@ -227,42 +240,6 @@ func (a *validator) search(ctx context.Context, snap *replica.Snapshot) error {
 		}
 		return err
 	})
-}
-
-func (a *validator) checkRecords(records []change.Record) error {
-	for i := range records {
-		record := &records[i]
-		if record.Kind == change.Schema || record.Kind == change.Import {
-			return errVoided
-		}
-		for j := range record.Updates {
-			if u := &record.Updates[j]; !u.Delete && !u.ExpiredAt(record.Time) {
-				if err := a.checkWritten(u.Key); err != nil {
-					return err
-				}
-			}
-		}
-	}
-	a.followed.Store(uint64(records[len(records)-1].Revision))
-	pause.Wake(a.advanced)
-	return nil
-}
-
-// checkWritten fails if a relationship that has just been written is one of the rows.
-func (a *validator) checkWritten(k tuple.Key) error {
-	if !a.relations[schema.Member{Type: k.Resource.Type, Name: k.Relation}] {
-		return nil
-	}
-	slot := a.Replica.Cluster().Of(k.Resource).Slot()
-	i := slices.IndexFunc(a.shards, func(s *shard) bool { return s.slots.Has(slot) })
-	if i < 0 {
-		return nil
-	}
-	found, err := a.shards[i].index.has(store.ScanPosition(a.Replica.Cluster(), tuple.Filter{}, k))
-	if found {
-		return refusalError{write.AlreadyExists(k)}
-	}
-	return err
 }
 
 // awaitFollowed waits to be asked for a revision, and then until writes have been checked through it.

@@ -33,7 +33,10 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 	}
 	a := &validators{committer: c, nodes: nodes, streams: make([]*mesh.Stream, len(nodes))}
 	reports, err := a.ask(ctx, time.Duration(len(c.load.Parts))*verifyTimeout, func(i int) any {
-		return validation{Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, At: snap.Revision, SchemaRevision: snap.SchemaRevision}
+		return validation{
+			Load: c.load.ID, Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite,
+			At: snap.Revision, SchemaRevision: snap.SchemaRevision,
+		}
 	})
 	if err != nil {
 		a.close()

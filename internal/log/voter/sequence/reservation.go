@@ -21,7 +21,7 @@ const (
 	lapsedLife = time.Minute
 	// maxReservedClaims bounds the comparisons that each update costs. A proposal that finds no room tries its luck.
 	maxReservedClaims = 2048
-	// importTicket is shared by all imports.
+	// importTicket is shared by all imports, to hold back writes.
 	importTicket = 0
 )
 
@@ -38,8 +38,10 @@ type reservation struct {
 	ticket uint64
 	rank   rank
 	// exact holds the effects that falsify the claims about single keys, by fingerprint, and wide the other claims.
-	exact      map[uint64]effect
-	wide       []claim
+	exact map[uint64]effect
+	wide  []claim
+	// importing is set for an import's own ticket. That has no claims, since it may last longer than writes should wait.
+	importing  bool
 	life, left time.Duration
 	held       []waiting
 	heldBytes  int
@@ -67,7 +69,7 @@ func (r *reservation) claim(claims []claim) {
 
 func (r *reservation) covers(p *Prepared) bool {
 	if p.Kind == change.Import { // Its rows are not known here.
-		return r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
+		return r.importing || r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
 	}
 	for i := range p.touches {
 		t := &p.touches[i]
@@ -99,12 +101,14 @@ func (rs *reservations) find(ticket uint64) *reservation {
 }
 
 func (rs *reservations) rankOf(p *Prepared) rank {
-	if p.Ticket != importTicket || p.Kind == change.Import {
-		if own := cmp.Or(rs.find(p.Ticket), rs.lapsed[p.Ticket]); own != nil {
-			return own.rank
-		}
+	oldest := rs.next
+	if own := cmp.Or(rs.find(p.Ticket), rs.lapsed[p.Ticket]); own != nil && p.Ticket != importTicket {
+		oldest = own.rank
 	}
-	return rs.next
+	if shared := rs.find(importTicket); shared != nil && p.Kind == change.Import {
+		oldest = min(oldest, shared.rank)
+	}
+	return oldest
 }
 
 // open adds a reservation for a proposal's ticket, which has none.
@@ -140,7 +144,10 @@ func (s *Sequencer) admit(p waiting) {
 	if end, restoring := s.state.EndOfRestore(); restoring && p.Kind == change.Import {
 		s.add(Prepare(&change.Proposal{Body: end}))
 	}
-	if p.Kind == change.Import || p.Ticket != importTicket {
+	if p.Kind == change.Import {
+		s.release(importTicket)
+	}
+	if p.Ticket != importTicket {
 		s.release(p.Ticket)
 	}
 }
@@ -155,7 +162,10 @@ func (s *Sequencer) reserve(p *Prepared) {
 	if r == nil {
 		r = s.reserved.open(p)
 	}
-	r.claim(p.claims)
+	r.importing = p.Kind == change.Import
+	if !r.importing {
+		r.claim(p.claims)
+	}
 	claims := 0
 	for _, r := range s.reserved.all {
 		claims += 1 + len(r.wide)

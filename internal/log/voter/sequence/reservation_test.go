@@ -113,6 +113,44 @@ func TestReservationsThatEndTogetherOverfillNoBatch(t *testing.T) {
 	}
 }
 
+func TestTheSameSchemaSpoilsNoImport(t *testing.T) {
+	l := newPipeline(t)
+	schema := func(id byte, text string) *change.Proposal {
+		return &change.Proposal{ID: change.RequestID{id}, ReadAt: l.sequencer.Revision(), Body: change.Body{Kind: change.Schema, Text: text}}
+	}
+	l.propose(schema(1, "definition user {}"))
+	for i, text := range []string{"definition user {}", "definition doc {}"} {
+		load := &change.Proposal{ID: change.RequestID{2, byte(i)}, ReadAt: l.sequencer.Revision(), Body: change.Body{Kind: change.Import}}
+		if b := l.propose(schema(byte(3+i), text), load); len(b.Verdicts) != i {
+			t.Errorf("after %q, the verdicts are %v", text, b.Verdicts)
+		}
+	}
+}
+
+func TestAnImportsTicketHoldsBackImportsAndSchemasButNoWrites(t *testing.T) {
+	l, id := newPipeline(t), byte(0)
+	viewers := []change.Absent{{Filter: tuple.Filter{ResourceType: "doc", Relation: "viewer"}}}
+	next := func(body change.Body, ticket uint64, claims []change.Absent) *change.Proposal {
+		id++
+		return &change.Proposal{ID: change.RequestID{id}, ReadAt: l.sequencer.Revision(), Ticket: ticket, Absent: claims, Body: body}
+	}
+	load, touch := change.Body{Kind: change.Import}, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuple.MustParse("doc:a#viewer@user:ana")}}}
+	expect := func(b *Batch, records ...*change.Proposal) {
+		t.Helper()
+		if !slices.EqualFunc(b.IDs, records, func(id change.RequestID, p *change.Proposal) bool { return id == p.ID }) {
+			t.Fatalf("the records are %v, and the verdicts %v", b.IDs, b.Verdicts)
+		}
+	}
+	rival := next(load, 0, nil)
+	expect(l.propose(rival, next(load, 1, viewers)), rival)
+	write, schema := next(touch, 0, nil), next(change.Body{Kind: change.Schema, Text: "definition user {}"}, 0, nil)
+	expect(l.propose(next(load, 0, nil), schema, write), write)
+	reserve, write := next(change.Body{Kind: change.Tick}, 0, viewers), next(touch, 0, nil)
+	expect(l.propose(reserve, write), reserve)
+	again := next(load, 1, viewers)
+	expect(l.propose(again), again, write, schema)
+}
+
 func TestImportsWaitForADeletionThatTheyHaveSpoilt(t *testing.T) {
 	l, id := newPipeline(t), byte(0)
 	importing := func(readAt tuple.Revision) *change.Proposal {

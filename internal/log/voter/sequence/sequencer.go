@@ -18,7 +18,7 @@ type Sequencer struct {
 	state    State
 	resolver resolver
 	reserved reservations
-	// schemaChanged is the last revision that may have changed the schema. One that repeats its text spoils no write.
+	// schemaChanged is the last revision that may have changed the schema. One that repeats its text spoils nothing.
 	schemaChanged tuple.Revision
 	// overflow holds the proposals for which the last batch had no room.
 	overflow []waiting
@@ -166,10 +166,7 @@ func (s *Sequencer) keyed(i change.Idempotency) (first change.Receipt, same, fou
 }
 
 func (s *Sequencer) conflicts(p *Prepared) bool {
-	if p.Kind != change.Placement && max(s.schemaChanged, s.state.FormatRevision) > p.ReadAt {
-		return true
-	}
-	if p.Kind == change.Import && s.state.SchemaRevision > p.ReadAt { // Its shares are laid out for that revision.
+	if p.Kind != change.Placement && p.Kind != change.Tick && max(s.schemaChanged, s.state.FormatRevision) > p.ReadAt {
 		return true
 	}
 	if p.Kind == change.Placement && p.Format() < s.state.Format() {

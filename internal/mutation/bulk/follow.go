@@ -1,0 +1,124 @@
+package bulk
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/write"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+var errVoided = errors.New("the schema changed, or another import was committed")
+
+// form is a row without its ids, its context and the time of its expiry. A schema admits all rows of a form or none,
+// as long as their caveat keeps its parameters.
+type form tuple.Tuple
+
+func formOf(t *tuple.Tuple) form {
+	f := form(*t)
+	f.Resource.ID, f.Context = "", ""
+	if f.Subject.ID != tuple.Wildcard {
+		f.Subject.ID = ""
+	}
+	if f.Expires != 0 {
+		f.Expires = 1
+	}
+	return f
+}
+
+// checkRecords carries the validation past some records, at a cost that does not grow with the load. If it began
+// again at each schema or import, a steady series of them would outrun a long load for ever.
+func (a *validator) checkRecords(ctx context.Context, records []change.Record) error {
+	for i := range records {
+		if err := a.checkRecord(ctx, &records[i]); err != nil {
+			return err
+		}
+	}
+	a.followed.Store(uint64(records[len(records)-1].Revision))
+	pause.Wake(a.advanced)
+	return nil
+}
+
+func (a *validator) checkRecord(ctx context.Context, record *change.Record) error {
+	switch {
+	case record.Kind != change.Schema && record.Kind != change.Import:
+		return a.checkUpdates(record.Updates, record.Time)
+	case a.Load == store.ImportID{}:
+		return errVoided
+	case record.Kind == change.Import:
+		return a.checkImport(ctx, record)
+	}
+	snap, err := a.Replica.At(ctx, record.Revision)
+	if err != nil {
+		return err
+	}
+	return a.checkSchema(snap.Schema)
+}
+
+// checkSchema voids the validation unless a schema admits all the rows. The next one names the row.
+func (a *validator) checkSchema(next *schema.Schema) error {
+	if _, err := schema.Stranded(a.admitting, next, schema.Free); err != nil { // A caveat has lost or changed a parameter.
+		return errVoided
+	}
+	for f := range a.forms {
+		if next.CheckUpdate(tuple.Update{Tuple: tuple.Tuple(f)}) != nil {
+			return errVoided
+		}
+	}
+	return nil
+}
+
+// checkImport voids the validation if an import is the load itself, or has used up one of its parts. The rows of any other count as writes.
+func (a *validator) checkImport(ctx context.Context, record *change.Record) error {
+	other, err := store.LoadOf(record)
+	if err != nil {
+		return err
+	}
+	shared := slices.ContainsFunc(other.Parts, func(part store.ImportID) bool { return slices.Contains(a.Parts, part) })
+	if shared || bytes.HasPrefix(other.ID[:], loading.ID(a.Load).Significant()) {
+		return errVoided
+	}
+	var filters []tuple.Filter
+	for relation := range a.relations {
+		filters = append(filters, tuple.Filter{ResourceType: relation.Type, Relation: relation.Name})
+	}
+	if len(filters) == 0 {
+		return nil
+	}
+	return a.Replica.EachImported(ctx, record.Revision, filters, func(page []tuple.Update) error { return a.checkUpdates(page, record.Time) })
+}
+
+func (a *validator) checkUpdates(updates []tuple.Update, now tuple.Time) error {
+	for i := range updates {
+		if u := &updates[i]; !u.Delete && !u.ExpiredAt(now) {
+			if err := a.checkWritten(u.Key); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkWritten fails if a relationship that has just been written is one of the rows.
+func (a *validator) checkWritten(k tuple.Key) error {
+	if !a.relations[schema.Member{Type: k.Resource.Type, Name: k.Relation}] {
+		return nil
+	}
+	slot := a.Replica.Cluster().Of(k.Resource).Slot()
+	i := slices.IndexFunc(a.shards, func(s *shard) bool { return s.slots.Has(slot) })
+	if i < 0 {
+		return nil
+	}
+	found, err := a.shards[i].index.has(store.ScanPosition(a.Replica.Cluster(), tuple.Filter{}, k))
+	if found {
+		return refusalError{write.AlreadyExists(k)}
+	}
+	return err
+}
