@@ -40,6 +40,7 @@ type reservation struct {
 	// exact holds the effects that falsify the claims about single keys, by fingerprint, and wide the other claims.
 	exact map[uint64]effect
 	wide  []claim
+	reads guardedReads
 	// importing is set for an import's own ticket. That has no claims, since it may last longer than writes should wait.
 	importing  bool
 	life, left time.Duration
@@ -70,6 +71,9 @@ func (r *reservation) claim(claims []claim) {
 func (r *reservation) covers(p *Prepared) bool {
 	if p.Kind == change.Import { // Its rows are not known here.
 		return r.importing || r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
+	}
+	if r.reads.overruledBy(p) {
+		return true
 	}
 	for i := range p.touches {
 		t := &p.touches[i]
@@ -165,6 +169,7 @@ func (s *Sequencer) reserve(p *Prepared) {
 	r.importing = p.Kind == change.Import
 	if !r.importing {
 		r.claim(p.claims)
+		r.reads = guardReads(p)
 	}
 	claims := 0
 	for _, r := range s.reserved.all {

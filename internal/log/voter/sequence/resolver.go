@@ -16,8 +16,6 @@ const (
 	maxSpans  = 64
 	// fingerprintsPerTouch is how many imported fingerprints take the memory of one touch.
 	fingerprintsPerTouch = 8
-	// touchesPerDeletion is how many touches take the memory of a deletion's filter.
-	touchesPerDeletion = 2
 	// maxComparisons bounds the work on one proposal. One that needs more counts as a conflict.
 	maxComparisons = 50_000_000
 )
@@ -46,15 +44,9 @@ type span struct {
 	size    int
 	touches []touch
 	// latest holds the last revision that touched each fingerprint.
-	latest  map[uint64]tuple.Revision
-	imports []imported
-	// deletions are decisions about all that their filters match, and not only about what they found.
-	deletions []deletion
-}
-
-type deletion struct {
-	revision tuple.Revision
-	filter   claim
+	latest    map[uint64]tuple.Revision
+	imports   []imported
+	deletions deletions
 }
 
 type imported struct {
@@ -79,8 +71,8 @@ func (r *resolver) add(revision tuple.Revision, p *Prepared) {
 		s.imports = append(s.imports, imported{revision: revision, creates: p.Creates})
 	}
 	if p.Filter != nil {
-		s.deletions = append(s.deletions, deletion{revision, claimOf(*p.Filter, deletes)})
-		s.size += touchesPerDeletion
+		s.deletions.add(revision, *p.Filter)
+		s.size++
 	}
 }
 
@@ -121,30 +113,26 @@ type inquiry struct {
 	claims  []claim
 	creates []uint64
 	// unlisted is set for an import that has no fingerprints.
-	unlisted bool
-	// deleting is set for a deletion, which another cannot overrule.
-	deleting    bool
+	unlisted    bool
 	comparisons int
 }
 
 func (r *resolver) conflicts(p *Prepared) bool {
-	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates, unlisted: p.Kind == change.Import && len(p.Creates) == 0, deleting: p.Filter != nil}
+	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates, unlisted: p.Kind == change.Import && len(p.Creates) == 0}
 	if p.Kind == change.Tick || len(q.claims) == 0 && p.Kind != change.Import {
 		return false
 	}
-	return q.readAt < r.floor || slices.ContainsFunc(r.spans, func(s *span) bool { return s.last > q.readAt && s.conflicts(&q) })
+	return q.readAt < r.floor || slices.ContainsFunc(r.spans, func(s *span) bool {
+		return s.last > q.readAt && (s.deletions.overrule(p) || s.conflicts(&q))
+	})
 }
 
 func (s *span) conflicts(q *inquiry) bool {
 	recent := func() []touch {
 		return s.touches[sort.Search(len(s.touches), func(i int) bool { return s.touches[i].revision > q.readAt }):]
 	}
-	deletions := s.deletions[sort.Search(len(s.deletions), func(i int) bool { return s.deletions[i].revision > q.readAt }):]
 	for i := range q.claims {
 		c := &q.claims[i]
-		if c.exact && c.effects == anyEffect && !q.deleting && q.overruled(c, deletions) {
-			return true
-		}
 		if c.exact && s.latest[c.fingerprint] <= q.readAt {
 			continue
 		}
@@ -162,13 +150,6 @@ func (s *span) conflicts(q *inquiry) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.imports, func(i imported) bool { return i.revision > q.readAt && i.conflicts(q) })
-}
-
-// overruled reports whether a deletion's filter matches the key of an exact claim.
-func (q *inquiry) overruled(c *claim, deletions []deletion) bool {
-	q.comparisons += len(deletions)
-	key := touch{head: c.head, shape: c.shape, effect: deletes}
-	return q.comparisons > maxComparisons || slices.ContainsFunc(deletions, func(d deletion) bool { return d.filter.falsifiedBy(&key) })
 }
 
 // conflicts knows only an import's fingerprints, so any claim wider than one key may have been falsified.
