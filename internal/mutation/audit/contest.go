@@ -1,8 +1,8 @@
 package audit
 
 import (
-	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -35,13 +35,17 @@ func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round
 	contestNamed := func(updates []tuple.Update) error {
 		for i := range updates {
 			if !picked || !u.selection.Filter.Matches(updates[i].Key) {
-				u.contestNamed(r.Revision, &updates[i])
+				u.contestNamed(r.Revision, &updates[i], round)
 			}
 		}
-		return u.held.Resize(ctx, u.sizeBytes)
+		return nil
 	}
 	if r.Kind == change.Import {
-		return u.Replica.EachImported(ctx, r.Revision, covering(u.listChanged), contestNamed)
+		objects := map[end]bool{}
+		for l := range u.listChanged {
+			objects[end{Object: l.resource}] = true
+		}
+		return u.Replica.EachImported(ctx, r.Revision, coveringEnds(objects), contestNamed)
 	}
 	return contestNamed(r.Updates)
 }
@@ -55,57 +59,25 @@ func filterOf(r *change.Record) (_ tuple.Filter, may bool) {
 	return tuple.Filter{}, r.Kind == change.Write && r.Author == "" && !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete })
 }
 
-// contestMatches marks the rows that a deletion's filter matches, but for those that the deletion itself removed.
-func (u *Undo) contestMatches(revision tuple.Revision, f tuple.Filter, round *deletion) {
-	candidates := u.rows
-	if id := cmp.Or(f.ResourceID, f.SubjectID); id != "" {
-		candidates = u.byID[id]
+func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update, round *deletion) {
+	if _, noted := u.listChanged[listOf(update.Key)]; noted {
+		u.listChanged[listOf(update.Key)] = revision
 	}
-	for _, c := range candidates {
-		own := c.leftAt == revision || round != nil && c.deletion == round
-		if !own && f.Matches(c.Key) {
-			c.superseded = revision
-		}
+	if named := u.byKey[update.Key]; named != nil {
+		named.superseded = revision
 	}
-}
-
-func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update) {
-	if _, noted := u.listChanged[listOf(update.Key)]; !noted {
-		return
-	}
-	u.listChanged[listOf(update.Key)] = revision
-	named := u.byKey[update.Key]
-	if named == nil {
-		return
-	}
-	named.superseded = revision
-	if update.Delete && named.left.Exists {
-		for _, stem := range stemsOf(named.Key) {
-			u.withdrawn[stem] = revision
-		}
-		u.sizeBytes += rowBytes
-	}
-}
-
-// stemsOf returns a key without each of its three parts. Keys that share a stem may be one grant before and after a
-// move, a change of role or a transfer.
-func stemsOf(k tuple.Key) [3]tuple.Key {
-	return [3]tuple.Key{
-		{Relation: k.Relation, Subject: k.Subject},
-		{Resource: k.Resource, Subject: k.Subject},
-		{Resource: k.Resource, Relation: k.Relation},
+	if update.Delete || update.Payload != (tuple.Payload{}) {
+		u.demote(revision, update.Key, round)
 	}
 }
 
 // relatedChange returns the revision of a change to another relationship that contests an update of a row, or zero.
-func (u *Undo) relatedChange(r *row, followed map[list]bool) (revision tuple.Revision) {
+func (u *Undo) relatedChange(r *row, putsBack bool, followed map[list]bool, lost losses) (revision tuple.Revision) {
 	if l := listOf(r.Key); followed[l.onAnyObject()] {
 		revision = u.listChanged[l]
 	}
-	if !r.left.Exists {
-		for _, stem := range stemsOf(r.Key) {
-			revision = max(revision, u.withdrawn[stem])
-		}
+	if putsBack {
+		revision = max(revision, r.demoted, lost.against(r))
 	}
 	return revision
 }
@@ -121,7 +93,7 @@ func listOf(k tuple.Key) list { return list{k.Resource, k.Relation} }
 func (l list) onAnyObject() list { return list{tuple.Object{Type: l.resource.Type}, l.relation} }
 
 // covering returns a few filters that match all of the lists.
-func covering[V any](lists map[list]V) []tuple.Filter {
+func covering(lists map[list]bool) []tuple.Filter {
 	filters := map[tuple.Filter]bool{}
 	for l := range lists {
 		if len(lists) > maxNarrowLists {
@@ -129,7 +101,11 @@ func covering[V any](lists map[list]V) []tuple.Filter {
 		}
 		filters[tuple.Filter{ResourceType: l.resource.Type, ResourceID: l.resource.ID, Relation: l.relation}] = true
 	}
-	return slices.SortedFunc(maps.Keys(filters), func(a, b tuple.Filter) int { return strings.Compare(a.String(), b.String()) })
+	return inOrder(maps.Keys(filters))
+}
+
+func inOrder(filters iter.Seq[tuple.Filter]) []tuple.Filter {
+	return slices.SortedFunc(filters, func(a, b tuple.Filter) int { return strings.Compare(a.String(), b.String()) })
 }
 
 // followedIn returns the relations that an arrow follows.
@@ -167,8 +143,7 @@ func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*del
 	if r.Filter == nil {
 		return nil, nil
 	}
-	d := tuple.NewDecoder(string(tuple.AppendFilter(nil, *r.Filter))) // A copy, which does not hold a whole read of the log.
-	asked := request{strings.Clone(r.Author), string(r.Metadata), d.Filter()}
+	asked := request{strings.Clone(r.Author), string(r.Metadata), copyOfFilter(*r.Filter)}
 	round := u.deletions[asked]
 	if round != nil {
 		continues, err := u.continues(ctx, r, round)

@@ -26,9 +26,7 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		case r.Kind == change.Schema && picked:
 			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
 			return nil
-		case r.Kind != change.Write && r.Kind != change.Import:
-			return nil
-		case !picked && bytes.Equal(r.Metadata, u.metadata): // A part of this undo, perhaps from an earlier try.
+		case !u.decides(r, picked):
 			return nil
 		}
 		if r.Kind == change.Import && picked {
@@ -43,11 +41,19 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 			u.First, u.Last = cmp.Or(u.First, r.Revision), r.Revision
 			err = u.updates(ctx, r, u.selection.Filter, func(updates []tuple.Update) error { return u.note(ctx, r, round, updates) })
 		}
+		if err == nil {
+			err = u.followOutside(ctx, r, picked)
+		}
 		if err != nil {
 			return err
 		}
 		return u.contest(ctx, r, picked, round)
 	})
+}
+
+// decides reports whether a record is about relationships, and is no part of this undo, perhaps from an earlier try.
+func (u *Undo) decides(r *change.Record, picked bool) bool {
+	return (r.Kind == change.Write || r.Kind == change.Import) && (picked || !bytes.Equal(r.Metadata, u.metadata))
 }
 
 // note adds the updates of a selected record to the rows.
@@ -60,10 +66,7 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 			if len(u.rows) > 0 && u.selection.Author == "" {
 				noted.base = u.rows[0].base // Nothing in between has named it.
 			}
-			u.rows, u.byKey[noted.Key] = append(u.rows, noted), noted
-			for _, id := range []string{noted.Resource.ID, noted.Subject.ID} {
-				u.byID[id] = append(u.byID[id], noted)
-			}
+			u.add(noted)
 			if _, known := u.listChanged[listOf(noted.Key)]; !known {
 				u.listChanged[listOf(noted.Key)] = 0
 			}
@@ -71,7 +74,7 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 		}
 		noted.left, noted.leftAt, noted.deletion = replica.Found{}, r.Revision, round
 		if !update.Delete {
-			noted.left = replica.Found{Exists: true, Payload: update.Payload}
+			noted.left, noted.set = replica.Found{Exists: true, Payload: update.Payload}, true
 		}
 	}
 	return u.held.Resize(ctx, u.sizeBytes)

@@ -22,8 +22,6 @@ const (
 	rowBytes = 1000
 	// getRows is how many relationships are looked up at once. They are charged only afterwards, and may have large contexts.
 	getRows = 512
-	// maxGroundsBytes bounds the names of the rows that a write depends on and does not update. The rest go by their lists.
-	maxGroundsBytes = 1 << 20
 )
 
 // Undoing is what an undo has written at a revision or, if that is zero, what it would write.
@@ -49,8 +47,12 @@ type Skip struct {
 // revocation. So it leaves a relationship that is contested, which is so if a later change
 //   - names it, even if that changed nothing;
 //   - is a deletion whose filter matches it, or is unknown, unless that is the next round of the one that removed it;
-//   - changes the same relation of the same object, and an arrow follows that relation, which says where the object is;
-//   - removes one that the selected writes put in its place, with another object, relation or subject.
+//   - changes the same relation of the same object, and an arrow follows that relation, which says where the object is.
+//
+// Nor does it put one back if what the subject had in its place may have been lost, which is so if
+//   - a selected change set another with the same object or subject, and that is contested in one of the first two
+//     ways, or has expired, or was replaced in turn by such a one;
+//   - a later change removes another relation of that subject on that object, or gives it a condition or an expiry.
 type Undo struct {
 	*Trail
 	selection Selection
@@ -62,14 +64,15 @@ type Undo struct {
 	Schemas []change.Record
 	// seen is the last revision that has been read.
 	seen tuple.Revision
-	// rows lists the relationships that may need a write. byID has them under their resource's id and their subject's.
-	rows  []*row
-	byKey map[tuple.Key]*row
-	byID  map[string][]*row
+	// index has the relationships that may need a write.
+	index
 	// listChanged has each row's list, with the last revision that changed it outside the selection, or zero.
 	listChanged map[list]tuple.Revision
-	// withdrawn has the stems of the rows that the selected writes set, with the revision that has since removed them.
-	withdrawn map[tuple.Key]tuple.Revision
+	// vacated has the ends of the rows that the selected writes removed or altered, and replacements the rows with
+	// such an end that they set. outside indexes those of them that the selection's filter does not match.
+	vacated      map[end]bool
+	replacements []*row
+	outside      index
 	// deletions holds the selected ones that may yet have another round.
 	deletions map[request]*deletion
 
@@ -82,9 +85,17 @@ type row struct {
 	// before is its state at revision base, and left what the selected writes made of it, at leftAt.
 	before, left replica.Found
 	base, leftAt tuple.Revision
+	// set says that a selected change set it, even if another then removed it.
+	set bool
 	// deletion is the one that removed it, if that had a filter.
-	deletion   *deletion
-	superseded tuple.Revision
+	deletion *deletion
+	// superseded is a revision that has since decided about it, and demoted one that has removed or limited another role of its subject on its object.
+	superseded, demoted tuple.Revision
+}
+
+// leftBy reports whether a record is the selected one that last named the row, or a round of the same deletion.
+func (r *row) leftBy(revision tuple.Revision, round *deletion) bool {
+	return r.leftAt == revision || round != nil && r.deletion == round
 }
 
 // Prepare reads the selected writes, what they replaced, and what has happened up to a snapshot.
@@ -102,13 +113,17 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	}
 	u := &Undo{
 		Trail: t, selection: s, metadata: metadata, seen: after, held: budget.Part{Grant: budget.FromContext(ctx)},
-		byKey: map[tuple.Key]*row{}, byID: map[string][]*row{},
-		listChanged: map[list]tuple.Revision{}, withdrawn: map[tuple.Key]tuple.Revision{}, deletions: map[request]*deletion{},
+		index: newIndex(), outside: newIndex(),
+		listChanged: map[list]tuple.Revision{}, vacated: map[end]bool{}, deletions: map[request]*deletion{},
 	}
 	if err := u.follow(ctx, head); err != nil {
 		return nil, err
 	}
 	if err := u.recall(ctx); err != nil {
+		return nil, err
+	}
+	u.seal()
+	if err := u.findReplacements(ctx, after); err != nil {
 		return nil, err
 	}
 	// An object's grants and bans then come back together, even in parts.
@@ -150,11 +165,11 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 		return state
 	}
-	followed := followedIn(at.Schema)
+	followed, lost := followedIn(at.Schema), u.lossesAt(at.Time)
 	err := u.states(ctx, at, rows, func(r *row, now replica.Found) {
 		wanted := unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
-		related, unfit := u.relatedChange(r, followed), at.Schema.CheckUpdate(update)
+		related, unfit := u.relatedChange(r, wanted.Exists, followed, lost), at.Schema.CheckUpdate(update)
 		switch {
 		case now == wanted:
 		case r.superseded != 0 || now != unexpired(r.left):
@@ -210,7 +225,7 @@ func (u *Undo) Apply(ctx context.Context, preview Undoing, allowed Allowed, visi
 			case len(done.Updates) == 0:
 				return nil, nil, errNothingLeft
 			}
-			return done.Updates, groundsOf(part, done.Updates, followedIn(at.Schema)), nil
+			return done.Updates, u.groundsOf(part, done.Updates, at.Schema), nil
 		})
 		if errors.Is(err, errSkips) {
 			return refuse(done.Skipped)
@@ -247,26 +262,4 @@ func (u *Undo) partsOf(updates []tuple.Update) (parts [][]*row) {
 		updates, count, sizeBytes = updates[1:], count+1, sizeBytes+size
 	}
 	return append(parts, u.rows[start:])
-}
-
-// groundsOf returns filters for all that the updates of some rows depend on: those rows, even the ones that need no
-// update, and the lists that arrows follow.
-func groundsOf(rows []*row, updates []tuple.Update, followed map[list]bool) (grounds []tuple.Filter) {
-	lists, sizeBytes := map[list]bool{}, 0
-	for _, r := range rows {
-		l, updated := listOf(r.Key), len(updates) > 0 && updates[0].Key == r.Key
-		if updated {
-			updates = updates[1:]
-		} else {
-			sizeBytes += tuple.Tuple{Key: r.Key}.SizeBytes()
-		}
-		exact := updated || sizeBytes <= maxGroundsBytes
-		if exact {
-			grounds = append(grounds, r.Filter())
-		}
-		if !exact || updated && followed[l.onAnyObject()] {
-			lists[l] = true
-		}
-	}
-	return append(grounds, covering(lists)...)
 }

@@ -2,28 +2,34 @@ package simulated
 
 import (
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
-	folderSchema = `definition user {}
+	folderSchema = `use expiration
+		definition user {}
 		definition folder { relation viewer: user }
 		definition doc {
-			relation parent: folder
-			relation viewer: user
-			relation editor: user
-			relation banned: user
+			relation parent: folder | folder with expiration
+			relation viewer: user | user with expiration
+			relation editor: user | user with expiration
+			relation banned: user | user with expiration
 			permission view = (viewer + editor + parent->viewer) - banned
 		}`
 	inPublic = "doc:plan#parent@folder:public"
@@ -147,6 +153,92 @@ func TestAnUndoBringsBackNoGrantWhoseReplacementWasRevoked(t *testing.T) {
 	})
 }
 
+func TestAnUndoBringsBackNoGrantWhoseReplacementWasLost(t *testing.T) {
+	const editor, bob, bobsMenu = "doc:plan#editor@user:ana", "doc:plan#viewer@user:bob", "doc:menu#viewer@user:bob"
+	briefly := func(row string) []tuple.Update {
+		updates := testcluster.Touch(row)
+		updates[0].Expires = tuple.Expiry(time.Now().Add(time.Second))
+		return updates
+	}
+	replace := func(c *testcluster.Client, old string, with []tuple.Update) trail.Request {
+		return only(c.MustWrite(append(testcluster.Delete(old), with...)).GetToken())
+	}
+	for name, lose := range map[string]func(*testcluster.Client) trail.Request{
+		"by expiry": func(c *testcluster.Client) trail.Request { return replace(c, sharedPlan, briefly(editor)) },
+		"by being shortened": func(c *testcluster.Client) trail.Request {
+			request := replace(c, sharedPlan, testcluster.Touch(bob))
+			c.MustWrite(briefly(bob))
+			return request
+		},
+		"outside the selection": func(c *testcluster.Client) trail.Request {
+			request := replace(c, sharedPlan, testcluster.Touch(bob))
+			c.MustWrite(testcluster.Delete(bob))
+			request.Subject = "user:ana"
+			return request
+		},
+		"that was there before": func(c *testcluster.Client) trail.Request {
+			c.MustWrite(testcluster.Touch(editor))
+			request := replace(c, sharedPlan, nil)
+			c.MustWrite(testcluster.Delete(editor))
+			return request
+		},
+		"after it was replaced in turn": func(c *testcluster.Client) trail.Request {
+			request := replace(c, sharedPlan, testcluster.Touch(bob))
+			request.Last = replace(c, bob, testcluster.Touch(bobsMenu)).Last
+			c.MustWrite(testcluster.Delete(bobsMenu))
+			return request
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWrite(testcluster.Touch(sharedPlan))
+				request := lose(c)
+				time.Sleep(5 * time.Second)
+				expectRefusal(t, c, request, sharedPlan)
+			})
+		})
+	}
+}
+
+func TestDeletionsThatFindNothingStarveNoWrite(t *testing.T) {
+	const bobs = "doc:menu#viewer@user:bob"
+	for name, write := range map[string]func(t *testing.T, far *testcluster.Client, mistake string){
+		"an undo that skips the row which they match": func(t *testing.T, far *testcluster.Client, mistake string) {
+			request := only(mistake)
+			request.AllowSkips = true
+			expectTrail(t, far, trail.UndoMethod, request, "undo +"+sharedPlan, "undo ="+bobs)
+		},
+		"a small import": func(t *testing.T, far *testcluster.Client, _ string) {
+			rows := &v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{must(wire.Relationship(tuple.MustParse(bobs)))}}
+			if _, err := (loading.Client{Conn: far.Conn}).Commit(t.Context(), loading.Commit{Load: loading.ID{1}, Small: must(proto.Marshal(rows))}); err != nil {
+				t.Error(err)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWrite(testcluster.Touch(sharedPlan, bobs))
+				mistake := c.MustWrite(testcluster.Delete(sharedPlan, bobs)).GetToken()
+				deleteBy(t, c, rowsOf("bob"), 0)
+				var calls sync.WaitGroup
+				var done atomic.Bool
+				calls.Go(func() {
+					write(t, cluster.Nodes[2].Client(), mistake)
+					done.Store(true)
+				})
+				for i := 0; i < 500 && !done.Load(); i++ {
+					calls.Go(func() { deleteBy(t, c, rowsOf("bob"), 0) })
+					time.Sleep(20 * time.Millisecond)
+				}
+				if !done.Load() {
+					t.Error("it did not commit in 10 s of deletions")
+				}
+				calls.Wait()
+			})
+		})
+	}
+}
+
 func TestAnUndoSeesAnOffboardingWhoseFilterWasNotRecorded(t *testing.T) {
 	withFolders(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		c.MustWrite(testcluster.Touch(sharedPlan))
@@ -205,6 +297,17 @@ func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
 			c.MustWrite(testcluster.Touch(ban))
 			return mistake, func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
 		},
+		"taking away another role": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			const editor = "doc:plan#editor@user:ana"
+			c.MustWrite(testcluster.Touch(sharedPlan, editor))
+			return c.MustWrite(testcluster.Delete(sharedPlan)).GetToken(), func() string { return c.MustWrite(testcluster.Delete(editor)).GetToken() }
+		},
+		"removing a replacement outside the selection": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			const menu = "doc:menu#viewer@user:ana"
+			c.MustWrite(testcluster.Touch(sharedPlan))
+			mistake := c.MustWrite(append(testcluster.Delete(sharedPlan), testcluster.Touch(menu)...)).GetToken()
+			return mistake, func() string { return c.MustWrite(testcluster.Delete(menu)).GetToken() }
+		},
 		"a move": func(t *testing.T, c *testcluster.Client) (string, func() string) {
 			deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
 			c.MustWrite(testcluster.Touch(inPublic))
@@ -222,7 +325,11 @@ func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
 						time.Sleep(delay)
 						rivalled = rival()
 					})
-					_, err := callTrail(t, cluster.Nodes[2].Client(), trail.UndoMethod, only(mistake))
+					request := only(mistake)
+					if strings.HasSuffix(name, "outside the selection") {
+						request.Object = "doc:plan"
+					}
+					_, err := callTrail(t, cluster.Nodes[2].Client(), trail.UndoMethod, request)
 					racing.Wait()
 					outcomes[status.Code(err)]++
 					now := c.MustWrite(testcluster.Delete("doc:none#viewer@user:none")).GetToken()

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -17,21 +18,42 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// decision is one change, with the rows that existed before it.
+// standing is what a row is. Its zero value is that of one that does not exist.
+type standing struct {
+	exists  bool
+	expires tuple.Time
+}
+
+func (s standing) of(k tuple.Key) tuple.Update {
+	return tuple.Update{Tuple: tuple.Tuple{Key: k, Payload: tuple.Payload{Expires: s.expires}}, Delete: !s.exists}
+}
+
+func (s standing) expired() bool { return s.expires != 0 && s.expires <= tuple.Expiry(time.Now()) }
+
+func (s standing) now() standing {
+	if s.expired() {
+		return standing{}
+	}
+	return s
+}
+
+// decision is one change, with the rows as they were before it.
 type decision struct {
 	token  string
-	before map[tuple.Key]bool
-	// sets has each row that it named, and whether that exists afterwards.
-	sets   map[tuple.Key]bool
+	before map[tuple.Key]standing
+	// sets has each row that it named, and what that is afterwards.
+	sets   map[tuple.Key]standing
 	filter *tuple.Filter
 }
 
 // undoModel is the rule of docs/audit.md, kept slow and plain. It selects the decisions from first to last, within a filter.
 type undoModel struct {
 	history     []decision
-	now         map[tuple.Key]bool
+	now         map[tuple.Key]standing
 	first, last int
 	within      tuple.Filter
+	// expiries holds those that a row may be given. Without any, no row has one.
+	expiries []tuple.Time
 }
 
 func (m *undoModel) selects(i int, k tuple.Key) bool {
@@ -51,35 +73,45 @@ func (m *undoModel) firstTo(test func(tuple.Key) bool) int {
 	return len(m.history)
 }
 
-// left returns whether the selected decisions up to one left a row in place.
-func (m *undoModel) left(k tuple.Key, through int) (exists bool) {
-	for i, d := range m.history[:through+1] {
+func (m *undoModel) firstToName(k tuple.Key) int {
+	return m.firstTo(func(other tuple.Key) bool { return other == k })
+}
+
+// left returns what the selected decisions made of a row.
+func (m *undoModel) left(k tuple.Key) (left standing) {
+	for i, d := range m.history {
 		if m.selects(i, k) {
-			exists = d.sets[k]
+			left = d.sets[k]
 		}
 	}
-	return exists
+	return left
 }
 
-func differInOnePart(a, b tuple.Key) bool {
-	same := slices.DeleteFunc([]bool{a.Resource == b.Resource, a.Relation == b.Relation, a.Subject == b.Subject}, func(same bool) bool { return !same })
-	return len(same) == 2
+func (m *undoModel) altered(k tuple.Key) bool {
+	if !m.left(k).exists {
+		return false
+	}
+	before := m.history[m.firstToName(k)].before[k]
+	return before.exists && before != m.left(k)
 }
 
-func (m *undoModel) contested(k tuple.Key) bool {
-	sameList := func(other tuple.Key) bool { return other.Resource == k.Resource && other.Relation == k.Relation }
-	for i, d := range m.history {
-		later := i >= m.firstTo(func(other tuple.Key) bool { return other == k })
-		undone := i >= m.first && i <= m.last && (m.within == tuple.Filter{} || d.filter != nil && d.filter.ResourceID == m.within.ResourceID)
-		if later && d.filter != nil && d.filter.Matches(k) && !undone && !m.selects(i, k) {
+// decidedSince reports whether a decision from one on, which is not being undone, has named a row or matched it.
+func (m *undoModel) decidedSince(from int, k tuple.Key) bool {
+	for i := from; i < len(m.history); i++ {
+		d := m.history[i]
+		undone := i >= m.first && i <= m.last && (m.within == tuple.Filter{} || d.filter != nil && *d.filter == m.within)
+		if _, named := d.sets[k]; !m.selects(i, k) && (named || d.filter != nil && d.filter.Matches(k) && !undone) {
 			return true
 		}
-		for other, exists := range d.sets {
-			switch {
-			case m.selects(i, other):
-			case later && other == k,
-				k.Relation == "parent" && sameList(other) && i >= m.firstTo(sameList),
-				!exists && m.left(other, i) && !m.left(k, m.last) && differInOnePart(k, other):
+	}
+	return false
+}
+
+func (m *undoModel) moved(k tuple.Key) bool {
+	sameList := func(other tuple.Key) bool { return other.Resource == k.Resource && other.Relation == k.Relation }
+	for i := m.firstTo(sameList); k.Relation == "parent" && i < len(m.history); i++ {
+		for other := range m.history[i].sets {
+			if sameList(other) && !m.selects(i, other) {
 				return true
 			}
 		}
@@ -87,26 +119,67 @@ func (m *undoModel) contested(k tuple.Key) bool {
 	return false
 }
 
-func (m *undoModel) preview(rows []tuple.Key) (lines []string, after map[tuple.Key]bool, skips bool) {
+func (m *undoModel) demoted(k tuple.Key) bool {
+	for i := m.firstToName(k); i < len(m.history); i++ {
+		for other, s := range m.history[i].sets {
+			if other.Resource == k.Resource && other.Subject == k.Subject && s != (standing{exists: true}) && !m.selects(i, other) && !m.selects(i, k) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lostItsReplacement follows a row to those that may have taken its place, but for those that have been seen.
+func (m *undoModel) lostItsReplacement(k tuple.Key, seen map[tuple.Key]bool) bool {
+	seen[k] = true
+	for i := m.first; i <= m.last; i++ {
+		for other, s := range m.history[i].sets {
+			if !s.exists || other.Resource != k.Resource && other.Subject != k.Subject || m.left(k).exists && m.altered(other) {
+				continue
+			}
+			from, inside := i+1, m.within.Matches(other)
+			if inside {
+				from, s = m.firstToName(other), m.left(other)
+			}
+			if m.decidedSince(from, other) || s.expired() || !s.exists && !seen[other] && m.lostItsReplacement(other, seen) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *undoModel) preview(rows []tuple.Key) (lines []string, after map[tuple.Key]standing, skips bool) {
 	after = maps.Clone(m.now)
 	for _, k := range rows {
-		i := m.firstTo(func(other tuple.Key) bool { return other == k })
-		switch {
-		case i == len(m.history) || m.history[i].before[k] == m.now[k]:
-		case m.contested(k):
+		i := m.firstToName(k)
+		if i == len(m.history) {
+			continue
+		}
+		switch wanted := m.history[i].before[k].now(); {
+		case wanted == m.now[k]:
+		case m.decidedSince(i, k), m.moved(k), wanted.exists && (m.demoted(k) || m.lostItsReplacement(k, map[tuple.Key]bool{})):
 			lines, skips = append(lines, "undo ="+k.String()), true
-		case m.now[k]:
-			lines, after[k] = append(lines, "undo -"+k.String()), false
+		case wanted.exists:
+			lines, after[k] = append(lines, "undo +"+wanted.of(k).Tuple.String()), wanted
 		default:
-			lines, after[k] = append(lines, "undo +"+k.String()), true
+			lines, after[k] = append(lines, "undo -"+k.String()), wanted
 		}
 	}
 	return lines, after, skips
 }
 
+func (m *undoModel) grant(random *rand.Rand) standing {
+	if len(m.expiries) == 0 {
+		return standing{exists: true}
+	}
+	return standing{true, m.expiries[random.IntN(len(m.expiries))]}
+}
+
 // decide makes a random write, deletion or import.
 func (m *undoModel) decide(t *testing.T, c *testcluster.Client, random *rand.Rand, rows []tuple.Key) {
-	d := decision{before: maps.Clone(m.now), sets: map[tuple.Key]bool{}}
+	d := decision{before: maps.Clone(m.now), sets: map[tuple.Key]standing{}}
 	some := random.Perm(len(rows))[:1+random.IntN(4)]
 	switch k := rows[some[0]]; random.IntN(8) {
 	case 0:
@@ -118,20 +191,24 @@ func (m *undoModel) decide(t *testing.T, c *testcluster.Client, random *rand.Ran
 	case 2:
 		var texts []string
 		for _, i := range some {
-			d.sets[rows[i]], texts = true, append(texts, rows[i].String())
+			d.sets[rows[i]] = m.grant(random)
+			texts = append(texts, d.sets[rows[i]].of(rows[i]).Tuple.String())
 		}
 		d.token = overwriteWith(t, c, stagePart(t, c, texts...)).GetToken()
 	default:
 		var updates []tuple.Update
 		for _, i := range some {
-			d.sets[rows[i]] = random.IntN(5) < 3
-			updates = append(updates, tuple.Update{Tuple: tuple.Tuple{Key: rows[i]}, Delete: !d.sets[rows[i]]})
+			d.sets[rows[i]] = standing{}
+			if random.IntN(5) < 3 {
+				d.sets[rows[i]] = m.grant(random)
+			}
+			updates = append(updates, d.sets[rows[i]].of(rows[i]))
 		}
 		d.token = c.MustWrite(updates).GetToken()
 	}
 	for _, k := range rows {
-		if d.filter != nil && d.filter.Matches(k) && m.now[k] {
-			d.sets[k] = false
+		if d.filter != nil && d.filter.Matches(k) && m.now[k].exists {
+			d.sets[k] = standing{}
 		}
 	}
 	maps.Copy(m.now, d.sets)
@@ -139,6 +216,11 @@ func (m *undoModel) decide(t *testing.T, c *testcluster.Client, random *rand.Ran
 }
 
 func TestUndoFollowsItsRule(t *testing.T) {
+	t.Run("lasting", func(t *testing.T) { followUndoRule(t, 150, 6, false) })
+	t.Run("expiring", func(t *testing.T) { followUndoRule(t, 200, 3, true) })
+}
+
+func followUndoRule(t *testing.T, rounds, decisions int, expiring bool) {
 	var rows []tuple.Key
 	for _, doc := range []string{"plan", "menu"} {
 		for _, rest := range []string{"parent@folder:a", "parent@folder:b", "viewer@user:ana", "viewer@user:bob", "banned@user:ana", "banned@user:bob"} {
@@ -146,17 +228,30 @@ func TestUndoFollowsItsRule(t *testing.T) {
 		}
 	}
 	withFolders(t, testcluster.Options{Nodes: 2}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		random, now := rand.New(rand.NewPCG(1, 2)), map[tuple.Key]bool{}
-		for round := 0; round < 150 && !t.Failed(); round++ {
-			m := undoModel{now: now}
-			for range 6 {
+		random, now := rand.New(rand.NewPCG(1, 2)), map[tuple.Key]standing{}
+		for round := 0; round < rounds && !t.Failed(); round++ {
+			m, soon := undoModel{now: now}, time.Now().Add(time.Second)
+			if expiring {
+				m.expiries = []tuple.Time{0, 0, tuple.Expiry(soon), tuple.Expiry(soon.Add(time.Hour))}
+			}
+			for range decisions {
 				m.decide(t, c, random, rows)
+			}
+			if expiring {
+				if time.Until(soon) <= 0 {
+					t.Fatal("rows expired while the decisions were made")
+				}
+				time.Sleep(time.Until(soon) + time.Millisecond)
+				c.MustWrite(testcluster.Delete("doc:none#viewer@user:none")) // It brings the log to that time.
+				maps.DeleteFunc(now, func(_ tuple.Key, s standing) bool { return s.expired() })
 			}
 			m.first = random.IntN(len(m.history))
 			m.last = m.first + random.IntN(len(m.history)-m.first)
 			request := trail.Request{First: m.history[m.first].token, Last: m.history[m.last].token}
 			if random.IntN(3) == 0 {
 				m.within, request.Object = tuple.Filter{ResourceType: "doc", ResourceID: "plan"}, "doc:plan"
+			} else if expiring && random.IntN(2) == 0 {
+				m.within, request.Subject = tuple.Filter{SubjectType: "user", SubjectID: "ana"}, "user:ana"
 			}
 			lines, after, skips := m.preview(rows)
 			expectTrail(t, c, trail.UndoMethod, request, lines...)
@@ -168,7 +263,7 @@ func TestUndoFollowsItsRule(t *testing.T) {
 			}
 			for range 2 { // A repeat changes nothing.
 				_, err := callTrail(t, c, trail.UndoMethod, request)
-				wrong := slices.IndexFunc(rows, func(k tuple.Key) bool { return c.MustAllow(wire.Latest(), k.String()) != now[k] })
+				wrong := slices.IndexFunc(rows, func(k tuple.Key) bool { return c.MustAllow(wire.Latest(), k.String()) != now[k].exists })
 				if status.Code(err) != want || wrong >= 0 {
 					t.Errorf("the undo gave %v, and left row %d wrong", err, wrong)
 				}
