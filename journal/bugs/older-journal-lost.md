@@ -11,7 +11,7 @@ State: fixed. It has no number.
 **Fix.** The seal lists each journal from its creation, and has a checksum of its size and ends once it is closed. A journal is durably unlisted before Pebble removes or reuses it. A start that misses one, or finds it changed, reports corruption, for a node and for a voter. After a crash the last journal must exist but may be of any length: cutting it then is putting the disk back in time.
 The seal is read under Pebble's lock, so that a second start on a live directory cannot take it for damaged (`TestADatabaseThatIsOpenIsNotJudged`).
 
-**Cost.** Four to six more syncs each time Pebble begins a journal, which is once for each write buffer. Removing a journal that Pebble had finished with, and kept for reuse, now counts as damage too.
+**Cost.** Three more syncs each time Pebble begins a journal, which [run beside its own](large-write-slow-syncs-refuse.md). Removing a journal that Pebble had finished with, and kept for reuse, may now count as damage too.
 
 **Test.** `TestALostOrCutJournalIsCorruption` fails without the fix.
 

@@ -74,10 +74,14 @@ func (fs *sealingFS) list(path string, syncFirst bool) error {
 	if err := errors.Join(err, sumErr, file.Close()); err != nil {
 		return err
 	}
-	fs.lock()
-	defer fs.unlock()
-	fs.listed[fs.PathBase(path)] = sum
+	fs.note(path, sum)
 	return nil
+}
+
+func (fs *sealingFS) note(path string, sum uint32) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	fs.listed[fs.PathBase(path)] = sum
 }
 
 func sumOfEnds(file vfs.File) (uint32, error) {
@@ -96,74 +100,60 @@ func (fs *sealingFS) unlist(names ...string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	fs.lock()
-	defer fs.unlock()
-	for _, name := range names {
-		delete(fs.listed, name)
-	}
-	if err := fs.save(); err != nil {
+	fs.forget(names...)
+	if err := fs.save(nil); err != nil {
 		return err
 	}
 	return SyncDir(fs.FS, fs.PathDir(fs.sealPath))
 }
 
-func (fs *sealingFS) Remove(path string) error {
-	if strings.HasSuffix(path, journalSuffix) {
-		if err := fs.unlist(fs.PathBase(path)); err != nil {
-			return err
-		}
+// forget takes files from the next seal.
+func (fs *sealingFS) forget(names ...string) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, name := range names {
+		delete(fs.listed, name)
 	}
-	fs.lock()
-	delete(fs.listed, fs.PathBase(path))
-	fs.unlock()
+}
+
+func (fs *sealingFS) Remove(path string) error {
+	if !strings.HasSuffix(path, journalSuffix) {
+		fs.forget(fs.PathBase(path))
+	} else if err := fs.unlist(fs.PathBase(path)); err != nil {
+		return err
+	}
 	return fs.FS.Remove(path)
 }
 
-// ReuseForWrite is how Pebble makes a journal of an old one.
-func (fs *sealingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.unlist(fs.PathBase(from)); err != nil {
-		return nil, err
-	}
-	file, err := fs.FS.ReuseForWrite(from, to, category)
-	if err != nil {
-		return nil, err
-	}
-	return fs.beginJournal(file, to)
-}
-
-// beginJournal lists a new journal.
-func (fs *sealingFS) beginJournal(file vfs.File, path string) (vfs.File, error) {
-	err := SyncDir(fs.FS, fs.PathDir(path))
-	fs.lock()
-	defer fs.unlock()
-	if err == nil {
-		fs.listed[fs.PathBase(path)] = unfinished
-		err = fs.save()
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &listedFile{File: file, fs: fs, path: path}, nil
-}
-
-// listedFile is a table or a journal that is being written.
+// listedFile is a table or a journal that is being written. The next seal after it is closed has its checksum.
+// A table is of no use until the manifest is synced, which saves one.
 type listedFile struct {
 	vfs.File
 	fs   *sealingFS
 	path string
+	// synced says that nothing has been written since the last sync.
+	synced bool
+}
+
+func (f *listedFile) Write(p []byte) (int, error) {
+	f.synced = false
+	return f.File.Write(p)
+}
+
+func (f *listedFile) Sync() error { return f.noteSync(f.File.Sync()) }
+
+func (f *listedFile) SyncData() error { return f.noteSync(f.File.SyncData()) }
+
+func (f *listedFile) noteSync(err error) error {
+	f.synced = err == nil
+	return err
 }
 
 func (f *listedFile) Close() error {
 	if err := f.File.Close(); err != nil {
 		return err
 	}
-	// Pebble has synced it already, unless it gave the file up.
-	if err := f.fs.list(f.path, true); err != nil || strings.HasSuffix(f.path, tableSuffix) {
-		return err // A table is of no use until the manifest is synced, which saves the seal.
-	}
-	f.fs.lock()
-	defer f.fs.unlock()
-	return f.fs.save()
+	return f.fs.list(f.path, !f.synced)
 }
 
 // nonce is a property of a whole table, and of none of its blocks.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,15 +42,20 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 // allows. The seal tells the two cases apart. It is replaced whole, so a crash cannot tear it, and an
 // unsound one is damage too. A crash may bring back an older one, which proves less, but nothing false.
 //
-// The seal also lists the tables and the journals (listed.go).
+// The seal also lists the tables and the journals (listed.go, journal.go).
 type sealingFS struct {
 	vfs.FS
 	sealPath string
 
-	// turn guards the fields below, and orders writes of the seal. It is a channel because it is held while the disk syncs.
-	turn     chan struct{}
+	// turn orders writes of the seal. It is a channel because it is held while the disk syncs.
+	turn chan struct{}
+
+	mu       sync.Mutex // guards manifest and listed
 	manifest manifestSeal
 	listed   map[string]uint32
+
+	// spare is the path of a journal that Pebble has given up, or "". Pebble begins one journal at a time.
+	spare string
 }
 
 type manifestSeal struct {
@@ -57,9 +63,6 @@ type manifestSeal struct {
 	length   uint64
 	checksum uint32
 }
-
-func (fs *sealingFS) lock()   { fs.turn <- struct{}{} }
-func (fs *sealingFS) unlock() { <-fs.turn }
 
 func (fs *sealingFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -69,7 +72,7 @@ func (fs *sealingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fi
 		return &listedFile{File: file, fs: fs, path: path}, nil
 	}
 	if err == nil && strings.HasSuffix(path, journalSuffix) {
-		return fs.beginJournal(file, path)
+		return fs.beginJournal(file, path), nil
 	}
 	if err != nil || !strings.HasPrefix(fs.PathBase(path), "MANIFEST-") {
 		return file, err
@@ -92,27 +95,43 @@ func (f *sealedFile) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		return err
 	}
-	f.fs.lock()
-	defer f.fs.unlock()
+	f.fs.mu.Lock()
 	f.fs.manifest = f.manifestSeal
-	return f.fs.save()
+	f.fs.mu.Unlock()
+	return f.fs.save(nil)
 }
 
-// save replaces the seal. The caller has the turn.
-func (fs *sealingFS) save() error {
+// save replaces the seal. It lists a new journal too, if it is given one.
+func (fs *sealingFS) save(begun *journal) error {
+	fs.turn <- struct{}{}
+	defer func() { <-fs.turn }()
+	if begun != nil {
+		fs.note(begun.path, unfinished)
+	}
+	next := fs.sealPath + ".new"
+	file, err := CreateChecked(fs.FS, next, fs.encode())
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if begun != nil {
+		if err = errors.Join(err, begun.named()); err != nil {
+			fs.forget(fs.PathBase(begun.path))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fs.Rename(next, fs.sealPath)
+}
+
+func (fs *sealingFS) encode() []byte {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
 	seal := binary.AppendUvarint(binary.AppendUvarint(tuple.AppendString(nil, fs.manifest.name), fs.manifest.length), uint64(fs.manifest.checksum))
 	for name, sum := range fs.listed {
 		seal = binary.AppendUvarint(tuple.AppendString(seal, name), uint64(sum))
 	}
-	next := fs.sealPath + ".new"
-	file, err := CreateChecked(fs.FS, next, seal)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return fs.Rename(next, fs.sealPath)
+	return seal
 }
 
 // verify reads the seal, if there is one, and compares the manifest in Pebble's directory with it.
