@@ -11,6 +11,6 @@ Found by an independent tester (a model), working on the core.
 **Fix.** Between the two middle clocks of an even number, the log's time runs on by the leader's monotonic clock. A new leader continues from the batches that it has applied.
 At first it took the last of those for current, and so lost the length of an outage.
 
-**Cost.** None. What is left: if two such voters are both started anew and overridden, they cannot tell which clock is right. The log's time then runs on from where it stopped, until a third voter returns. Status does not report a wrong clock.
+**Cost.** None. What is left: if two such voters are both started anew and overridden, they cannot tell which clock is right. The log's time then runs on from where it stopped, until a third voter returns. Status does not report one wrong clock among several.
 
 **Test.** `TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime` failed before the fix. The tester's script passes, by its own report.

@@ -130,6 +130,9 @@ func diagnoseLog(r *Report) []string {
 	q, problems := r.quorum(), []string{}
 	var idle groups
 	for _, v := range r.voters() {
+		if v.wrongTime != "" {
+			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))
+		}
 		switch {
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))

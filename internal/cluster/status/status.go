@@ -101,6 +101,8 @@ type Voter struct {
 	// starting says that it has only just started.
 	starting  bool
 	testimony recovery.Report
+	// wrongTime is what it knows to be wrong with the log's time.
+	wrongTime string
 }
 
 // Node is one node. Only what the placement knows is set unless it is Reachable.

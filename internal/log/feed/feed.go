@@ -103,14 +103,14 @@ func (r reply) number() uint64 {
 	return n
 }
 
-// timing returns the second and third numbers of the reply to a standing probe.
+// timing returns the numbers after the first in the reply to a standing probe.
 func (r reply) timing() voter.Timing {
-	var numbers [3]uint64
+	var numbers [4]uint64
 	encoded := bytes.NewReader(r.Encoded)
 	for i := range numbers {
 		numbers[i], _ = binary.ReadUvarint(encoded) // One that is left out is zero.
 	}
-	return voter.Timing{Lag: time.Duration(numbers[1]), Now: tuple.Time(numbers[2])}
+	return voter.Timing{Lag: time.Duration(numbers[1]), Now: tuple.Time(numbers[2]), Offset: voter.Offset(numbers[3])}
 }
 
 // address says where a voter is.

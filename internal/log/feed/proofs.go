@@ -32,10 +32,13 @@ func (p proof) lapsed(now time.Time) bool {
 
 // proofs holds every proof that has not lapsed, since a node that lags can use only an older one.
 type proofs struct {
-	mu sync.Mutex // guards drift, and orders the writers of live
+	mu sync.Mutex // guards drift and offsetAsked, and orders the writers of live
 	// live is immutable. Along it, both the moments and the revisions fall.
 	live  atomic.Pointer[[]proof]
 	drift drift
+	// offset is the voter.Offset of the latest probe that knew one, which was sent at offsetAsked.
+	offset      atomic.Int64
+	offsetAsked time.Time
 }
 
 // accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
@@ -43,6 +46,11 @@ type proofs struct {
 func (ps *proofs) accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	// An earlier release's leader says nothing of time, and a later one says at least its lag.
+	if known := timing.Now != 0 || timing.Lag == 0; known && !asked.Before(ps.offsetAsked) {
+		ps.offsetAsked = asked
+		ps.offset.Store(int64(timing.Offset))
+	}
 	lost := ps.drift.note(reading{asked, timing.Now})
 	if old := ps.live.Load(); old != nil && lost > 0 {
 		older := slices.Clone(*old)
@@ -80,6 +88,9 @@ func (ps *proofs) best(applied tuple.Revision) (proof, bool) {
 	}
 	return proof{}, false
 }
+
+// Offset returns how far the log's time is from the voters' clocks, as of the last probe. It takes no lock.
+func (c *Client) Offset() voter.Offset { return voter.Offset(c.proofs.offset.Load()) }
 
 // Fresh reports whether a snapshot at the applied revision holds every write acknowledged more than
 // 5 s before this call, and bears a time no older than that. It takes no lock.

@@ -174,7 +174,8 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 	s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
 	head, err := s.standing.ask(ctx, gatherTime)
 	status := s.log.Status()
-	return reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now))}, err
+	numbers := encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset))
+	return reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}, err
 }
 
 // excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node

@@ -14,6 +14,9 @@ const (
 	batchDrift = time.Millisecond
 	// unknownLag is the lag of a log that this voter has not given a time which it can vouch for.
 	unknownLag = time.Hour
+	// maxStep is the longest step ahead of a lone voter's clock that the log's time follows, since it can never return.
+	// It is above any confusion of time zones.
+	maxStep = 48 * time.Hour
 )
 
 // timing relates the wall clock and the log's time to the voter's monotonic clock.
@@ -25,7 +28,12 @@ type timing struct {
 	jumpedAt time.Time
 	// logAtStart is the log's time less the uptime, as of the last batch.
 	logAtStart tuple.Time
+	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
+	suspendedTime func() time.Duration
+	suspended     time.Duration
 }
+
+func newTiming() timing { return timing{suspendedTime: suspendedTime, suspended: suspendedTime()} }
 
 // stamp says that the leader read the time of the records through a revision no earlier than at.
 type stamp struct {
@@ -40,16 +48,32 @@ func (c *core) readClock() tuple.Time {
 	now := tuple.Time(c.config.Clock().UnixMicro())
 	atStart := now - micros(c.uptime())
 	if atStart-c.wallAtStart > micros(jumpTime) {
-		c.jumpedAt = time.Now()
+		suspended := c.suspendedTime()
+		c.logAtStart += micros(suspended - c.suspended)
+		c.jumpedAt, c.suspended = time.Now(), suspended
 	}
 	c.wallAtStart = atStart
 	return now
 }
 
-// logTime returns the median of the voters' clocks, which one wrong clock among three or more cannot move.
-// Between the two middle ones of an even number, the log's time runs on as it was.
+// logTime returns the time for a new record, unless the last one's is later, and how far the log's time is then off.
 // Without a majority of clocks it returns false, and nothing may be appended.
-func (c *core) logTime() (tuple.Time, bool) {
+func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
+	median, known := c.medianClock()
+	if !known {
+		return 0, 0, false
+	}
+	now = median
+	// Until it is warm, a voter cannot tell a step from the time for which it was down.
+	if steady := c.steadyTime(); c.warm && c.roster.voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
+		now = steady
+	}
+	return now, Offset(max(now, c.machine.Time) - median), true
+}
+
+// medianClock returns the median of the voters' clocks, which one wrong clock among three or more cannot move.
+// Between the two middle ones of an even number, the log's time runs on as it was.
+func (c *core) medianClock() (tuple.Time, bool) {
 	own := c.readClock()
 	clocks := []tuple.Time{own}
 	for _, p := range c.healthyVoters() {
@@ -62,7 +86,7 @@ func (c *core) logTime() (tuple.Time, bool) {
 	}
 	slices.Sort(clocks)
 	lower, upper := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
-	return min(max(c.logAtStart+micros(c.uptime()), lower), upper), true
+	return min(max(c.steadyTime(), lower), upper), true
 }
 
 // clockOf returns what a peer's clock shows now. A report may lie in a socket for as long as this voter is paused, so
@@ -78,6 +102,17 @@ func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
 	}
 	return likely, true
 }
+
+// giveLogTime notes the time of a batch that is being made.
+func (c *core) giveLogTime(now tuple.Time) {
+	if steady := c.steadyTime(); c.warm && now-steady > micros(maxOffset) {
+		c.config.Logger.Warn("the log's time has followed the voters' clocks ahead, and can never go back", "from", steady.UTC(), "to", now.UTC())
+	}
+	c.logAtStart = now - micros(c.uptime())
+}
+
+// steadyTime is what the log's time would be if no wall clock had moved it since the last batch.
+func (c *core) steadyTime() tuple.Time { return c.logAtStart + micros(c.uptime()) }
 
 // followLogTime notes the time of a batch that is being applied. It may have been made long ago, so it sets
 // the reckoning back by no more than the monotonic clock may have gained since the last.

@@ -103,3 +103,59 @@ func TestAProposalIsRejectedIfItExpiresBetweenTheLastRecordAndItsOwn(t *testing.
 		}
 	})
 }
+
+// wantTime fails unless a write now bears a time so far ahead of the true one, and the voter reports such an offset.
+func (g *group) wantTime(h *host, id string, ahead, offset time.Duration) {
+	g.Helper()
+	time.Sleep(time.Second)
+	if got := time.Until(g.records(h, g.write(h, id)-1)[0].Time.UTC()); (got - ahead).Abs() > maxOffset {
+		g.Errorf("%s, the log's time is %v ahead, not %v", id, got, ahead)
+	}
+	head, err := h.Confirm(g.within(time.Second))
+	g.must(err)
+	if got := time.Duration(head.Offset) * time.Microsecond; (got - offset).Abs() > maxOffset {
+		g.Errorf("%s, the offset is %v, not %v", id, got, offset)
+	}
+}
+
+func TestALoneVoterFollowsALongStepOnlyAfterASuspensionOrARestart(t *testing.T) {
+	const long = 30 * maxStep
+	withGroup(t, 1, func(g *group) {
+		h := g.hosts[0]
+		h.skew.Store(int64(long))
+		g.wantTime(h, "stepped", 0, -long)
+		h.skew.Store(0)
+		g.wantTime(h, "corrected", 0, 0)
+
+		h.post(g.Context(), func(c *core) {
+			total := c.suspended + long
+			c.suspendedTime = func() time.Duration { return total }
+			h.skew.Store(int64(long))
+		})
+		g.wantTime(h, "suspended", long, 0)
+
+		h.skew.Store(int64(2 * long))
+		g.wantTime(h, "stepped-again", long, -long)
+		g.kill(h)
+		g.start(h)
+		g.awaitServing(h)
+		g.wantTime(h, "restarted", 2*long, 0)
+
+		h.skew.Store(0)
+		g.wantTime(h, "set-back", 2*long, 2*long)
+		h.skew.Store(int64(2 * long))
+		g.wantTime(h, "set-ahead", 2*long, 0)
+	})
+}
+
+func TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		leader, _ := g.split()
+		leader.skew.Store(int64(time.Hour))
+		g.wantTime(leader, "stepped", 0, 0)
+		g.kill(g.hosts...)
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		g.wantTime(leader, "restarted", 0, 0)
+	})
+}

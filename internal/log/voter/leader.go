@@ -111,7 +111,7 @@ func (c *core) appendRequests() time.Duration {
 		return wait
 	}
 	began := time.Now()
-	now, known := c.logTime()
+	now, _, known := c.logTime()
 	if !known || !c.leads() || c.transferring() {
 		return 0
 	}
@@ -138,7 +138,7 @@ func (c *core) batchGap() time.Duration {
 func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []byte {
 	s := c.sequencer
 	before, first := s.Revision(), c.batchedAt.IsZero()
-	c.logAtStart = now - micros(c.uptime())
+	c.giveLogTime(now)
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {

@@ -82,6 +82,7 @@ func (v *Voter) load(self Member) (c *core, err error) {
 		return nil, err
 	}
 	c = newCore(v, self)
+	c.timing = newTiming()
 	if err := c.replay(); err != nil {
 		v.closeKeys()
 		v.log.Close()

@@ -27,7 +27,7 @@ const maxUnsentReads = 1 << 16
 const maxReadLag = time.Second
 
 // A probe travels through Raft as its name and then a Timing, which the leader fills in. An earlier release leaves it zero.
-const nameBytes, timingBytes = 16, 16
+const nameBytes, timingBytes = 16, 24
 
 // Timing is what the leader knew of time when it was asked for its head.
 type Timing struct {
@@ -35,6 +35,8 @@ type Timing struct {
 	Lag time.Duration
 	// Now is the time that a new record would have been given, or zero if that was unknown.
 	Now tuple.Time
+	// Offset is unknown when Now is.
+	Offset Offset
 }
 
 // Confirmed is the log's head as a majority has confirmed it.
@@ -122,8 +124,8 @@ func (c *core) sendReads() {
 // tellTiming fills in the timing of a probe that Raft is about to give this voter's commit index.
 func (c *core) tellTiming(question []byte) {
 	if len(question) == nameBytes+timingBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
-		now, _ := c.logTime()
-		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, Timing{Lag: c.lag(), Now: now}) // There is room.
+		now, off, _ := c.logTime()
+		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, Timing{Lag: c.lag(), Now: now, Offset: off}) // There is room.
 	}
 }
 

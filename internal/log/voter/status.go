@@ -37,6 +37,8 @@ type Status struct {
 	Revision, Trimmed tuple.Revision
 	// Time is the log's time for Revision.
 	Time tuple.Time
+	// Offset is known only to the leader.
+	Offset Offset
 	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
 	HeadStart time.Duration
 	// Hauling is set while a large record is on its way to the nodes, which makes everything behind it late.
@@ -78,6 +80,9 @@ func (c *core) publishStatus() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
 	s.Serving = s.Problem == ""
+	if c.leader == c.id {
+		_, s.Offset, _ = c.logTime()
+	}
 	for _, seat := range c.roster.Seats {
 		peer := Peer{Member: c.self, Learner: seat.Learner, Healthy: !s.Recovering}
 		if p := c.peers[seat.id()]; p != nil {

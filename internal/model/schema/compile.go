@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"io/fs"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/format"
@@ -82,6 +83,9 @@ func (c compiler) compile(text string) (_ *Schema, err error) {
 	}
 	for _, d := range s.Definitions {
 		s.definitions[d.Name] = d
+		for _, r := range d.Relations {
+			s.Expires = s.Expires || slices.ContainsFunc(r.Allowed, func(a Allowed) bool { return a.Expiration })
+		}
 	}
 	for _, c := range s.Caveats {
 		s.caveats[c.Name] = c

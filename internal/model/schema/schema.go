@@ -20,6 +20,8 @@ type Schema struct {
 	Caveats     []*Caveat
 	// Format is the first level whose programs can parse the source.
 	Format format.Level
+	// Expires is set if some relation takes relationships that expire.
+	Expires bool
 
 	definitions map[string]*Definition
 	caveats     map[string]*Caveat

@@ -151,7 +151,7 @@ func (c *auditCall) undo() error {
 		return invalidf("an undo needs the token of a write, or a time to begin at")
 	}
 	metadata, err := undoMetadata(c.request)
-	if err != nil {
+	if err := cmp.Or(err, c.checkTime(c.head)); err != nil {
 		return err
 	}
 	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection, metadata)

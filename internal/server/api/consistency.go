@@ -73,18 +73,33 @@ func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snap
 	return s.reach(ctx, want)
 }
 
-func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot, error) {
+func (s *Server) reach(ctx context.Context, want consistency) (snap *replica.Snapshot, err error) {
 	switch want.mode {
 	case token.FullyConsistent, token.AfterSpiceDB:
-		return s.latest(ctx)
+		snap, err = s.latest(ctx)
 	case token.AtExactSnapshot:
 		if _, err := s.holding(ctx, want.Stamp); err != nil {
 			return nil, err
 		}
 		return s.exactly(ctx, want.Revision)
 	default:
-		return s.atLeast(ctx, want.Stamp)
+		snap, err = s.atLeast(ctx, want.Stamp)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return snap, s.checkTime(snap)
+}
+
+// checkTime refuses to take a snapshot for the present if anything can expire, and the log's time may be wrong.
+func (s *Server) checkTime(snap *replica.Snapshot) error {
+	if snap.Schema == nil || !snap.Schema.Expires {
+		return nil
+	}
+	if problem := s.Feed.Offset().Problem(); problem != "" {
+		return fault.Unavailable("expiry cannot be judged, as %s", problem)
+	}
+	return nil
 }
 
 func (s *Server) atLeast(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {

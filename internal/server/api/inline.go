@@ -132,7 +132,7 @@ func (c *inlineCall) accept(message string) bool {
 
 // readyFor returns the revision of a check's token, if it has one, and reports whether the check can start at a snapshot.
 func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revision, bool) {
-	if usable := snapshot.Schema != nil && !snapshot.Restoring; !usable || text == "" {
+	if usable := snapshot.Schema != nil && !snapshot.Restoring && s.checkTime(snapshot) == nil; !usable || text == "" {
 		return 0, usable
 	}
 	if len(text) > token.MaxJoinedChars {

@@ -31,6 +31,8 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	snap, err := s.latest(ctx)
 	if err == nil && !request.AsOf.IsZero() {
 		snap, err = s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
+	} else if err == nil {
+		err = s.checkTime(snap)
 	}
 	if err != nil {
 		return loading.Snapshot{}, err

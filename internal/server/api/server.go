@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -40,6 +41,7 @@ type Log interface {
 	write.Log
 	audit.Log
 	Epochs() token.Epochs
+	Offset() voter.Offset
 	FollowEncoded(ctx context.Context, after tuple.Revision, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error
 }
 

@@ -42,7 +42,7 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 		}
 	}
 	var err error
-	if request.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if request.Preconditions, err = s.preconditionsOf(req.GetOptionalPreconditions()); err != nil {
 		return nil, err
 	}
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -68,7 +68,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deletion.Filter, err = filterOf(req.GetRelationshipFilter()); err != nil {
 		return nil, err
 	}
-	if deletion.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if deletion.Preconditions, err = s.preconditionsOf(req.GetOptionalPreconditions()); err != nil {
 		return nil, err
 	}
 	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -140,7 +140,7 @@ func idempotencyKey(values []string, client *auth.Key) (write.IdempotencyKey, er
 	return key, nil
 }
 
-func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
+func (s *Server) preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
 	if len(in) > maxPreconditions {
 		return nil, exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of preconditions", len(in), maxPreconditions,
 			"precondition_count", "maximum_preconditions_allowed")
@@ -160,7 +160,10 @@ func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
 		}
 		preconditions[i] = write.Precondition{Filter: filter, MustMatch: mustMatch}
 	}
-	return preconditions, nil
+	if len(in) == 0 {
+		return nil, nil
+	}
+	return preconditions, s.checkTime(s.Replica.Head())
 }
 
 // metadataOf encodes a write's metadata for the log, in the same form as a caveat's context.

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package voter
+
+import "time"
+
+// suspendedTime is unknown here, so a suspension looks like a step of the wall clock.
+func suspendedTime() time.Duration { return 0 }
