@@ -21,4 +21,4 @@ The same write now takes 2.7 s, and none of 1,661 checks was refused.
 **Cost.** One more journal on disk for each database. A new journal's first commit can still wait for a seal that a flush or a removal is saving, which is a sync for each.
 
 **Tests.** `TestTheSealAddsNoSyncToTheWaitForANewJournal` fails without the fix. `TestALossOfPowerAtAnyStepLosesNoCommitAndHidesNoLostJournal` cuts the power before each change to the disk, and then also removes each journal in turn.
-It fails if a commit does not wait for the seal, or if a journal is reused at once.
+It fails if a journal is reused at once, and `TestAJournalIsListedByTheTimeThatItIsSynced` if a commit does not wait for the seal.

@@ -65,6 +65,28 @@ func TestTheSealAddsNoSyncToTheWaitForANewJournal(t *testing.T) {
 	})
 }
 
+func TestAJournalIsListedByTheTimeThatItIsSynced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := vfs.NewCrashableMem()
+		must.Do(memory.MkdirAll("db", 0o700))
+		must.Do(disk.SyncDir(memory, "/"))
+		fs := must.Get(disk.Seal(before(memory, func(op errorfs.Op) {
+			if isSync(op) && !strings.HasSuffix(op.Path, ".log") {
+				time.Sleep(time.Second)
+			}
+		}), "db", "seal"))
+		journal := must.Get(fs.Create("db/000001.log", vfs.WriteCategoryUnspecified))
+		defer journal.Close()
+		must.Do(disk.SyncDir(memory, "db"))
+		must.Do(journal.SyncData())
+		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+		must.Do(crashed.Remove("db/000001.log"))
+		if _, err := disk.Seal(crashed, "db", "seal"); !disk.IsCorrupt(err) {
+			t.Errorf("without the journal it gave %v", err)
+		}
+	})
+}
+
 // Power is lost before each change to the disk, with none, some or all of what was not synced surviving.
 func TestALossOfPowerAtAnyStepLosesNoCommitAndHidesNoLostJournal(t *testing.T) {
 	type crash struct {
