@@ -19,7 +19,7 @@ func (o Offset) Problem() string {
 	if size <= maxOffset.Microseconds() {
 		return ""
 	}
-	amount := fmt.Sprintf("%d days", size/day) // A time.Duration cannot hold every offset.
+	amount := fmt.Sprintf("%d days", (size+day/2)/day) // A time.Duration cannot hold every offset.
 	if size < 2*day {
 		amount = (time.Duration(size) * time.Microsecond).Round(time.Second).String()
 	}
