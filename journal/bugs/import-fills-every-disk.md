@@ -8,7 +8,7 @@ State: fixed. X92.
 
 **Cause.** Nothing looked at the free space before sorting, staging, merging or writing, and a failed write of any file stops the store.
 
-**Fix.** `store/room.go` gives each use of the disk a floor, which a file checks at every mebibyte. Imports stop first, and leave room for their own merges. Writes that add relationships stop next, and merges and copies last, so a nearly full node starts, follows the log and takes deletions. A node with no room says so in its receipt, and the whole import is refused: going on without it would have it fetch the rows and fill its disk.
+**Fix.** `store/room.go` gives each use of the disk a floor, which a file checks at every mebibyte. Imports stop first, and leave room for their own merges. Writes stop next, and merges and copies after them, so a nearly full node starts and follows the log. [Deletions](deletions-fill-every-disk.md) and [the parts of a refused import](refused-import-blocks-smaller.md) needed further fixes. A node with no room says so in its receipt, and the whole import is refused: going on without it would have it fetch the rows and fill its disk.
 
 **Left as it is.** A write is judged by the disk of the node that takes it. One node with a far smaller disk, or a disk that another program fills, still stops alone, as the promises allow.
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -99,6 +100,8 @@ type run struct {
 	ledger *ledger
 	// backup is set if the run is a restore.
 	backup token.Lineage
+	// outOfRoom is set once the cluster has had no room for a part.
+	outOfRoom atomic.Bool
 }
 
 // Import imports the files at one revision, or not at all.
@@ -152,6 +155,11 @@ func (im *Importer) report(totals Totals) error {
 func (r *run) load(ctx context.Context) (totals Totals, _ error) {
 	for passes := 1; ; passes++ {
 		p, err := r.stageFiles(ctx)
+		if r.outOfRoom.Load() { // Its other parts would keep the room from smaller imports for a day.
+			parts := r.ledger.parts()
+			r.keep(ctx, loading.Keep{Abandoned: parts})
+			return Totals{}, errors.Join(err, r.ledger.noteLost(parts))
+		}
 		if err != nil {
 			return Totals{}, err
 		}

@@ -65,6 +65,9 @@ func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.
 		part, err = loading.Client{Conn: node}.Stage(ctx, func(send func([]*v1.Relationship) error) error { return r.inMessages(c.rows, send) })
 		return err
 	})
+	if status.Code(err) == codes.ResourceExhausted {
+		r.outOfRoom.Store(true)
+	}
 	if err != nil {
 		return part, false, explain(err, slices.Values(c.rows))
 	}

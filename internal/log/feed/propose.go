@@ -61,10 +61,12 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 		return receipt, nil
 	case ctx.Err() != nil:
 		return change.Receipt{}, ctx.Err()
-	case bounded.Err() != nil, resent && (errors.Is(err, change.ErrTooOld) || errors.Is(err, change.ErrBusy)):
-		// A log that has forgotten the id cannot say whether an earlier send was committed, and nor can a busy voter.
+	case bounded.Err() != nil, resent && (errors.Is(err, change.ErrTooOld) || errors.Is(err, change.ErrBusy) || errors.Is(err, change.ErrNoRoom)):
+		// A log that has forgotten the id cannot say whether an earlier send was committed, and nor can a busy or full voter.
 		return change.Receipt{}, fault.Unavailable("the log did not confirm the write in time, so it may or may not be saved: " +
 			"a majority of regions may be out of reach")
+	case p.IsInquiry() && errors.Is(err, change.ErrNoRoom): // Its answer would take room in the log.
+		return change.Receipt{}, fault.Unavailable("%s: %v", p.Unwritten(), err)
 	default:
 		return change.Receipt{}, err
 	}

@@ -59,6 +59,7 @@ func (c *core) mark() *raftlog.Mark {
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
 	c.machine, c.members = sequence.NewMachine(s.State), s.Members
 	c.machine.Fit(c.config.MemoryBytes/3, c.config.MemoryBytes/6)
+	c.machine.FitLog(int(c.diskBytes / archiveShare))
 	c.appliedIndex, c.appliedTerm = m.Index, m.Term
 	c.tail.reset(c.machine.State, m.Index)
 }

@@ -116,6 +116,7 @@ func (c *core) tick() {
 	c.readClock()
 	c.tickPeers()
 	c.tickLimit()
+	c.tickRoom()
 	c.survey()
 	if c.raft != nil {
 		c.checkRoster()

@@ -27,6 +27,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -72,6 +73,11 @@ type Voter struct {
 	limitsHere atomic.Pointer[[]int]
 	// archiveFrom is the first entry that the archive wants.
 	archiveFrom atomic.Uint64
+	room        disk.Gauge
+	// majorityLeast is a change.Need. See tickRoom.
+	majorityLeast atomic.Uint32
+	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.
+	diskBytes int64
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -93,6 +99,9 @@ func Open(config Config) (*Voter, error) {
 	if config.History == 0 {
 		v.archiveFrom.Store(math.MaxUint64)
 	}
+	space := disk.Measure(config.FS, config.Dir)
+	v.room.Note(space, 0)
+	v.diskBytes = space.TotalBytes
 	c, err := v.openCore(self)
 	if err != nil {
 		return nil, err
@@ -101,6 +110,10 @@ func Open(config Config) (*Voter, error) {
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
 	v.startKeys()
+	if v.diskBytes != 0 {
+		v.workers.Go(v.watchRoom)
+		v.workers.Go(v.reclaimRoom)
+	}
 	if config.History != 0 {
 		v.workers.Go(v.ageArchive)
 	}
@@ -169,6 +182,9 @@ func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte)
 		if first, err := v.findKey(ctx, p); err != nil || first.Revision != 0 {
 			return first, err
 		}
+	}
+	if err := v.checkRoom(p); err != nil {
+		return change.Receipt{}, err
 	}
 	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
 	r.isWrite, r.author = p.Kind == change.Write, p.Author

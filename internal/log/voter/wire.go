@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -92,6 +93,8 @@ type report struct {
 	Cold bool
 	// LacksKeys is set until it has copied the idempotency keys that it never applied.
 	LacksKeys bool
+	// Least is the lowest need that its disk has room for. See room.go.
+	Least change.Need
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {

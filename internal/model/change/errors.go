@@ -29,6 +29,8 @@ const (
 	ErrKeysFull
 	// ErrBusy turns a proposal away at a voter that has no room for it. A copy that was sent earlier may be committed.
 	ErrBusy
+	// ErrNoRoom turns a proposal away because the voters' disks are too full for its Need. An earlier copy may be committed.
+	ErrNoRoom
 )
 
 // KeyReusedReason is the reason that clients see for ErrKeyReused. SpiceDB has none like it.
@@ -56,6 +58,9 @@ func (r Refusal) describe() *fault.Error {
 		return fault.Unavailable("the log remembers as many idempotency keys as it can; try again when older ones have expired")
 	case ErrBusy:
 		return fault.Unavailable("writes of this size are coming faster than the nodes can take them without delaying checks; send fewer, or try again later")
+	case ErrNoRoom:
+		return fault.New(codes.ResourceExhausted, "", "the voters' disks are short of space until the log has been trimmed; "+
+			"meanwhile they take deletions, and at last only a few, of relationships that exist")
 	default:
 		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
 	}

@@ -33,6 +33,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -187,7 +188,7 @@ func (im *Importer) withSpool(
 	ctx context.Context, batch []tuple.Tuple, next func() ([]tuple.Tuple, error), fingerprinted bool, finish func(*transaction) error,
 ) (count int, failure error) {
 	defer func() {
-		if errors.Is(failure, store.ErrNoRoom) {
+		if errors.Is(failure, disk.ErrNoRoom) {
 			failure = fault.New(codes.ResourceExhausted, "", "nothing was imported, because on node %s %v", im.Replica.Routes().Self.Name, failure)
 		}
 	}()

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -30,6 +31,8 @@ const (
 type keeping struct {
 	At               tuple.Revision
 	Parts, Abandoned []store.ImportID
+	// Renewal is set if no commit will count on the reply.
+	Renewal bool
 }
 
 // inventory is a node's reply to a keeping.
@@ -44,11 +47,11 @@ type inventory struct {
 	Unstaged []store.ImportID
 }
 
-// Keep renews parts, and lets abandoned ones expire soon, on every node that can be reached.
+// Keep renews parts, and removes abandoned ones or lets them expire soon, on every node that can be reached.
 func (im *Importer) Keep(ctx context.Context, parts, abandoned []store.ImportID) error {
 	snap, err := im.sync(ctx)
 	if err == nil {
-		im.keepEverywhere(ctx, im.Replica.Routes(), keeping{At: snap.Revision, Parts: parts, Abandoned: abandoned})
+		im.keepEverywhere(ctx, im.Replica.Routes(), keeping{At: snap.Revision, Parts: parts, Abandoned: abandoned, Renewal: true})
 	}
 	return err
 }
@@ -113,20 +116,27 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 	// An abandoned part may be in a commit that is on its way. That commit has surveyed this node, so its
 	// snapshot is no later than now, and the grace outlasts it.
 	for _, id := range k.Abandoned {
-		if _, err := im.Store.Keep(id, func(expires tuple.Time) tuple.Time { return min(expires, after(now, stagingGrace)) }); err != nil {
+		if err := im.Store.Abandon(id, after(now, stagingGrace)); err != nil {
 			return inventory{}, err
 		}
+	}
+	renewed := func(expires tuple.Time) tuple.Time {
+		if expires < after(now, partLife) {
+			return after(now, partLife+renewalStep)
+		}
+		return expires
+	}
+	if k.Renewal {
+		for _, id := range k.Parts {
+			err = cmp.Or(err, im.Store.Renew(id, renewed))
+		}
+		return inventory{}, err
 	}
 	routes := im.Replica.Routes()
 	placed := routes.Placement.Slots(routes.Self.Name)
 	reply := inventory{Name: routes.Self.Name, Served: served, Whole: served}
 	for _, id := range k.Parts {
-		slots, err := im.Store.Keep(id, func(expires tuple.Time) tuple.Time {
-			if expires < after(now, partLife) {
-				return after(now, partLife+renewalStep)
-			}
-			return expires
-		})
+		slots, err := im.Store.Keep(id, renewed)
 		if err != nil {
 			return inventory{}, err
 		}

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -73,7 +74,7 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	switch err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, next); {
 	case err == nil:
 		staged = receipt{self.Name: im.vouch(ctx, o.At), self.Name + readsLoads: {}}
-	case errors.Is(err, store.ErrNoRoom):
+	case errors.Is(err, disk.ErrNoRoom):
 		im.Logger.Warn("import: refused", "cause", err)
 		staged = receipt{self.Name + hasNoRoom: {}}
 		for !ended { // The sender reads the receipt only then.

@@ -139,7 +139,7 @@ func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) 
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}
 	}
-	if err != nil && !errors.Is(err, change.ErrKeyReused) && !errors.Is(err, change.ErrKeysFull) {
+	if err != nil && !errors.Is(err, change.ErrKeyReused) && !errors.Is(err, change.ErrKeysFull) && !errors.Is(err, change.ErrNoRoom) {
 		return 0, fault.New(fault.From(err).Code, "", "the import may or may not have been committed: %v", err)
 	}
 	return revision, err

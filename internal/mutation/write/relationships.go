@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -39,11 +38,6 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 				if err := a.snap.Schema.Caveat(u.Caveat).Compiled.CheckExact(u.Context); err != nil {
 					return err
 				}
-			}
-		}
-		if slices.ContainsFunc(req.Updates, func(u tuple.Update) bool { return !u.Delete }) {
-			if err := w.graph.CheckRoom(); err != nil {
-				return err
 			}
 		}
 		if err := w.require(ctx, a, req.Preconditions); err != nil {

@@ -128,7 +128,7 @@ func (n *node) At(_ context.Context, revision tuple.Revision) (*replica.Snapshot
 
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
-func (n *node) CheckRoom() error { return nil }
+func (n *node) CheckRoom(*change.Proposal) error { return nil }
 
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 	n.count(&n.syncs)

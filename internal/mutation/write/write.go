@@ -51,7 +51,7 @@ type Graph interface {
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
 	EachImported(context.Context, tuple.Revision, []tuple.Filter, func([]tuple.Update) error) error
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
-	CheckRoom() error
+	CheckRoom(*change.Proposal) error
 }
 
 // Log is a node's end of the log. *feed.Client implements it.
@@ -101,8 +101,11 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
-			receipt, err := w.propose(ctx, a.proposal)
-			if !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
+			receipt, err := w.offer(ctx, &a)
+			switch noRoom := errors.Is(err, change.ErrNoRoom); {
+			case noRoom && try > 0:
+				return w.refuse(ctx, &a, ticket, err)
+			case !noRoom && !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld):
 				return receipt, err
 			}
 		} else if try > 0 {

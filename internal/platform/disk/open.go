@@ -17,6 +17,7 @@ func Open(dir string, o *pebble.Options) (*pebble.DB, error) {
 		return nil, err
 	}
 	o.EnsureDefaults()
+	keepWithinDisk(dir, o)
 	if err := removeUnsoundOptions(dir, names, o); err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (id *ID) UnmarshalText(text []byte) error {
 // Keep says which staged parts are still wanted. A part is removed a day after it was last staged or kept.
 type Keep struct {
 	Parts []ID `json:"parts,omitempty"`
-	// Abandoned parts are removed within minutes, unless they are kept or committed first.
+	// Abandoned parts are removed at once or, if a commit has been tried, within minutes unless they are kept or committed first.
 	Abandoned []ID `json:"abandoned,omitempty"`
 }
 

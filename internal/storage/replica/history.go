@@ -135,7 +135,7 @@ func (r *Replica) collect(ctx context.Context, routes *Routes) error {
 // relieveDisk gives notice of halving the history, if the disk is short of space and the last cut has been made.
 func (r *Replica) relieveDisk(now tuple.Time) error {
 	usage, err := r.store.Usage()
-	if err != nil || usage.TotalBytes == 0 || float64(usage.StoreBytes) <= maxDiskShare*float64(usage.StoreBytes+usage.FreeBytes) {
+	if err != nil || usage.TotalBytes == 0 || float64(usage.StoreBytes) <= maxDiskShare*float64(usage.StoreBytes+usage.FreeBytes) && !r.store.Cramped() {
 		return err
 	}
 	h, oldest := &r.history, max(1, r.store.Oldest())

@@ -145,13 +145,20 @@ func (r *Replica) Close() error {
 // Store returns the node's disk.
 func (r *Replica) Store() *store.Store { return r.store }
 
-// CheckRoom fails if this node's disk is too full for a write that adds relationships.
-func (r *Replica) CheckRoom() error {
-	if err := r.store.CheckRoomForWrites(); err != nil {
-		return fault.New(codes.ResourceExhausted, "", "node %s takes only deletions, because %v", r.config.Self.Name, err)
+// CheckRoom returns an error that is change.ErrNoRoom, if this node's disk is too full for a proposal.
+func (r *Replica) CheckRoom(p *change.Proposal) error {
+	if err := r.store.Admit(p); err != nil {
+		return noRoom{fault.New(codes.ResourceExhausted, "",
+			"on node %s %v; such a node takes deletions, and at last only a few, of relationships that exist", r.config.Self.Name, err)}
 	}
 	return nil
 }
+
+// noRoom is change.ErrNoRoom, in a node's own words.
+type noRoom struct{ error }
+
+func (e noRoom) Unwrap() error      { return e.error }
+func (noRoom) Is(target error) bool { return target == change.ErrNoRoom }
 
 // Cluster returns the cluster's identity. It is nil until the head has left revision 0.
 func (r *Replica) Cluster() *ident.Cluster { return r.cluster.Load() }

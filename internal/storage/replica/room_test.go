@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -110,6 +112,48 @@ func TestACancelledImportLeavesNoShare(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if near.Stagings()+far.Stagings() != 0 {
 			t.Errorf("%d and %d shares are left", near.Stagings(), far.Stagings())
+		}
+	})
+}
+
+func TestAFloodOfDeletionsLeavesRoomForARevocationAndItsSpaceComesBack(t *testing.T) {
+	var overfull atomic.Bool
+	options := testcluster.Options{Configure: func(c *node.Config) {
+		c.FS = storefault.Sized{FS: c.FS, TotalBytes: 24 << 20, Overfull: &overfull}
+	}}
+	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		p, client := c.Nodes[0], c.Nodes[0].Client()
+		client.MustWriteSchema(testcluster.LedgerSchema)
+		const row = "doc:plan#viewer@user:ana"
+		client.MustWrite(testcluster.Touch(row))
+		random := rand.NewChaCha8([32]byte{})
+		flood := func(count int) {
+			for id := make([]byte, 500); !overfull.Load(); {
+				rows := make([]string, count)
+				for i := range rows {
+					must.Get(random.Read(id))
+					rows[i] = fmt.Sprintf("doc:%x#viewer@user:%x", id[:250], id[250:])
+				}
+				_, err := client.Write(t.Context(), testcluster.Delete(rows...))
+				if status.Code(err) == codes.ResourceExhausted {
+					return
+				}
+				must.Do(err)
+			}
+			t.Fatal("the disk is full")
+		}
+		flood(200)
+		p.Crash()
+		p.Start()
+		c.AwaitSettled()
+		flood(200)
+		flood(5)
+		if client.MustAllow(wire.AtLeast(client.MustWrite(testcluster.Delete(row))), row) {
+			t.Error("the revocation was not applied")
+		}
+		time.Sleep(time.Minute)
+		if client.MustWrite(testcluster.Touch(row)); overfull.Load() {
+			t.Error("the disk was full")
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
@@ -97,18 +98,37 @@ func (s *Store) oldestTime() (tuple.Time, error) {
 	return t, err
 }
 
-// sweepBatch is how many versions garbage collection examines between pauses for other removals.
-const sweepBatch = 16384
+const (
+	// sweepBatch is how many versions garbage collection examines between pauses for other removals.
+	sweepBatch = 16384
+	// Deleting a version takes about as much space as its key, until the next compaction. So a store that is
+	// cramped deletes only runs of at least leastRun, each as one range. The rest wait for a later sweep.
+	leastRun = 32
+)
 
 // CollectGarbage gives up the snapshots below a revision, and removes the history that only those could see.
 // It reads the history through, so call it when a fair part of that is garbage. Expired relationships go at the next merge.
+// No slots may be copied to the store meanwhile.
 func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error {
+	defer pause.Wake(s.mergeWanted)
+	space := disk.Measure(s.fs, s.dir)
+	floor := (space.FreeBytes + space.UpkeepFloor()) / 2 // The other half is for the compaction.
 	err := s.cutTimeline(below)
 	for from := historyStart; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
-		from, err = s.sweep(from)
+		cramped := s.Cramped()
+		if cramped && disk.Measure(s.fs, s.dir).Leaves(floor) != nil {
+			break
+		}
+		from, err = s.sweep(from, cramped)
 	}
-	pause.Wake(s.mergeWanted)
-	return err
+	if err != nil || !s.Cramped() {
+		return err
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.gate.leave()
+	return s.failure.Check(disk.Compact(ctx, s.db, timelineStart, historyEnd))
 }
 
 func (s *Store) cutTimeline(below tuple.Revision) error {
@@ -132,15 +152,19 @@ func (s *Store) cutTimeline(below tuple.Revision) error {
 }
 
 // sweep collects one batch of the history, and returns where the next starts: nil at the end.
-func (s *Store) sweep(from []byte) (next []byte, _ error) {
+func (s *Store) sweep(from []byte, inRanges bool) (next []byte, _ error) {
+	if inRanges {
+		defer s.interruptMerges()() // One might add a version inside a range.
+	}
 	s.removeMu.Lock()
 	defer s.removeMu.Unlock()
 	oldest := s.Oldest()
-	var garbage [][]byte
+	// runs holds the keys that are garbage, with nothing between those of one run.
+	var runs [][][]byte
 	err := s.iterate(within(from, historyEnd), func(it *pebble.Iterator) {
 		var position []byte
-		// Once one version of a row is garbage all older ones are, and they go in the same batch.
-		replaced := false
+		// Once one version of a row is garbage all older ones are, and they go in the same run.
+		replaced, inRun := false, false
 		for valid, examined := it.First(), 0; valid; valid, examined = it.Next(), examined+1 {
 			if of, _ := splitVersion(it.Key()); !bytes.Equal(of, position) {
 				if position, replaced = append(position[:0], of...), false; examined >= sweepBatch {
@@ -150,16 +174,26 @@ func (s *Store) sweep(from []byte) (next []byte, _ error) {
 			}
 			until, _ := binary.Uvarint(it.Value())
 			if replaced = replaced || tuple.Revision(until) <= oldest; replaced {
-				garbage = append(garbage, bytes.Clone(it.Key()))
+				if !inRun {
+					runs = append(runs, nil)
+				}
+				runs[len(runs)-1] = append(runs[len(runs)-1], bytes.Clone(it.Key()))
 			}
+			inRun = replaced
 		}
 	})
-	if err != nil || len(garbage) == 0 {
+	if err != nil || len(runs) == 0 {
 		return next, err
 	}
 	return next, s.write(pebble.NoSync, func(b *batch) {
-		for _, key := range garbage {
-			b.delete(key)
+		for _, run := range runs {
+			if !inRanges {
+				for _, key := range run {
+					b.delete(key)
+				}
+			} else if len(run) >= leastRun {
+				b.deleteRange(run[0], append(run[len(run)-1], 0))
+			}
 		}
 	})
 }

@@ -1,35 +1,18 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// Imports and writes reach every node at once, so they must stop before the disks are full. Each use of the disk leaves
-// more free than the next, in this order:
-//
-//	imports            the reserve, room for the merge of a shard, and twice the imports that are yet to be merged
-//	writes that add    half of the reserve, and room for the merge of a shard
-//	merges and copies  an eighth of the reserve, which is for following the log and for deletions
-const (
-	// The reserve is a fifth of the disk, up to maxReserveBytes.
-	maxReserveBytes = 512 << 20
-	// A file that is being written looks at the free space once in each roomCheckBytes.
-	roomCheckBytes = 1 << 20
-	// roomCheckLife is how long one look serves for writes.
-	roomCheckLife = 100 * time.Millisecond
-	// noRoomPause is how long merges wait after one did not fit.
-	noRoomPause = 10 * time.Second
-)
-
-// ErrNoRoom refuses what would leave the disk too full. The store is unharmed.
-var ErrNoRoom = errors.New("the disk is short of space")
+// Each use of the disk leaves a part of its reserve free (see package disk). Imports, and all writes but revocations,
+// also leave room for merges, and imports twice the size of those that are yet to be merged.
 
 // use is what space is wanted for.
 type use int
@@ -38,7 +21,6 @@ const (
 	// forMigration may take all that there is, since the store is of no use until it ends.
 	forMigration use = iota
 	forUpkeep
-	forWrites
 	forImports
 )
 
@@ -46,63 +28,64 @@ const (
 type room struct {
 	// arrivingBytes is the size of the shares that are being written.
 	arrivingBytes atomic.Int64
-	lastLook      atomic.Pointer[look]
+	gauge         disk.Gauge
 }
 
-type look struct {
-	at      time.Time
-	verdict error
-}
-
-// checkRoom returns ErrNoRoom if the disk is too full for a use. A disk that does not report its space never is.
+// checkRoom returns disk.ErrNoRoom if the disk is too full for a use.
 func (s *Store) checkRoom(wanted use) error {
 	if wanted == forMigration {
 		return nil
 	}
-	disk, err := s.fs.GetDiskUsage(s.dir)
-	if err != nil || disk.TotalBytes == 0 {
-		return nil //nolint:nilerr // A disk that has failed is found out by writing.
+	space := disk.Measure(s.fs, s.dir)
+	if wanted == forUpkeep {
+		return space.Leaves(space.UpkeepFloor())
 	}
-	reserve := int64(min(disk.TotalBytes/5, maxReserveBytes))
-	needed := reserve / 8
-	if wanted != forUpkeep {
-		all, unmerged := s.segmentBytes()
-		needed = reserve/2 + 2*all/shards
-		if wanted == forImports {
-			needed += reserve/2 + 2*(unmerged+s.room.arrivingBytes.Load())
-		}
-	}
-	if disk.AvailBytes < uint64(needed) {
-		return fmt.Errorf("%w: it has %d MiB free, and must keep %d", ErrNoRoom, disk.AvailBytes>>20, needed>>20)
-	}
-	return nil
+	return space.Leaves(space.ReserveBytes() + s.mergeBytes() + 2*(s.importedBytes()+s.room.arrivingBytes.Load()))
 }
 
-// segmentBytes measures all the segments, and those of imports, staged or committed.
-func (s *Store) segmentBytes() (all, unmerged int64) {
+// mergeBytes is the room that merges need. A file is removed only once all its shards have been merged, so that is room
+// for the delta's rows, and for the largest base or twice an average shard.
+func (s *Store) mergeBytes() int64 {
+	var all, largest int64
+	v := s.layers.Load()
+	for _, l := range v.all {
+		if all += l.segment.SizeBytes; l.isBase() {
+			largest = max(largest, l.segment.SizeBytes)
+		}
+	}
+	return max(2*all/shards, largest) + int64(v.rows.Size(allSlots).FileBytes+2*v.rows.UnwrittenBytes())
+}
+
+// importedBytes measures the segments of imports, staged or committed.
+func (s *Store) importedBytes() (size int64) {
 	for _, l := range s.openLayers() {
-		all += l.segment.SizeBytes
 		if l.Staged || !l.isBase() {
-			unmerged += l.segment.SizeBytes
+			size += l.segment.SizeBytes
 		}
 	}
-	return all, unmerged
+	return size
 }
 
-// CheckRoomForWrites returns ErrNoRoom if the node should take no write that adds relationships. It is cheap.
-func (s *Store) CheckRoomForWrites() error {
-	last := s.room.lastLook.Load()
-	if last == nil || time.Since(last.at) > roomCheckLife {
-		last = &look{at: time.Now(), verdict: s.checkRoom(forWrites)}
-		s.room.lastLook.Store(last)
+// gauge returns the store's, with a recent look at the disk.
+func (s *Store) gauge() *disk.Gauge {
+	if s.room.gauge.Due() {
+		s.room.gauge.Note(disk.Measure(s.fs, s.dir), s.mergeBytes())
 	}
-	return last.verdict
+	return &s.room.gauge
 }
+
+// Admit returns disk.ErrNoRoom if the node should not make a proposal. It is cheap.
+func (s *Store) Admit(p *change.Proposal) error {
+	return s.gauge().Admit(p.Need(), p.SizeBytes(), change.Adding)
+}
+
+// Cramped reports whether writes are being refused for lack of space, so that all which can be freed should be.
+func (s *Store) Cramped() bool { return s.gauge().Least() > change.Adding }
 
 // checkRoomForShare bounds the open files of shares, which last for a day if their client goes away.
 func (s *Store) checkRoomForShare() error {
 	if limit := config.MaxOpenFiles() / 4; s.Staged() >= limit {
-		return fmt.Errorf("%w: %d parts of imports are staged, which is a quarter of the limit on open files", ErrNoRoom, limit)
+		return fmt.Errorf("%w: %d parts of imports are staged, which is a quarter of the limit on open files", disk.ErrNoRoom, limit)
 	}
 	return nil
 }
@@ -120,7 +103,7 @@ func (f *meteredFile) Write(p []byte) (int, error) {
 		if err := f.store.checkRoom(f.use); err != nil {
 			return 0, err
 		}
-		f.checkedBytes = f.writtenBytes + roomCheckBytes
+		f.checkedBytes = f.writtenBytes + disk.LookBytes
 	}
 	n, err := f.File.Write(p)
 	f.count(int64(n))

@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
@@ -23,7 +24,7 @@ const (
 	DefaultMergeRows = 4096
 	// A shard is worth merging once the rows above its bases are a part of them, and must be once they are as many.
 	worthwhileShare = 128
-	// Shards are merged into one file until it has smallFileRows.
+	// Shards are merged into one file until it has smallFileRows, unless the store is cramped.
 	smallFileRows = 1 << 18
 	// Imports are merged with each other into layers of up to maxLayerRows, and a slot should have at most maxDepth.
 	maxLayerRows = 1 << 24
@@ -32,6 +33,8 @@ const (
 	idleFanIn = 6
 	// manyDead is how many deletions one read may pass over before their shard is worth merging.
 	manyDead = 1024
+	// crampedDeltaBytes is the size past which the delta's files are worth merging away, on a disk that is short of space.
+	crampedDeltaBytes = 4 << 20
 	// scheduleEvery is how often the growth of the delta is looked at.
 	scheduleEvery = time.Second
 )
@@ -72,9 +75,9 @@ func (s *Store) keepMerging(ctx context.Context) error {
 	for {
 		began := time.Now()
 		merged, err := s.mergeOnce(ctx, !began.Before(rested))
-		if errors.Is(err, ErrNoRoom) {
+		if errors.Is(err, disk.ErrNoRoom) {
 			s.logger.Warn("merges have stopped; free some of the disk, or give the node a larger one", "cause", err)
-			pause.For(ctx, noRoomPause)
+			pause.For(ctx, disk.NoRoomPause)
 			err = ctx.Err()
 		}
 		if err != nil {
@@ -124,10 +127,14 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 // mergeBases merges the first few of the shards that are so urgent.
 func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
 	workers := map[urgency]int{worthwhile: 1, needed: int(math.Ceil(s.governor.Cores())), overdue: max(1, runtime.GOMAXPROCS(0)/2)}[level]
+	fileRows := smallFileRows
+	if s.Cramped() {
+		fileRows = 1
+	}
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		for rows := 0; rows < smallFileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
+		for rows := 0; rows < fileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
 			slots, rows = slots.Union(b.slots), rows+b.base+b.imported+b.written
 			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
@@ -150,7 +157,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 	largest := slices.Max(deltaBytes[:])
 	afterLoad := !busy && !s.Loading()
 	start, firstEnd, end := s.files.Span()
-	sprawling := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes)
+	sprawling := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes) || end-start > crampedDeltaBytes && s.Cramped()
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
 		b := &backlogs[shard]

@@ -37,6 +37,8 @@ type Share struct {
 type stagedShare struct {
 	Share
 	Layer *layer `cbor:"4,keyasint"`
+	// uncounted is set while no commit can be counting on the share. It is not stored, so after a start any may be.
+	uncounted bool
 }
 
 // shares are the stagings on this disk that have not been committed.
@@ -90,7 +92,7 @@ func (s *Store) stage(share Share, purpose use, fill func(*segment.Writer) error
 		return err
 	}
 	l.Staged = true
-	staged := &stagedShare{Share: share, Layer: l}
+	staged := &stagedShare{Share: share, Layer: l, uncounted: true}
 	// It is staged already if a reply was lost, but perhaps not yet durably.
 	err = s.saveShare(share.ID, func(present *stagedShare) *stagedShare {
 		if _, givenUp := s.shares.unstaged[share.ID]; givenUp {
@@ -161,12 +163,31 @@ func (s *Store) Unstage(id ImportID) error {
 }
 
 // Keep durably replaces the time at which a share expires with what the function makes of it. It returns
-// the share's slots: none if this node lacks the share, or has committed it.
-func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (slots ident.SlotSet, _ error) {
+// the share's slots: none if this node lacks the share, or has committed it. A commit may count on those.
+func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
+	return s.keep(id, true, expires)
+}
+
+// Renew is Keep, for a caller that is not about to commit.
+func (s *Store) Renew(id ImportID, expires func(tuple.Time) tuple.Time) error {
+	_, err := s.keep(id, false, expires)
+	return err
+}
+
+// Abandon removes a share at once if no commit can be counting on it, and otherwise lets it expire by the given time.
+func (s *Store) Abandon(id ImportID, by tuple.Time) error {
+	if err := s.removeShares(func(share *stagedShare) bool { return share.ID == id && share.uncounted }); err != nil {
+		return err
+	}
+	return s.Renew(id, func(expires tuple.Time) tuple.Time { return min(expires, by) })
+}
+
+func (s *Store) keep(id ImportID, counted bool, expires func(tuple.Time) tuple.Time) (slots ident.SlotSet, _ error) {
 	err := s.saveShare(id, func(share *stagedShare) *stagedShare {
 		if share == nil {
 			return nil
 		}
+		share.uncounted = share.uncounted && !counted
 		next := expires(share.Expires)
 		if slots = share.Slots; next == share.Expires {
 			return nil

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/platform/disk"
 )
 
 // tableWriter writes sorted rows as Pebble's tables, in the scratch folder.
@@ -26,7 +28,7 @@ func (w *tableWriter) add(key, value []byte) error {
 		if err := w.store.checkRoom(forImports); err != nil {
 			return err
 		}
-		w.roomBytes = roomCheckBytes
+		w.roomBytes = disk.LookBytes
 	}
 	if w.current == nil {
 		path := w.store.scratchPath()

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -108,6 +109,21 @@ func (d *rows) SizeFrom(index uint64) (uint64, error) {
 		return 0, errClosed
 	}
 	return d.db.EstimateDiskUsage(key(entryKey, index), key(entryKey, math.MaxUint64))
+}
+
+// Reclaim frees the space of the entries that have been cut.
+func (d *rows) Reclaim(ctx context.Context) error {
+	first := uint64(math.MaxUint64)
+	err := d.each(entryKey, 0, first, func(index uint64, _ []byte) bool {
+		first = index
+		return false
+	})
+	d.open.RLock()
+	defer d.open.RUnlock()
+	if err != nil || d.db == nil || first == 0 {
+		return err
+	}
+	return d.Check(disk.Compact(ctx, d.db, key(entryKey, 0), key(entryKey, first)))
 }
 
 // Close releases the log. Nothing that was synced depends on it.

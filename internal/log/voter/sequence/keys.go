@@ -51,8 +51,8 @@ type keys struct {
 	live    int
 	// count is the number of keys, and expired that of those in expired cohorts.
 	count, expired int
-	// fewerKeys, if set, replaces usualKeys.
-	fewerKeys int
+	// fewerKeys and fewerLogBytes, if set, replace usualKeys and usualLogBytes.
+	fewerKeys, fewerLogBytes int
 	// logBytes is the size of the log since the machine began.
 	logBytes int
 }
@@ -131,7 +131,8 @@ func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
 func (k *keys) hasExpired(c *cohort, now *State) bool {
 	age := now.Uptime - c.ended
 	return age >= KeyAge ||
-		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys) || k.logBytes-c.logBytes > usualLogBytes)
+		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys) ||
+			k.logBytes-c.logBytes > cmp.Or(k.fewerLogBytes, usualLogBytes))
 }
 
 // expire forgets what it can, and returns the revision of the oldest key that is left, or zero.
@@ -145,7 +146,7 @@ func (k *keys) expire(now *State) tuple.Revision {
 		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
 	}
 	if len(k.cohorts) == 0 {
-		*k = keys{fewerKeys: k.fewerKeys}
+		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes}
 		return 0
 	}
 	if k.count < before {

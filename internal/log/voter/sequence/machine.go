@@ -117,3 +117,6 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 func (m *Machine) Fit(conflictBytes, keysBytes int) {
 	m.fewerSpans, m.keys.fewerKeys = min(max(conflictBytes/spanBytes, 2), maxSpans), min(keysBytes/keyBytes, usualKeys)
 }
+
+// FitLog bounds the log that is kept for the sake of idempotency keys past their least age. Zero leaves the usual bound.
+func (m *Machine) FitLog(logBytes int) { m.keys.fewerLogBytes = min(logBytes, usualLogBytes) }

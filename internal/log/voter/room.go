@@ -1,0 +1,52 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// A voter takes a proposal only if its own disk has room for it, and so have those of a majority. So one voter with a
+// small disk may fill it and stop, but the log goes on. Trims and ticks are never refused.
+
+// reclaimInterval is how often a voter that is short of space frees that of the entries which have been cut.
+const reclaimInterval = 20 * time.Second
+
+// watchRoom looks at the disk away from the core and from callers, since a disk may hang.
+func (v *Voter) watchRoom() {
+	for pause.For(v.running, disk.LookLife) {
+		v.room.Note(disk.Measure(v.config.FS, v.config.Dir), 0)
+	}
+}
+
+func (v *Voter) reclaimRoom() {
+	for pause.For(v.running, reclaimInterval) {
+		if v.room.Least() == change.Adding {
+			continue
+		}
+		v.config.Logger.Warn("the disk is short of space, so writes are refused until the log has been trimmed; shorten log_tail, or give the voter a larger disk")
+		if err := v.log.Reclaim(v.running); err != nil {
+			v.stop(err)
+		}
+	}
+}
+
+func (v *Voter) checkRoom(p *change.Proposal) error {
+	if v.room.Admit(p.Need(), p.SizeBytes(), change.Need(v.majorityLeast.Load())) != nil {
+		return change.ErrNoRoom
+	}
+	return nil
+}
+
+// tickRoom finds the lowest need that a majority has room for or, if no majority is heard, all that are.
+func (c *core) tickRoom() {
+	needs := []change.Need{c.room.Least()}
+	for _, p := range c.healthyVoters() {
+		needs = append(needs, p.report.Least)
+	}
+	slices.Sort(needs)
+	c.majorityLeast.Store(uint32(needs[min(c.roster.quorum()-1, len(needs)-1)]))
+}

@@ -1,0 +1,98 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"quillhouse.example/pemba/internal/model/change"
+)
+
+const (
+	// LookLife is how long one look at a disk serves for proposals.
+	LookLife = 100 * time.Millisecond
+	// A proposal takes up to growth times its size on a disk: a node has two rows for each relationship.
+	growth = 2
+	// Rationed revocations take rationTime to use a quarter of the reserve, which is long enough for the history to be
+	// cut and the log trimmed. They may save up rationShare of it.
+	rationTime  = 6 * time.Hour
+	rationShare = 64
+)
+
+// Gauge admits the proposals that a disk has room for, by the floors in space.go. It never touches the disk, so it
+// never waits for it. The zero value admits all.
+type Gauge struct {
+	mu    sync.Mutex // guards all
+	space Space
+	// spareBytes is what all but revocations leave free beyond their part of the reserve.
+	spareBytes int64
+	lookedAt   time.Time
+	// comingBytes stands for what has been admitted and is not on the disk yet. It halves in each LookLife.
+	comingBytes int64
+	ration      *rate.Limiter
+}
+
+// Due reports whether the last look is too old.
+func (g *Gauge) Due() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.lookedAt) >= LookLife
+}
+
+// Note takes a new look, and what the disk's owner needs for work of its own.
+func (g *Gauge) Note(space Space, spareBytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if reserve := space.ReserveBytes(); reserve != g.space.ReserveBytes() {
+		g.ration = rate.NewLimiter(rate.Limit(float64(reserve/4)/rationTime.Seconds()), int(reserve/rationShare))
+	}
+	g.comingBytes >>= time.Since(g.lookedAt) / LookLife
+	g.space, g.spareBytes, g.lookedAt = space, spareBytes, time.Now()
+}
+
+// Least returns the lowest need that the disk has room for.
+func (g *Gauge) Least() (need change.Need) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for g.check(need, 0) != nil {
+		need++
+	}
+	return need
+}
+
+var errOthersFull = errors.New("the disks of other voters are short of space")
+
+// Admit returns an error unless this disk has room for a proposal, and so have others whose Least is given.
+func (g *Gauge) Admit(need change.Need, sizeBytes int, others change.Need) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if need < others {
+		return errOthersFull
+	}
+	if err := g.check(need, sizeBytes); err != nil {
+		return err
+	}
+	rationed := need == change.Revoking && (others == change.Revoking || g.check(change.Ordinary, sizeBytes) != nil)
+	if rationed && g.ration != nil && !g.ration.AllowN(time.Now(), sizeBytes) {
+		return fmt.Errorf("%w: it takes only a few deletions at a time", ErrNoRoom)
+	}
+	g.comingBytes += growth * int64(sizeBytes)
+	return nil
+}
+
+func (g *Gauge) check(need change.Need, sizeBytes int) error {
+	reserve, own := g.space.ReserveBytes(), growth*int64(sizeBytes)
+	switch need {
+	case change.Adding:
+		return g.space.Leaves(reserve/2 + g.spareBytes + g.comingBytes + own)
+	case change.Ordinary:
+		return g.space.Leaves(reserve/4 + g.spareBytes + g.comingBytes + own)
+	case change.Revoking:
+		return g.space.Leaves(reserve/32 + own)
+	case change.Essential:
+	}
+	return nil
+}

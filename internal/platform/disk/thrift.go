@@ -1,0 +1,103 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// compactionCategory is Pebble's, which it does not export.
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// Pebble tries a cancelled compaction again at once, so each try is held for retryGap.
+	retryGap = 250 * time.Millisecond
+	// compactTimeout is how long Compact waits for room.
+	compactTimeout = time.Minute
+)
+
+// keepWithinDisk has a database leave the floor of upkeep free. A flush cannot be refused, so its write buffers are
+// made small enough for one to fit below that, with the next journal.
+func keepWithinDisk(dir string, o *pebble.Options) {
+	space := Measure(o.FS, dir)
+	if space.TotalBytes != 0 {
+		o.MemTableSize = min(o.MemTableSize, uint64(max(space.UpkeepFloor()/2, 256<<10)))
+		o.L0StopWritesThreshold = 1 << 20 // A compaction may wait for room, so no write may wait for one.
+		o.FS = &thriftyFS{FS: o.FS, dir: dir}
+	}
+}
+
+// thriftyFS cancels a compaction that does not fit, and sets no space aside for a journal on a disk that is nearly full.
+type thriftyFS struct {
+	vfs.FS
+	dir         string
+	cancelledAt atomic.Pointer[time.Time]
+}
+
+func (fs *thriftyFS) Unwrap() vfs.FS { return fs.FS }
+
+var errCompactionWaits = fmt.Errorf("%w: %w", pebble.ErrCancelledCompaction, ErrNoRoom)
+
+func (fs *thriftyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	compacting := category == compactionCategory
+	if at := fs.cancelledAt.Load(); compacting && at != nil && time.Since(*at) < NoRoomPause {
+		time.Sleep(retryGap)
+		return nil, errCompactionWaits
+	}
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &thriftyFile{File: file, fs: fs, compacting: compacting}, nil
+}
+
+func (fs *thriftyFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(from, to, category)
+	if err != nil {
+		return nil, err
+	}
+	return &thriftyFile{File: file, fs: fs}, nil
+}
+
+type thriftyFile struct {
+	vfs.File
+	fs         *thriftyFS
+	compacting bool
+	// roomBytes may be written before the next look at the free space.
+	roomBytes int
+}
+
+func (f *thriftyFile) Write(p []byte) (int, error) {
+	if f.compacting && f.roomBytes < len(p) {
+		if space := Measure(f.fs, f.fs.dir); space.Leaves(space.UpkeepFloor()+int64(max(len(p), LookBytes))) != nil {
+			f.fs.cancelledAt.Store(new(time.Now()))
+			return 0, errCompactionWaits
+		}
+		f.roomBytes = LookBytes
+	}
+	f.roomBytes -= len(p)
+	return f.File.Write(p)
+}
+
+// Preallocate only saves time, and where it fails it may have taken all that was free.
+func (f *thriftyFile) Preallocate(offset, length int64) error {
+	if space := Measure(f.fs, f.fs.dir); space.Leaves(space.ReserveBytes()+length) != nil {
+		return nil //nolint:nilerr // The file grows as it is written.
+	}
+	return f.File.Preallocate(offset, length)
+}
+
+// Compact frees the space of what has been deleted between two keys, which Pebble otherwise does only as more is written.
+// It gives up, without an error, if the context ends or the disk has no room for what is left.
+func Compact(ctx context.Context, db *pebble.DB, start, end []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, compactTimeout)
+	defer cancel()
+	if err := db.Compact(ctx, start, end, true); !errors.Is(err, ctx.Err()) {
+		return err
+	}
+	return nil
+}
