@@ -10,7 +10,7 @@ State: fixed, but for a cut that cannot be seen, for which no fix is possible. X
 |---|---|---|
 | The id `//x/q3`, in the first column | The row was skipped as a comment | Tables have no comments |
 | The id `idp\|77` before an empty ignored column | It was stored as `idp` | Extra empty cells are forgiven only where no value can hold the delimiter |
-| Two stray quotes in an ignored column | The rows between them became one cell | A quoted line that is itself a sound row is an error |
+| Two stray quotes in an ignored column | The rows between them became one cell | A quoted line that is itself [another row](csv-with-multiline-first-column-refused.md) is an error |
 | `CORP\eng` through `COPY` | Its backslash was doubled | Refused if it would also be valid when halved, until `--backslashes` says which is meant |
 | The integer 9007199254740993 | It was rounded | Refused |
 | psql's table, cut short | The footer was never compared | The count must match, and an aligned table must reach its end |

@@ -7,8 +7,20 @@ State: partly fixed. X39.
 | Case | Cause | Now |
 |---|---|---|
 | A deletion with an Idempotency-Key, whose scan takes over 40 s, failed at every try. The Go client gives every deletion a key | A node chose no new snapshot 40 s after a keyed request arrived, since the log might have forgotten the key | Fixed. A slow request asks the log about its key every 10 s, and goes on while the log lacks it. It costs a keyed write one timer |
-| A Watch that resumes inside a large import begins it again | A token names a revision, and no place within one | Open. It needs a new kind of token, and a stable order for an import's rows across nodes and merges |
-| Any other large import, or any schema, makes a running `pemba import` validate again | The validators do not read other imports' rows | Open, and not tried. One of the rivals always commits, but a steady series of short ones can outrun a long one |
+| A Watch that resumes inside a large import begins it again | A token names a revision, and no place within one | Open. It needs a new kind of token, and a stable order for an import's rows across nodes and merges. No small fix was found: a token that named the import's revision would make a client skip the rest |
+| Any other large import, or any schema, makes a running `pemba import` validate again | The validators do not read other imports' rows | Fixed, as below |
 | The log is not trimmed while most regions lack some slot, so a voter's disk can fill | Those records are then the only durable copy | Stays. Trimming them could lose acknowledged writes |
 
-**Tests.** `TestAKeyedDeletionOutlastsASlowScan` fails without the fix. `TestAWatchResumesInsideAnImport` is expected to fail. The third case has no test.
+**Imports that were outrun.** An import of 2 million rows took 15 s alone, and lost every attempt beside two short imports, or 17 changes of schema, a second. It now takes under 19 s beside either.
+
+- A validator remembers the forms of its rows, and checks those against each new schema. It reads each other import's rows of the same relations, and checks them as it does writes.
+  It begins again only if the schema forbids a form or has changed a caveat's parameter, or if the import is the same load or has used one of its parts.
+- The log still rejects a load after any import or change of schema in its last moments. So from format 3 an import's later proposals, a stream's too, carry a ticket, whose reservation holds back imports and schemas.
+  It holds back no writes, since it may last 10 s.
+- The proposal that reserves the relations no longer conflicts with a schema. With the first two changes alone, that kept a distant load from ever showing its ticket.
+
+It costs each validator one reading of a rival's rows of those relations. A rival's commit, or a change of schema, may wait up to 10 s for an import that it has spoilt twice.
+
+**Tests.** `TestAKeyedDeletionOutlastsASlowScan` fails without the fix. `TestAWatchResumesInsideAnImport` is expected to fail.
+`TestSteadySchemasAndImportsDoNotStarveACommit` fails without the fix, and without the ticket alone, as `TestSteadySchemasDoNotStarveAStream` does. `TestImportsThatShareARowNeverBothSucceed`, `TestAnImportAndASchemaThatForbidsARowNeverBothSucceed` and
+`TestALoadThatIsCommittedDuringItsValidationIsNotCommittedAgain` each fail if the validators skip that check.

@@ -8,7 +8,7 @@ State: fixed. X105.
 
 **Cause.** Any Schema record spoilt every proposal from before it, and no reservation held a schema back.
 
-**Fix.** A record that repeats the schema's text spoils only imports. Any reservation holds back a real change of schema, even if its request has read nothing.
+**Fix.** A record that repeats the schema's text spoils no write, and [no import](import-starved-by-same-schema.md). Any reservation holds back a real change of schema, even if its request has read nothing.
 
 **Cost.** A change of schema may wait for a request that it has spoilt twice.
 

@@ -97,6 +97,8 @@ type run struct {
 	*Importer
 	files  []File
 	schema *schema.Schema
+	// began is the token at which the schema was read. A restore has none.
+	began  string
 	ledger *ledger
 	// backup is set if the run is a restore.
 	backup token.Lineage
@@ -207,10 +209,11 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	if r.schema, err = schema.Load(reply.GetSchemaText()); err != nil {
 		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
+	r.began = reply.GetReadAt().GetToken()
 	if name := header.Get(loading.ClusterHeader); len(name) > 0 {
 		return hex.DecodeString(name[0])
 	}
-	return token.Issuer(reply.GetReadAt().GetToken()) // A node that names none has no epochs.
+	return token.Issuer(r.began) // A node that names none has no epochs.
 }
 
 func (r *run) openLedger(ctx context.Context, cluster []byte) (err error) {
@@ -224,7 +227,7 @@ func (r *run) openLedger(ctx context.Context, cluster []byte) (err error) {
 	}
 	path := filepath.Join(r.LedgerDir, fmt.Sprintf("import-%.16x", sha256.Sum256(slices.Concat(cluster, paths))))
 	var abandoned []loading.ID
-	if r.ledger, abandoned, err = openLedger(path, r.Resume); err == nil {
+	if r.ledger, abandoned, err = openLedger(path, r.began, r.Resume); err == nil {
 		r.keep(ctx, loading.Keep{Abandoned: abandoned})
 	}
 	return err

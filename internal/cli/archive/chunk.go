@@ -2,7 +2,9 @@ package archive
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"hash/crc32"
 	"iter"
 )
@@ -22,6 +24,29 @@ type chunk struct {
 	// last is set if the end of the files cut the chunk short.
 	last bool
 }
+
+// rowSum identifies some rows in any order, and however they are cut into chunks. It is the sum of their hashes.
+type rowSum [sha256.Size / 8]uint64
+
+func sumOf(rows []row) (sum rowSum) {
+	var line []byte
+	for _, r := range rows {
+		line = append(line[:0], r.text...)
+		hash := sha256.Sum256(line)
+		for i := range sum {
+			sum[i] += binary.LittleEndian.Uint64(hash[8*i:])
+		}
+	}
+	return sum
+}
+
+func (s *rowSum) add(other rowSum) {
+	for i := range s {
+		s[i] += other[i]
+	}
+}
+
+func (s *rowSum) text() string { return fmt.Sprintf("%016x", *s) }
 
 // settle keeps only the last row of each relationship, if rows may overwrite. It returns the digest that
 // identifies the chunk by its content.

@@ -324,6 +324,33 @@ func TestSteadySchemasAndImportsDoNotStarveACommit(t *testing.T) {
 	}
 }
 
+func TestSteadySchemasDoNotStarveAStream(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		stream, ended := must.Get(cluster.Nodes[4].Client().ImportBulkRelationships(f.Context())), make(chan error, 1)
+		var request v1.ImportBulkRelationshipsRequest
+		for _, text := range viewers(loading.SmallRelationships + 1) {
+			request.Relationships = append(request.Relationships, must.Get(wire.Relationship(tuple.MustParse(text))))
+		}
+		go func() {
+			must.Do(stream.Send(&request))
+			_, err := stream.CloseAndRecv()
+			ended <- err
+		}()
+		var rivals sync.WaitGroup
+		for first := range 3 {
+			rivals.Go(func() {
+				for n := first; len(ended) == 0; n += 3 {
+					f.client.MustWriteSchema(fmt.Sprintf("%s\ndefinition other%d {}", testSchema, n))
+				}
+			})
+		}
+		rivals.Wait()
+		if err := <-ended; err != nil {
+			f.Error(err)
+		}
+	})
+}
+
 func viewersOf(user string, n int) (rows []string) {
 	for i := range n {
 		rows = append(rows, fmt.Sprintf("doc:%d#viewer@user:%s", i, user))

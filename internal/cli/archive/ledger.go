@@ -12,7 +12,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
@@ -20,12 +19,18 @@ import (
 // ledger is the file in which an import notes its progress, so that a later run can resume it.
 type ledger struct {
 	file *os.File
+	// path is where runs with the same file names look first. The names of their other ledgers begin with it.
+	path string
 	// nonce tells this import from others of the same rows. A run that had none to resume has none.
 	nonce string
+	// since is a token from when the nonce was chosen.
+	since string
 	// load is what the last commit was sent for, if the ledger is of this release.
 	load loading.ID
 	// inDoubt is set once a commit has been sent that was not certainly refused.
 	inDoubt bool
+	// doubted holds, for a resumed run, the loads of the other ledgers that are in doubt.
+	doubted []loading.ID
 
 	mu sync.Mutex // guards staged
 	// staged maps the digest of each chunk to its part.
@@ -35,6 +40,7 @@ type ledger struct {
 // entry is a line of a ledger, in JSON. It changes what it sets.
 type entry struct {
 	Nonce   string       `json:"nonce,omitempty"`
+	Since   string       `json:"since,omitempty"`
 	InDoubt *bool        `json:"in_doubt,omitempty"`
 	Load    loading.ID   `json:"load,omitzero"`
 	Digest  string       `json:"digest,omitempty"`
@@ -43,36 +49,48 @@ type entry struct {
 }
 
 // openLedger opens the ledger of an earlier run, or replaces it and returns that run's parts. If another run is
-// using it, as one from another pipe may be, this one gets a ledger of its own, which no later run will find.
-func openLedger(path string, resume bool) (l *ledger, abandoned []loading.ID, err error) {
+// using it, as one from another pipe may be, this one gets a ledger beside it (beside.go), or fails if it is to resume.
+func openLedger(path, began string, resume bool) (l *ledger, abandoned []loading.ID, err error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return nil, nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := openLocked(path)
+	if errors.Is(err, errRunning) && !resume {
+		file, err = createBeside(path)
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		_ = file.Close()
-		return openLedger(path+"-"+rand.Text(), resume)
 	}
 	text, err := io.ReadAll(file)
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	l = &ledger{file: file, staged: map[string]loading.ID{}}
+	l = parseLedger(text)
+	l.file, l.path = file, path
+	if resume {
+		if l.doubted, err = doubtsBeside(path); err != nil {
+			return nil, nil, errors.Join(err, l.close())
+		}
+		return l, nil, nil
+	}
+	if err := l.setDoubtAside(); err != nil {
+		return nil, nil, errors.Join(err, l.close())
+	}
+	l, abandoned = &ledger{file: file, path: path, staged: map[string]loading.ID{}}, l.parts()
+	if err := errors.Join(file.Truncate(0), l.note(entry{Nonce: rand.Text(), Since: began}), syncDir(filepath.Dir(path))); err != nil {
+		return nil, nil, errors.Join(err, l.close())
+	}
+	return l, abandoned, nil
+}
+
+func parseLedger(text []byte) *ledger {
+	l := &ledger{staged: map[string]loading.ID{}}
 	for line := range strings.Lines(string(text)) {
 		if e := (entry{}); json.Unmarshal([]byte(line), &e) == nil { // A crash may have cut a line short.
 			l.apply(e)
 		}
 	}
-	if !resume {
-		l, abandoned = &ledger{file: file, staged: map[string]loading.ID{}}, l.parts()
-		if err := errors.Join(file.Truncate(0), l.note(entry{Nonce: rand.Text()}), syncDir(filepath.Dir(path))); err != nil {
-			return nil, nil, errors.Join(err, l.close())
-		}
-	}
-	return l, abandoned, nil
+	return l
 }
 
 func (l *ledger) apply(e entry) {
@@ -80,7 +98,7 @@ func (l *ledger) apply(e entry) {
 	defer l.mu.Unlock()
 	switch {
 	case e.Nonce != "":
-		l.nonce = e.Nonce
+		l.nonce, l.since = e.Nonce, e.Since
 	case e.InDoubt != nil:
 		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":

@@ -19,6 +19,7 @@ type pass struct {
 	// digests and parts are in the order of the chunks.
 	digests []string
 	parts   []loading.ID
+	sum     rowSum
 	totals  Totals
 	// failure is that of the earliest chunk that has one.
 	failure  error
@@ -33,7 +34,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 	streams.SetLimit(r.Streams)
 	err := readChunks(r.rows(r.files), cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
 		if r.backup == "" && c.last && c.number == 0 && len(c.rows) <= loading.SmallRelationships && c.sizeBytes <= loading.SmallBytes {
-			p.totals.Rows = len(c.rows)
+			p.totals.Rows, p.sum = len(c.rows), sumOf(c.rows)
 			p.digests, p.small = []string{c.settle(r.Overwrite)}, c.rows
 			return true
 		}
@@ -53,7 +54,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 }
 
 func (r *run) stageChunk(ctx context.Context, p *pass, c *chunk) {
-	rows := len(c.rows)
+	rows, sum := len(c.rows), sumOf(c.rows)
 	digest := c.settle(r.Overwrite)
 	part, resumed, err := r.stage(ctx, c, digest)
 	p.mu.Lock()
@@ -65,6 +66,7 @@ func (r *run) stageChunk(ctx context.Context, p *pass, c *chunk) {
 		return
 	}
 	p.digests[c.number], p.parts[c.number] = digest, part
+	p.sum.add(sum)
 	if p.totals.Rows += rows; resumed {
 		p.totals.Resumed += rows
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -16,11 +17,16 @@ import (
 // errCannotResume ends a resumed run that can tell neither that its commit has been made, nor that it has not.
 var errCannotResume = errors.New("nothing was changed, and --resume cannot tell whether anything should be")
 
-// nameLoad returns the name under which to commit some content, which the cluster commits at most once.
+var errOtherRows = fmt.Errorf("%w: an earlier run with these file names had other rows, and may have committed them. "+
+	"To import these as well, leave --resume out", errCannotResume)
+
+// nameLoad returns the name under which to commit the rows of a pass, which the cluster commits at most once.
 //
-// A ledger is found by the files' names alone, so it may be another run's. It vouches only for the content that it
-// has sent. Any other is committed by a resumed run only if the cluster has never imported it.
-func (r *run) nameLoad(ctx context.Context, content string) (loading.ID, error) {
+// A ledger is found by the files' names alone, so it may be another run's. It vouches only for the rows that it has sent.
+// Any others are committed by a resumed run only if the cluster has never imported them, in any order, and has
+// committed no run with the same names that is still in doubt.
+func (r *run) nameLoad(ctx context.Context, p *pass) (loading.ID, error) {
+	content, ordered := p.sum.text(), strings.Join(p.digests, "")
 	noted, anyRun := r.ledger.load, loading.LoadID(content, "")
 	switch {
 	case r.backup != "":
@@ -30,21 +36,39 @@ func (r *run) nameLoad(ctx context.Context, content string) (loading.ID, error) 
 	case bytes.HasPrefix(noted[:], anyRun.Significant()):
 		return noted, nil
 	case r.ledger.inDoubt && noted != loading.ID{}:
-		return noted, fmt.Errorf("%w: the last run with these file names had other rows, and may have committed them. "+
-			"To import these as well, leave --resume out", errCannotResume)
+		return noted, errOtherRows
 	case r.ledger.inDoubt:
-		for _, load := range releasedNames(content, r.ledger.nonce) {
-			if token, err := r.committedAt(ctx, load); token != "" || err != nil {
-				return load, err
-			}
+		if load, token, err := r.firstCommitted(ctx, releasedNames(ordered, r.ledger.nonce)...); token != "" || err != nil {
+			return load, err
 		}
 	}
-	token, err := r.committedAt(ctx, anyRun)
+	_, token, err := r.firstCommitted(ctx, anyRun, loading.LoadID(ordered, "")) // The second is what 0d57b4c called them.
 	if token != "" {
 		err = fmt.Errorf("%w: the cluster imported the same rows at %s, and no note here says whether that was this run. "+
 			"If it was, the import is done. To import them again, leave --resume out", errCannotResume, token)
 	}
+	if err != nil {
+		return anyRun, err
+	}
+	if _, token, err = r.firstCommitted(ctx, r.ledger.doubted...); token != "" {
+		err = errOtherRows
+	}
+	for _, load := range r.ledger.doubted {
+		if bytes.HasPrefix(load[:], anyRun.Significant()) {
+			return load, err // Its commit may still be on its way.
+		}
+	}
 	return anyRun, err
+}
+
+// firstCommitted returns the first of some loads that has been committed, and its token, or no token.
+func (r *run) firstCommitted(ctx context.Context, loads ...loading.ID) (_ loading.ID, token string, _ error) {
+	for _, load := range loads {
+		if token, err := r.committedAt(ctx, load); token != "" || err != nil {
+			return load, token, err
+		}
+	}
+	return loading.ID{}, "", nil
 }
 
 // releasedNames returns what 0d57b4c and 4706286 called a load. Their ledgers do not say.

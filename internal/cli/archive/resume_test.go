@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,6 +55,124 @@ func TestAnotherJobsNoteCommitsNoRunTwice(t *testing.T) {
 		}
 		f.want(rows[1:])
 	}
+}
+
+func TestRowsInAnotherOrderAreNotCommittedTwiceWithoutANote(t *testing.T) {
+	for _, size := range []int{5, 200} {
+		f, rows := start(t, testSchema), viewers(size)
+		f.Overwrite = true
+		rows = append(rows, rows[1]) // A repeat counts whether or not it is in the same chunk.
+		f.loadUnheard(rows, true)
+		f.client.MustWrite(testcluster.Delete(rows[0]))
+		f.Resume, f.LedgerDir = true, t.TempDir()
+		if _, err := f.load(slices.Sorted(slices.Values(rows))); !errors.Is(err, errCannotResume) {
+			t.Errorf("%d rows gave %v", size, err)
+		}
+		f.want(rows[1:size])
+	}
+}
+
+func TestNoOtherJobErasesTheDoubtAboutARun(t *testing.T) {
+	rows := viewers(5)
+	for name, lose := range map[string]func(fixture){
+		"a later job": func(f fixture) {
+			f.loadUnheard(rows[:4], true)
+			f.mustLoad(rows[1:2])
+		},
+		"a running job": func(f fixture) {
+			beside := fixture{t, new(*f.Importer), f.client}
+			beside.Nodes = slices.Clone(f.Nodes)
+			f.onCommit(func(call func() error) error {
+				beside.loadUnheard(rows[:4], true)
+				return call()
+			})
+			f.mustLoad(rows[1:2])
+		},
+		"an empty pipe": func(f fixture) {
+			f.loadUnheard(rows[:4], true)
+			f.Resume = true
+			_, _ = f.load(nil)
+		},
+	} {
+		f := start(t, testSchema)
+		f.Overwrite = true
+		lose(f)
+		f.client.MustWrite(testcluster.Delete(rows[0]))
+		f.Resume = true
+		if _, err := f.load(rows); !errors.Is(err, errCannotResume) {
+			t.Errorf("after %s, the run with one more row gave %v", name, err)
+		}
+		f.want(rows[1:4])
+	}
+}
+
+func TestARunIsNotResumedWhileItIsStillGoing(t *testing.T) {
+	for _, besideAnother := range []bool{false, true} {
+		f, rows := start(t, testSchema), viewers(5)
+		f.Overwrite = true
+		again := fixture{t, new(*f.Importer), f.client}
+		again.Nodes, again.Resume = slices.Clone(f.Nodes), true
+		endOther := func() error { return nil }
+		if besideAnother {
+			_, _ = f.load(append(viewers(100), "nonsense"))
+			endOther = must.Get(openLocked(must.Get(filepath.Glob(filepath.Join(f.LedgerDir, "*")))[0])).Close
+		}
+		f.onCommit(func(call func() error) error {
+			must.Do(endOther())
+			if _, err := again.load(rows); !errors.Is(err, errCannotResume) {
+				t.Errorf("beside the first run, the second gave %v", err)
+			}
+			f.want(nil)
+			return call()
+		})
+		f.mustLoad(rows)
+	}
+}
+
+func TestARunThatWasResumedElsewhereDoesNotCommitAgain(t *testing.T) {
+	for _, size := range []int{5, 200} {
+		f, rows := start(t, testSchema), viewers(size)
+		f.Overwrite = true
+		elsewhere := fixture{t, new(*f.Importer), f.client}
+		elsewhere.Nodes, elsewhere.Resume, elsewhere.LedgerDir = slices.Clone(f.Nodes), true, t.TempDir()
+		f.onCommit(func(call func() error) error {
+			elsewhere.mustLoad(rows)
+			f.client.MustWrite(testcluster.Delete(rows[0]))
+			return call()
+		})
+		if totals := f.mustLoad(rows); !totals.Repeated {
+			t.Errorf("%+v", totals)
+		}
+		f.want(rows[1:])
+		f.mustLoad(rows) // A new run imports them again.
+		f.want(rows)
+	}
+}
+
+func TestTheLateCommitOfAReplacedRunIsNotASecond(t *testing.T) {
+	f, rows := start(t, testSchema), viewers(5)
+	f.Overwrite = true
+	var late func() error
+	f.onCommit(func(call func() error) error {
+		late = call
+		return errors.New("killed")
+	})
+	_, _ = f.load(rows)
+	f.mustLoad(rows[1:2])
+	f.Resume = true
+	f.mustLoad(rows)
+	f.client.MustWrite(testcluster.Delete(rows[0]))
+	must.Do(late())
+	f.want(rows[1:])
+}
+
+func TestAReplacedRunThatNeverCommittedStopsNoOther(t *testing.T) {
+	f, rows := start(t, testSchema), viewers(5)
+	f.loadUnheard(rows[:4], false)
+	f.mustLoad(rows[:1])
+	f.Resume = true
+	f.mustLoad(rows[1:])
+	f.want(rows)
 }
 
 func TestAResumedRunCommitsRowsThatAnOlderRunImportedToo(t *testing.T) {

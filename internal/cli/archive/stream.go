@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -76,16 +75,20 @@ func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.
 
 // commit commits what a pass has staged, or returns the parts that must be staged again.
 func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ error) {
-	request := loading.Commit{Parts: p.parts, Overwrite: r.Overwrite}
+	request := loading.Commit{Since: r.ledger.since, Parts: p.parts, Overwrite: r.Overwrite}
 	err := r.inMessages(p.small, func(relationships []*v1.Relationship) (err error) {
 		// Encoded messages add up to the message with all their items.
 		request.Small, err = proto.MarshalOptions{}.MarshalAppend(request.Small, &v1.ImportBulkRelationshipsRequest{Relationships: relationships})
 		return err
 	})
-	if err != nil || len(p.small)+len(p.parts) == 0 {
+	empty := len(p.small)+len(p.parts) == 0
+	if empty && r.ledger.inDoubt {
+		return outcome, errOtherRows
+	}
+	if err != nil || empty {
 		return outcome, err
 	}
-	if request.Load, err = r.nameLoad(ctx, strings.Join(p.digests, "")); err != nil {
+	if request.Load, err = r.nameLoad(ctx, p); err != nil {
 		return outcome, err
 	}
 	doubtedBefore, doubted := r.ledger.inDoubt, false

@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -75,14 +74,15 @@ func (a *validator) checkSchema(next *schema.Schema) error {
 	return nil
 }
 
-// checkImport voids the validation if an import is the load itself, or has used up one of its parts. The rows of any other count as writes.
+// checkImport voids the validation if an import may be the load itself, or has used up one of its parts. The rows of any other count as writes.
 func (a *validator) checkImport(ctx context.Context, record *change.Record) error {
 	other, err := store.LoadOf(record)
 	if err != nil {
 		return err
 	}
 	shared := slices.ContainsFunc(other.Parts, func(part store.ImportID) bool { return slices.Contains(a.Parts, part) })
-	if shared || bytes.HasPrefix(other.ID[:], loading.ID(a.Load).Significant()) {
+	own, theirs := loading.ID(a.Load), loading.ID(other.ID)
+	if shared || theirs == own || theirs == own.AnyRun() || theirs.AnyRun() == own {
 		return errVoided
 	}
 	var filters []tuple.Filter

@@ -36,6 +36,8 @@ const proposalsPerValidation = 16
 // of a load, however it races with the first, has to start again, and then finds the first in the store.
 type Load struct {
 	store.Load
+	// Since is the revision of loading.Commit's token, or zero.
+	Since tuple.Revision
 	// Small is all the relationships of a load that has no parts.
 	Small []tuple.Tuple
 	// Overwrite allows rows that exist or repeat, so it needs no claims and no reservation.
@@ -116,6 +118,13 @@ func (c *committer) lookBack(ctx context.Context, through tuple.Revision) (err e
 	defer cancel()
 	if err = c.Replica.AwaitDisk(ctx, through); err == nil {
 		c.committedAt, err = c.Store.CommittedAt(c.load.ID)
+	}
+	if err != nil || c.committedAt != 0 || c.load.Since == 0 {
+		return err
+	}
+	resumed, err := c.Store.CommittedAsAnyRun(c.load.ID)
+	if resumed > c.load.Since {
+		c.committedAt = resumed
 	}
 	return err
 }

@@ -37,6 +37,7 @@ type transaction struct {
 	schemaRevision tuple.Revision
 	// staging is nil until there is one, and again once it may have been committed.
 	staging *staging
+	ticket  ticket
 }
 
 // againError is a failure that changed nothing, and that another attempt may not meet.
@@ -121,7 +122,7 @@ func (tx *transaction) attempt(ctx context.Context, named change.Idempotency) (t
 	}
 	revision, err := tx.commitRecord(ctx, change.Proposal{
 		Idempotency: named.In(snap.Format), ReadAt: snap.Revision, Creates: tx.fingerprints, Until: after(tx.staging.deadline, stagingGrace),
-		Body: change.Body{Kind: change.Import, Data: tx.staging.recordData(tx.touched.Encode())},
+		Ticket: tx.ticket.next(snap.Format), Body: change.Body{Kind: change.Import, Data: tx.staging.recordData(tx.touched.Encode())},
 	})
 	if !errors.As(err, new(againError)) {
 		tx.staging = nil

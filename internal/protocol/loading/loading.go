@@ -52,9 +52,15 @@ func LoadID(content, run string) (id ID) {
 	return id
 }
 
+// AnyRun returns the name of the same content with no run.
+func (id ID) AnyRun() ID {
+	clear(id[contentBytes:])
+	return id
+}
+
 // Significant returns what the IDs of the loads that this one stands for start with.
 func (id ID) Significant() []byte {
-	if [len(id) - contentBytes]byte(id[contentBytes:]) == [len(id) - contentBytes]byte{} {
+	if id == id.AnyRun() {
 		return id[:contentBytes]
 	}
 	return id[:]
@@ -82,8 +88,11 @@ type Keep struct {
 // Commit makes all the relationships of a load appear at one revision.
 type Commit struct {
 	// Load comes from LoadID. The commit takes no effect if a load that it stands for has.
-	Load  ID   `json:"load"`
-	Parts []ID `json:"parts,omitempty"`
+	Load ID `json:"load"`
+	// Since, if set, is a token from when the run began. The commit also takes no effect if Load.AnyRun has been
+	// committed after it, since that may have been this run, resumed elsewhere.
+	Since string `json:"since,omitempty"`
+	Parts []ID   `json:"parts,omitempty"`
 	// Small, in place of parts, is an encoded ImportBulkRelationshipsRequest.
 	Small []byte `json:"small,omitempty"`
 	// Overwrite replaces relationships that exist, or that an earlier part holds, which are otherwise ALREADY_EXISTS.

@@ -135,6 +135,13 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 		return loading.Outcome{}, err
 	}
 	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load)}, Overwrite: request.Overwrite}
+	if request.Since != "" {
+		since, err := s.Replica.Head().Lineage.Decode(s.Replica.Cluster(), request.Since)
+		if err != nil {
+			return loading.Outcome{}, err
+		}
+		load.Since = since.Revision
+	}
 	if load.Small, err = s.importedTuples(&batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}

@@ -94,13 +94,23 @@ func loadIn(metadata []byte) (load ImportID, ok bool) {
 }
 
 // CommittedAt returns the last revision that committed a load which the ID stands for, or zero if none has up to the applied one.
-func (s *Store) CommittedAt(load ImportID) (revision tuple.Revision, _ error) {
+func (s *Store) CommittedAt(load ImportID) (tuple.Revision, error) {
+	return s.lastLoad(loading.ID(load).Significant())
+}
+
+// CommittedAsAnyRun is CommittedAt for a load of the same content that named no run.
+func (s *Store) CommittedAsAnyRun(load ImportID) (tuple.Revision, error) {
+	anyRun := loading.ID(load).AnyRun()
+	return s.lastLoad(anyRun[:])
+}
+
+func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
 	if _, err := s.TimeAt(max(1, s.Oldest())); err != nil {
 		return 0, fmt.Errorf("this node has yet to copy the record of past imports: %w", err)
 	}
 	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
 		for valid := it.Last(); valid && revision == 0; valid = it.Prev() {
-			if bytes.HasPrefix(it.Value(), loading.ID(load).Significant()) {
+			if bytes.HasPrefix(it.Value(), prefix) {
 				revision = tuple.Revision(numberOf(it.Key()))
 			}
 		}
