@@ -114,7 +114,7 @@ func TestARunIsNotResumedWhileItIsStillGoing(t *testing.T) {
 		again.Nodes, again.Resume = slices.Clone(f.Nodes), true
 		endOther := func() error { return nil }
 		if besideAnother {
-			_, _ = f.load(append(viewers(100), "nonsense"))
+			f.loadUnheard(rows[:1], false)
 			endOther = must.Get(openLocked(must.Get(filepath.Glob(filepath.Join(f.LedgerDir, "*")))[0])).Close
 		}
 		f.onCommit(func(call func() error) error {
