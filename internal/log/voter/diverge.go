@@ -8,26 +8,31 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// greetingTime is how long a voter of a small log that restarts listens for others, which call many times a second.
+// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
 const greetingTime = time.Second
 
-// fewVoters reports whether all the voters on this one's disk could be a minority of a log that has grown since.
-// Their disks may then all be old copies, and vouch for each other.
-func (c *core) fewVoters() bool {
-	return c.raft == nil && c.roster.votes(c.id) && c.roster.voters() <= 2
+// startsCold reports whether too few voters have stayed up to show that the roster is current. It may have changed
+// since: each of the others may have an old disk, or have been down meanwhile.
+func (c *core) startsCold() bool {
+	if c.raft != nil || !c.roster.votes(c.id) {
+		return false
+	}
+	s := c.gather()
+	return s.Witnesses(recovery.Sound) < max(s.Needed(), 1)
 }
 
-// unheard names the voters that one of few must hear from before it leads, since only they can tell it that the log
-// has grown. They are those that are listed, or that have called, if they are enough to have made the few a minority.
+// unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it
+// has changed. They are the others that are listed, that have called, or that were being added.
 func (c *core) unheard() (names []string) {
-	if !c.fewVoters() || c.roster.voters() == 2 && len(c.peers) < 4 {
+	if !c.startsCold() {
 		return nil
 	}
 	for _, p := range c.peers {
-		if p.report == nil {
+		if p.report == nil && !c.roster.votes(p.id) {
 			names = append(names, p.Name)
 		}
 	}
@@ -35,10 +40,10 @@ func (c *core) unheard() (names []string) {
 	return names
 }
 
-// listening reports whether one of few voters is still giving others the time to call.
+// listening reports whether a cold start is still giving others the time to call.
 func (c *core) listening() bool {
 	reachable := c.config.Endpoint != nil && !c.config.Private
-	return reachable && c.roster.Index > 0 && c.fewVoters() && c.uptime() < greetingTime
+	return reachable && c.roster.Index > 0 && c.uptime() < greetingTime && c.startsCold()
 }
 
 // outgrown reports whether Raft would let this voter lead alone, although the members are known to have changed since.

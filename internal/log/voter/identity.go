@@ -30,6 +30,8 @@ const laterDiskWait = 2 * healthyTime
 type claim struct {
 	_                            struct{} `cbor:",toarray"`
 	Voter, Disk, Generation, Run uint64
+	// Used is the latest disk that has taken part in Raft under the name. Earlier ones lack what that has acknowledged.
+	Used uint64
 }
 
 func (a claim) before(b claim) bool {
@@ -110,7 +112,7 @@ func (c *core) judge(h hello) *refusal {
 		return r
 	case h.Generation != 0 && h.claim().before(held):
 		r := refuse("voter %s at %s has been replaced by a later process of that name", h.From.Name, h.From.Addr)
-		r.Later = &held
+		r.Later, r.Running = &held, h.Disk < held.Disk && p != nil && c.healthy(p) // The later disk may have the same address.
 		return r
 	}
 	return nil
@@ -136,9 +138,10 @@ func (c *core) dismiss(p *peer, e *envelope) {
 
 // hearRefusal acts on the answer to a hello of this run.
 func (c *core) hearRefusal(r *refusal) {
-	switch {
-	case r.Later != nil:
+	if r.Later != nil {
 		c.hearClaim(*r.Later)
+	}
+	switch {
 	case !r.Running || c.raft != nil: // Those that have vouched for this run will tell the others.
 	case c.uptime() >= StartingTime:
 		c.stop(fmt.Errorf("%w: stop one of the two for good", r))
@@ -149,7 +152,8 @@ func (c *core) hearRefusal(r *refusal) {
 
 // hearClaim takes a claim if it is later than the one known.
 func (c *core) hearClaim(heard claim) {
-	switch {
+	c.hearUse(heard)
+	switch heard.Used = c.claims.of(heard.Voter).Used; {
 	case !c.claims.of(heard.Voter).before(heard):
 	case heard.Voter != c.id:
 		c.setClaim(heard)
@@ -159,8 +163,7 @@ func (c *core) hearClaim(heard claim) {
 		}
 	case c.raft == nil && heard.Disk > c.claims.of(c.id).Disk && c.lastPosition().Index > 0:
 		if c.laterDisk == nil {
-			c.laterDiskAt, c.standing = c.uptime(), recovery.Lossy // It lacks whatever the later disk has acknowledged.
-			c.takeNote()
+			c.laterDiskAt = c.uptime()
 		}
 		c.laterDisk = &heard
 	case c.raft == nil:
@@ -168,6 +171,28 @@ func (c *core) hearClaim(heard claim) {
 	default:
 		c.stop(fmt.Errorf("a later process named %s has taken its place in the log, so this one must stay stopped", c.self.Name))
 	}
+}
+
+// hearUse learns of a later disk that has been used. One that was only started, like an empty folder that was given
+// by mistake and that nobody vouched for, has acknowledged nothing.
+func (c *core) hearUse(heard claim) {
+	held := c.claims.of(heard.Voter)
+	if heard.Used <= held.Used {
+		return
+	}
+	if held.Voter == c.id && c.raft == nil {
+		c.standing = recovery.Lossy
+	}
+	held.Used = heard.Used
+	c.setClaim(held)
+}
+
+// useDisk returns the note that must be on the disk before Raft starts.
+func (c *core) useDisk() []byte {
+	own := c.claims.of(c.id)
+	own.Used = own.Disk
+	c.setClaim(own)
+	return c.noted
 }
 
 // superseded reports whether this run must still leave its name to a later disk. Once no voter has heard from that for
@@ -185,12 +210,12 @@ func (c *core) claimAbove(earlier claim) {
 	rand.Read(random[:])
 	now := uint64(max(c.config.Clock().UnixMicro(), 0))
 	c.incarnation = binary.BigEndian.Uint64(random[:])
-	disk := c.claims.of(c.id).Disk
-	if earlier.Disk > disk || c.lastPosition().Index == 0 {
-		disk = max(earlier.Disk+1, now)
+	own := c.claims.of(c.id)
+	if earlier.Disk > own.Disk || c.lastPosition().Index == 0 {
+		own.Disk = max(earlier.Disk+1, now)
 	}
-	c.laterDisk = nil
-	c.setClaim(claim{Voter: c.id, Disk: disk, Generation: max(earlier.Generation+1, now), Run: c.incarnation})
+	own.Generation, own.Run, c.laterDisk = max(earlier.Generation+1, now), c.incarnation, nil
+	c.setClaim(own)
 	for _, p := range c.peers {
 		p.report = nil
 		p.disconnect()

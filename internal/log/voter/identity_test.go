@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 // addTwin returns a host with an empty disk that has another's name, at a new address.
@@ -96,6 +97,26 @@ func TestOldMachineThatBootsLeavesItsReplacementAlone(t *testing.T) {
 	})
 }
 
+// The address is a name, or floats, and now leads to the replacement.
+func TestOldMachineLeavesAReplacementThatHasItsAddressAlone(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		replaced, old := g.hosts[2], g.addHost("old", g.hosts[2].member.Region)
+		g.kill(replaced)
+		old.disk = replaced.disk
+		wipe(replaced)
+		g.start(replaced)
+		g.awaitServing(replaced)
+
+		var err error
+		old.endpoint, err = mesh.Listen(g.network.Host(old.machine()), old.member.Addr, nil)
+		g.must(err)
+		old.Voter, err = Open(Config{Name: replaced.member.Name, Members: g.members, FS: old.disk, Dir: "log", Endpoint: old.endpoint})
+		g.must(err)
+		g.mustStop(old, "has been replaced")
+		g.mustHold(replaced, g.write(g.hosts[0], "kept"), "kept")
+	})
+}
+
 func TestOldMachineNeverUnseatsItsReplacement(t *testing.T) {
 	replace := func(g *group) (old, twin *host) {
 		old = g.hosts[2]
@@ -158,6 +179,77 @@ func TestDisksOfTwoVotersDoNotLeadALogOfFive(t *testing.T) {
 		g.mustNotWrite(first...)
 		g.start(g.hosts[2:]...)
 		g.mustHold(first[0], revision, "kept")
+	})
+}
+
+// A voter that was down while the log grew has a sound disk, and knows of it no more than the two old ones do.
+func TestOldDisksAndAVoterThatMissedTheGrowthDoNotLead(t *testing.T) {
+	for _, before := range []int{3, 4} {
+		withGroup(t, before, func(g *group) {
+			first := slices.Clone(g.hosts[:3])
+			old := []*vfs.MemFS{first[0].copyDisk(), first[1].copyDisk()}
+			g.kill(first[2])
+			g.grow(5)
+			revision := g.write(g.hosts[4], "kept")
+			time.Sleep(time.Second)
+			g.kill(g.hosts...)
+			first[0].disk, first[1].disk = old[0], old[1]
+			g.start(first...)
+			time.Sleep(5 * time.Second)
+			g.mustNotWrite(first...)
+			g.start(g.hosts[3:]...)
+			g.mustHold(first[0], revision, "kept")
+		})
+	}
+}
+
+func TestAStartOnEmptyFoldersThatCameToNothingLeavesTheDisksSound(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		withGroup(t, voters, func(g *group) {
+			revision := g.write(g.hosts[0], "kept")
+			g.kill(g.hosts...)
+			mistaken, disks := g.hosts[:voters/2+1], map[*host]*vfs.MemFS{}
+			for _, h := range mistaken {
+				disks[h] = h.disk
+				wipe(h)
+			}
+			g.start(g.hosts...)
+			time.Sleep(3 * time.Second)
+			g.kill(mistaken...)
+			for _, h := range mistaken {
+				h.disk = disks[h]
+			}
+			g.start(mistaken...)
+			g.mustHold(mistaken[0], revision, "kept")
+		})
+	}
+}
+
+// Only the replacement has a write. The disk that it replaced must not stand in for it, whatever has had the name since.
+func TestAReplacedDiskCountsAsEmpty(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		resting, lost, replaced := g.hosts[0], g.hosts[1], g.hosts[2]
+		g.kill(replaced)
+		old := replaced.disk
+		wipe(replaced)
+		g.start(replaced)
+		g.awaitServing(replaced)
+		time.Sleep(time.Second)
+		g.kill(resting)
+		revision := g.write(replaced, "kept")
+		g.kill(lost, replaced)
+		holder := replaced.disk
+		wipe(lost)
+		for _, disk := range []*vfs.MemFS{vfs.NewCrashableMem(), old} {
+			replaced.disk = disk
+			g.start(g.hosts...)
+			time.Sleep(10 * time.Second)
+			g.mustNotWrite(resting)
+			g.kill(g.hosts...)
+		}
+		replaced.disk = holder
+		g.start(g.hosts...)
+		g.mustHold(resting, revision, "kept")
 	})
 }
 
