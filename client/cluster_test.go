@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -132,6 +133,25 @@ func TestAnEndpointThatWasNeverOfTheClusterIsNotAFallback(t *testing.T) {
 		if result, err := c.Check(t.Context(), view(0)); status.Code(err) != codes.Unavailable {
 			t.Errorf("%+v, %v", result, err)
 		}
+	})
+}
+
+func TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed(t *testing.T) {
+	knownbug.Expect(t, "unused-endpoint-after-cold-start", "the client did not move", func(t *testing.T) {
+		simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
+			var restarted atomic.Bool
+			c := connectBy(t, func(ctx context.Context, addr string) (net.Conn, error) {
+				if addr != map[bool]string{false: "first:1", true: "second:1"}[restarted.Load()] {
+					return nil, errors.New("no route to host")
+				}
+				return cluster.Network.Host("client").Dial(ctx, cluster.Nodes[0].API)
+			}, "first:1", "second:1")
+			must.Get(c.Check(t.Context(), view(0)))
+			restartAll(cluster, func() { restarted.Store(true) })
+			if _, err := c.Check(t.Context(), view(0)); err != nil {
+				t.Errorf("the client did not move: %v", err)
+			}
+		})
 	})
 }
 

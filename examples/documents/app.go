@@ -113,14 +113,14 @@ func (a app) filter(ctx context.Context, user string, token client.Token, hits [
 }
 
 // offboard removes every grant of a user. It names the relations that grant, since it must leave any ban.
-// The job names it, so that it can be run again.
+// The job names it, so that it can be run again. In a rename it takes the name that rows are leaving first.
 func (a app) offboard(ctx context.Context, job, user string) (token client.Token, _ error) {
 	if user == "" {
 		return "", errors.New("an empty id would match every user")
 	}
 	for _, grant := range [][2]string{{"folder", "viewer"}, {"document", a.former}, {"document", a.grant}} {
 		for round, partial := 0, grant[1] != ""; partial; round++ {
-			keyed := client.WithIdempotencyKey(ctx, fmt.Sprint(job, grant, round))
+			keyed := client.WithIdempotencyKey(ctx, fmt.Sprint(job, a.grant, grant, round))
 			deleted, err := a.permissions.DeleteRelationships(keyed, &v1.DeleteRelationshipsRequest{
 				RelationshipFilter: &v1.RelationshipFilter{
 					ResourceType: grant[0], OptionalRelation: grant[1],

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -116,6 +117,34 @@ func TestOffboardingRemovesOneUsersGrantsAndNothingElse(t *testing.T) {
 		if !admin.MustAllow(wire.Latest(), row) {
 			t.Errorf("%s is gone", row)
 		}
+	}
+}
+
+func TestAnOffboardingThatIsRunAgainAfterARenameFindsTheMovedGrant(t *testing.T) {
+	p, ctx := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0], t.Context()
+	server := newApp(connect(t, p))
+	must(server.setUp(ctx))
+	must(server.share(ctx, "plan", "ana"))
+	dies := grpc.WithUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if deletion, ok := req.(*v1.DeleteRelationshipsRequest); ok {
+			if filter := deletion.GetRelationshipFilter(); filter.GetResourceType() == "document" && filter.GetOptionalRelation() == "viewer" {
+				return errors.New("the job died")
+			}
+		}
+		return invoke(ctx, method, req, reply, conn, options...)
+	})
+	must(server.rename(ctx, func(next app) {
+		if server = next; next.former == "reader" {
+			job := newApp(connect(t, p, dies))
+			job.grant, job.former = next.grant, next.former
+			if _, err := job.offboard(ctx, "job", "ana"); err == nil {
+				t.Error("the job did not die")
+			}
+		}
+	}))
+	must(server.offboard(ctx, "job", "ana"))
+	if p.Client().MustAllow(wire.Latest(), "document:plan#view@user:ana") {
+		t.Error("ana kept her grant")
 	}
 }
 

@@ -10,6 +10,8 @@ State: fixed. A case of X49, found in this round.
 
 **Fix.** Two voters also listen for a second, and wait for the others if they know of three or more. As with one voter, old disks with old configs that are also cut off cannot know: see [grown-old-disk](grown-old-disk.md).
 
+That was not enough, and [every cold start now waits](three-voter-disks-lead-grown-log.md).
+
 **Cost.** A log of two voters restarts a second later.
 
 **Test.** `TestDisksOfTwoVotersDoNotLeadALogOfFive` fails without the fix.

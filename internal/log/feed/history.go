@@ -115,8 +115,8 @@ func (c *Client) judge(asked *history, addr string, name clusterName, confirmed 
 	switch {
 	case own != asked || own.name == name:
 	case own.name != clusterName{} && own.cluster != next.cluster:
-		f.estrange(addr, voters, fmt.Errorf("this node's data belongs to cluster %x, but the voters are now those of cluster %x: "+
-			"correct the voters' addresses, or empty the node's directory to copy that cluster's data", own.cluster, next.cluster))
+		f.estrange(addr, voters, fmt.Errorf("this node's data belongs to cluster %x, but the voters are now those of cluster %x. %s",
+			own.cluster, next.cluster, change.ForeignAdvice))
 	case next.epochs.Through(f.told) != own.epochs || confirmed.Revision < f.told:
 		f.estrange(addr, voters, fmt.Errorf("this node has been told of revision %d, and the log has lost records up to there. %s", f.told, change.LostAdvice))
 	case own.name != clusterName{} && voter.InEpoch(own.name, own.epochs.Last().ID) != voter.InEpoch(name, next.epochs.Last().ID):

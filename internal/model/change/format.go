@@ -59,6 +59,10 @@ func MarkPlacement(placement []byte, epochs token.Epochs) []byte {
 const LostAdvice = "If the voters' newer data exists, put it back. Otherwise empty this node's directory, to follow the log as it is; " +
 	"but first make sure that other nodes run and hold its slots. If none does, keep the directory, and restore a backup into a new cluster"
 
+// ForeignAdvice is for a node whose data is of another cluster than the log's.
+const ForeignAdvice = "Correct the node's directory or the voters' addresses, or put back the voters' data if they were started without it. " +
+	"Empty the directory, to copy the voters' cluster, only if other nodes run and hold its slots, or its cluster is no longer wanted"
+
 // Epochs returns those that have begun.
 func (c *Checkpoint) Epochs() token.Epochs {
 	epochs, _ := SplitPlacement(c.Placement)

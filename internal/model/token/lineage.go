@@ -77,9 +77,12 @@ var errBeforeRestore error = fault.New(codes.OutOfRange, "",
 // refusalOf says why a token names no snapshot here, if it is from before a restore. A backup holds no keys, so the
 // MAC goes unchecked: a forged token gets what a request without one does.
 func (l Lineage) refusalOf(raw []byte) error {
+	var ofAnotherEpoch error
 	for ; l != "" && len(raw) == tokenBytes && raw[0] == tokenFormat; l = l[:len(l)-ancestorBytes] {
 		switch revision := tuple.Revision(binary.BigEndian.Uint64(raw[1:])); {
+		case string(raw[issuerAt:headerBytes]) != string(l[len(l)-(headerBytes-issuerAt):]):
 		case string(raw[nameAt:headerBytes]) != string(l[len(l)-8:]):
+			ofAnotherEpoch = ErrLost
 		case revision <= l.offset():
 			return errBeforeRestore
 		default:
@@ -87,5 +90,5 @@ func (l Lineage) refusalOf(raw []byte) error {
 				"this cluster was restored from a backup that reaches revision %d; make those writes again, and replace the token", revision, l.offset())
 		}
 	}
-	return nil
+	return ofAnotherEpoch
 }

@@ -59,6 +59,19 @@ func TestRefusalsNameTheCause(t *testing.T) {
 	}
 }
 
+func TestATokenOfAnEpochAfterTheBackupIsCalledLost(t *testing.T) {
+	restored, err := unrestored.Then(unrestored.Encode(theirs, Stamp{Revision: 42}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, revision := range []tuple.Revision{40, 50} {
+		_, err := restored.Decode(ours, unrestored.Encode(theirs, Stamp{Revision: revision, Epoch: 7}))
+		if err == nil || fault.From(err).Code != codes.InvalidArgument || !strings.Contains(err.Error(), "writes that were lost") {
+			t.Errorf("revision %d gave %v", revision, err)
+		}
+	}
+}
+
 func TestEveryChangedCharacterIsRefused(t *testing.T) {
 	token, cursor := unrestored.Encode(ours, Stamp{Revision: 42}), Cursor{Revision: 42, Query: 7, Position: []byte("place")}.Encode(ours)
 	for i := range cursor {

@@ -84,9 +84,8 @@ func (f *follower) resume(ctx context.Context) error {
 		return nil
 	}
 	if onDisk.Cluster != inLog.Cluster {
-		return fmt.Errorf("the data in %s belongs to cluster %x, but the log is that of cluster %x: "+
-			"correct the directory or the voters' addresses, or empty the directory to copy this cluster's data",
-			f.config.Dir, onDisk.Cluster.Name, inLog.Cluster.Name)
+		return fmt.Errorf("the data in %s belongs to cluster %x, but the log is that of cluster %x. %s",
+			f.config.Dir, onDisk.Cluster.Name, inLog.Cluster.Name, change.ForeignAdvice)
 	}
 	if inLog.Revision < onDisk.Revision {
 		committed, err := persist(ctx, f.log.Probe)

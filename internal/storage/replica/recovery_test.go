@@ -159,6 +159,9 @@ func TestADiskOfAnotherClusterIsRefused(t *testing.T) {
 		if r := p.Node.Replica; !strings.Contains(p.Node.Err().Error(), "belongs to cluster") || r.Head().Revision != 0 || !r.Routes().Served().Empty() {
 			t.Errorf("the node stopped with %q, at revision %d", p.Node.Err(), r.Head().Revision)
 		}
+		if !strings.Contains(p.Node.Err().Error(), "only if other nodes run and hold its slots") {
+			t.Errorf("the advice may destroy the last copy: %v", p.Node.Err())
+		}
 	})
 }
 
