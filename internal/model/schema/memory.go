@@ -3,8 +3,8 @@ package schema
 // Estimates of memory. A few kilobytes of partials can expand to hundreds of thousands of parts, and a part may be
 // four bytes of text, so the length of the text says little.
 const (
-	// textCopies is the text with plain line feeds, mended, and as comments or laid-out caveats.
-	textCopies = 4
+	// textCopies is the text as it is kept, and as comments or laid-out caveats.
+	textCopies = 2
 	// partBytes is one part in one form: parsed, expanded, described, or in an index.
 	partBytes = 208
 	// sharedSubjectBytes is what type checking holds for an allowed subject, which the copies of a partial share.
@@ -21,8 +21,8 @@ type Payer func(sizeBytes int) error
 // Free is the Payer of work that no client has asked for.
 func Free(int) error { return nil }
 
-// countName notes that a name has been read, and stops the parser if its memory is refused.
-func (p *parser) countName() {
+// countPart notes that a node of the tree is being made, and stops the parser if its memory is refused.
+func (p *parser) countPart() {
 	if p.owedBytes += partBytes; p.owedBytes < unpaidBytes || p.err != nil {
 		return
 	}

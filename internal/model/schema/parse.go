@@ -157,7 +157,6 @@ func (p *parser) word(what string) token {
 	} else if p.reserved(t.text) {
 		p.fail(t, "expected %s, found the keyword %s", what, t)
 	}
-	p.countName()
 	p.advance()
 	return t
 }
@@ -188,6 +187,7 @@ func (p *parser) requireForm(t token, form *regexp.Regexp) {
 }
 
 func (p *parser) declare(what string, form *regexp.Regexp) token {
+	p.countPart()
 	name := p.path(what, form)
 	if p.names[name.text] {
 		p.fail(name, "the name %s is declared twice", name)
@@ -228,6 +228,7 @@ func (p *parser) block(start token, form *regexp.Regexp) *block {
 }
 
 func (p *parser) member() member {
+	p.countPart()
 	var m member
 	start := p.token
 	switch {
@@ -261,6 +262,7 @@ func (p *parser) relation(start token) *Relation {
 }
 
 func (p *parser) allowed() Allowed {
+	p.countPart()
 	a := Allowed{Type: p.path("a subject type", typeName).text}
 	if p.accept(":") {
 		p.expect("*")

@@ -52,6 +52,7 @@ func within(start position, err error) position {
 }
 
 func (p *parser) parameterType(depth int) condition.Type {
+	p.countPart()
 	name := p.word("a parameter's type")
 	if depth > MaxNesting {
 		p.failNesting(name)

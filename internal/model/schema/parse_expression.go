@@ -5,6 +5,7 @@ func (p *parser) permission(start token) *Relation {
 	r.Name = p.relationName("the permission's name")
 	for more := p.accept(":"); more; more = p.accept("|") {
 		if name := p.path("a subject type", typeName).text; p.flags["typechecking"] {
+			p.countPart()
 			r.annotation = append(r.annotation, name)
 		}
 	}
@@ -65,16 +66,16 @@ func (p *parser) operand(depth int) *Expr {
 	case p.accept("("):
 		e = p.exclusion(depth + 1)
 		p.expect(")")
+		return e
 	case p.accept("nil"):
 		e.Op = OpNil
-		p.countName()
 	case p.flags["self"] && p.accept("self"):
 		e.Op = OpSelf
-		p.countName()
 	default:
 		e.Op, e.Name = OpRef, p.relationName("a relation or permission")
 		p.arrow(e)
 	}
+	p.countPart()
 	return e
 }
 

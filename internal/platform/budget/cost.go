@@ -16,6 +16,8 @@ const (
 	// Copies is how many times over a call may hold a message's bytes: as they arrived, decoded, in
 	// the handler's own types, and on their way to the log or to a peer.
 	Copies = 6
+	// PieceBytes is about how much of an import's message is decoded at a time.
+	PieceBytes = 256 << 10
 	// valueBytes is a decoded message or list item, however short it was on the wire.
 	valueBytes = 96
 	// maxDepth is past where protobuf's decoder gives up.

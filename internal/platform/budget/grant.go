@@ -66,6 +66,17 @@ func (g *Grant) Sibling() *Grant {
 // Take is Await without the wait, for memory that is in use already.
 func (g *Grant) Take(sizeBytes int) error { return g.take(sizeBytes, inUse) }
 
+// Cover takes what the grant lacks of a size, for something that replaces all that the call has held.
+func (g *Grant) Cover(sizeBytes int) error {
+	if g == nil || sizeBytes == 0 {
+		return nil
+	}
+	g.budget.mu.Lock()
+	lacking := max(0, sizeBytes-g.heldBytes)
+	g.budget.mu.Unlock()
+	return g.Take(lacking)
+}
+
 // Spare is Take for memory that is shared or optional. It never overdraws.
 func (g *Grant) Spare(sizeBytes int) error { return g.take(sizeBytes, optional) }
 

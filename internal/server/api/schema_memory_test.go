@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -18,10 +17,9 @@ import (
 // leaveToAwait takes a kind's overdraft, and all but a little of what the test's key can wait for.
 func leaveToAwait(t *testing.T, node *testcluster.Process, kind budget.Kind, leftBytes int) {
 	client, _ := node.Node.API.Identify("Bearer " + testcluster.Key)
-	overdraft, grant := node.Node.Budget.Open("other", kind), node.Node.Budget.Open(client, kind)
-	t.Cleanup(overdraft.Close)
+	withoutOverdraft(t, node, kind)
+	grant := node.Node.Budget.Open(client, kind)
 	t.Cleanup(grant.Close)
-	must.Do(overdraft.Take(1 << 30))
 	impatient, cancel := context.WithCancel(t.Context())
 	for cancel(); grant.Await(impatient, 16<<10) == nil; {
 		continue

@@ -76,7 +76,31 @@ func (s *stream) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (s *stream) RecvMsg(m any) error {
+func (s *stream) RecvMsg(m any) (err error) {
+	into, message := m.(proto.Message), s.undecoded
+	inPieces := s.inPieces(into)
+	if len(message) == 0 {
+		if message, err = s.readMessage(inPieces); err != nil {
+			return err
+		}
+		s.wholeBytes = len(message)
+	}
+	if inPieces {
+		message, s.undecoded = cutPiece(message)
+	}
+	if err := s.request.Resize(s.ctx, copiesBytes(s.wholeBytes, len(message))+budget.ValueBytes(message, into.ProtoReflect().Descriptor())); err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(message, into); err != nil {
+		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
+	}
+	return nil
+}
+
+// copiesBytes is the cost of a message's bytes while a piece of it, which may be all of it, is in use.
+func copiesBytes(wholeBytes, pieceBytes int) int { return wholeBytes + (budget.Copies-1)*pieceBytes }
+
+func (s *stream) readMessage(inPieces bool) ([]byte, error) {
 	limit := s.call.conn.server.config.MaxMessageBytes
 	if !s.call.identified {
 		limit = anonymousBytes
@@ -87,37 +111,32 @@ func (s *stream) RecvMsg(m any) error {
 	if err == nil {
 		size := int(binary.BigEndian.Uint32(prefix[1:]))
 		if size > limit {
-			return tooLarge(limit)
+			return nil, tooLarge(limit)
 		}
-		if err = s.makeRoom(size); err == nil {
+		if err = s.makeRoom(size, inPieces); err == nil {
 			message = make([]byte, size)
 			_, err = io.ReadFull(s, message)
 		}
 	}
 	switch {
 	case begun > 0 && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)):
-		return status.Error(codes.Internal, "the request ended in the middle of a message")
+		return nil, status.Error(codes.Internal, "the request ended in the middle of a message")
 	case err != nil:
-		return err
+		return nil, err
 	case prefix[0] != 0:
-		if message, err = s.decompress(message, limit); err != nil {
-			return err
-		}
+		return s.decompress(message, limit)
 	}
-	into := m.(proto.Message)
-	if err := s.request.Resize(s.ctx, budget.Copies*len(message)+budget.ValueBytes(message, into.ProtoReflect().Descriptor())); err != nil {
-		return err
-	}
-	if err := proto.Unmarshal(message, into); err != nil {
-		return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
-	}
-	return nil
+	return message, nil
 }
 
 // makeRoom waits for the memory of a message that has begun to arrive, while flow control holds the rest of it
 // back. A stream of large messages also gets a whole window, so that it is not refused for running ahead.
-func (s *stream) makeRoom(sizeBytes int) error {
-	if err := s.request.Resize(s.ctx, budget.Copies*sizeBytes); err != nil || sizeBytes < largeMessageBytes || s.reserved {
+func (s *stream) makeRoom(sizeBytes int, inPieces bool) error {
+	pieceBytes := sizeBytes
+	if inPieces {
+		pieceBytes = min(sizeBytes, budget.PieceBytes)
+	}
+	if err := s.request.Resize(s.ctx, copiesBytes(sizeBytes, pieceBytes)); err != nil || sizeBytes < largeMessageBytes || s.reserved {
 		return err
 	}
 	c := s.call.conn

@@ -26,8 +26,11 @@ type stream struct {
 	arrived chan struct{}
 	// grant is nil for an anonymous client, whose call is counted with its connection.
 	grant *budget.Grant
-	// request is the last message that the handler received. Only RecvMsg uses it.
-	request budget.Part
+	// request is the last message that the handler received. Only RecvMsg uses it, and undecoded, which is
+	// what is left of a message of wholeBytes that the handler gets in pieces.
+	request    budget.Part
+	undecoded  []byte
+	wholeBytes int
 
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD

@@ -37,10 +37,10 @@ type exchange struct {
 	// grant is nil for a health check. refusal is set if the request did not fit it.
 	grant   *budget.Grant
 	refusal error
-	// message is the grant's share for the message that is being read, which has valueBytes so far and
-	// promisedBytes in all if that is known.
-	message                   budget.Part
-	valueBytes, promisedBytes int
+	// message is the grant's share for the message that is being read, which has promisedBytes in all if that is known.
+	// It includes decodedBytes, once the decoder has measured that.
+	message                     budget.Part
+	decodedBytes, promisedBytes int
 
 	// messageBytes counts what was read since the last whole message.
 	messageBytes int64
@@ -74,13 +74,13 @@ func (x *exchange) open(grant *budget.Grant, r *http.Request) {
 // nextMessage hands over the charge for the message that has been read.
 func (x *exchange) nextMessage() (last budget.Part) {
 	last, x.message = x.message, budget.Part{Grant: x.grant}
-	x.messageBytes, x.valueBytes, x.promisedBytes = 0, 0, 0
+	x.messageBytes, x.decodedBytes, x.promisedBytes = 0, 0, 0
 	return last
 }
 
 func (x *exchange) charge() error {
 	if x.refusal == nil {
-		x.refusal = x.message.Resize(x.ctx, budget.Copies*max(x.promisedBytes, int(x.messageBytes))+x.valueBytes)
+		x.refusal = x.message.Resize(x.ctx, budget.Copies*max(x.promisedBytes, int(x.messageBytes))+x.decodedBytes)
 	}
 	return x.refusal
 }
@@ -107,7 +107,7 @@ func (x *exchange) Read(p []byte) (int, error) {
 	if status.Code(err) == codes.Unavailable { // The port had no room for the body as it arrived.
 		x.refusal = err
 	}
-	x.messageBytes, x.valueBytes = x.messageBytes+int64(n), x.valueBytes+budget.JSONValueBytes(p[:n])
+	x.messageBytes += int64(n)
 	if err := x.charge(); err != nil {
 		return 0, err
 	}
@@ -183,6 +183,36 @@ func replyCost(m any) int {
 		return 2 * budget.Copies * sized.SizeVT()
 	}
 	return 0
+}
+
+// chargeReply pays for a call's only reply, which takes the place of what its handler held. A large one is measured
+// more closely than by replyCost, which is twice too much for long ids and too little for escapes.
+func (x *exchange) chargeReply(m any) error {
+	const largeBytes, copies, escapeBytes = 1 << 20, 8, 20
+	r, generated := m.(reply)
+	if !generated || r.SizeVT() < largeBytes {
+		return x.grant.Take(budget.Excess(replyCost(m)))
+	}
+	sizeBytes := copies * r.SizeVT()
+	if err := x.grant.Cover(sizeBytes); err != nil {
+		return err
+	}
+	wire, err := r.MarshalVT()
+	if err != nil {
+		return err
+	}
+	for _, c := range wire {
+		if mayBeEscaped(c) {
+			sizeBytes += escapeBytes
+		}
+	}
+	return x.grant.Cover(sizeBytes + budget.ValueBytes(wire, r.ProtoReflect().Descriptor()))
+}
+
+// requestBody leads a request's decoder to its exchange.
+type requestBody struct {
+	io.ReadCloser
+	exchange *exchange
 }
 
 // withoutBOM drops the byte order mark that some editors put at the start of a JSON file.

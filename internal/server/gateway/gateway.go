@@ -68,7 +68,7 @@ func New(cfg Config) http.Handler {
 		x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
 		defer func() { x.grant.Close() }()
 		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
-		r.Body = io.NopCloser(withoutBOM(x))
+		r.Body = requestBody{io.NopCloser(withoutBOM(x)), x}
 		mux.ServeHTTP(x, r)
 		x.finish()
 	})

@@ -97,6 +97,7 @@ func (m *marshaler) layoutOf(message protoreflect.MessageDescriptor) *layout {
 type reply interface {
 	proto.Message
 	MarshalVT() ([]byte, error)
+	SizeVT() int
 }
 
 // Marshal writes a reply, or the {"result": reply} that is one line of a stream.
@@ -180,12 +181,16 @@ func (f *field) appendValue(text, wire []byte) ([]byte, error) {
 		return f.message.append(text, body)
 	case f.kind != protoreflect.StringKind:
 		return f.appendNumber(text, n), nil
-	case slices.ContainsFunc(body, func(c byte) bool { return c < ' ' || c > '~' || c == '"' || c == '\\' }):
+	case slices.ContainsFunc(body, mayBeEscaped):
 		quoted, err := json.Marshal(string(body))
 		return append(text, quoted...), err
 	default:
 		return append(append(append(text, '"'), body...), '"'), nil
 	}
+}
+
+func mayBeEscaped(c byte) bool {
+	return c < ' ' || c > '~' || c == '"' || c == '\\' || c == '<' || c == '>' || c == '&'
 }
 
 func (f *field) appendNumber(text []byte, n uint64) []byte {

@@ -54,7 +54,7 @@ func (l *loopback) Invoke(ctx context.Context, method string, req, reply any, op
 		}
 	}
 	if err == nil {
-		err = exchangeOf(ctx).grant.Take(budget.Excess(replyCost(resp)))
+		err = exchangeOf(ctx).chargeReply(resp)
 	}
 	if err != nil {
 		return err

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // No part of a request is ignored. Most fields narrow what a call does, so one that is dropped
@@ -31,35 +32,71 @@ var (
 // NewDecoder reads a request's messages. It refuses unknown fields and enum values, and anything after the message of
 // a call that takes only one, and a change with no body, which would otherwise be acknowledged as an empty one.
 func (m *marshaler) NewDecoder(body io.Reader) runtime.Decoder {
-	values := json.NewDecoder(body)
-	return runtime.DecoderFunc(func(message any) error {
-		first := values.InputOffset() == 0
-		var text json.RawMessage
-		switch err := values.Decode(&text); {
-		case errors.Is(err, io.EOF) && first && isChange(message):
-			return errNoBody
-		case err != nil:
-			return err
+	return &decoder{values: json.NewDecoder(body), exchange: body.(requestBody).exchange}
+}
+
+type decoder struct {
+	values   *json.Decoder
+	exchange *exchange
+	// pieces are what is left of a large message of an import, which whole pays for.
+	pieces []piece
+	whole  budget.Part
+}
+
+func (d *decoder) Decode(message any) error {
+	if len(d.pieces) > 0 {
+		return d.decodePiece(message)
+	}
+	d.pieces = nil
+	d.whole.Release()
+	first := d.values.InputOffset() == 0
+	var text json.RawMessage
+	switch err := d.values.Decode(&text); {
+	case errors.Is(err, io.EOF) && first && isChange(message):
+		return errNoBody
+	case err != nil:
+		return err
+	}
+	switch message.(type) {
+	case *v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
+		if d.pieces = piecesOf(text); d.pieces == nil {
+			return d.unmarshal(text, message, 0)
 		}
-		if err := cmp.Or(protojson.Unmarshal(text, message.(proto.Message)), tuple.CheckIntegers(text)); err != nil {
-			return err
-		}
-		if err := refuseUnknownEnums(message.(proto.Message).ProtoReflect()); err != nil {
-			return err
-		}
-		switch message.(type) {
-		case *v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
-			return nil
-		}
-		switch _, err := values.Token(); {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return fmt.Errorf("%w: %w", errTrailingText, err)
-		default:
-			return errTrailingText
-		}
-	})
+		d.whole = d.exchange.nextMessage()
+		return d.decodePiece(message)
+	}
+	if err := d.unmarshal(text, message, 0); err != nil {
+		return err
+	}
+	switch _, err := d.values.Token(); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err != nil:
+		return fmt.Errorf("%w: %w", errTrailingText, err)
+	default:
+		return errTrailingText
+	}
+}
+
+func (d *decoder) decodePiece(message any) error {
+	p := d.pieces[0]
+	d.pieces = d.pieces[1:]
+	if err := d.unmarshal(p.message(), message, budget.Copies*len(p.rows)); err != nil {
+		return fmt.Errorf("in the text from relationships[%d] on: %w", p.first, err)
+	}
+	return nil
+}
+
+// unmarshal first pays for the text's values, and for some more.
+func (d *decoder) unmarshal(text []byte, message any, moreBytes int) error {
+	d.exchange.decodedBytes = budget.JSONValueBytes(text) + moreBytes
+	if err := d.exchange.charge(); err != nil {
+		return err
+	}
+	if err := cmp.Or(protojson.Unmarshal(text, message.(proto.Message)), tuple.CheckIntegers(text)); err != nil {
+		return err
+	}
+	return refuseUnknownEnums(message.(proto.Message).ProtoReflect())
 }
 
 func isChange(message any) bool {

@@ -1,0 +1,105 @@
+package api_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+// withoutOverdraft holds a call to its account: 64 MiB for checks, and 40 MiB for an import.
+func withoutOverdraft(t *testing.T, node *testcluster.Process, kind budget.Kind) {
+	overdraft := node.Node.Budget.Open("other", kind)
+	t.Cleanup(overdraft.Close)
+	must.Do(overdraft.Take(1 << 30))
+}
+
+// manyValues returns rows of about 2 MB in all, whose contexts would take 40 MiB if they were decoded at once.
+func manyValues() *v1.ImportBulkRelationshipsRequest {
+	context := must.Get(structpb.NewStruct(map[string]any{"flags": slices.Repeat([]any{true}, 4000)}))
+	request := new(v1.ImportBulkRelationshipsRequest)
+	for _, update := range must.Get(wire.Updates(testcluster.Touch(numbered("doc:%d#viewer@user:ana", 110)...))) {
+		update.Relationship.OptionalCaveat = &v1.ContextualizedCaveat{CaveatName: "any_set", Context: context}
+		request.Relationships = append(request.Relationships, update.Relationship)
+	}
+	return request
+}
+
+func TestALargeMessageOfAnImportIsDecodedInPieces(t *testing.T) {
+	for _, protocol := range []string{"gRPC", "JSON"} {
+		t.Run(protocol, func(t *testing.T) {
+			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWriteSchema("caveat any_set(flags list<bool>) { true in flags } definition user {} definition doc { relation viewer: user with any_set }")
+				withoutOverdraft(t, cluster.Nodes[0], budget.Imports)
+				request := manyValues()
+				if protocol == "JSON" {
+					status, body := webOf(t, cluster.Nodes[0], false).post("/v1/relationships/importbulk", strings.NewReader(string(must.Get(protojson.Marshal(request)))))
+					if status != http.StatusOK {
+						t.Fatalf("got %d: %s", status, must.Get(io.ReadAll(body)))
+					}
+				} else {
+					stream := must.Get(c.ImportBulkRelationships(t.Context()))
+					_ = stream.Send(request) // The reply has any failure.
+					if _, err := stream.CloseAndRecv(); err != nil {
+						t.Fatal(err)
+					}
+				}
+				var want, got []string
+				for _, row := range request.Relationships {
+					want = append(want, row.Resource.ObjectId)
+				}
+				for _, row := range must.Get(drain(c.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{
+					Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"},
+				}))) {
+					got = append(got, row.Relationship.Resource.ObjectId)
+				}
+				if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+					t.Errorf("%d rows of %d were imported", len(got), len(want))
+				}
+			})
+		})
+	}
+}
+
+func TestABadRowInALaterPieceImportsNothing(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const row = `{"resource": {"objectType": "doc", "objectId": "%s"}, "relation": "viewer", "subject": {"object": {"objectType": "user", "objectId": "ana"}}}`
+		good := `{"relationships": [ ` + fmt.Sprintf(row, "plan") + " ,\n" + strings.Join(numbered(fmt.Sprintf(row, "%d"), 4999), " ,\n")
+		for end, want := range map[string]string{
+			"," + fmt.Sprintf(row, "a b") + "]}": "relationships[5000]",
+			`, {"colour": 1}]}`:                  "unknown field",
+			`], "colour": 1}`:                    "unknown field",
+			`], "relationships": []}`:            "duplicate field",
+		} {
+			status, body := webOf(t, cluster.Nodes[0], false).post("/v1/relationships/importbulk", strings.NewReader(good+end))
+			if text := string(must.Get(io.ReadAll(body))); status != http.StatusBadRequest || !strings.Contains(text, want) || c.MustAllow(wire.Latest(), anaMayView) {
+				t.Errorf("ending in %s, it got %d: %s", end, status, text)
+			}
+		}
+	})
+}
+
+func TestALargeJSONReplyTakesThePlaceOfItsRequest(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		withoutOverdraft(t, cluster.Nodes[0], budget.Checks)
+		long := strings.Repeat("x", 1000)
+		check := checkRequest(wire.Latest(), "doc:"+long+"#view@user:"+long)
+		item := &v1.CheckBulkPermissionsRequestItem{Resource: check.Resource, Permission: check.Permission, Subject: check.Subject}
+		request := must.Get(protojson.Marshal(&v1.CheckBulkPermissionsRequest{Consistency: wire.Latest(), Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{item}, 2500)}))
+		status, body := webOf(t, cluster.Nodes[0], false).post("/v1/permissions/checkbulk", strings.NewReader(string(request)))
+		if text := string(must.Get(io.ReadAll(body))); strings.Count(text, "NO_PERMISSION") != 2500 {
+			t.Errorf("got %d: %.200s", status, text)
+		}
+	})
+}
