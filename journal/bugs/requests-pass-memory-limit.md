@@ -1,15 +1,33 @@
 # Legal requests took a process past its memory limit
 
-State: partly fixed. X26.
+State: partly fixed. X26. The memory is bounded, but a small node refuses a few legal requests.
 
 **Found by** earlier tests and a reading of the journal and documents.
 
-**How it showed.** In a cgroup of 768 MiB, 14 kinds of large JSON request were sent in loops, two of each at once. The kernel killed 0d57b4c.
+**How it showed.** In a cgroup of 768 MiB, 14 kinds of large JSON request were sent in loops, two of each at once. The kernel killed 0d57b4c. Later, 7,900 idle connections with a key took a node that had a limit of 512 MiB to 1,125 MB.
 
-**Cause.** Each of eight kinds could overdraw the budget by 1 GiB, whatever the process had. A check's working memory, and the decoded contexts of reads and watches, were not charged.
+**Cause.** Each of eight kinds could overdraw the budget by 1 GiB, whatever the process had. A check's working memory and its search of the skeleton, the decoded contexts of reads and watches, and connections were not charged.
 
-**Fix.** Accounts and overdrafts together stay within what the process has left beside its caches, and `--memory` is lowered until that is the budget and 64 MiB. Those three are charged. Under the same load for 45 s the process peaked at 568 MiB. That was one run of each. Most large calls got 503, as did 34 of 9,060 checks, and the load had no valid large schema. Idle connections, and a check's search of the skeleton, are still in no budget.
+**Fix.** Accounts and overdrafts together stay within what the process has left beside its caches, and `--memory` is lowered until that is the budget and 64 MiB. All those are charged. Under the same load for 45 s the process peaked at 568 MiB. That was one run of each. Most large calls got 503, as did 34 of 9,060 checks, and the load had no valid large schema.
 
-**Cost.** Caches may have 65% of a large limit, not 72%, and 110 MiB of a `pemba serve` in 512 MiB, not 220. A legal request no longer always fits a small node: in 768 MiB one call may hold 161 MiB, so a JSON import message of 100,000 rows and a bulk check of nearly 16 MiB get `RESOURCE_EXHAUSTED` even alone.
+Connections may have half of that room, and past it an idle one is closed. Each drops its larger buffers after a second. The 7,900 then peaked at 190 MB. What a connection holds within that second, and the first 512 KiB that its client leaves unread, are not charged.
 
-**Test.** `TestAllKindsTogetherStayWithinTheRoom` and `TestALongCheckIsChargedForItsWorkingMemory` fail without the fix. `TestAnIdleConnectionIsCharged` is marked as expected to fail. The script passes, since its requests are now refused.
+The bound leaves one call 160 MiB on the smallest node, which broke the promise that a legal request always fits alone. So requests of the largest size were each sent alone, to measure what they need: the growth of the process, with `GOGC=10`, from 44 MB. "Many values" is up to 4 million in the contexts.
+
+| Request | Needed, as JSON and as gRPC | In 512 MiB now |
+|---|---|---|
+| An import's message of short rows | 110 MB, 320 MB | Fits, since it is decoded in pieces of 256 KiB |
+| The same with many values | 340 MB, 370 MB | Fits |
+| A bulk check with long ids | 100 MB, 45 MB | Fits. Its JSON reply was charged 12 times its size on top of the request, and now takes the request's place |
+| A schema of 4 MiB and 290,000 parts | 125 MB, 100 MB | Fits |
+| A write with long strings | 130 MB, 150 MB | Fits, as it did |
+| A write with a million strings in its contexts, or with many values | 230 to 510 MB | Refused |
+| A bulk check with those | 160 to 420 MB | Refused |
+
+Those that fit peaked at 229 MB or less, with empty caches, and with `GOMEMLIMIT` standing in for the cgroup.
+
+**What remains.** The last two rows need about what they are charged, so admitting them could kill a node whose caches are full. They would have to be decoded an item at a time, but a key's scope is judged on the whole request, and a bulk check's reply repeats its items. That was not attempted. Giving one call 256 MiB would leave a node in 512 MiB less than its least caches. By the code, the deprecated BulkCheckPermission is also refused there from about 9 MiB, and a DiffSchema may be when both schemas are near the limits.
+
+**Cost.** Caches may have 65% of a large limit, not 72%, and 110 MiB of a `pemba serve` in 512 MiB, not 220. The smallest node keeps about 1,000 connections of HTTP/2, or 680 with TLS, and while they are open it has less room for calls. A large JSON import is scanned once more, and a JSON reply of over 1 MiB is encoded once more. Neither was timed.
+
+**Test.** These fail without the fix: `TestAllKindsTogetherStayWithinTheRoom`, `TestALongCheckIsChargedForItsWorkingMemory`, `TestALongSearchOfTheSkeletonIsCharged`, `TestAnIdleConnectionIsCharged`, `TestIdleConnectionsMakeRoomInMemory`, `TestAnIdleConnectionDropsItsLargeBuffers`, `TestALargeMessageOfAnImportIsDecodedInPieces` and `TestALargeJSONReplyTakesThePlaceOfItsRequest`. `TestAWriteOfManyValuesFitsAloneOnTheSmallestNode` is marked as expected to fail. The first script passes, since its requests are refused or fit.

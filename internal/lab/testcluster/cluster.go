@@ -36,6 +36,8 @@ type Options struct {
 	Regions, Nodes, Cells int
 	// MemoryBytes is each node's budget for caches.
 	MemoryBytes int64
+	// RequestBytes is the room that each node's process has for requests. Zero means no limit.
+	RequestBytes int
 	// Delays puts netem's round trips between the regions.
 	Delays bool
 	// Loopback gives each node a real port for clients, for programs outside the test.

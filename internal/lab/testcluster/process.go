@@ -112,7 +112,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	}
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
-		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, Version: version,
+		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, RequestBytes: c.options.RequestBytes, Version: version,
 		ColumnBlocks: isSimulated(),
 	}
 	if c.options.Configure != nil {

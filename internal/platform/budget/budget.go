@@ -8,7 +8,8 @@
 //
 // A legal request may be larger than half of a small budget. So one large call of each kind at a time may
 // overdraw: it is then counted against no account. That also lets one of several calls finish when each holds
-// a part of what it needs and waits for the rest. Accounts and overdrafts together never pass the room that the process has.
+// a part of what it needs and waits for the rest. Accounts, overdrafts, connections and the calls that wait to begin
+// together never pass the room that the process has.
 package budget
 
 import (
@@ -53,7 +54,7 @@ func (k Kind) String() string {
 
 // Budget is one node's memory for requests. It is safe for concurrent use.
 type Budget struct {
-	// limitBytes bounds the accounts, and roomBytes those and the overdrafts.
+	// limitBytes bounds the accounts, and roomBytes all that is held.
 	limitBytes, roomBytes int
 
 	mu sync.Mutex // guards the rest, and every account and grant
@@ -61,6 +62,8 @@ type Budget struct {
 	usedBytes int
 	accounts  map[accountKey]*account
 	overdrawn [Kinds]*Grant
+	// connectedBytes is what Connect has taken, and lobbyBytes what calls hold while they wait to begin.
+	connectedBytes, lobbyBytes int
 	// queued lists the accounts that have waiters.
 	queued   []*account
 	refusals [Kinds]uint64
@@ -73,8 +76,9 @@ type accountKey struct {
 
 type account struct {
 	accountKey
-	heldBytes int
-	waiters   []*waiter // oldest first
+	heldBytes, lobbyBytes int
+	// entrants wait to begin, and waiters for more. Each are oldest first.
+	entrants, waiters []*waiter
 }
 
 // LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
@@ -110,7 +114,7 @@ func (b *Budget) Open(client string, kind Kind) *Grant {
 // Usage is the state of a budget.
 type Usage struct {
 	LimitBytes int
-	// HeldBytes includes overdrafts, so its sum may be over the limit.
+	// HeldBytes includes overdrafts and connections' buffers, so its sum may be over the limit.
 	HeldBytes [Kinds]int
 	Refusals  [Kinds]uint64
 }
@@ -120,8 +124,9 @@ func (b *Budget) Usage() Usage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	u := Usage{LimitBytes: b.limitBytes, Refusals: b.refusals}
+	u.HeldBytes[Connections] = b.connectedBytes
 	for _, a := range b.accounts {
-		u.HeldBytes[a.kind] += a.heldBytes
+		u.HeldBytes[a.kind] += a.heldBytes + a.lobbyBytes
 	}
 	for kind, g := range b.overdrawn {
 		if g != nil {
@@ -140,9 +145,9 @@ const (
 	inUse
 )
 
-// roomLeft is what neither the accounts nor the overdrafts hold.
+// roomLeft is what nothing holds.
 func (b *Budget) roomLeft() int {
-	left := b.roomBytes - b.usedBytes
+	left := b.roomBytes - b.usedBytes - b.connectedBytes - b.lobbyBytes
 	for _, g := range b.overdrawn {
 		if g != nil {
 			left -= g.heldBytes
@@ -169,7 +174,8 @@ func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
 
 // admit adds to a grant if the rules allow it.
 func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
-	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-keptBytes
+	// The first few hundred connections come out of what is kept, so they leave the largest call its room.
+	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-max(keptBytes-b.connectedBytes, keptBytes/2)
 	switch overdrawn := &b.overdrawn[a.kind]; {
 	case *overdrawn == g:
 		if !hasRoom {
@@ -196,15 +202,28 @@ func (b *Budget) release(g *Grant, sizeBytes int) {
 		b.overdrawn[a.kind] = nil
 		b.count(a, g.heldBytes)
 	}
+	b.admitWaiters()
+}
+
+func (b *Budget) enqueue(line *[]*waiter, w *waiter) {
+	if *line = append(*line, w); !slices.Contains(b.queued, w.grant.account) {
+		b.queued = append(b.queued, w.grant.account)
+	}
+}
+
+func (b *Budget) admitWaiters() {
 	b.queued = slices.DeleteFunc(b.queued, func(a *account) bool {
 		for len(a.waiters) > 0 && a.waiters[0].settle() {
 			a.waiters = a.waiters[1:]
+		}
+		for len(a.entrants) > 0 && a.entrants[0].settle() {
+			a.entrants = a.entrants[1:]
 		}
 		// Imports hold much as they wait, so the first in line may need one behind it to overdraw and finish.
 		if a.kind == Imports {
 			a.waiters = slices.DeleteFunc(a.waiters, (*waiter).settle)
 		}
-		return len(a.waiters) == 0
+		return len(a.waiters)+len(a.entrants) == 0
 	})
 }
 

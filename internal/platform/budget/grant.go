@@ -25,11 +25,16 @@ type Grant struct {
 	account   *account
 	heldBytes int
 	closed    bool
+	// entrant is set while the call is in the lobby.
+	entrant *waiter
 }
 
 type waiter struct {
 	grant     *Grant
 	sizeBytes int
+	need      need
+	// lobbyBytes is the part of sizeBytes which it holds already, in the lobby.
+	lobbyBytes int
 	// settled is closed once err is final.
 	settled chan struct{}
 	err     error
@@ -86,6 +91,9 @@ func (g *Grant) take(sizeBytes int, n need) error {
 	}
 	g.budget.mu.Lock()
 	defer g.budget.mu.Unlock()
+	if g.entrant != nil && g.entrant.takeLobby(sizeBytes) {
+		return nil
+	}
 	if settled, err := g.try(sizeBytes, n); settled {
 		return err
 	}
@@ -104,10 +112,14 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	if settled, err := g.try(sizeBytes, awaited); settled {
 		return err
 	}
-	w := &waiter{grant: g, sizeBytes: sizeBytes, settled: make(chan struct{})}
-	if a.waiters = append(a.waiters, w); !slices.Contains(b.queued, a) {
-		b.queued = append(b.queued, a)
-	}
+	w := &waiter{grant: g, sizeBytes: sizeBytes, need: awaited, settled: make(chan struct{})}
+	b.enqueue(&a.waiters, w)
+	return w.wait(ctx)
+}
+
+// wait is called with the budget's lock, which it lets go meanwhile.
+func (w *waiter) wait(ctx context.Context) error {
+	b, a := w.grant.budget, w.grant.account
 	b.mu.Unlock()
 	select {
 	case <-w.settled:
@@ -120,12 +132,14 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 		return w.err
 	default:
 	}
-	a.waiters = slices.DeleteFunc(a.waiters, func(other *waiter) bool { return other == w })
-	b.release(g, 0) // A smaller one may have waited behind it.
+	isThis := func(other *waiter) bool { return other == w }
+	a.waiters, a.entrants = slices.DeleteFunc(a.waiters, isThis), slices.DeleteFunc(a.entrants, isThis)
+	w.leaveLobby()
+	b.release(w.grant, 0) // A smaller one may have waited behind it.
 	if ctx.Err() != nil {
 		return fault.From(ctx.Err())
 	}
-	return g.refuse()
+	return w.grant.refuse()
 }
 
 // try adds to the grant, and reports false only if waiting might help.
@@ -141,7 +155,8 @@ func (g *Grant) try(sizeBytes int, n need) (settled bool, err error) {
 }
 
 func (w *waiter) settle() (settled bool) {
-	if settled, w.err = w.grant.try(w.sizeBytes, awaited); settled {
+	if settled, w.err = w.grant.try(w.sizeBytes, w.need); settled {
+		w.leaveLobby()
 		close(w.settled)
 	}
 	return settled

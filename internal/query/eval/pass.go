@@ -129,7 +129,8 @@ func (p *Pass) Release() {
 // SizeBytes estimates the memory that the run in progress has filled, with the slack of slices that double.
 func (p *Pass) SizeBytes() int {
 	const visitBytes, gateBytes, otherBytes = 48, 12, 80
-	return 2 * (len(p.memo.visits)*visitBytes + len(p.gates)*gateBytes + (len(p.wants)+len(p.doubts))*otherBytes)
+	others := len(p.wants) + len(p.doubts) + len(p.ways)
+	return 2*(len(p.memo.visits)*visitBytes+len(p.gates)*gateBytes+others*otherBytes) + p.reader.SizeBytes()
 }
 
 // Searches counts what the skeleton has done for the passes so far.

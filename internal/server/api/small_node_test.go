@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -25,11 +26,13 @@ func withoutOverdraft(t *testing.T, node *testcluster.Process, kind budget.Kind)
 	must.Do(overdraft.Take(1 << 30))
 }
 
-// manyValues returns rows of about 2 MB in all, whose contexts would take 40 MiB if they were decoded at once.
-func manyValues() *v1.ImportBulkRelationshipsRequest {
+const flagsSchema = "caveat any_set(flags list<bool>) { true in flags } definition user {} definition doc { relation viewer: user with any_set }"
+
+// manyValues returns rows of 16 KB, each of whose contexts takes 400 KB once it is decoded.
+func manyValues(rows int) *v1.ImportBulkRelationshipsRequest {
 	context := must.Get(structpb.NewStruct(map[string]any{"flags": slices.Repeat([]any{true}, 4000)}))
 	request := new(v1.ImportBulkRelationshipsRequest)
-	for _, update := range must.Get(wire.Updates(testcluster.Touch(numbered("doc:%d#viewer@user:ana", 110)...))) {
+	for _, update := range must.Get(wire.Updates(testcluster.Touch(numbered("doc:%d#viewer@user:ana", rows)...))) {
 		update.Relationship.OptionalCaveat = &v1.ContextualizedCaveat{CaveatName: "any_set", Context: context}
 		request.Relationships = append(request.Relationships, update.Relationship)
 	}
@@ -40,9 +43,9 @@ func TestALargeMessageOfAnImportIsDecodedInPieces(t *testing.T) {
 	for _, protocol := range []string{"gRPC", "JSON"} {
 		t.Run(protocol, func(t *testing.T) {
 			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-				c.MustWriteSchema("caveat any_set(flags list<bool>) { true in flags } definition user {} definition doc { relation viewer: user with any_set }")
+				c.MustWriteSchema(flagsSchema)
 				withoutOverdraft(t, cluster.Nodes[0], budget.Imports)
-				request := manyValues()
+				request := manyValues(110)
 				if protocol == "JSON" {
 					status, body := webOf(t, cluster.Nodes[0], false).post("/v1/relationships/importbulk", strings.NewReader(string(must.Get(protojson.Marshal(request)))))
 					if status != http.StatusOK {
@@ -101,5 +104,20 @@ func TestALargeJSONReplyTakesThePlaceOfItsRequest(t *testing.T) {
 		if text := string(must.Get(io.ReadAll(body))); strings.Count(text, "NO_PERMISSION") != 2500 {
 			t.Errorf("got %d: %.200s", status, text)
 		}
+	})
+}
+
+func TestAWriteOfManyValuesFitsAloneOnTheSmallestNode(t *testing.T) {
+	knownbug.Expect(t, "requests-pass-memory-limit", "the call needs over", func(t *testing.T) {
+		simulate(t, testcluster.Options{RequestBytes: budget.LeastRoomFor(0)}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+			c.MustWriteSchema(flagsSchema)
+			request := new(v1.WriteRelationshipsRequest)
+			for _, row := range manyValues(400).Relationships {
+				request.Updates = append(request.Updates, &v1.RelationshipUpdate{Operation: v1.RelationshipUpdate_OPERATION_TOUCH, Relationship: row})
+			}
+			if _, err := c.WriteRelationships(t.Context(), request); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }

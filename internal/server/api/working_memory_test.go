@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -66,5 +67,32 @@ func TestTheChecksOfOneCallDoNotCrowdEachOtherOut(t *testing.T) {
 				t.Errorf("item %d: %v", i, pair.GetResponse())
 			}
 		}
+	})
+}
+
+func TestALongSearchOfTheSkeletonIsCharged(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWriteSchema(`definition user {}
+			definition group { relation member: user | group#member }
+			definition doc {
+				relation viewer: group#member
+				permission view = viewer
+			}`)
+		const depth = 30_000
+		rows := []string{"doc:plan#viewer@group:0#member", fmt.Sprintf("group:%d#member@user:ana", depth)}
+		for i := range depth {
+			rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", i, i+1))
+		}
+		for page := range slices.Chunk(rows, 1000) {
+			c.MustWrite(testcluster.Touch(page...))
+		}
+		for range 3 {
+			if !c.MustAllow(wire.Latest(), anaMayView) {
+				t.Fatal("the check was denied")
+			}
+		}
+		leaveForChecks(cluster, 8)
+		_, err := c.CheckPermission(t.Context(), checkRequest(wire.Latest(), anaMayView))
+		wantError(t, err, codes.Unavailable, "", "overloaded")
 	})
 }

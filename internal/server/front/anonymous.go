@@ -198,7 +198,7 @@ func (v *visit) dismissed() bool { return v.ctx.Err() != nil && !v.known.Load() 
 // A handshake is paid for before it begins, and only once the client has sent something.
 func (v *visit) read(p []byte) (int, error) {
 	if !v.own.AllowN(time.Now(), v.owedBytes) {
-		v.await(v.currentGroup().reading, v.all.bytes, v.owedBytes)
+		v.awaitBytes()
 	}
 	if v.dismissed() {
 		return 0, net.ErrClosed
@@ -206,7 +206,7 @@ func (v *visit) read(p []byte) (int, error) {
 	n, err := v.socket.Conn.Read(p[:min(len(p), anonymousReadBytes)])
 	if v.owedBytes = n + readCostBytes; v.owesHandshake && n > 0 {
 		v.owesHandshake = false
-		if v.await(v.currentGroup().handshaking, v.all.handshakes, 1); v.dismissed() {
+		if !v.awaitHandshake() || v.dismissed() {
 			return 0, net.ErrClosed
 		}
 	}
@@ -219,12 +219,23 @@ func (v *visit) currentGroup() *group {
 	return v.group
 }
 
-// await waits for some of a shared allowance, or for the end of the visit.
-func (v *visit) await(place chan struct{}, allowance *rate.Limiter, amount int) {
+// awaitBytes waits for what is owed of the shared allowance, or for the end of the visit.
+func (v *visit) awaitBytes() {
+	v.inTurn(v.currentGroup().reading, func() bool { return v.all.bytes.WaitN(v.ctx, v.owedBytes) == nil })
+}
+
+// awaitHandshake reports whether the handshake may begin. A peer that has gone could not end it, and takes nothing from others.
+func (v *visit) awaitHandshake() bool {
+	return v.inTurn(v.currentGroup().handshaking, func() bool { return !v.socket.hungUp() && v.all.handshakes.Wait(v.ctx) == nil })
+}
+
+// inTurn runs a wait in the group's place, or reports false if the visit ends first.
+func (v *visit) inTurn(place chan struct{}, wait func() bool) bool {
 	select {
 	case place <- struct{}{}:
-		_ = allowance.WaitN(v.ctx, amount)
-		<-place
+		defer func() { <-place }()
+		return wait()
 	case <-v.ctx.Done():
+		return false
 	}
 }

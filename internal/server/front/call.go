@@ -133,7 +133,9 @@ func (call *Call) release() {
 	if call.watch != nil {
 		call.watch.Stop()
 	} else if call.stage <= inlined && cap(call.received) <= spareBytes && call.keptBytes <= spareBytes && len(c.spare) < maxStreams/4 {
-		c.spare = append(c.spare, call)
+		if c.spare = append(c.spare, call); len(c.spare) > idleSpareCalls {
+			c.trimSoon()
+		}
 	}
 }
 

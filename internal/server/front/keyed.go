@@ -6,14 +6,24 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
-// keyedSockets bounds the connections that have shown a key. Clients leak connections, so a new one takes the
-// place of one that has long been idle, whose client connects again when it next has a call.
-type keyedSockets struct {
-	limit int
+// What an idle connection holds: its goroutines, and the buffers that have grown to a frame or a record.
+const (
+	http1Bytes = 24 << 10
+	http2Bytes = 96 << 10
+	tlsBytes   = 48 << 10
+)
 
-	mu    sync.Mutex // Guards order, and the place of every socket.
+// keyedSockets bounds the connections that have shown a key, in number and in memory. Clients leak connections, so
+// a new one takes the place of one that has long been idle, whose client connects again when it next has a call.
+type keyedSockets struct {
+	limit  int
+	budget *budget.Budget
+
+	mu    sync.Mutex // Guards order, and the place and removed of every socket.
 	order list.List
 }
 
@@ -21,18 +31,21 @@ type keyedSockets struct {
 func (k *keyedSockets) admit(s *socket) *status.Status {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if s.removed { // It has been closed since its request was read, and nothing would remove it.
+		return nil
+	}
 	// A socket that has been read since the last round is spared in the first round, but not in the second.
-	for tries := 2 * k.order.Len(); k.order.Len() >= k.limit; tries-- {
-		if tries == 0 {
-			return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its limit on open files allows; "+
-				"try another node, or raise the limit", k.limit)
+	for tries := 2 * k.order.Len(); k.order.Len() >= k.limit || !k.budget.Connect(s.idleBytes); tries-- {
+		if tries == 0 || k.order.Len() == 0 {
+			return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its memory or its limit on open files allows; "+
+				"try another node, or raise the limit", k.order.Len())
 		}
 		next := k.order.Front()
 		k.order.MoveToBack(next)
 		other := next.Value.(*socket)
 		spared := other.used.Swap(false) && tries > k.order.Len()
 		if !spared && other.closeIfIdle() {
-			k.order.Remove(next)
+			k.forget(other)
 		}
 	}
 	s.place = k.order.PushBack(s)
@@ -42,7 +55,14 @@ func (k *keyedSockets) admit(s *socket) *status.Status {
 func (k *keyedSockets) remove(s *socket) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.forget(s)
+	s.removed = true
+}
+
+func (k *keyedSockets) forget(s *socket) {
 	if s.place != nil {
-		k.order.Remove(s.place) // It does nothing the second time.
+		k.order.Remove(s.place)
+		k.budget.Disconnect(s.idleBytes)
+		s.place = nil
 	}
 }

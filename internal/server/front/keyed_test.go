@@ -3,14 +3,17 @@ package front
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 func TestOnlyIdleConnectionsMakeRoom(t *testing.T) {
@@ -59,6 +62,60 @@ func TestAnIdleConnectionMakesRoomWhileItsLockIsHeld(t *testing.T) {
 		defer idle.mu.Unlock()
 		if refusal := s.keyed.admit(new(socket)); refusal != nil {
 			t.Error(refusal.Message())
+		}
+	})
+}
+
+func TestAnIdleConnectionIsCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, conn := serveInMemory(t)
+		must.Do(conn.Invoke(withKey(t.Context()), echoMethod, wrapperspb.String("now"), new(text)))
+		if s.config.Budget.Usage().HeldBytes[budget.Connections] < readBytes {
+			t.Error("the connection's buffer is in no budget")
+		}
+		must.Do(conn.Close())
+		if synctest.Wait(); s.config.Budget.Usage().HeldBytes[budget.Connections] != 0 {
+			t.Error("it is still charged once closed")
+		}
+	})
+}
+
+func TestIdleConnectionsMakeRoomInMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roomBytes, eachBytes = 200 << 20, 10 << 20
+		k, idle, closed := &keyedSockets{limit: 1000, budget: budget.New(0, roomBytes)}, true, 0
+		admit := func() *status.Status {
+			return k.admit(&socket{idleBytes: eachBytes, closeIfIdle: func() bool {
+				if idle {
+					closed++
+				}
+				return idle
+			}})
+		}
+		for range 25 {
+			must.Do(admit().Err())
+		}
+		if held := k.budget.Usage().HeldBytes[budget.Connections]; closed != 15 || held != roomBytes/2 {
+			t.Errorf("%d were closed, and the rest hold %d bytes", closed, held)
+		}
+		if idle = false; admit().Code() != codes.Unavailable {
+			t.Error("one more was admitted beside busy ones")
+		}
+	})
+}
+
+func TestAnIdleConnectionDropsItsLargeBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, client := serveInMemory(t)
+		must.Do(client.Invoke(withKey(t.Context()), echoMethod, wrapperspb.String(strings.Repeat("a", 60_000)), new(text)))
+		time.Sleep(2 * trimTime)
+		s.mu.Lock()
+		c := slices.Collect(maps.Values(s.conns))[0]
+		s.mu.Unlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if kept := cap(c.pending) + cap(c.written); kept > 2*idleOutputBytes {
+			t.Errorf("it keeps %d bytes", kept)
 		}
 	})
 }

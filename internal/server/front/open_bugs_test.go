@@ -18,7 +18,6 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
-	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -38,18 +37,6 @@ func TestAHandshakeDoesNotWaitForOthersBehindItsProxy(t *testing.T) {
 			must.Get(visitFrom(t, all, proxy).Read(make([]byte, 1)))
 			if waited := time.Since(began); waited > time.Second {
 				t.Errorf("the handshake waited %v", waited)
-			}
-		})
-	})
-}
-
-func TestAnIdleConnectionIsCharged(t *testing.T) {
-	knownbug.Expect(t, "requests-pass-memory-limit", "is in no budget", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			s, conn := serveInMemory(t)
-			must.Do(conn.Invoke(withKey(t.Context()), echoMethod, wrapperspb.String("now"), new(text)))
-			if s.config.Budget.Usage().HeldBytes[budget.Connections] < readBytes {
-				t.Error("the connection's buffer is in no budget")
 			}
 		})
 	})

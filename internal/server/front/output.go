@@ -20,6 +20,13 @@ const (
 	lingerAge   = 4 * time.Millisecond
 )
 
+// A connection keeps larger buffers, or more spare calls, only for trimTime.
+const (
+	idleOutputBytes = 4 << 10
+	idleSpareCalls  = 8
+	trimTime        = time.Second
+)
+
 // output holds the frames that are yet to be written. It is guarded by the connection's lock.
 type output struct {
 	pending, written []byte
@@ -32,6 +39,8 @@ type output struct {
 	// linger wakes the writer for replies that wait for company, while lingering is set.
 	linger    *time.Timer
 	lingering bool
+	// trimming is set while a trim is due.
+	trimming bool
 	// tableResized is set until a header block has acknowledged the client's new table size.
 	tableResized bool
 }
@@ -120,10 +129,29 @@ func (c *conn) flush() {
 	if c.flushing = false; cap(c.written) > freeUnreadBytes {
 		c.written = nil
 	}
+	if cap(c.written) > idleOutputBytes {
+		c.trimSoon()
+	}
 	c.wrote(err)
 	if len(c.pending) > 0 {
 		c.wakeWriter()
 	}
+}
+
+// trimSoon has the connection drop what it keeps for reuse, which may be megabytes and is not charged.
+func (c *conn) trimSoon() {
+	if c.trimming {
+		return
+	}
+	c.trimming = true
+	time.AfterFunc(trimTime, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.trimming, c.spare, c.pending = false, nil, append([]byte(nil), c.pending...)
+		if !c.flushing {
+			c.written = nil
+		}
+	})
 }
 
 func (c *conn) wrote(err error) {

@@ -111,7 +111,7 @@ func New(c Config) *Server {
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
-	s.keyed.limit = files - 2*s.anonymous.limit
+	s.keyed.limit, s.keyed.budget = files-2*s.anonymous.limit, c.Budget
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
@@ -232,7 +232,7 @@ func (s *Server) greet(socket *socket) {
 	}()
 	var wire net.Conn = socket
 	if s.config.TLS != nil {
-		wire = tls.Server(socket, s.config.TLS)
+		wire, socket.idleBytes = tls.Server(socket, s.config.TLS), tlsBytes
 	}
 	first, n := make([]byte, len(http2.ClientPreface)), 0
 	err := socket.SetDeadline(time.Now().Add(greetingTimeout))
@@ -248,9 +248,11 @@ func (s *Server) greet(socket *socket) {
 	if string(first) != http2.ClientPreface {
 		g := &greeted{Conn: wire, socket: socket, first: first[:n]}
 		socket.closeIfIdle = g.closeIfIdle
+		socket.idleBytes += http1Bytes
 		s.webGate.admit(g)
 		return
 	}
+	socket.idleBytes += http2Bytes
 	c := newConn(s, socket, wire)
 	s.mu.Lock()
 	if s.conns[socket] = c; s.stopping {

@@ -27,9 +27,11 @@ type socket struct {
 	// closed tells the server, and closeIfIdle begins to end the connection unless it has a request open.
 	closed      func()
 	closeIfIdle func() bool
-	// place and used belong to keyedSockets. Each read sets used.
-	place *list.Element
-	used  atomic.Bool
+	// These belong to keyedSockets. Each read sets used, and idleBytes is final before the first request.
+	place     *list.Element
+	removed   bool
+	idleBytes int
+	used      atomic.Bool
 	// raw is nil for a connection with no descriptor, all of whose writes are queued.
 	raw syscall.RawConn
 	// queuedBytes counts queue and what drain is writing.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"runtime"
 
 	"google.golang.org/grpc"
@@ -55,7 +56,8 @@ type stream struct {
 // startHandler runs an ordinary handler, if there is memory for it. The caller holds the connection's lock.
 func (call *Call) startHandler(handle func(*stream) error) {
 	c, s := call.conn, &stream{call: call, arrived: make(chan struct{}, 1)}
-	if err := s.admit(); err != nil {
+	wait, err := s.admit()
+	if err != nil {
 		call.refuse(status.Convert(err))
 		return
 	}
@@ -66,16 +68,23 @@ func (call *Call) startHandler(handle func(*stream) error) {
 	c.handlers.Go(func() {
 		growStack()
 		defer s.grant.Close()
-		s.finish(handle(s))
+		err := wait.Run(s.ctx)
+		if err == nil {
+			err = handle(s)
+		} else if call.method.web {
+			(&webResponse{stream: s}).WriteHeader(http.StatusServiceUnavailable)
+		}
+		s.finish(err)
 	})
 }
 
-// Go has a goroutine end an inline call, with a message or else a status. If there is no memory for that, it ends the
+// Go has a goroutine end an inline call, with a message or else a status. If the call cannot even wait for memory, it ends the
 // call with the refusal that it returns. Only the inline handler may call it, before it returns.
 func (call *Call) Go(handle func(context.Context) ([]byte, *status.Status)) (refusal *status.Status) {
 	c := call.conn
 	grant := c.server.config.Budget.Open(call.client, call.method.kind)
-	if refusal = status.Convert(grant.Take(budget.CallBytes)); refusal != nil {
+	wait, err := grant.Begin(budget.CallBytes, 0)
+	if refusal = status.Convert(err); refusal != nil {
 		grant.Close()
 		call.Fail(refusal)
 		return refusal
@@ -85,7 +94,11 @@ func (call *Call) Go(handle func(context.Context) ([]byte, *status.Status)) (ref
 	c.handlers.Go(func() {
 		growStack()
 		defer grant.Close()
-		reply, failure := handle(ctx)
+		var reply []byte
+		failure := status.Convert(wait.Run(ctx))
+		if failure == nil {
+			reply, failure = handle(ctx)
+		}
 		if call.countInline(1); failure != nil {
 			call.Fail(failure)
 		} else {
@@ -120,20 +133,21 @@ func growStack() {
 	runtime.KeepAlive(&room)
 }
 
-func (s *stream) admit() error {
+func (s *stream) admit() (budget.Wait, error) {
 	call, c := s.call, s.call.conn
 	sizeBytes := budget.CallBytes + 2*call.keptBytes
 	if !call.identified {
-		return call.hold(sizeBytes)
+		return budget.Wait{}, call.hold(sizeBytes)
 	}
+	workBytes := 0
 	if call.method.stream != nil {
-		sizeBytes += budget.StreamBytes
+		workBytes = budget.StreamBytes
 	}
 	c.held.Return(call.heldBytes)
 	call.heldBytes, s.bufferBytes = 0, budget.Excess(len(call.received))
 	s.grant = c.server.config.Budget.Open(call.client, call.method.kind)
 	s.request.Grant = s.grant
-	return s.grant.Take(sizeBytes + s.bufferBytes)
+	return s.grant.Begin(sizeBytes+s.bufferBytes, workBytes)
 }
 
 func (s *stream) serveGRPC() error {

@@ -55,16 +55,19 @@ type exchangeKey struct{}
 
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
-// open charges for the call, with its connection's buffers.
+// open charges for the call, and waits if there is no room for it.
 func (x *exchange) open(grant *budget.Grant, r *http.Request) {
 	x.grant, x.message.Grant = grant, grant
-	sizeBytes := budget.CallBytes + budget.StreamBytes
+	sizeBytes := budget.CallBytes
 	for name, values := range r.Header {
 		for _, value := range values {
 			sizeBytes += 2 * (len(name) + len(value))
 		}
 	}
-	x.refusal = grant.Take(sizeBytes)
+	var wait budget.Wait
+	if wait, x.refusal = grant.Begin(sizeBytes, budget.StreamBytes); x.refusal == nil {
+		x.refusal = wait.Run(x.ctx)
+	}
 	// Taking it all at once keeps several large bodies from each holding a part and waiting for the rest.
 	if r.ContentLength <= x.cfg.MaxMessageBytes {
 		x.promisedBytes = int(r.ContentLength)

@@ -108,9 +108,20 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.walked.reset()
 	r.marks.reset()
 	r.chosen, r.led, r.overflowed = r.chosen[:0], nil, 0
+	r.queue, r.deferred, r.roots, r.climbed = r.queue[:0], r.deferred[:0], r.roots[:0], r.climbed[:0]
 	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.climbed), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
 		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.meeting, r.reachable = nil, nil, nil, nil, nil, nil, meeting{}, reachable{}
 	}
+}
+
+// SizeBytes estimates the memory that the searches since Reset have filled, with the slack of slices that double.
+func (r *Reader) SizeBytes() int {
+	const markBytes, stateBytes, wayBytes = 12, 8, 80
+	cells, states := len(r.marks.cells), len(r.queue)+len(r.deferred)+len(r.roots)+len(r.climbed)
+	if r.subjectType != nil && r.reachable.begun {
+		cells, states = cells+len(r.reachable.marks.cells), states+len(r.reachable.sets)
+	}
+	return cells*markBytes + 2*(states*stateBytes+len(r.ways)*wayBytes)
 }
 
 // Seek names the subject by its type and list.

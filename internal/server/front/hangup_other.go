@@ -1,0 +1,6 @@
+//go:build !linux
+
+package front
+
+// hungUp reports false, since only Linux tells of a close that follows unread bytes.
+func (*socket) hungUp() bool { return false }
