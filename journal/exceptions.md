@@ -39,7 +39,7 @@ A name links to the file of that bug.
 | 7 | Upgrades go in any order, but not from the first version | The procedure now names that case |
 | 8 | When a new node is healthy, and whether it answers before it has caught up | Health waits for the skeleton. A node without its slots reads from peers at a proven snapshot, and never from its own old disk, so P6 holds. The changelog's line is of the second version |
 | 9 | Service goes on without two regions, but one more restart stops it | The table of what failures cost has [that row](bugs/restart-in-a-bare-majority.md) |
-| 10 | A request past a limit changes nothing, but writes past 256 MiB are kept | See [that bug](bugs/object-past-its-limit.md) |
+| 10 | A request past a limit changes nothing, but writes past 256 MiB were kept | They are now refused. See [that bug](bugs/object-past-its-limit.md) |
 | 11 | `UNAVAILABLE` means "retry", but lasts past 256 MiB | The same |
 | 12 | 4,000,000 visits, or four times that | The table of limits gives both |
 | 13 | Clients work "unchanged", but some schemas and calls differ | The libraries do. The README and the migration page point to the differences |

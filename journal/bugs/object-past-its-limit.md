@@ -1,6 +1,6 @@
 # Writes past an object's limit are accepted, and its checks then fail
 
-State: open. X36.
+State: fixed for writes and imports. Open for a new arrow, and for extreme races. X36.
 
 **Found by** earlier tests and a reading of the journal and documents.
 
@@ -8,6 +8,18 @@ State: open. X36.
 
 **Cause.** A list is built and read whole. The node that proposes a write does not know how large the object is, and imports pass no such node.
 
-**Fix.** None was tried. A refusal needs each object's size where writes and imports are ordered, and no limit needs lists that are read in pieces. Either changes what is stored.
+**Fix.** Writes and imports are refused at 256 MiB, and a list is now kept up to 384 MiB, so nothing that could be checked before is refused or lost.
 
-**Test.** `TestAnObjectThatWasWrittenCanBeRead` shows it with a lowered limit, and is marked as expected to fail. The script still shows the bug.
+- An owner knows an object's size without reading it, from the index of each segment and the delta's edits (`store/size.go`). Deleted rows count until they are merged, so a measure near the limit asks for that merge.
+- The node that proposes a write asks the owners at random, once in about 64 KiB that it adds, and always about an object that it last found full (`replica/size.go`). So each run of each node may pass the limit by about 64 KiB.
+- A write that adds 256 KiB to one object conflicts with other additions to it, so large writes in flight cannot pass the limit together.
+- The nodes that verify an import add up its rows for each object. A restore is not held to the limit.
+- Direct subjects have a share of a list to themselves, 96 MiB, past which they are probed. They used to be able to crowd out the groups.
+
+**Considered.** Reading a long list in pieces would not bound memory, because a pass holds all that it has fetched. Asking the owners for every write would add a call to most writes.
+
+**What remains.** A schema can add an arrow over a relation in which one object has more than 384 MiB. To refuse it, every schema that adds an arrow would have to read the whole relation, and hold writes to it meanwhile. The margin of 128 MiB can also be used up by over 500 writes of nearly 256 KiB in flight to one object, or by 128 MiB of writes to it between the verification of a large import of it and the commit. Neither was tried. Nothing is refused for writes until the cluster's format is 3.
+
+**Cost.** A write that is measured waits for an owner, and fails if none answers. Large writes to one object go one at a time. A stream's verification reads its share once more. A merge may hold a list half as large again as before. A TOUCH of rows that exist is refused like an addition, once the object is full.
+
+**Tests.** `TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions`, `TestAnImportThatWouldTakeAnObjectPastItsLimitIsRefused` and `TestDirectSubjectsNeverMakeAListTooLong` fail without the fix. `TestAnObjectCanBeReadAfterAnArrowIsAddedOverItsRelation` shows what remains, and is marked as expected to fail. The script passes.

@@ -29,6 +29,7 @@ const (
 	//   - an order of LookupResources that goes level by level, in cursors.
 	//   - a mode in cursors for a token that SpiceDB issued.
 	//   - tickets on imports.
+	//   - a call that asks the owners of objects for their sizes.
 	Level3
 
 	// Newest is the highest level that this program reads.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -35,6 +36,8 @@ type validation struct {
 	Parts     []store.ImportID
 	Slots     ident.SlotSet
 	Overwrite bool
+	// Limited holds each resource to its limit. A restore is not, since it brings what has been stored before.
+	Limited bool
 	// At is a revision to start from at the earliest, and SchemaRevision that of its schema.
 	At, SchemaRevision tuple.Revision
 }
@@ -198,9 +201,18 @@ func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
 	var previous row.Position
 	forms, touched := map[form]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
+	var overwrittenAt tuple.Revision
+	if a.Overwrite {
+		overwrittenAt = snap.Revision
+		defer a.Replica.Pin(overwrittenAt)()
+	}
+	growth := a.Store.NewGrowth(snap.Plan, overwrittenAt)
 	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
 		if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
 			return refusalError{fault.From(err).With("relationship", t.Key.String())}
+		}
+		if fits, err := growth.Add(position, t); a.Limited && !fits {
+			return cmp.Or[error](err, refusalError{list.Overfull(t.Resource, a.Store.MaxObjectBytes())})
 		}
 		forms[formOf(t)] = true
 		if touched.Add(t.Key); a.Overwrite {

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -32,9 +33,13 @@ type question struct {
 	Now   tuple.Time
 }
 
-type verdict struct{ Existing *tuple.Key }
+type verdict struct {
+	Existing *tuple.Key
+	// Overfull is a resource that the rows would take past its limit.
+	Overfull *tuple.Object
+}
 
-// verify fails unless none of the import's relationships exists at the snapshot.
+// verify fails unless none of the import's relationships exists at the snapshot, and their resources have room for them.
 func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error {
 	bounded, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
@@ -55,6 +60,9 @@ func (tx *transaction) verify(ctx context.Context, snap *replica.Snapshot) error
 	for i, m := range verifiers {
 		if verdicts[i].Existing != nil {
 			return write.AlreadyExists(*verdicts[i].Existing)
+		}
+		if object := verdicts[i].Overfull; object != nil {
+			return list.Overfull(*object, tx.Store.MaxObjectBytes())
 		}
 		if errs[i] != nil {
 			// The next attempt stages on it again, or does without it.
@@ -93,8 +101,13 @@ func (im *Importer) serveVerify(ctx context.Context, q question) (verdict, error
 	if err := im.Replica.AwaitDisk(ctx, q.At); err != nil {
 		return verdict{}, err
 	}
-	existing, err := im.findExisting(ctx, []store.ImportID{q.ID}, q.Slots, q.At, q.Now)
-	return verdict{Existing: existing}, err
+	parts := []store.ImportID{q.ID}
+	overfull, err := im.Store.FindOverfull(ctx, parts, q.Slots)
+	if err != nil {
+		return verdict{}, err
+	}
+	existing, err := im.findExisting(ctx, parts, q.Slots, q.At, q.Now)
+	return verdict{Existing: existing, Overfull: overfull}, err
 }
 
 // findExisting is the store's FindExisting, for slots that are served throughout.

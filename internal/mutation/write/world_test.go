@@ -130,6 +130,8 @@ func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
 func (n *node) CheckRoom(*change.Proposal) error { return nil }
 
+func (n *node) LimitGrowth(context.Context, *replica.Snapshot, *change.Proposal) error { return nil }
+
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 	n.count(&n.syncs)
 	return n.latest(), nil

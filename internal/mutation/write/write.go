@@ -52,6 +52,7 @@ type Graph interface {
 	EachImported(context.Context, tuple.Revision, []tuple.Filter, func([]tuple.Update) error) error
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 	CheckRoom(*change.Proposal) error
+	LimitGrowth(context.Context, *replica.Snapshot, *change.Proposal) error
 }
 
 // Log is a node's end of the log. *feed.Client implements it.
@@ -95,6 +96,9 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 		err := snap.Usable()
 		if err == nil {
 			err = prepare(&a)
+		}
+		if err == nil {
+			err = w.graph.LimitGrowth(ctx, snap, &a.proposal)
 		}
 		if err == nil {
 			if try > 0 && ticket == 0 && snap.Format >= format.Level2 {

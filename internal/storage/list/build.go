@@ -3,7 +3,6 @@ package list
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"unsafe"
@@ -23,16 +22,11 @@ type Entry struct {
 	Limit int
 }
 
-// MaxBytes is the size of the longest list that is kept: about 16 million plain relationships.
-const MaxBytes = 256 << 20
-
-// ErrTooLong is what a read of a longer one gives.
-var ErrTooLong = fmt.Errorf("its subgroups, parents and groups take over %d MiB; delete some, or divide them among several objects", MaxBytes>>20)
-
 // Builder makes lists from entries that come run by run. It sorts IDs where they lie, so a long list takes little more
 // memory than its size. The zero value is ready for use.
 type Builder struct {
-	// MaxBytes, unless it is zero, is the size past which a run that has a limit overflows, and any other makes the list TooLong.
+	// MaxBytes, unless it is zero, is the size past which the runs without a limit make the list TooLong.
+	// Those that have one overflow once they take a quarter as much, so they never spoil the others.
 	MaxBytes int
 
 	// list ends with the count IDs of the open run, as they came.
@@ -40,6 +34,9 @@ type Builder struct {
 	tag               plan.Tag
 	count             int
 	overflow, tooLong bool
+	// limited says whether the open run has a limit. The runs that have ended take limitedBytes if they had one, or else unlimitedBytes.
+	limited                                bool
+	runBytes, limitedBytes, unlimitedBytes int
 	// ends has the end of each one's payload, up to the last that has one.
 	ends     []uint32
 	payloads []byte
@@ -51,10 +48,12 @@ func (b *Builder) Add(e Entry) bool {
 		b.endRun()
 		b.tag = e.Tag
 	}
-	if full := b.MaxBytes != 0 && len(b.list)+len(b.payloads) >= b.MaxBytes; full || b.count >= e.Limit {
-		b.overflow, b.tooLong = true, b.tooLong || e.Limit == math.MaxInt
+	b.limited = e.Limit != math.MaxInt
+	if b.full() || b.count >= e.Limit {
+		b.overflow, b.tooLong = true, b.tooLong || !b.limited
 		return false
 	}
+	b.runBytes += entryBytes(e.Payload)
 	if e.Payload != (tuple.Payload{}) {
 		b.endPayloads(b.count)
 		b.payloads = appendPayload(b.payloads, e.Payload)
@@ -62,6 +61,13 @@ func (b *Builder) Add(e Entry) bool {
 	}
 	b.list, b.count = le.AppendUint64(le.AppendUint64(b.list, e.ID.Hi), e.ID.Lo), b.count+1
 	return true
+}
+
+func (b *Builder) full() bool {
+	if b.limited {
+		return b.MaxBytes != 0 && b.limitedBytes+b.runBytes >= b.MaxBytes/4
+	}
+	return b.MaxBytes != 0 && b.unlimitedBytes+b.runBytes >= b.MaxBytes
 }
 
 func (b *Builder) endPayloads(count int) {
@@ -77,7 +83,7 @@ func (b *Builder) TooLong() bool { return b.tooLong }
 func (b *Builder) Finish() List {
 	b.endRun()
 	list := b.list
-	b.list, b.tooLong = b.list[:0], false
+	b.list, b.tooLong, b.limitedBytes, b.unlimitedBytes = b.list[:0], false, 0, 0
 	return list
 }
 
@@ -86,6 +92,11 @@ func (b *Builder) endRun() {
 	if b.overflow {
 		b.list = appendHeader(b.list[:start], b.tag, overflowFlag)
 	} else if b.count > 0 {
+		if b.limited {
+			b.limitedBytes += b.runBytes
+		} else {
+			b.unlimitedBytes += b.runBytes
+		}
 		if len(b.payloads) > 0 {
 			word |= payloadFlag
 			b.appendPayloads(start)
@@ -94,7 +105,7 @@ func (b *Builder) endRun() {
 		var header [2 * binary.MaxVarintLen32]byte
 		b.list = slices.Insert(b.list, start, appendHeader(header[:0], b.tag, word)...)
 	}
-	b.count, b.overflow, b.ends, b.payloads = 0, false, b.ends[:0], b.payloads[:0]
+	b.count, b.runBytes, b.overflow, b.ends, b.payloads = 0, 0, false, b.ends[:0], b.payloads[:0]
 }
 
 func (b *Builder) ids(start int) [][idBytes]byte {

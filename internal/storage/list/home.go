@@ -53,6 +53,11 @@ func KindOf(p *plan.Plan, e *row.Edge, wildcard bool) *plan.Kind {
 	return p.Type(string(resource)).Relation(string(e.Relation)).Kind(string(subject), string(e.SubjectRelation), wildcard)
 }
 
+// KindOfKey returns the kind of a relationship, or nil.
+func KindOfKey(p *plan.Plan, k *tuple.Key) *plan.Kind {
+	return p.Type(k.Resource.Type).Relation(k.Relation).Kind(k.Subject.Type, k.Subject.Relation, k.Subject.ID == tuple.Wildcard)
+}
+
 // Change is an update, with its names resolved.
 type Change struct {
 	*tuple.Update
@@ -63,7 +68,7 @@ type Change struct {
 
 // ChangeOf resolves an update. It reports whether the change has a Kind.
 func ChangeOf(u *tuple.Update, p *plan.Plan, cluster *ident.Cluster) (Change, bool) {
-	kind := p.Type(u.Resource.Type).Relation(u.Relation).Kind(u.Subject.Type, u.Subject.Relation, u.Subject.ID == tuple.Wildcard)
+	kind := KindOfKey(p, &u.Key)
 	return Change{Update: u, Kind: kind, ResourceID: cluster.Of(u.Resource), SubjectID: cluster.Of(u.Subject.Object)}, kind != nil
 }
 

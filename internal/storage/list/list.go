@@ -22,6 +22,8 @@ import (
 const (
 	idBytes     = 16
 	offsetBytes = 4
+	// payloadHeadBytes come before the name of a payload's caveat.
+	payloadHeadBytes = 9
 
 	overflowFlag = 1 << 0
 	payloadFlag  = 1 << 1
@@ -173,7 +175,7 @@ func (r Run) Payload(i int) tuple.Payload {
 	if len(b) == 0 {
 		return tuple.Payload{}
 	}
-	text, caveatBytes := string(b[9:]), int(b[8])
+	text, caveatBytes := string(b[payloadHeadBytes:]), int(b[8])
 	return tuple.Payload{Expires: tuple.Time(le.Uint64(b)), Caveat: text[:caveatBytes], Context: text[caveatBytes:]}
 }
 
@@ -211,7 +213,7 @@ func (l List) WellFormed() bool {
 			payloads, start := l[size:], 0
 			for offsets := l[size-run.Len()*offsetBytes : size]; len(offsets) > 0; offsets = offsets[offsetBytes:] {
 				end := int(le.Uint32(offsets))
-				if end > len(payloads) || end != start && (end < start+9 || end < start+9+int(payloads[start+8])) {
+				if end > len(payloads) || end != start && (end < start+payloadHeadBytes || end < start+payloadHeadBytes+int(payloads[start+8])) {
 					return false
 				}
 				start = end

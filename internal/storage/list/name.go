@@ -94,7 +94,11 @@ func ProbeKey(resource ident.ID, kind *plan.Kind, subject ident.ID) Key {
 }
 
 // Limits bound the runs that a check only searches, so that no list is costly to ship or edit.
-type Limits struct{ Resource, Subject int }
+type Limits struct {
+	Resource, Subject int
+	// ObjectBytes lowers MaxObjectBytes in tests.
+	ObjectBytes int
+}
 
 // DefaultLimits keep such a run within 64 KiB for a resource and 256 KiB for a subject.
 var DefaultLimits = Limits{Resource: 4096, Subject: 16384}

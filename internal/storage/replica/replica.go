@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -83,6 +84,8 @@ type Replica struct {
 	history      history
 	suspects     suspects
 	exportLimits exportLimits
+	// fullObjects has a key for each tuple.Object to which a write was last refused. See size.go.
+	fullObjects sync.Map
 }
 
 // Open opens the node's disk and starts to answer other nodes. Nothing can be read until Run has reached the log.
@@ -108,6 +111,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
+	mesh.Handle(config.Endpoint, sizesMethod, r.sizesLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.importedLocal)
 	mesh.Handle(config.Endpoint, edgesMethod, r.edgesLocal)
 	mesh.Handle(config.Endpoint, vouchMethod, r.serveVouch)

@@ -71,6 +71,20 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 	return nil, nil
 }
 
+// LongListBytes returns the size of an anchor's list, to within a page, without reading it. A longer one has a block of its own.
+func (t *Table) LongListBytes(anchor ident.ID) int {
+	if slices.Contains(t.TooLong, anchor) {
+		return list.MaxBytes
+	}
+	if t.lists.len() == 0 {
+		return 0
+	}
+	if _, block := t.lists.span(anchor.Hi); t.lists.first(block) == anchor.Hi {
+		return int(t.lists.extent(block).Size)
+	}
+	return 0
+}
+
 // Prefetch has the operating system begin to read the block of an anchor's list, and does not wait for that.
 func (t *Table) Prefetch(anchor ident.ID) {
 	file, can := t.segment.file.(interface {

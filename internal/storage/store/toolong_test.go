@@ -5,17 +5,52 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-func TestAnObjectThatWasWrittenCanBeRead(t *testing.T) {
+func TestAnObjectCanBeReadAfterAnArrowIsAddedOverItsRelation(t *testing.T) {
 	knownbug.Expect(t, "object-past-its-limit", "divide them among several objects", func(t *testing.T) {
 		s := groupsStore(t)
 		s.Layers().maxListBytes = 1000
-		writeRange(s, subgroup, 0, 100, false)
+		const start = "definition user {}\ndefinition group { relation member: user }\ndefinition doc { relation parent: group\n"
+		applyOne(s, change.Body{Kind: change.Schema, Text: start + "}"})
+		writeRange(s, "doc:plan#parent@group:0", 0, 100, false)
+		applyOne(s, change.Body{Kind: change.Schema, Text: start + "permission view = parent->member }"})
 		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
-		if _, _, _, err := s.Read(s.Layers(), refOf(s, "group", "top"), s.Applied(), new(segment.ListReader)); err != nil {
+		if _, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil {
 			t.Fatal(err)
 		}
 	})
+}
+
+func TestAnObjectsSizeCountsItsOwnRowsMergedOrNot(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, subgroup, 0, 1000, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	writeRange(s, subgroup, 1000, 1500, false)
+	if size := s.ObjectBytes(tuple.Object{Type: "group", ID: "top"}); size < 1500*16 || size > 1510*16 {
+		t.Errorf("1,500 subgroups take %d bytes", size)
+	}
+	if size := s.ObjectBytes(tuple.Object{Type: "group", ID: "other"}); size != 0 {
+		t.Errorf("an object beside it takes %d bytes", size)
+	}
+	s.limits.ObjectBytes = 1500 * 16
+	if s.ObjectBytes(tuple.Object{Type: "group", ID: "top"}); s.deadShards.Load() == 0 {
+		t.Error("a full object with unmerged rows has not asked for a merge")
+	}
+}
+
+func TestDirectSubjectsNeverMakeAListTooLong(t *testing.T) {
+	s := groupsStore(t)
+	s.Layers().maxListBytes = 1000
+	applyOne(s, change.Body{Kind: change.Schema, Text: "definition user {}\ndefinition group { relation member: user }\n" +
+		"definition doc { relation editor: user\n relation viewer: group#member }"})
+	writeRange(s, "doc:plan#editor@user:0", 0, 60, false)
+	writeRange(s, "doc:plan#viewer@group:0#member", 0, 40, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	if l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil || l.Count() != 40 {
+		t.Errorf("the list has %d entries: %v", l.Count(), err)
+	}
 }

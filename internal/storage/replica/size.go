@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// Only an object's owners know its size, and asking them for every write would cost more than the write. So a node asks
+// at random, once in about 64 KiB that its writes add, and always about an object that it has last found full. An object
+// thus passes its limit by about that much for each node, of the 128 MiB that it has to spare before checks fail.
+//
+// Writes that are in flight do not see each other. So one that adds 256 KiB to an object conflicts with any other that adds to it.
+const (
+	// sizesMethod belongs to format.Level3.
+	sizesMethod = "replica.sizes"
+	// These sizes are parts of the limit.
+	sampleShare, claimShare = 4096, 1024
+)
+
+// LimitGrowth refuses a write that would take an object past its limit, and may add claims to it.
+func (r *Replica) LimitGrowth(ctx context.Context, snapshot *Snapshot, p *change.Proposal) error {
+	limit := r.store.MaxObjectBytes()
+	if snapshot.Format < format.Level3 || !r.worthMeasuring(snapshot, p.Updates, limit/sampleShare) {
+		return nil
+	}
+	var objects []tuple.Object
+	added := map[tuple.Object]int{}
+	for i := range p.Updates {
+		if u := &p.Updates[i]; addedBytes(snapshot, u) > 0 {
+			if added[u.Resource] == 0 {
+				objects = append(objects, u.Resource)
+			}
+			added[u.Resource] += addedBytes(snapshot, u)
+		}
+	}
+	stored, err := r.sizes(ctx, snapshot.Revision, objects)
+	if err != nil {
+		return err
+	}
+	for _, object := range objects {
+		if stored[object]+added[object] > limit {
+			r.fullObjects.Store(object, nil)
+			return list.Overfull(object, limit)
+		}
+		r.fullObjects.Delete(object)
+		if added[object] >= limit/claimShare {
+			p.Absent = append(p.Absent, change.Absent{Filter: tuple.Filter{ResourceType: object.Type, ResourceID: object.ID}})
+		}
+	}
+	return nil
+}
+
+func addedBytes(snapshot *Snapshot, u *tuple.Update) int {
+	if u.Delete {
+		return 0
+	}
+	return list.WalkedBytes(list.KindOfKey(snapshot.Plan, &u.Key), u.Payload)
+}
+
+func (r *Replica) worthMeasuring(snapshot *Snapshot, updates []tuple.Update, sampleBytes int) bool {
+	total := 0
+	for i := range updates {
+		if size := addedBytes(snapshot, &updates[i]); size > 0 {
+			if _, full := r.fullObjects.Load(updates[i].Resource); full {
+				return true
+			}
+			total += size
+		}
+	}
+	return total > 0 && rand.N(sampleBytes+1) < total
+}
+
+type sizesRequest struct {
+	At      tuple.Revision
+	Slots   ident.SlotSet // those of the objects
+	Objects []tuple.Object
+}
+
+type objectSize struct {
+	Object tuple.Object
+	Bytes  int
+}
+
+// sizes returns store.ObjectBytes of each object, wherever it is held, as of a revision or later.
+func (r *Replica) sizes(ctx context.Context, at tuple.Revision, objects []tuple.Object) (map[tuple.Object]int, error) {
+	sizes := map[tuple.Object]int{}
+	for page := range slices.Chunk(objects, maxGetKeys) {
+		var needed ident.SlotSet
+		for _, object := range page {
+			needed.Add(r.Cluster().Of(object).Slot())
+		}
+		parts, err := gather(ctx, r, at, needed, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) ([]objectSize, error) {
+			elsewhere := func(object tuple.Object) bool { return !slots.Has(r.Cluster().Of(object).Slot()) }
+			request := sizesRequest{At: at, Slots: slots, Objects: slices.DeleteFunc(slices.Clone(page), elsewhere)}
+			if m == nil {
+				return r.sizesLocal(ctx, request)
+			}
+			return mesh.Call[sizesRequest, []objectSize](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), sizesMethod, request)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			for _, size := range part.value {
+				sizes[size.Object] = size.Bytes
+			}
+		}
+	}
+	return sizes, nil
+}
+
+// sizesLocal leaves out the objects that take nothing.
+func (r *Replica) sizesLocal(ctx context.Context, request sizesRequest) (sizes []objectSize, _ error) {
+	if _, err := r.Await(ctx, request.At); err != nil {
+		return nil, err
+	}
+	err := r.readSlots(request.Slots, request.At, func() error {
+		for _, object := range request.Objects {
+			if size := r.store.ObjectBytes(object); size > 0 {
+				sizes = append(sizes, objectSize{object, size})
+			}
+		}
+		return nil
+	})
+	return sizes, err
+}

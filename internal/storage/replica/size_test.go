@@ -1,0 +1,118 @@
+package replica_test
+
+import (
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// fullRows plain relationships fill an object.
+const fullRows = 1 << 14
+
+// withSmallObjects runs a test on a cell of two nodes, so that one must ask the other for an object's size.
+func withSmallObjects(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
+	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) {
+		c.Thresholds.Limits = list.DefaultLimits
+		c.Thresholds.Limits.ObjectBytes = 16 * fullRows
+	}}
+	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		c.Nodes[0].Client().MustWriteSchema("definition user {}\ndefinition group { relation member: user }\ndefinition doc { relation viewer: user | group#member }")
+		test(t, c)
+	})
+}
+
+// grants returns updates that share a document with a range of groups.
+func grants(doc string, from, count int) (updates []tuple.Update) {
+	for t := tuple.MustParse("doc:" + doc + "#viewer@group:0#member"); len(updates) < count; {
+		t.Subject.ID = strconv.Itoa(from + len(updates))
+		updates = append(updates, tuple.Update{Tuple: t})
+	}
+	return updates
+}
+
+func TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions(t *testing.T) {
+	withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+		var stored atomic.Int64
+		add := func(client *testcluster.Client, from, count int) bool {
+			_, err := client.Write(t.Context(), grants("big", from, count))
+			if err == nil {
+				stored.Add(int64(count))
+			} else if status.Code(err) != codes.FailedPrecondition {
+				t.Error(err)
+			}
+			return err == nil
+		}
+		clients := []*testcluster.Client{c.Nodes[0].Client(), c.Nodes[1].Client()}
+		clients[0].MustWrite(grants("big", 0, 1000))
+		var writers sync.WaitGroup
+		for i := 1; i < 24; i++ {
+			writers.Go(func() { add(clients[i%2], 1000*i, 1000) })
+		}
+		if writers.Wait(); stored.Load() != 15_000 {
+			t.Fatalf("%d more rows were taken at once", stored.Load())
+		}
+		for i, client := range clients {
+			for next := 100_000 * (i + 1); add(client, next, 1) && !t.Failed(); next++ {
+				if stored.Load() > fullRows {
+					t.Fatal("single rows are taken far past the limit")
+				}
+			}
+			for range 50 {
+				if add(client, 99_999, 1) {
+					t.Fatal("a row was taken after one had been refused")
+				}
+			}
+			client.MustWrite(grants("other", 0, 1000))
+		}
+		removals := grants("big", 0, 1000)
+		for i := range removals {
+			removals[i].Delete = true
+		}
+		clients[0].MustWrite(removals)
+		c.Await("room for more", func() bool { return add(clients[1], 0, 500) })
+	})
+}
+
+func TestAnImportThatWouldTakeAnObjectPastItsLimitIsRefused(t *testing.T) {
+	withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+		client := c.Nodes[0].Client()
+		rows := func(from int) (all []*v1.Relationship) {
+			for _, u := range grants("big", from, fullRows*3/4) {
+				all = append(all, must.Get(wire.Relationship(u.Tuple)))
+			}
+			return all
+		}
+		stream := func(from int) error {
+			stream := must.Get(client.ImportBulkRelationships(t.Context()))
+			must.Do(stream.Send(&v1.ImportBulkRelationshipsRequest{Relationships: rows(from)}))
+			_, err := stream.CloseAndRecv()
+			return err
+		}
+		load := func(from int, overwrite bool) error {
+			loader := loading.Client{Conn: client.Conn}
+			part := must.Get(loader.Stage(t.Context(), func(send func([]*v1.Relationship) error) error { return send(rows(from)) }))
+			_, err := loader.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}, Overwrite: overwrite})
+			return err
+		}
+		must.Do(stream(0))
+		for i, err := range []error{stream(fullRows), load(fullRows, false), load(fullRows, true)} {
+			if status.Code(err) != codes.FailedPrecondition {
+				t.Errorf("import %d got %v", i, err)
+			}
+		}
+		must.Do(load(0, true))
+	})
+}

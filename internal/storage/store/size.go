@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"context"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
+)
+
+// ObjectBytes returns about what a resource's list takes, without reading it. What has been deleted or replaced counts
+// until it is merged, so a list that is near its limit has that done soon.
+func (s *Store) ObjectBytes(object tuple.Object) int {
+	v := s.layers.Load()
+	t := v.plan.Type(object.Type)
+	if t == nil {
+		return 0
+	}
+	ref := list.RefOf(list.Resource, t, v.cluster.Of(object))
+	st, size, merged := v.stacks[ref.ID.Slot()], 0, true
+	for _, l := range st.layers {
+		if table := l.tables[ref.Table].Table; table != nil {
+			part := table.LongListBytes(ref.ID)
+			size, merged = size+part, merged && (l.isBase() || part == 0)
+		}
+	}
+	var e delta.Edit
+	for chain := st.delta.Newest(ref.Key()); !chain.Empty(); merged = false {
+		if chain.Next(&e); !e.Remove && e.Revision > st.base {
+			size += list.WalkedBytes(v.plan.Tagged(e.Tag), e.Payload)
+		}
+	}
+	if !merged && size > s.limits.MaxObjectBytes()/4*3 {
+		s.reportDead(ref.ID.Slot())
+	}
+	return size
+}
+
+// MaxObjectBytes is the limit that writes and imports are held to.
+func (s *Store) MaxObjectBytes() int { return s.limits.MaxObjectBytes() }
+
+// Growth adds up what the rows of an import make of each resource.
+type Growth struct {
+	store *Store
+	plan  *plan.Plan
+	// overwrittenAt, unless it is zero, is a snapshot whose rows the import may replace.
+	overwrittenAt tuple.Revision
+
+	last row.Position
+	// stored is what the last row's resource took before, and added what the import adds to that.
+	stored, added int
+}
+
+// NewGrowth returns one for an import that only creates, or that overwrites the rows of a snapshot.
+func (s *Store) NewGrowth(p *plan.Plan, overwrittenAt tuple.Revision) *Growth {
+	return &Growth{store: s, plan: p, overwrittenAt: overwrittenAt}
+}
+
+// Add takes the next row of EachStaged, and reports whether its resource still fits.
+func (g *Growth) Add(position row.Position, t *tuple.Tuple) (fits bool, _ error) {
+	kind := list.KindOfKey(g.plan, &t.Key)
+	size := list.WalkedBytes(kind, t.Payload)
+	if size == 0 || bytes.Equal(position, g.last) {
+		return true, nil
+	}
+	if !bytes.HasPrefix(g.last, position[:row.AnchorLen(position)]) {
+		g.stored, g.added = g.store.ObjectBytes(t.Resource), 0
+	}
+	g.last, g.added = append(g.last[:0], position...), g.added+size
+	if g.overwrittenAt != 0 && g.stored > g.store.MaxObjectBytes()/8 { // Less is not worth a read for each row.
+		old, found, err := g.store.Lookup(t.Resource.Type, row.AnchorOf(position), t.Relation, t.Subject, g.overwrittenAt)
+		if err != nil {
+			return false, err
+		}
+		if found {
+			g.added -= list.WalkedBytes(kind, old)
+		}
+	}
+	return g.added <= 0 || g.stored+g.added <= g.store.MaxObjectBytes(), nil
+}
+
+// FindOverfull returns a resource in the slots that the staged shares, which only create, would take past its limit, or nil.
+func (s *Store) FindOverfull(ctx context.Context, ids []ImportID, slots ident.SlotSet) (overfull *tuple.Object, _ error) {
+	growth := s.NewGrowth(s.layers.Load().plan, 0)
+	err := s.EachStaged(ctx, ids, slots, func(position row.Position, t *tuple.Tuple) error {
+		fits, err := growth.Add(position, t)
+		if !fits && overfull == nil {
+			overfull = new(t.Resource)
+		}
+		return err
+	})
+	return overfull, err
+}
