@@ -24,7 +24,7 @@ The bound leaves one call 160 MiB on the smallest node, which broke the promise 
 | A write with a million strings in its contexts, or with many values | 230 to 510 MB | Refused |
 | A bulk check with those | 160 to 420 MB | Refused |
 
-Those that fit peaked at 229 MB or less, with empty caches, and with `GOMEMLIMIT` standing in for the cgroup.
+Those that fit peaked at 229 MB or less, with empty caches, and with `GOMEMLIMIT` standing in for the cgroup. Twelve of them, sent in loops two of each at once for 30 s, peaked at 461 and 465 MB in a build that was told that its limit is 512 MiB, and most were refused. With `GOMEMLIMIT` alone, which leaves the voter's memory sized for the machine, that load reached 631 MB. It was not run in a real cgroup.
 
 **What remains.** The last two rows need about what they are charged, so admitting them could kill a node whose caches are full. They would have to be decoded an item at a time, but a key's scope is judged on the whole request, and a bulk check's reply repeats its items. That was not attempted. Giving one call 256 MiB would leave a node in 512 MiB less than its least caches. By the code, the deprecated BulkCheckPermission is also refused there from about 9 MiB, and a DiffSchema may be when both schemas are near the limits.
 
