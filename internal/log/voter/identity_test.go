@@ -203,6 +203,33 @@ func TestOldDisksAndAVoterThatMissedTheGrowthDoNotLead(t *testing.T) {
 	}
 }
 
+// One machine is put back from when the log had two voters, with its list of them, and the other of those has lost its disk.
+func TestAVoterThatOldMembersVouchedForIsASuspectAgain(t *testing.T) {
+	for _, oldList := range []int{0, 1} {
+		withGroup(t, 2, func(g *group) {
+			first := slices.Clone(g.hosts)
+			old := first[0].copyDisk()
+			g.grow(5)
+			all, resting, holder := g.members, g.hosts[2:4], g.hosts[4]
+			heal := g.cut(resting, append([]*host{holder}, first...))
+			time.Sleep(5 * time.Second)
+			revision := g.write(holder, "kept")
+			g.kill(holder, first[0], first[1])
+			first[0].disk = old
+			wipe(first[1])
+			g.start(first[1-oldList])
+			g.members = all[:2]
+			g.start(first[oldList])
+			g.members = all
+			time.Sleep(5 * time.Second)
+			heal()
+			g.mustNotWrite(g.hosts[:4]...)
+			g.start(holder)
+			g.mustHold(first[0], revision, "kept")
+		})
+	}
+}
+
 func TestAStartOnEmptyFoldersThatCameToNothingLeavesTheDisksSound(t *testing.T) {
 	for _, voters := range []int{3, 5} {
 		withGroup(t, voters, func(g *group) {

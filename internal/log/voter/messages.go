@@ -97,7 +97,7 @@ func (c *core) open(in *inbound, e *envelope) {
 		e.messages = nil
 	}
 	for _, m := range e.messages {
-		if err := c.admit(m); err != nil {
+		if err := c.admit(p, m); err != nil {
 			c.stop(err)
 		}
 	}

@@ -28,6 +28,8 @@ type recovering struct {
 	standing recovery.Standing
 	// floor is the position below which a log may lack something that this voter acknowledged and forgot.
 	floor recovery.Position
+	// surveyed is the index of the roster by which it was vouched for.
+	surveyed uint64
 	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
 	overridden bool
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
@@ -61,7 +63,11 @@ func (c *core) gather() recovery.Survey {
 		// Voters that were configured with different lists must not found a group between them.
 		sameGroup := p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster)
 		if sameGroup && !p.diverged() {
-			s.Others = append(s.Others, p.report.Report)
+			witness := p.report.Report
+			if p.report.Cold && p.report.Roster.Index < c.roster.Index { // It is about to find itself outdated.
+				witness.Standing = min(witness.Standing, recovery.Suspect)
+			}
+			s.Others = append(s.Others, witness)
 		}
 	}
 	return s
@@ -70,6 +76,10 @@ func (c *core) gather() recovery.Survey {
 // survey acts on the others' reports. It goes on after Raft has started, because the entry at the floor may
 // never have been committed, and may be gone with its only holder: then a later survey gives a lower one.
 func (c *core) survey() {
+	if c.outdated() {
+		c.leaveRaft()
+		return
+	}
 	if c.standing == recovery.Sound || c.raft == nil && c.diskBusy || c.superseded() {
 		return
 	}
@@ -87,6 +97,21 @@ func (c *core) survey() {
 		c.floor = floor
 	}
 	c.checkCaughtUp()
+}
+
+// outdated reports whether those that vouched for this run have turned out not to be the members, before a leader has
+// brought it up to date. Then they may not have met every quorum that it was in.
+func (c *core) outdated() bool {
+	return c.raft != nil && !c.warm && c.roster.Index > max(c.surveyed, c.members.Index)
+}
+
+// leaveRaft makes this voter a suspect again, and stops Raft once that has nothing on its way to the disk.
+func (c *core) leaveRaft() {
+	c.standing = min(c.standing, recovery.Suspect)
+	if !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady() {
+		c.changeLeader(c.term, raft.None)
+		c.raft = nil
+	}
 }
 
 func (c *core) vouched(s recovery.Survey) bool {
@@ -137,6 +162,7 @@ func (c *core) rejoin(term uint64, floor recovery.Position, founding bool) {
 		return
 	}
 	// The first campaign waits a moment, for the voters to agree on their order.
+	c.surveyed = c.roster.Index
 	c.floor, c.term, c.silentTicks = floor, w.HardState.GetTerm(), campaignTicks-staggerTicks
 }
 
@@ -160,7 +186,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (c *core) checkCaughtUp() {
-	if c.standing == recovery.Sound || c.raft == nil || c.lastPosition().Before(c.floor) || c.outgrown() {
+	if c.standing == recovery.Sound || c.raft == nil || c.lastPosition().Before(c.floor) || c.outgrown() || c.outdated() {
 		return
 	}
 	c.standing = recovery.Sound
@@ -211,8 +237,9 @@ func (c *core) refuse(w waiter) bool {
 }
 
 // admit gives Raft a peer's message, unless this voter's past, which it may have forgotten, forbids that.
-func (c *core) admit(m *raftpb.Message) error {
-	if c.raft == nil {
+// Until a leader has brought it up to date, it must first have heard which members the peer knows.
+func (c *core) admit(from *peer, m *raftpb.Message) error {
+	if c.raft == nil || c.outdated() || !c.warm && from.report == nil {
 		return nil
 	}
 	switch m.GetType() {

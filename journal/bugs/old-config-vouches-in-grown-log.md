@@ -1,0 +1,18 @@
+# A voter that a past group had vouched for went on to vote in the present one
+
+State: fixed. A case of X49, found in this round.
+
+**Found by** an independent tester (a model), working on the core.
+
+**How it showed.** A log grew from two voters to five. One machine was put back from before then, with its config, and the other of the first two lost its disk. Two more were paused, and the fifth, which had a revocation, was down. When the two woke, a leader was elected without the revocation.
+
+**Cause.** The voter with the old config passed a survey of two. When it learned that there were five, nothing took that back, so it voted, and vouched for the empty one as a sound witness.
+
+**Fix.** A voter remembers the roster by which it was vouched for. If it hears of a later one before a leader has brought it up to date, it stops Raft and is a suspect again. Until then it takes no Raft message from a peer whose roster it has not heard, and others count it as a suspect if its roster is older than theirs.
+
+**Tried and dropped.** The first form of [the wait in a cold start](three-voter-disks-lead-grown-log.md) ended at one sound witness, and the voter with the old config was one. Only witnesses that have followed a leader now count.
+Stopping the process would be simpler than stopping Raft, but a voter that is being added learns of later rosters as a matter of course.
+
+**Cost.** A voter that is being added is vouched for once more.
+
+**Test.** `TestAVoterThatOldMembersVouchedForIsASuspectAgain` fails without either part.
