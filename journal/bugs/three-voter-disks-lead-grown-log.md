@@ -8,7 +8,7 @@ State: fixed. A case of X49, found in this round.
 
 **Cause.** Only a log of one or two voters waited for the others in its config. That assumed that a majority of a larger one includes a disk that knows of the growth, but a voter that was down has a sound disk and does not know.
 
-**Fix.** Every start that has too few witnesses that have followed a leader listens for a second, and waits for each voter that is listed, has called or was being added. That replaces the special case, and covers swaps as well as growth. Old disks with old configs, cut off from the others, [still cannot know](grown-old-disk.md).
+**Fix.** Every voter that starts and hears from no leader listens for a second, and waits for each voter that is listed, has called or was being added. That replaces the special case, and covers swaps as well as growth. Old disks with old configs, cut off from the others, [still cannot know](grown-old-disk.md).
 
 **Cost.** A cold start takes a second longer. One whose config still lists a removed voter waits for a corrected file or an override, and says so.
 

@@ -15,14 +15,11 @@ import (
 // greetingTime is how long a voter in a cold start listens for others, which call many times a second.
 const greetingTime = time.Second
 
-// startsCold reports whether too few voters have followed a leader to show that the roster is current. It may have changed
-// since: each of the others may have an old disk, or have been down meanwhile.
+// startsCold reports whether this voter is starting, and hears from no leader that could show that the roster is current.
+// It may have changed since: each of the others may have an old disk, or have been out of reach meanwhile.
 func (c *core) startsCold() bool {
-	if c.raft != nil || !c.roster.votes(c.id) {
-		return false
-	}
-	warm := slices.DeleteFunc(c.healthyVoters(), func(p *peer) bool { return p.report.Cold || p.report.Standing != recovery.Sound })
-	return len(warm) < max(c.gather().Needed(), 1)
+	leads := func(p *peer) bool { return p.report.Standing == recovery.Sound && !p.report.NotLeading }
+	return c.raft == nil && c.roster.votes(c.id) && !slices.ContainsFunc(c.healthyVoters(), leads)
 }
 
 // unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it

@@ -91,6 +91,8 @@ type report struct {
 	Format format.Level
 	// Cold is set until it has applied a sitting leader's batch in this run. See epoch.go.
 	Cold bool
+	// NotLeading is set unless it is the leader. Earlier releases do not say.
+	NotLeading bool
 	// LacksKeys is set until it has copied the idempotency keys that it never applied.
 	LacksKeys bool
 	// Least is the lowest need that its disk has room for. See room.go.
