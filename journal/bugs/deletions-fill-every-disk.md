@@ -22,3 +22,5 @@ State: fixed.
 **Cost.** Deletions and schemas can now be refused. Writes stop sooner, by the size of the delta and of the largest base. A voter that is short of space refuses its region's writes, where it used to stop and be passed over. A voter's report has one more field, and there is one more refusal, which an earlier release shows as `UNAVAILABLE`. Disks under 2.5 GB get smaller write buffers.
 
 **Tests.** `TestAFloodOfDeletionsLeavesRoomForARevocationAndItsSpaceComesBack`, `TestWritesStopBeforeAMajorityOfDisksIsFullAndGoOnOnceTheLogIsTrimmed`, `TestACompactionThatDoesNotFitWaits`, `TestACrampedStoreFreesItsHistoryWithoutTakingMoreSpace` and `TestTheLastOfADiskIsRationedToRevocations` each fail without their part of the fix. The tester's script was lost. One written from its report stops the processes in all three ways before the fix, and passes after it.
+
+In one further run, a node of 300 MB was filled, and then all its 84,600 long rows were deleted. It took writes again after 3 minutes, and had 254 MB free after 20. Just before that it briefly refused them again, while a sweep took space for its tombstones. A voter's recovery by trimming was shown only on the simulated clock.
