@@ -40,7 +40,7 @@ func (c *core) unheard() (names []string) {
 // listening reports whether a cold start is still giving others the time to call.
 func (c *core) listening() bool {
 	reachable := c.config.Endpoint != nil && !c.config.Private
-	return reachable && c.roster.Index > 0 && c.uptime() < greetingTime && c.startsCold()
+	return reachable && c.members.Index > 0 && c.uptime() < greetingTime && c.startsCold()
 }
 
 // outgrown reports whether Raft would let this voter lead alone, although the members are known to have changed since.
