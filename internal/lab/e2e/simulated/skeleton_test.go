@@ -96,6 +96,12 @@ func (m *meshed) importRows() *replica.Snapshot {
 
 func (m *meshed) state() skeleton.State { return m.asker.Node.Engine.Stats().Skeleton }
 
+// crashAsker has the asker need a transfer. Had it lost the schema too, it might get its whole skeleton from the log.
+func (m *meshed) crashAsker() {
+	must(m.asker.Node.Replica.Store().Sync())
+	m.asker.Crash()
+}
+
 // slowPeers delays all that the asker hears from other nodes, but not the log.
 func (m *meshed) slowPeers(delay time.Duration) {
 	for _, p := range m.Nodes[1:] {
@@ -159,7 +165,7 @@ func TestSearchesFromBothEndsAreRightAsLabelsAreFloodedAndRecomputed(t *testing.
 
 func TestChecksAreRightWhileTheSkeletonIsInTransit(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
-		m.asker.Crash()
+		m.crashAsker()
 		m.slowPeers(200 * time.Millisecond)
 		m.asker.Start()
 		m.Await("the transfer", func() bool { return m.asker.Node.Replica.Ready() })
@@ -205,7 +211,7 @@ func TestTheSkeletonFollowsImports(t *testing.T) {
 func TestABusyNodeHoldsChecksBeforeAnImportOnlyAsThePromisesAllow(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
 		// A skeleton that took long to get waits long for an import: here, for longer than a check may be stale.
-		m.asker.Crash()
+		m.crashAsker()
 		heal := cutOff(m.Cluster, m.asker)
 		m.asker.Start()
 		time.Sleep(2500 * time.Millisecond)
