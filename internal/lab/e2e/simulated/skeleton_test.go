@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -164,7 +165,12 @@ func TestSearchesFromBothEndsAreRightAsLabelsAreFloodedAndRecomputed(t *testing.
 }
 
 func TestChecksAreRightWhileTheSkeletonIsInTransit(t *testing.T) {
-	inMesh(t, testcluster.Options{}, func(m *meshed) {
+	// A write that happened to ask the slow node for an object's size could outlast the transfer.
+	unmeasured := func(c *node.Config) {
+		c.Thresholds.Limits = list.DefaultLimits
+		c.Thresholds.Limits.ObjectBytes = 1 << 60
+	}
+	inMesh(t, testcluster.Options{Configure: unmeasured}, func(m *meshed) {
 		m.crashAsker()
 		m.slowPeers(200 * time.Millisecond)
 		m.asker.Start()
