@@ -1,0 +1,18 @@
+# Sustained writes fail checks
+
+State: open. X24.
+
+**Found by** earlier tests and a reading of the journal and documents.
+
+**How it showed.** One node on four cores, with its memory capped, took 20,000 writes/s beside 120,000 checks/s. At 0d57b4c it failed 0.3% of checks in five minutes and 24% in ten ([delta.md](../delta.md)). No answer was wrong.
+
+**Cause.** Writers are slowed by the debt of merges, and hardly by a lack of processors. A busy node's limit never falls below that for an eighth of its cores, and that admits more writes than those cores can apply.
+The data also grows by up to a half in the ten minutes, and the cap does not, so lists go to disk and each check costs more.
+
+**Fix.** None. [The door on writes](write-flood.md) bounds what the log is offered, and this load is within what the log can take. The first 75 s [are as they were](../cost-of-the-fixes.md).
+A run of ten minutes on one core, with a quarter of the data and of both rates, failed 35% of checks. Other work shared that core, so it shows only that the bug remains.
+
+**Considered, and not built.** A limit that halves while the node has no spare processor, or refuses checks. The leader keeps the whole cluster to its nodes' limits. So one key's flood of checks on two nodes would then hold up every revocation, which is worse than refusing some of those checks.
+A floor under that limit would have to be above the brief's rate of writes, and would then not help here. Cheaper writes and merges are speed work.
+
+**Test.** `TestANodeWithNoSpareCoreAsksForNoMoreWritesThanItCanAfford` shows the first cause, and is expected to fail.
