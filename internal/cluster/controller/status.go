@@ -147,11 +147,14 @@ func (s *Controller) regionStatus(ctx context.Context, routes *replica.Routes, r
 		if contact.Format == 0 { // It would leave out which of its neighbours have been upgraded.
 			return s.describeRegion(ctx, routes, region.Name)
 		}
-		ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+		asking, cancel := context.WithTimeout(ctx, 2*reportTimeout)
 		defer cancel()
-		status, err := mesh.Call[struct{}, RegionStatus](ctx, s.config.Endpoint, mesh.Named(contact.Name, routes.Placement.Member(contact.Name).Addr), regionMethod, struct{}{})
+		status, err := mesh.Call[struct{}, RegionStatus](asking, s.config.Endpoint, mesh.Named(contact.Name, routes.Placement.Member(contact.Name).Addr), regionMethod, struct{}{})
 		if err == nil && status.Name == region.Name {
 			return status
+		}
+		if contact.Placement == 0 { // It has started without the log, and does not know its neighbours.
+			return s.describeRegion(ctx, routes, region.Name)
 		}
 	}
 	status := RegionStatus{Name: region.Name, Uncovered: ident.AllSlots()}

@@ -143,6 +143,12 @@ func diagnoseLog(r *Report) []string {
 			problems = append(problems, fmt.Sprintf("Voter %s is more than a second behind the log.", v.Name))
 		}
 	}
+	for _, v := range r.seconds {
+		if !v.Reachable {
+			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s, and a swap in its region has not finished. "+
+				"Start it, or run `pemba voter remove`.", v.Name, v.Address))
+		}
+	}
 	for _, g := range idle {
 		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(g.names), g.reason))
 	}

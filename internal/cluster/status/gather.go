@@ -76,7 +76,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 
 	report := &Report{
 		SeenFrom: g.config.Name, Leader: log.Leader, Revision: uint64(head.Revision), majorityAfter: log.majorityAfter,
-		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
+		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split, seconds: log.seconds,
 		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
@@ -127,6 +127,8 @@ type Log struct {
 	// Voters is keyed by region. Of a voter and the one that is replacing it, it has the first.
 	Voters map[string]*Voter
 
+	// seconds holds the others of such pairs.
+	seconds []*Voter
 	// split says how the voters show that they keep more than one log, or is empty.
 	split string
 	// majorityAfter is how long a majority of them took to answer, or zero if none did.
@@ -221,7 +223,11 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
 		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
-		log.Voters[region] = cmp.Or(log.Voters[region], v)
+		if log.Voters[region] == nil {
+			log.Voters[region] = v
+		} else {
+			log.seconds = append(log.seconds, v)
+		}
 		if s := a.statuses[i]; s != nil {
 			if s.Name == m.Name || m.Name == "" {
 				v.describe(s, a.heardAt[i])

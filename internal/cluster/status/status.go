@@ -35,6 +35,7 @@ type Report struct {
 	schema        *schema.Schema
 	restoring     bool
 	split         string
+	seconds       []*Voter
 }
 
 // Program is what a process runs. It is unknown unless the process answers.

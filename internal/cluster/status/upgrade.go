@@ -25,6 +25,11 @@ func (r *Report) describeUpgrade() string {
 			}
 		}
 	}
+	for _, v := range r.seconds {
+		if v.Format < format.Newest {
+			awaited = append(awaited, v.Name)
+		}
+	}
 	if len(awaited) == 0 {
 		return fmt.Sprintf("Every member has been upgraded, and the cluster is about to turn to format %d.", format.Newest)
 	}

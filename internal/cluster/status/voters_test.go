@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -82,5 +83,43 @@ func TestTwoLeadersShow(t *testing.T) {
 		defer alone.Close()
 		time.Sleep(2 * time.Second)
 		report(t, cluster.Nodes[0], "more than one leader")
+	})
+}
+
+func TestADeadReplacementInTheSameRegionIsNamed(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		old := cluster.Voters[2]
+		fresh := cluster.ListVoter(old.Name+"2", old.Name+"2", old.Region, old)
+		fresh.Start()
+		for _, other := range []*testcluster.Process{cluster.Voters[0], cluster.Voters[1], old} {
+			cluster.Network.Cut(other.Name, fresh.Name) // It never catches up.
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if err := cluster.Admin().Reseat(ctx, voter.Reseat{Add: &fresh.Seat, Remove: old.Name}); err == nil {
+			t.Fatal("the swap ended")
+		}
+		fresh.Stop()
+		report(t, cluster.Nodes[0], "!Nothing is wrong", "Voter "+fresh.Name+" does not answer")
+	})
+}
+
+func TestARegionWhoseNodesRestartInAnOutageIsNotCalledDown(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, v := range cluster.Voters {
+			v.Stop()
+		}
+		cluster.Nodes[2].Stop()
+		cluster.Nodes[2].Start()
+		time.Sleep(10 * time.Second)
+		report(t, cluster.Nodes[0], "!the region is down", "Refusing checks until the log works again")
+	})
+}
+
+func TestRemovingAVoterWithNoNameFails(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		if err := cluster.Admin().Reseat(t.Context(), voter.Reseat{}); err == nil {
+			t.Error("nobody was said to have left the log")
+		}
 	})
 }

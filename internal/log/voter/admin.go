@@ -3,6 +3,7 @@ package voter
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +84,9 @@ func (a Admin) Survey(ctx context.Context) (found []Status) {
 // Reseat changes the members, and waits until that is complete. The log carries on with a change that it has
 // begun even if this call ends.
 func (a Admin) Reseat(ctx context.Context, r Reseat) error {
+	if r == (Reseat{}) {
+		return errors.New("name the voter to remove")
+	}
 	if r.Add != nil {
 		if s, err := adminCall[Status](ctx, a, r.Add.Addr, statusMethod, struct{}{}); err != nil {
 			return fmt.Errorf("start voter %s first: %w", r.Add.Name, err)

@@ -100,6 +100,22 @@ func TestKeysChangeWithoutRestart(t *testing.T) {
 	})
 }
 
+func TestAKeyFileThatIsCutToNothingIsAnError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-only secret\n")
+		keys, err := NewKeyring("", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		save(t, path, "")
+		time.Sleep(3 * pollInterval)
+		if e := keys.FileErrors(); !strings.Contains(e.Summary, "no client key") {
+			t.Errorf("got %+v", e)
+		}
+	})
+}
+
 func TestRemovalTakesEffectWhateverElseIsWrong(t *testing.T) {
 	const stays = "web read-only stays\n"
 	for name, c := range map[string]struct {

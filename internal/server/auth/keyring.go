@@ -63,11 +63,8 @@ func NewKeyring(secret, path string) (*Keyring, error) {
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
-	switch keys, bad := r.load(r.first); {
-	case bad.Count > 0:
+	if _, bad := r.load(r.first); bad.Count > 0 {
 		return nil, errors.New(bad.Summary)
-	case keys == 0:
-		return nil, errors.New("no client key is set, so no client could connect: give a key, or a key file with at least one")
 	}
 	return r, nil
 }
@@ -118,6 +115,9 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 		if err := r.addLine(next, line, i == len(lines)-1); err != nil {
 			bad.add(fmt.Sprintf("key file %s, line %d: %v", r.path, i+1, err))
 		}
+	}
+	if len(next.keys) == 0 && bad.Count == 0 {
+		bad.add("no client key is set, so no client could connect: give a key, or a key file with at least one")
 	}
 	r.table.Store(next)
 	r.errors.Store(&bad)
