@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,8 @@ const (
 	scanBytes = maxReplyBytes
 	// rowBytes is what a row holds beyond its text: as a tuple, in the store's page, and as a message.
 	rowBytes = 640
+	// maxReplyValueBytes cuts an export's reply by what its contexts take once decoded, which may be 50 times their text.
+	maxReplyValueBytes = 16 << 20
 )
 
 // ReadRelationships streams the relationships that match a filter, each with a cursor.
@@ -39,7 +42,12 @@ func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc
 		return err
 	}
 	defer v.close()
+	values := budget.Part{Grant: budget.FromContext(stream.Context())}
+	defer values.Release()
 	return s.scan(stream.Context(), v, filter, int(req.GetOptionalLimit()), func(t tuple.Tuple) error {
+		if err := values.Resize(stream.Context(), contextValueBytes(t.Context)); err != nil {
+			return err
+		}
 		relationship, err := wire.Relationship(t)
 		if err != nil {
 			return err
@@ -71,19 +79,25 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 
 	var page []*v1.Relationship
 	var last tuple.Key
-	var sizeBytes int
+	var sizeBytes, valueBytes int
+	values := budget.Part{Grant: budget.FromContext(stream.Context())}
+	defer values.Release()
 	send := func() error {
 		response := &v1.ExportBulkRelationshipsResponse{Relationships: page, AfterResultCursor: v.cursor([]byte(s.Replica.CursorAfter(filter, last)))}
-		page, sizeBytes = nil, 0
+		page, sizeBytes, valueBytes = nil, 0, 0
 		return stream.Send(response)
 	}
 	err = s.scan(stream.Context(), v, filter, 0, func(t tuple.Tuple) error {
+		valueBytes += contextValueBytes(t.Context)
+		if err := values.Resize(stream.Context(), valueBytes); err != nil {
+			return err
+		}
 		relationship, err := wire.Relationship(t)
 		if err != nil {
 			return err
 		}
 		page, last, sizeBytes = append(page, relationship), t.Key, sizeBytes+replyBytes(t)
-		if len(page) < pageRows && sizeBytes < maxReplyBytes {
+		if len(page) < pageRows && sizeBytes < maxReplyBytes && valueBytes < maxReplyValueBytes {
 			return nil
 		}
 		return send()
@@ -120,12 +134,13 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 		return tuples, after, err
 	}
 	tuples, after, err := fetch(replica.Cursor(v.after), cmp.Or(limit, firstScanRows))
-	for seen := len(tuples); err == nil && limit == 0 && after != ""; seen += len(tuples) {
+	most := cmp.Or(limit, math.MaxInt)
+	for seen := len(tuples); err == nil && seen < most && after != ""; seen += len(tuples) {
 		err = s.pace.page(ctx, func() error {
 			fetched := tuples
 			var next errgroup.Group
 			next.Go(func() (err error) {
-				tuples, after, err = fetch(after, min(seen, maxScanRows, scanBytes/pages.meanBytes))
+				tuples, after, err = fetch(after, min(seen, most-seen, maxScanRows, scanBytes/pages.meanBytes))
 				return err
 			})
 			return cmp.Or(visitAll(fetched), next.Wait())
@@ -138,7 +153,7 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 }
 
 // scanCharge pays for the two pages that a scan holds: the one being sent, which an export has also made
-// into a message, and the one being fetched.
+// into a message, and the one being fetched. Whoever decodes a row's context pays for that.
 type scanCharge struct {
 	part budget.Part
 	// lastBytes is the cost of the last page fetched, and meanBytes the size of its average row.
@@ -152,7 +167,7 @@ func (c *scanCharge) expect(ctx context.Context, rows int) error {
 func (c *scanCharge) fetched(ctx context.Context, page []tuple.Tuple) error {
 	textBytes := 0
 	for i := range page {
-		textBytes += replyBytes(page[i]) + contextValueBytes(page[i].Context)/2
+		textBytes += replyBytes(page[i])
 	}
 	before := c.lastBytes
 	c.lastBytes, c.meanBytes = len(page)*rowBytes+2*textBytes, textBytes/max(1, len(page))

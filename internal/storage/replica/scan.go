@@ -15,7 +15,7 @@ import (
 
 const (
 	scanMethod = "replica.scan"
-	// maxPageBytes ends one node's page early, so that large contexts cannot outgrow a frame.
+	// maxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
 	maxPageBytes = 4 << 20
 	// growAfterRows is the count at which a page looks likely to fill, and gets all its room at once.
 	growAfterRows = 32
@@ -51,7 +51,7 @@ func (r *Replica) ScanHeld(ctx context.Context, snapshot *Snapshot, filter tuple
 }
 
 // Scan returns the first limit unexpired relationships after the cursor that match the filter, wherever they
-// are held. If it returns fewer, the scan is complete. Every node gives the same order.
+// are held. It returns fewer if they are long, so only an empty cursor ends the scan. Every node gives the same order.
 //
 // Each holder is first asked for a little more than its even share of the page. The pages are merged in
 // order of position, and only a holder whose page runs out is asked for more, twice as much each time.
@@ -74,8 +74,9 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 		inHand += len(s.rows)
 	}
 	tuples := make([]tuple.Tuple, 0, min(inHand, limit))
+	sizeBytes := 0
 	for last := request.After; err == nil && len(sources) > 0; {
-		if len(tuples) >= limit {
+		if len(tuples) >= limit || sizeBytes >= maxPageBytes {
 			return tuples, Cursor(last), nil
 		}
 		// The least position is known only when every source has a row in hand.
@@ -92,6 +93,7 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 		// After a failover two sources may hold the same row.
 		if first := &least.rows[0]; bytes.Compare(first.position, last) > 0 {
 			tuples, last = append(tuples, first.tuple), first.position
+			sizeBytes += first.sizeBytes()
 		}
 		if least.rows = least.rows[1:]; least.exhausted() {
 			sources = slices.DeleteFunc(sources, (*source).exhausted)
@@ -112,6 +114,10 @@ type source struct {
 type scanned struct {
 	position row.Position
 	tuple    tuple.Tuple
+}
+
+func (s *scanned) sizeBytes() int {
+	return len(s.position) + s.tuple.SizeBytes() + len(s.tuple.Context)
 }
 
 func (s *source) exhausted() bool { return len(s.rows) == 0 && s.next == nil }
@@ -194,7 +200,7 @@ func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage,
 			}
 			positions = append(positions, position...)
 			page.local = append(page.local, scanned{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
-			sizeBytes += len(position) + t.SizeBytes() + len(t.Context)
+			sizeBytes += page.local[len(page.local)-1].sizeBytes()
 			page.More = len(page.local) >= request.Limit || sizeBytes >= maxPageBytes
 			return !page.More
 		})
