@@ -34,7 +34,15 @@ func (c *core) write(w raftlog.Write) { c.unwritten = append(c.unwritten, diskWr
 
 // store queues what Raft asks to have written.
 func (c *core) store(m *raftpb.Message) {
-	w := diskWrite{Write: raftlog.Write{Entries: m.GetEntries()}, responses: m.GetResponses()}
+	w := diskWrite{Write: raftlog.Write{Entries: m.GetEntries()}}
+	for _, r := range m.GetResponses() {
+		// A pre-vote promises nothing. Held behind a slow sync, those for all the voters in line would leave together, and split the vote.
+		if r.GetType() == raftpb.MsgPreVoteResp && !r.GetReject() && r.GetTo() != c.id {
+			c.sendRaft(r)
+		} else {
+			w.responses = append(w.responses, r)
+		}
+	}
 	if m.Term != nil {
 		w.HardState = &raftpb.HardState{Term: m.Term, Vote: m.Vote, Commit: m.Commit}
 		w.Sync = raft.MustSync(w.HardState, c.log.HardState(), 0)

@@ -18,8 +18,14 @@ const greetingTime = time.Second
 // startsCold reports whether this voter is starting, and hears from no leader that could show that the roster is current.
 // It may have changed since: each of the others may have an old disk, or have been out of reach meanwhile.
 func (c *core) startsCold() bool {
-	leads := func(p *peer) bool { return p.report.Standing == recovery.Sound && !p.report.NotLeading }
-	return c.raft == nil && c.roster.votes(c.id) && !slices.ContainsFunc(c.healthyVoters(), leads)
+	if c.raft != nil || !c.roster.votes(c.id) {
+		return false
+	}
+	// A leader that has been frozen believes in itself for a while, so its word needs that of enough voters that stayed up.
+	s := c.gather()
+	term, _ := s.Floor()
+	leads := func(p *peer) bool { return !p.report.NotLeading && p.report.Term == term }
+	return s.Witnesses(recovery.Sound) < s.Needed() || !slices.ContainsFunc(c.healthyVoters(), leads)
 }
 
 // unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it

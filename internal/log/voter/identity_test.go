@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -201,6 +202,45 @@ func TestOldDisksAndAVoterThatMissedTheGrowthDoNotLead(t *testing.T) {
 			g.mustHold(first[0], revision, "kept")
 		})
 	}
+}
+
+// The leader of the first three is frozen with its machine, and wakes believing that it leads.
+func TestAFrozenLeaderOfThePastDoesNotVouchForOldDisks(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(6 * time.Second)
+		frozen, others := g.split()
+		old := []*vfs.MemFS{others[0].copyDisk(), others[1].copyDisk()}
+		g.members = []Member{others[0].member, frozen.member, others[1].member} // The operator asks the first and the last.
+		asleep, wake := context.WithCancel(g.Context())
+		defer wake()
+		frozen.post(g.Context(), func(c *core) {
+			<-asleep.Done()
+			for _, p := range c.peers {
+				p.epoch++ // Its connections were dropped, with all that was on its way.
+			}
+		})
+		heal := g.cut([]*host{frozen}, others)
+		for _, newcomer := range netem.Regions()[3:] {
+			g.network.Cut(newcomer, frozen.machine())
+		}
+		time.Sleep(10 * time.Second)
+		g.grow(5)
+		revision := g.write(g.hosts[4], "kept")
+		time.Sleep(time.Second)
+		g.kill(others[0], others[1], g.hosts[3], g.hosts[4])
+		others[0].disk, others[1].disk = old[0], old[1]
+		g.start(others...)
+		heal()
+		time.Sleep(2 * time.Second)
+		wake()
+		time.Sleep(5 * time.Second)
+		g.mustNotWrite(others...)
+		for _, newcomer := range g.hosts[3:] {
+			g.network.Heal(newcomer.machine(), frozen.machine())
+			g.start(newcomer)
+		}
+		g.mustHold(others[0], revision, "kept")
+	})
 }
 
 // One machine is put back from when the log had two voters, with its list of them, and the other of those has lost its disk.

@@ -36,7 +36,7 @@ func (c *core) stalled() bool { return c.busyTime() > slowDiskTime }
 func (c *core) majoritysSyncTime() (time.Duration, bool) {
 	times := []time.Duration{c.syncTime()}
 	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound {
+		if p.report.Standing == recovery.Sound && !p.doubted {
 			times = append(times, p.report.SyncTime)
 		}
 	}
