@@ -8,7 +8,7 @@ State: fixed. Caused in this round, and never released.
 
 **Cause.** A disk that heard of a later one marked itself as having lost entries ([old-machine-unseats-replacement](old-machine-unseats-replacement.md)). An empty disk gets its number as it starts, before it can have acknowledged anything.
 
-**Fix.** A claim also carries the latest disk that has taken part in Raft, which a voter writes down as it rejoins and the others pass on. Only that condemns an earlier disk.
+**Fix.** A claim also carries the latest disk that has taken part in Raft, which a voter declares once it has rejoined and the others pass on. Only that condemns an earlier disk.
 
 **Tried and dropped.** Both were ruled out on paper. Never marking the disk would let a replaced one stand in for its replacement. Raising the disk's number only as Raft starts would let a run that was paused there come back after its successor.
 

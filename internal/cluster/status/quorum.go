@@ -56,7 +56,7 @@ func (q quorum) electing() bool {
 // remedy says what a log that lacks a majority is waiting for.
 func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
-	able := q.names(func(v *Voter) bool { return v.Reachable && (!v.Unvouched || q.couldVouchFor(v)) })
+	able := q.names(func(v *Voter) bool { return v.Reachable && !v.awaiting && (!v.Unvouched || q.couldVouchFor(v)) })
 	switch {
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))

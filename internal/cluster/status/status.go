@@ -102,6 +102,8 @@ type Voter struct {
 	// starting says that it has only just started.
 	starting  bool
 	testimony recovery.Report
+	// awaiting says that it waits for a voter that is no member.
+	awaiting bool
 	// wrongTime is what it knows to be wrong with the log's time.
 	wrongTime string
 }

@@ -116,6 +116,21 @@ func TestARegionWhoseNodesRestartInAnOutageIsNotCalledDown(t *testing.T) {
 	})
 }
 
+func TestAColdStartThatWaitsForANewVoterIsNotSaidToEndByItself(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		first := slices.Clone(cluster.Voters)
+		cluster.ListVoter("spare", "spare", first[2].Region, first[2])
+		for _, v := range first {
+			v.Stop()
+		}
+		for _, v := range first {
+			v.Start()
+		}
+		time.Sleep(15 * time.Second)
+		report(t, cluster.Nodes[0], "must hear from spare", "That does not end by itself")
+	})
+}
+
 func TestRemovingAVoterWithNoNameFails(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
 		if err := cluster.Admin().Reseat(t.Context(), voter.Reseat{}); err == nil {

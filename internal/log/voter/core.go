@@ -119,6 +119,7 @@ func (c *core) tick() {
 	c.tickRoom()
 	c.survey()
 	if c.raft != nil {
+		c.useDisk()
 		c.checkRoster()
 		c.tickElection()
 		c.tickRequests()

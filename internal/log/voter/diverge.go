@@ -29,17 +29,31 @@ func (c *core) startsCold() bool {
 }
 
 // unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it
-// has changed. They are the others that are listed, that have called, or that were being added.
-func (c *core) unheard() (names []string) {
+// has changed. Another voter may have a newer list of them than this one.
+func (c *core) unheard() []string {
+	if !c.startsCold() {
+		return nil
+	}
+	names := c.awaited()
+	for _, p := range c.healthyVoters() {
+		names = append(names, p.report.Awaits...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// awaited names the unheard that this voter knows of: those that are listed, that were being added, or that have called lately.
+func (c *core) awaited() (names []string) {
 	if !c.startsCold() {
 		return nil
 	}
 	for _, p := range c.peers {
-		if p.report == nil && !c.roster.votes(p.id) {
+		_, seated := c.roster.seat(p.id)
+		listed := slices.ContainsFunc(c.config.Members, func(m Member) bool { return m.Name == p.Name })
+		if p.report == nil && !c.roster.votes(p.id) && (listed || seated || c.uptime()-p.activeAt < unseatedTime) {
 			names = append(names, p.Name)
 		}
 	}
-	slices.Sort(names)
 	return names
 }
 

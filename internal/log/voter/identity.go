@@ -180,19 +180,20 @@ func (c *core) hearUse(heard claim) {
 	if heard.Used <= held.Used {
 		return
 	}
-	if held.Voter == c.id && c.raft == nil {
+	if held.Voter == c.id && c.raft == nil && heard.Used != held.Disk {
 		c.standing = recovery.Lossy
 	}
 	held.Used = heard.Used
 	c.setClaim(held)
 }
 
-// useDisk returns the note that must be on the disk before Raft starts.
-func (c *core) useDisk() []byte {
-	own := c.claims.of(c.id)
-	own.Used = own.Disk
-	c.setClaim(own)
-	return c.noted
+// useDisk says that this disk takes part in Raft. It waits for the cluster's name, without which voters that have founded
+// another by mistake would be believed.
+func (c *core) useDisk() {
+	if own := c.claims.of(c.id); own.Used < own.Disk && c.machine.Cluster.Name != [8]byte{} {
+		own.Used = own.Disk
+		c.setClaim(own)
+	}
 }
 
 // superseded reports whether this run must still leave its name to a later disk. Once no voter has heard from that for

@@ -243,6 +243,30 @@ func TestAFrozenLeaderOfThePastDoesNotVouchForOldDisks(t *testing.T) {
 	})
 }
 
+// Only the empty voter has been told of the two that were added, and the others must wait with it.
+func TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		stale, emptied, resting := g.hosts[0], g.hosts[1], g.hosts[2]
+		old := stale.copyDisk()
+		g.kill(resting)
+		g.grow(5)
+		revision := g.write(g.hosts[4], "kept")
+		time.Sleep(time.Second)
+		g.kill(g.hosts...)
+		stale.disk = old
+		wipe(emptied)
+		g.start(emptied)
+		all := g.members
+		g.members = all[:3]
+		g.start(stale, resting)
+		g.members = all
+		time.Sleep(5 * time.Second)
+		g.mustNotWrite(stale, resting)
+		g.start(g.hosts[3:]...)
+		g.mustHold(stale, revision, "kept")
+	})
+}
+
 // One machine is put back from when the log had two voters, with its list of them, and the other of those has lost its disk.
 func TestAVoterThatOldMembersVouchedForIsASuspectAgain(t *testing.T) {
 	for _, oldList := range []int{0, 1} {
@@ -290,6 +314,42 @@ func TestAStartOnEmptyFoldersThatCameToNothingLeavesTheDisksSound(t *testing.T) 
 			g.mustHold(mistaken[0], revision, "kept")
 		})
 	}
+}
+
+func TestFoundersOnEmptyFoldersLeaveTheRealDisksSound(t *testing.T) {
+	for after := 300 * time.Millisecond; after < time.Second; after += 200 * time.Millisecond {
+		withGroup(t, 3, func(g *group) {
+			revision := g.write(g.hosts[0], "kept")
+			g.kill(g.hosts...)
+			disks := []*vfs.MemFS{g.hosts[0].disk, g.hosts[1].disk, g.hosts[2].disk}
+			wipe(g.hosts...)
+			g.start(g.hosts...)
+			time.Sleep(after)
+			for i, h := range g.hosts {
+				g.kill(h)
+				h.disk = disks[i]
+				g.start(h)
+				time.Sleep(300 * time.Millisecond)
+			}
+			g.mustHold(g.hosts[0], revision, "kept")
+		})
+	}
+}
+
+func TestAColdStartDoesNotWaitForARemovedVoterThatOnlyAnOldRosterNames(t *testing.T) {
+	withGroup(t, 4, func(g *group) {
+		lagging, removed := g.hosts[1], g.hosts[2]
+		g.kill(lagging)
+		fresh := g.addHost("fresh", removed.member.Region)
+		g.members[2] = fresh.member
+		g.start(fresh)
+		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: removed.member.Name}))
+		revision := g.write(g.hosts[0], "kept")
+		time.Sleep(time.Second)
+		g.kill(g.hosts...)
+		g.start(g.hosts[0], lagging, fresh)
+		g.mustHold(lagging, revision, "kept")
+	})
 }
 
 // Only the replacement has a write. The disk that it replaced must not stand in for it, whatever has had the name since.

@@ -139,10 +139,7 @@ func (c *core) complain() {
 // rejoin starts Raft, in a term in which this voter will not vote, since it may have done so already.
 func (c *core) rejoin(term uint64, floor recovery.Position, founding bool) {
 	hard := c.log.HardState()
-	w := raftlog.Write{
-		Sync: true, Note: c.useDisk(),
-		HardState: &raftpb.HardState{Term: new(max(term, recovery.Founding.Term)), Vote: new(c.id), Commit: new(hard.GetCommit())},
-	}
+	w := raftlog.Write{Sync: true, HardState: &raftpb.HardState{Term: new(max(term, recovery.Founding.Term)), Vote: new(c.id), Commit: new(hard.GetCommit())}}
 	if hard.GetTerm() == term && hard.GetVote() != raft.None {
 		w.HardState.Vote = hard.Vote
 	}
@@ -302,7 +299,7 @@ func (c *core) problem() string {
 		return fmt.Sprintf("voter %s is not a member of the log; `pemba voter add` makes it one", c.self.Name)
 	case len(c.unheard()) > 0:
 		return fmt.Sprintf("voter %s has a disk that may be a copy from before the voters changed, so it must hear from %s. If they are gone for good, "+
-			"take them out of its list, and if that is not enough run `pemba voter override`",
+			"take them out of every voter's list, and if that is not enough run `pemba voter override`",
 			c.self.Name, strings.Join(c.unheard(), ", "))
 	case c.raft == nil && c.roster.onlyVoter(c.id):
 		return fmt.Sprintf("voter %s is starting", c.self.Name)

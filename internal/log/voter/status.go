@@ -31,6 +31,8 @@ type Status struct {
 	CopyingKeys bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
+	// Awaiting is set while it waits for one that is outside the roster.
+	Awaiting bool
 	// Testimony is what it tells a voter that has restarted.
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
@@ -72,7 +74,7 @@ func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.stranded(), Testimony: c.ownReport(), CopyingKeys: c.keys.Incomplete() != 0,
+		Unvouched: c.stranded(), Awaiting: len(c.unheard()) > 0, Testimony: c.ownReport(), CopyingKeys: c.keys.Incomplete() != 0,
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
 		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}

@@ -93,6 +93,8 @@ type report struct {
 	Cold bool
 	// NotLeading is set unless it is the leader. Earlier releases do not say.
 	NotLeading bool
+	// Awaits names those outside the roster that its cold start waits for.
+	Awaits []string
 	// LacksKeys is set until it has copied the idempotency keys that it never applied.
 	LacksKeys bool
 	// Least is the lowest need that its disk has room for. See room.go.

@@ -1,0 +1,15 @@
+# A voter that was waiting for others vouched for one that did not know of them
+
+State: fixed. A case of X49, found in this round.
+
+**Found by** an independent tester (a model), working on the fixes of voters' recovery.
+
+**How it showed.** A log grew from three to five while one voter was cut off. After a loss of power, a second came back from an old image with its old config, and the third with an empty disk and the present one. The first two elected a leader, and a revoked user was allowed.
+
+**Cause.** The empty voter waited for the two new ones, but counted as present for the others, who had never heard of them.
+
+**Fix.** A voter's report names those that it waits for, and the others wait for them too.
+
+**Cost.** One config that lists a removed voter holds up everyone's cold start.
+
+**Test.** `TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor` fails without the fix.
