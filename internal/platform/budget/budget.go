@@ -160,7 +160,10 @@ func (b *Budget) roomLeft() int {
 func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
 	free, room := b.limitBytes-b.usedBytes, b.roomLeft()
 	if a.kind > Checks {
-		free, room = free-b.limitBytes/8, room-keptBytes/2
+		free, room = free-b.limitBytes/8, room-keptBytes/4
+	}
+	if a.kind > Writes {
+		room -= keptBytes / 4
 	}
 	switch {
 	case n != awaited:

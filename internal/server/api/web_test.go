@@ -80,6 +80,18 @@ func fill(t *testing.T, node *testcluster.Process, kind budget.Kind, leftBytes i
 	grant.Return(leftBytes)
 }
 
+func TestAJSONImportsMessageStopsAtTheLimit(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		const empty = `{"relationships": []}`
+		for over, want := range []int{http.StatusOK, http.StatusBadRequest} {
+			message := "{" + strings.Repeat(" ", 16<<20-len(empty)+over) + empty[1:]
+			if status, _ := webOf(t, cluster.Nodes[0], false).post("/v1/relationships/importbulk", strings.NewReader(message)); status != want {
+				t.Errorf("a message of %d bytes got %d", len(message), status)
+			}
+		}
+	})
+}
+
 func TestJSONOverHTTP2IsChargedToItsOwnKind(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
 		fill(t, cluster.Nodes[0], budget.Reads, 0)

@@ -88,6 +88,13 @@ func (x *exchange) charge() error {
 	return x.refusal
 }
 
+func (x *exchange) checkSize(messageBytes int64) error {
+	if messageBytes > x.cfg.MaxMessageBytes {
+		return fmt.Errorf("a message is larger than the limit of %d bytes", x.cfg.MaxMessageBytes)
+	}
+	return nil
+}
+
 // discardBody reads past a refused message, since many clients look at no response until they have sent it all.
 func (x *exchange) discardBody() {
 	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))
@@ -98,8 +105,8 @@ func (x *exchange) Read(p []byte) (int, error) {
 	if err := x.charge(); err != nil {
 		return 0, err
 	}
-	if x.messageBytes > x.cfg.MaxMessageBytes {
-		return 0, fmt.Errorf("a message is larger than the limit of %d bytes", x.cfg.MaxMessageBytes)
+	if err := x.checkSize(x.messageBytes); err != nil {
+		return 0, err
 	}
 	// Deadlines fail only where the transport has none. One left set would end a long response.
 	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))

@@ -57,6 +57,9 @@ func (d *decoder) Decode(message any) error {
 	case err != nil:
 		return err
 	}
+	if err := d.exchange.checkSize(int64(len(text))); err != nil { // Its last read may have passed the limit.
+		return err
+	}
 	switch message.(type) {
 	case *v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
 		if d.pieces = piecesOf(text); d.pieces == nil {
