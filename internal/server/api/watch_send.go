@@ -40,9 +40,6 @@ func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]c
 	var events []event
 	var last tuple.Revision
 	sift := func() error {
-		if err := held.Resize(ctx, budget.Copies*sizeBytes); err != nil {
-			return err
-		}
 		records, err := decode()
 		if err != nil {
 			return err
@@ -51,7 +48,8 @@ func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]c
 		events, err = w.eventsOf(records)
 		return err
 	}
-	err := held.Resize(ctx, sizeBytes)
+	// All is charged in one step. A watcher that waited for more in its turn would wait for those that queue behind it.
+	err := held.Resize(ctx, budget.Copies*sizeBytes)
 	switch {
 	case err != nil:
 	case sizeBytes*(1+len(w.filters)/filtersPerDecode) < briefBytes:

@@ -89,3 +89,23 @@ func TestAWatchResumesToTheDeletionsOfADroppedRelation(t *testing.T) {
 		wantError(t, err, codes.FailedPrecondition, "UNKNOWN_RELATION_OR_PERMISSION", "guest")
 	})
 }
+
+func TestManyPromptWatchersDoNotStarveEachOther(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		bans := []*v1.RelationshipFilter{{ResourceType: "doc", OptionalRelation: "banned"}}
+		req := &v1.WatchRequest{OptionalStartCursor: c.MustWrite(testcluster.Touch(anaViews)), OptionalRelationshipFilters: bans}
+		watches := make([]grpc.ServerStreamingClient[v1.WatchResponse], 500)
+		for i := range watches {
+			watches[i] = must.Get(c.Watch(t.Context(), req))
+		}
+		time.Sleep(time.Second)
+		// One copy of this for each watcher fills their account, and decoding it is too little for an overdraft.
+		c.MustWrite(testcluster.Touch(numbered("doc:"+strings.Repeat("d", 250)+"%d#viewer@user:bob", 1000)...))
+		banned := c.MustWrite(testcluster.Touch("doc:plan#banned@user:ana"))
+		for i, watch := range watches {
+			if message, err := watch.Recv(); message.GetChangesThrough().GetToken() != banned.Token {
+				t.Fatalf("watcher %d got %v and %v", i, message, err)
+			}
+		}
+	})
+}
