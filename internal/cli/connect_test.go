@@ -22,8 +22,9 @@ func TestACommandLeavesANodeThatFreezes(t *testing.T) {
 			flags := clientFlags{endpoint: "127.0.0.1:1", key: testcluster.Key}
 			conn := must.Get(flags.dial(grpc.WithContextDialer(link.Dial)))
 			defer conn.Close()
-			conn.Connect()
-			nodes = append(nodes, conn)
+			if nodes = append(nodes, conn); link == links[0] { // As in a command, the other connects when it is first called.
+				conn.Connect()
+			}
 		}
 		time.Sleep(time.Second)
 		links[0].On.Store(true)

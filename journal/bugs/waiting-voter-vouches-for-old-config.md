@@ -9,7 +9,8 @@ State: fixed. A case of X49, found in this round.
 **Cause.** The empty voter waited for the two new ones, but counted as present for the others, who had never heard of them.
 
 **Fix.** A voter's report names those that it waits for, and the others wait for them too.
+The tester then lost the write again by starting the empty voter last, since its first report knew only its config's roster, and so waited for nobody. A voter that has not followed a leader now counts only once it knows the asker's roster.
 
 **Cost.** One config that lists a removed voter holds up everyone's cold start.
 
-**Test.** `TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor` fails without the fix.
+**Tests.** `TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor` and `TestAVoterThatKnowsOnlyALongerListIsNoWitness` each fail without their part.

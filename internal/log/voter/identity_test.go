@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -264,6 +265,23 @@ func TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor(t *testing.T)
 		g.mustNotWrite(stale, resting)
 		g.start(g.hosts[3:]...)
 		g.mustHold(stale, revision, "kept")
+	})
+}
+
+// The first report of an empty voter has its config's roster, by which it waits for nobody.
+func TestAVoterThatKnowsOnlyALongerListIsNoWitness(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		for listed, want := range map[int]int{3: 2, 4: 1} {
+			members := append(slices.Clone(g.members), Member{Name: "added"})[:listed]
+			present, err := g.hosts[0].await(g.Context(), func(c *core, w waiter) {
+				p := c.peers[g.hosts[1].member.id()]
+				p.report = &report{Roster: rosterOf(members), Cold: true}
+				w.answer(tuple.Revision(len(c.gather().Others)), nil)
+			})
+			if g.must(err); int(present.Revision) != want {
+				g.Errorf("with %d voters listed, %d others count", listed, present.Revision)
+			}
+		}
 	})
 }
 

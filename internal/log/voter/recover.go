@@ -62,12 +62,10 @@ func (c *core) gather() recovery.Survey {
 	for _, p := range c.healthyVoters() {
 		// Voters that were configured with different lists must not found a group between them.
 		sameGroup := p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster)
-		if sameGroup && !p.diverged() {
-			witness := p.report.Report
-			if p.report.Cold && p.report.Roster.Index < c.roster.Index { // It is about to find itself outdated.
-				witness.Standing = min(witness.Standing, recovery.Suspect)
-			}
-			s.Others = append(s.Others, witness)
+		// One that has yet to hear of this roster cannot say whether it is sound by it, or whom else it waits for.
+		unaware := p.report.Cold && p.report.Roster.Index < c.roster.Index && !p.report.Roster.sameNames(c.roster)
+		if sameGroup && !unaware && !p.diverged() {
+			s.Others = append(s.Others, p.report.Report)
 		}
 	}
 	return s

@@ -173,6 +173,32 @@ func TestTokensFromBeforeEpochsStayValidAndThoseLostAreRefused(t *testing.T) {
 	})
 }
 
+func TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags(t *testing.T) {
+	knownbug.Expect(t, "raise-refuses-calls", "a read was refused", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
+			c := cluster.Nodes[0].Client()
+			c.MustWriteSchema(testcluster.LedgerSchema)
+			c.MustWrite(testcluster.Touch(sharedPlan))
+			for _, source := range []*testcluster.Process{cluster.Voters[0], cluster.Nodes[0]} {
+				cluster.Network.Delay(source.Name, cluster.Nodes[1].Name, 300*time.Millisecond)
+			}
+			request := &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
+			var reader sync.WaitGroup
+			reader.Go(func() {
+				for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+					if _, err := must(c.ReadRelationships(t.Context(), request)).Recv(); err != nil {
+						t.Errorf("a read was refused: %v", err)
+						return
+					}
+				}
+			})
+			time.Sleep(2 * time.Second)
+			cluster.RaiseFormat()
+			reader.Wait()
+		})
+	})
+}
+
 func TestALeaderThatRaisesTheFormatBeginsTheEpochThatAnotherOwed(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.Nodes[0].Client()
