@@ -10,6 +10,6 @@ State: the deadlock is fixed, and was never released. Refusals remain with thous
 
 **Fix.** A watcher takes the whole charge in one step, before it queues. Nothing waits for memory in a watcher's turn.
 
-**Cost.** A queued watcher is charged for decoding that it has not begun, so the rest wait for memory and not for a turn. That wait ends after 2 s, so watchers whose decoding adds up to more than that can still be refused as overloaded, and must resume. On four cores, the script now serves all of 600 watchers in 2.2 s, but ends 1,031 of 2,000. No test shows that, since simulated decoding takes no time.
+**Cost.** A queued watcher is charged for decoding that it has not begun, so the rest wait for memory and not for a turn. That wait ends after 2 s, so watchers whose decoding adds up to more than that can still be refused as overloaded, and must resume. On four cores, the script now serves all of 600 watchers in 2.2 s, but ends 1,031 of 2,000.
 
-**Test.** `TestManyPromptWatchersDoNotStarveEachOther` fails without the fix. The script passes.
+**Test.** `TestManyPromptWatchersDoNotStarveEachOther` fails without the fix. The script passes. `TestWatchersWaitWhileTheirQueueMoves` shows what is left in the budget alone, and is expected to fail.

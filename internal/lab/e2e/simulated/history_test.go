@@ -179,6 +179,9 @@ func TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags(t *testing.T) {
 			c := cluster.Nodes[0].Client()
 			c.MustWriteSchema(testcluster.LedgerSchema)
 			c.MustWrite(testcluster.Touch(sharedPlan))
+			cluster.Voters[0].Stop() // As it is upgraded.
+			cluster.Voters[0].Start()
+			time.Sleep(5 * time.Second)
 			for _, source := range []*testcluster.Process{cluster.Voters[0], cluster.Nodes[0]} {
 				cluster.Network.Delay(source.Name, cluster.Nodes[1].Name, 300*time.Millisecond)
 			}
@@ -186,7 +189,11 @@ func TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags(t *testing.T) {
 			var reader sync.WaitGroup
 			reader.Go(func() {
 				for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-					if _, err := must(c.ReadRelationships(t.Context(), request)).Recv(); err != nil {
+					stream, err := c.ReadRelationships(t.Context(), request)
+					for err == nil {
+						_, err = stream.Recv()
+					}
+					if !errors.Is(err, io.EOF) {
 						t.Errorf("a read was refused: %v", err)
 						return
 					}
