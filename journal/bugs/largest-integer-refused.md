@@ -13,5 +13,4 @@ differed without being listed.
 `with`. Both wait for format 3, since an older node could not parse them. `isSubtreeOf` stays as it is, in agreement with `==`, and
 docs/compatibility.md lists it.
 
-**Test.** Two cases of `TestEval`, `TestSyntaxThatEarlierReleasesRefuseWaitsForItsFormat` and `TestNewSyntaxWaitsForTheUpgradeToFinish`. Both scripts
-pass.
+**Test.** Two cases of `TestEval`, `TestSyntaxThatEarlierReleasesRefuseWaitsForItsFormat` and `TestNewSyntaxWaitsForTheUpgradeToFinish`. The script for comments passes. That for integers stops at one of its controls, 2^62 as a number, which [is now refused](go-int64-context.md) since it may have been rounded.

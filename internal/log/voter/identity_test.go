@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -275,7 +276,10 @@ func TestAVoterThatKnowsOnlyALongerListIsNoWitness(t *testing.T) {
 			members := append(slices.Clone(g.members), Member{Name: "added"})[:listed]
 			present, err := g.hosts[0].await(g.Context(), func(c *core, w waiter) {
 				p := c.peers[g.hosts[1].member.id()]
-				p.report = &report{Roster: rosterOf(members), Cold: true}
+				p.report = &report{Roster: rosterOf(members), Cold: true, Report: recovery.Report{Standing: recovery.Sound}}
+				if c.gather().Witnesses(recovery.Sound) > 1 {
+					g.Error("a voter that has not heard of the roster counts as sound")
+				}
 				w.answer(tuple.Revision(len(c.gather().Others)), nil)
 			})
 			if g.must(err); int(present.Revision) != want {

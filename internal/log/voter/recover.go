@@ -63,9 +63,13 @@ func (c *core) gather() recovery.Survey {
 		// Voters that were configured with different lists must not found a group between them.
 		sameGroup := p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster)
 		// One that has yet to hear of this roster cannot say whether it is sound by it, or whom else it waits for.
-		unaware := p.report.Cold && p.report.Roster.Index < c.roster.Index && !p.report.Roster.sameNames(c.roster)
-		if sameGroup && !unaware && !p.diverged() {
-			s.Others = append(s.Others, p.report.Report)
+		unaware := p.report.Cold && p.report.Roster.Index < c.roster.Index
+		witness := p.report.Report
+		if unaware {
+			witness.Standing = min(witness.Standing, recovery.Suspect)
+		}
+		if sameGroup && (!unaware || p.report.Roster.sameNames(c.roster)) && !p.diverged() {
+			s.Others = append(s.Others, witness)
 		}
 	}
 	return s

@@ -5,13 +5,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -83,6 +86,36 @@ func TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions(t *testing.T) {
 		}
 		clients[0].MustWrite(removals)
 		c.Await("room for more", func() bool { return add(clients[1], 0, 500) })
+	})
+}
+
+func TestAWriteClaimsAnObjectOnlyIfAFewLikeItWouldFillThat(t *testing.T) {
+	withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+		r := c.Nodes[0].Node.Replica
+		for _, full := range []bool{false, true} {
+			if full {
+				for from := 0; from < fullRows*3/4; from += 1000 {
+					c.Nodes[0].Client().MustWrite(grants("big", from, 1000))
+				}
+			}
+			time.Sleep(time.Second)
+			p := change.Proposal{Body: change.Body{Updates: grants("big", fullRows, 100)}}
+			if must.Do(r.LimitGrowth(t.Context(), r.Head(), &p)); len(p.Absent) > 0 != full {
+				t.Errorf("with the object nearly full (%v), the write claims %v", full, p.Absent)
+			}
+		}
+	})
+}
+
+func TestALargeWriteHoldsUpNoOtherToAnEmptyObject(t *testing.T) {
+	knownbug.Expect(t, "large-writes-starve-one-object", "it claims the whole object", func(t *testing.T) {
+		withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+			time.Sleep(time.Second)
+			r, p := c.Nodes[0].Node.Replica, change.Proposal{Body: change.Body{Updates: grants("big", 0, 1000)}}
+			if must.Do(r.LimitGrowth(t.Context(), r.Head(), &p)); len(p.Absent) > 0 {
+				t.Error("it claims the whole object")
+			}
+		})
 	})
 }
 
