@@ -302,9 +302,11 @@ func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 			synctest.Wait()
 			filling := m.state().Outdated
 			m.slowPeers(0)
-			if m.expect(at, !filling); filling {
+			if filling { // The old skeleton goes on serving the sets that it can, so the rounds depend on where lists lie.
+				m.compare(at)
 				refilled++
 			} else {
+				m.expect(at, withSkeleton)
 				kept++
 			}
 			m.Await("the skeleton's successor", func() bool { return !m.state().Outdated })
