@@ -80,12 +80,40 @@ func TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions(t *testing.T) {
 			}
 			client.MustWrite(grants("other", 0, 1000))
 		}
+		for _, client := range clients {
+			if !client.MustAllow(wire.Latest(), "doc:big#viewer@group:7#member") {
+				t.Error("the full object denies")
+			}
+		}
 		removals := grants("big", 0, 1000)
 		for i := range removals {
 			removals[i].Delete = true
 		}
 		clients[0].MustWrite(removals)
 		c.Await("room for more", func() bool { return add(clients[1], 0, 500) })
+	})
+}
+
+func TestAMeasuredWriteTurnsFromAnOwnerThatIsSilent(t *testing.T) {
+	options := testcluster.Options{Nodes: 4, Cells: 2, Configure: func(c *node.Config) {
+		c.Thresholds.Limits = list.DefaultLimits
+		c.Thresholds.Limits.ObjectBytes = 16 * fullRows
+	}}
+	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		writer := c.Nodes[0]
+		client := writer.Client()
+		client.MustWriteSchema("definition user {}\ndefinition group { relation member: user }\ndefinition doc { relation viewer: group#member }")
+		for _, p := range c.Nodes[1:] {
+			if p.Cell == writer.Cell {
+				c.Network.Cut(p.Name, writer.Name)
+			}
+		}
+		for doc := range 20 {
+			began := time.Now()
+			if client.MustWrite(grants(strconv.Itoa(doc), 0, 100)); time.Since(began) > time.Second {
+				t.Errorf("write %d took %v", doc, time.Since(began))
+			}
+		}
 	})
 }
 
