@@ -13,7 +13,7 @@ Beside that, `Replica.Scan` filled its count of rows whatever their size. The co
 
 The tester's script passes. So does one with 6,200 empty lists to a row, which also reads with and without a limit. The process then peaked at 365 MB under `GOMEMLIMIT=512MiB`, in one run.
 
-**Not changed.** A watch cuts its messages by their text alone. On a simulated smallest node it delivered writes of 100 such rows. A larger write, taken by a larger node, was not tried. The rows that a scan has in hand from each holder, up to 4 MiB each, are still charged by estimate.
+**Not changed.** A watch had [the same fault](dense-write-stops-watch.md), which was fixed later. The rows that a scan has in hand from each holder, up to 4 MiB each, are still charged by estimate.
 
 **Cost.** An export's reply has fewer rows when their contexts hold over 170,000 values. A read with a limit whose rows pass 4 MiB takes turns with long reads. A page that ends early drops what other holders sent beyond it, which is fetched again. None of this was timed.
 

@@ -24,7 +24,7 @@ const (
 	scanBytes = maxReplyBytes
 	// rowBytes is what a row holds beyond its text: as a tuple, in the store's page, and as a message.
 	rowBytes = 640
-	// maxReplyValueBytes cuts an export's reply by what its contexts take once decoded, which may be 50 times their text.
+	// maxReplyValueBytes cuts an export's reply, or a watch's message, by what its contexts take once decoded, which may be 50 times their text.
 	maxReplyValueBytes = 16 << 20
 )
 

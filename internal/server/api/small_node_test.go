@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -119,5 +120,28 @@ func TestAWriteOfManyValuesFitsAloneOnTheSmallestNode(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	})
+}
+
+func TestAWatchDeliversDenseContextsInLittleMemory(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		before := c.MustWriteSchema(flagsSchema)
+		var updates []tuple.Update
+		for _, row := range manyValues(200).Relationships {
+			updates = append(updates, tuple.Update{Tuple: must.Get(wire.TupleOf(row))})
+		}
+		written := c.MustWrite(updates)
+		withoutOverdraft(t, cluster.Nodes[0], budget.Watches)
+		watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before}))
+		for seen := 0; seen < len(updates); {
+			message, err := watch.Recv()
+			if err != nil {
+				t.Fatalf("after %d rows: %v", seen, err)
+			}
+			seen += len(message.Updates)
+			if whole := message.ChangesThrough.Token == written.Token; whole != (seen == len(updates)) {
+				t.Errorf("after %d rows, the write's own token has come: %t", seen, whole)
+			}
+		}
 	})
 }

@@ -119,10 +119,10 @@ func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Rev
 	return w.stream.Send(&v1.WatchResponse{ChangesThrough: w.server.token(last), IsCheckpoint: true})
 }
 
-// heldBytes estimates the memory of some updates, and of the message that is made of them.
+// heldBytes estimates the memory of some updates, and of the message that is made of them but for its contexts' values.
 func heldBytes(updates []tuple.Update) (sizeBytes int) {
 	for i := range updates {
-		sizeBytes += rowBytes + replyBytes(updates[i].Tuple) + contextValueBytes(updates[i].Context)
+		sizeBytes += rowBytes + replyBytes(updates[i].Tuple)
 	}
 	return sizeBytes
 }
@@ -134,29 +134,30 @@ type commit struct {
 	event    event
 	maxBytes int
 
-	updates   []tuple.Update
-	sizeBytes int
+	updates               []tuple.Update
+	sizeBytes, valueBytes int
 }
 
 func (c *commit) add(ctx context.Context, u tuple.Update) error {
-	if c.sizeBytes >= c.maxBytes {
+	if c.sizeBytes >= c.maxBytes || c.valueBytes >= maxReplyValueBytes {
 		if err := c.send(ctx, c.event.revision-1); err != nil {
 			return err
 		}
 	}
 	c.updates, c.sizeBytes = append(c.updates, u), c.sizeBytes+replyBytes(u.Tuple)
+	c.valueBytes += contextValueBytes(u.Context)
 	return nil
 }
 
 // send sends the updates that have gathered, if there are any.
 func (c *commit) send(ctx context.Context, through tuple.Revision) error {
-	updates := c.updates
-	c.updates, c.sizeBytes = nil, 0
+	updates, valueBytes := c.updates, c.valueBytes
+	c.updates, c.sizeBytes, c.valueBytes = nil, 0, 0
 	if len(updates) == 0 {
 		return nil
 	}
 	held := budget.Part{Grant: budget.FromContext(ctx)}
-	if err := held.Resize(ctx, heldBytes(updates)+contextValueBytes(string(c.event.metadata))); err != nil {
+	if err := held.Resize(ctx, heldBytes(updates)+valueBytes+contextValueBytes(string(c.event.metadata))); err != nil {
 		return err
 	}
 	defer held.Release()
