@@ -62,3 +62,14 @@ func FuzzAccess(f *testing.F) {
 		}
 	})
 }
+
+// After a crash, a file may have its whole length, and zeros where its end was not yet written.
+func TestNoZeroedEndOfTheFileMakesANewKey(t *testing.T) {
+	const text = "web read-write s3cr3t-of-a-length-that-is-usual\n"
+	path := filepath.Join(t.TempDir(), "keys")
+	for kept := range len(text) {
+		if _, err := NewKeyring("", save(t, path, text[:kept]+strings.Repeat("\x00", len(text)-kept))); err == nil {
+			t.Errorf("%q and zeros gave a key", text[:kept])
+		}
+	}
+}

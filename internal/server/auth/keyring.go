@@ -130,6 +130,9 @@ func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
 	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
 		return nil
 	}
+	if strings.ContainsRune(line, 0) { // What is left of a secret that a crash has zeroed can be guessed.
+		return errors.New("the line has a zero byte, so the file is damaged, or is not in UTF-8")
+	}
 	if len(fields) != 3 {
 		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc`)
 	}
