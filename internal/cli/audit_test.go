@@ -58,6 +58,8 @@ TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
 		{"support", "undo --since 1h --object #viewer", `pemba: "#viewer" has an empty part`},
 		{"support", "undo --since 1h --subject :ana", `pemba: ":ana" has an empty part`},
 		{"support", "backup " + t.TempDir() + " --as-of=", "pemba: --as-of is empty"},
+		{"support", "backup " + t.TempDir() + "/new --as-of 0001-01-01T00:00:00Z", "pemba: TIME is before the start of the cluster's history"},
+		{"support", "undo --since 1h --until 0001-01-01T00:00:00Z", "pemba: the range ends before it begins"},
 		{"support", "undo --since 1h --until 2h", "pemba: the range ends before it begins"},
 		{"support", "undo nonsense", "pemba: invalid token"},
 		{"support", "undo --since 1h --by job", "  + doc:menu#viewer@user:bob\n  + doc:plan#viewer@user:ana\nThis would restore 2 relationships, remove 0 and skip 0. " +

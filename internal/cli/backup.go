@@ -47,7 +47,7 @@ func newBackupCommand() *cobra.Command {
 	return cmd
 }
 
-// parseMoment reads a time, or how long ago it was. It returns zero for no text.
+// parseMoment reads a time, or how long ago it was. It returns zero only for no text.
 func parseMoment(text string) (time.Time, error) {
 	if text == "" {
 		return time.Time{}, nil
@@ -55,7 +55,11 @@ func parseMoment(text string) (time.Time, error) {
 	if age, ok := parseAge(text); ok {
 		return time.Now().Add(-age), nil
 	}
-	return archive.ParseTime(text, nil)
+	moment, err := archive.ParseTime(text, nil)
+	if moment.IsZero() { // A program prints an unset time so, and that must not be taken for no limit.
+		moment = moment.Add(time.Microsecond)
+	}
+	return moment, err
 }
 
 func parseAge(text string) (_ time.Duration, ok bool) {

@@ -37,6 +37,9 @@ func newServeCommand() *cobra.Command {
 		Example: "  pemba serve --data pemba-data --key secret",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if data == "" {
+				return errors.New(`--data is empty; to keep the data in the working directory, give "."`)
+			}
 			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},
