@@ -2,7 +2,7 @@
 
 State: fixed. It had no number, and was never released.
 
-**Found by** a reading of the fix for [exports of such rows](dense-contexts-cannot-be-exported.md), which had left Watch as it was.
+**Found by** a reading of the fix for [exports of such rows](dense-contexts-cannot-be-exported.md), which had left Watch as it was. An independent tester (a model), working on the clients, showed it on a real node of 512 MiB, also after an undo.
 
 **How it showed.** After a write of 200 rows, each with a list of 4,000 booleans, a Watch on a node with no memory to spare ended as overloaded. It did so again at every resume, so it never got past that write.
 
@@ -12,4 +12,4 @@ State: fixed. It had no number, and was never released.
 
 **Cost.** A write with over 170,000 values in its contexts comes in several messages, even if it is under 3 MiB.
 
-**Test.** `TestAWatchDeliversDenseContextsInLittleMemory` fails without the fix.
+**Test.** `TestAWatchDeliversDenseContextsInLittleMemory` fails without the fix. The tester's script passes.

@@ -1,6 +1,6 @@
 # A few hundred prompt watchers starved each other
 
-State: the deadlock is fixed, and was never released. Refusals remain with thousands of watchers.
+State: the deadlock is fixed, and was never released. Refusals remain with thousands of watchers, or [a few dozen and the largest deletion](tens-of-watchers-collapse.md).
 
 **Found by** an independent tester (a model), working on this round's fixes.
 

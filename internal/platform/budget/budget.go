@@ -77,7 +77,7 @@ type accountKey struct {
 type account struct {
 	accountKey
 	heldBytes, lobbyBytes int
-	// entrants wait to begin, and waiters for more. Each are oldest first.
+	// entrants wait to begin, and waiters for more. Each are oldest first, but for watches inside a large commit.
 	entrants, waiters []*waiter
 }
 

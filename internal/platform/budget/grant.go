@@ -114,8 +114,17 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	}
 	w := &waiter{grant: g, sizeBytes: sizeBytes, need: awaited, settled: make(chan struct{})}
 	b.enqueue(&a.waiters, w)
+	if g.insideCommit() { // It would lose what it has sent, so it goes before those that have nothing to lose.
+		others := a.waiters[:len(a.waiters)-1]
+		if first := slices.IndexFunc(others, func(other *waiter) bool { return !other.grant.insideCommit() }); first >= 0 {
+			a.waiters = slices.Insert(others, first, w)
+		}
+	}
 	return w.wait(ctx)
 }
+
+// insideCommit reports whether the call is a watch that is sending a large commit.
+func (g *Grant) insideCommit() bool { return g.account.kind == Watches && g.heldBytes > largeBytes }
 
 // wait is called with the budget's lock, which it lets go meanwhile.
 func (w *waiter) wait(ctx context.Context) error {

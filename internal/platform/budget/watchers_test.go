@@ -33,3 +33,34 @@ func TestWatchersWaitWhileTheirQueueMoves(t *testing.T) {
 		})
 	})
 }
+
+func TestAWatcherThatHasBegunALargeCommitFinishesIt(t *testing.T) {
+	const recordBytes, messageBytes, messages, work = 4 << 20, 25 << 20, 4, 50 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 0)
+		var watchers sync.WaitGroup
+		var ended atomic.Int64
+		for range 100 {
+			watchers.Go(func() {
+				g := b.Open("key", Watches)
+				defer g.Close()
+				for g.Await(t.Context(), Copies*recordBytes) != nil { // It has lost nothing, and resumes.
+					time.Sleep(work)
+				}
+				time.Sleep(work)
+				g.Return((Copies - 2) * recordBytes)
+				for range messages {
+					if g.Await(t.Context(), messageBytes) != nil {
+						ended.Add(1)
+						return
+					}
+					time.Sleep(work)
+					g.Return(messageBytes)
+				}
+			})
+		}
+		if watchers.Wait(); ended.Load() > 0 {
+			t.Errorf("%d watchers were ended inside the commit", ended.Load())
+		}
+	})
+}
