@@ -13,7 +13,7 @@ had been shortened, lay outside `--object`, or had been hers before the change. 
 Any later removal or limit of another role of that subject on that object contests the row too. The undo's write depends on all of these, so one that races it is seen.
 
 **Ruled out.** Letting every later removal from the same object, or from the same subject, contest a row would leave nearly nothing of a large deletion to undo on a cluster in use.
-A bad write that gave a whole list an expiry must still be undone once that has passed, so rows that were altered side by side do not count as each other's replacements.
+A bad write that gave a whole list an expiry must still be undone once that has passed, so rows that were altered side by side do not count as each other's replacements, [unless one gained and the other lost](undo-ignores-widened-replacement.md).
 Making the write conflict with a replacement's expiry would let steady expiries starve it, so expiry is judged at the snapshot of the attempt that commits.
 
 **What remains.** A grant that only an unselected write made counts just if it has the same object and subject, and its mere expiry does not count. The manual says to select the whole move.

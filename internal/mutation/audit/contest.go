@@ -33,6 +33,7 @@ func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round
 		return nil
 	}
 	contestNamed := func(updates []tuple.Update) error {
+		u.outdate(updates) // An import's are not in its record.
 		for i := range updates {
 			if !picked || !u.selection.Filter.Matches(updates[i].Key) {
 				u.contestNamed(r.Revision, &updates[i], round)

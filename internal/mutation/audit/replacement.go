@@ -23,6 +23,12 @@ func endsOf(k tuple.Key) [2]end { return [2]end{{k.Resource, false}, {k.Subject.
 // altered reports whether the selected writes left the row in place, with another condition or expiry.
 func (r *row) altered() bool { return r.before.Exists && r.left.Exists && r.before != r.left }
 
+// mayExceed reports whether a relationship with one payload may hold at some time, or for some request, where it would not with another.
+func mayExceed(p, other tuple.Payload) bool {
+	return other.Caveat != "" && (p.Caveat != other.Caveat || p.Context != other.Context) ||
+		other.Expires != 0 && (p.Expires == 0 || p.Expires > other.Expires)
+}
+
 // findReplacements lists the rows that may have taken the place of those which the selected writes removed or altered.
 // If the selection has a filter they may lie outside it, so it reads the records after a revision again.
 func (u *Undo) findReplacements(ctx context.Context, after tuple.Revision) error {
@@ -101,22 +107,25 @@ func coveringEnds(ends map[end]bool) []tuple.Filter {
 // losses has the ends of the replacements that no longer stand as the selected writes left them, each with a
 // revision that shows it.
 type losses struct {
-	// ofAltered has those of altered rows apart. Two rows that were altered side by side do not replace each other.
-	ofAltered, ofOthers map[end]tuple.Revision
+	// Those of altered rows are apart, since one altered row replaces another only if it gained and the other lost.
+	ofLimited, ofWidened, ofOthers map[end]tuple.Revision
 }
 
 // lossesAt returns the replacements that have been contested or have expired, and those that the selected writes
 // replaced in turn by such a one.
 func (u *Undo) lossesAt(now tuple.Time) losses {
-	l := losses{map[end]tuple.Revision{}, map[end]tuple.Revision{}}
+	l := losses{map[end]tuple.Revision{}, map[end]tuple.Revision{}, map[end]tuple.Revision{}}
 	var news []end
 	lose := func(r *row, revision tuple.Revision) {
 		for _, e := range endsOf(r.Key) {
 			news = append(news, e)
-			if r.altered() {
-				l.ofAltered[e] = revision
-			} else {
+			switch {
+			case !r.altered():
 				l.ofOthers[e] = revision
+			case mayExceed(r.left.Payload, r.before.Payload):
+				l.ofWidened[e] = revision
+			default:
+				l.ofLimited[e] = revision
 			}
 		}
 	}
@@ -147,7 +156,9 @@ func (l losses) against(r *row) (revision tuple.Revision) {
 	for _, e := range endsOf(r.Key) {
 		revision = max(revision, l.ofOthers[e])
 		if !r.left.Exists {
-			revision = max(revision, l.ofAltered[e])
+			revision = max(revision, l.ofLimited[e], l.ofWidened[e])
+		} else if mayExceed(r.before.Payload, r.left.Payload) {
+			revision = max(revision, l.ofWidened[e])
 		}
 	}
 	return revision

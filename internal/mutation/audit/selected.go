@@ -21,6 +21,7 @@ const MetadataField = "pemba_undo"
 func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 	return u.replay(ctx, u.seen, to.Revision, func(r *change.Record) error {
 		u.seen = r.Revision
+		u.outdate(r.Updates)
 		picked := u.selection.picks(r)
 		switch {
 		case r.Kind == change.Schema && picked:
@@ -49,6 +50,15 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		}
 		return u.contest(ctx, r, picked, round)
 	})
+}
+
+// outdate notes that some updates have been made, whether by this undo or not.
+func (u *Undo) outdate(updates []tuple.Update) {
+	for i := range updates {
+		if named := u.byKey[updates[i].Key]; named != nil {
+			named.current = false
+		}
+	}
 }
 
 // decides reports whether a record is about relationships, and is no part of this undo, perhaps from an earlier try.

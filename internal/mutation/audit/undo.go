@@ -85,6 +85,9 @@ type row struct {
 	// before is its state at revision base, and left what the selected writes made of it, at leftAt.
 	before, left replica.Found
 	base, leftAt tuple.Revision
+	// now is its state at the last revision that has been read, if current is set. Any record that names it clears that.
+	now     replica.Found
+	current bool
 	// set says that a selected change set it, even if another then removed it.
 	set bool
 	// deletion is the one that removed it, if that had a filter.
@@ -154,9 +157,30 @@ func (u *Undo) states(ctx context.Context, at *replica.Snapshot, rows []*row, vi
 	return nil
 }
 
+// refresh reads the rows that have been named since they were last read. An attempt that read all of them could
+// outlast its reservation, and then none would commit.
+func (u *Undo) refresh(ctx context.Context, at *replica.Snapshot, rows []*row) error {
+	outdated := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.current })
+	return u.states(ctx, at, outdated, func(r *row, now replica.Found) {
+		r.current = true
+		switch now { // An equal state shares the text that is held already.
+		case r.left:
+			r.now = r.left
+		case r.before:
+			r.now = r.before
+		default:
+			r.now = now
+			u.sizeBytes += budget.Copies * len(now.Payload.Context)
+		}
+	})
+}
+
 // decide returns what to do about some rows at a snapshot.
 func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (todo Undoing, _ error) {
 	if err := u.follow(ctx, at); err != nil {
+		return todo, err
+	}
+	if err := u.refresh(ctx, at, rows); err != nil {
 		return todo, err
 	}
 	unexpired := func(state replica.Found) replica.Found {
@@ -166,8 +190,8 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		return state
 	}
 	followed, lost := followedIn(at.Schema), u.lossesAt(at.Time)
-	err := u.states(ctx, at, rows, func(r *row, now replica.Found) {
-		wanted := unexpired(r.before)
+	for _, r := range rows {
+		now, wanted := unexpired(r.now), unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
 		related, unfit := u.relatedChange(r, wanted.Exists, followed, lost), at.Schema.CheckUpdate(update)
 		switch {
@@ -181,8 +205,8 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		default:
 			todo.Updates = append(todo.Updates, update)
 		}
-	})
-	return todo, err
+	}
+	return todo, nil
 }
 
 // Preview returns what the undo would do at the snapshot that it was prepared at.

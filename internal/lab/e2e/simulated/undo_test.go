@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -182,6 +183,12 @@ func TestAnUndoBringsBackNoGrantWhoseReplacementWasLost(t *testing.T) {
 			c.MustWrite(testcluster.Delete(editor))
 			return request
 		},
+		"that the change made lasting": func(c *testcluster.Client) trail.Request {
+			c.MustWrite(briefly(bob))
+			request := only(c.MustWrite(append(briefly(sharedPlan), testcluster.Touch(bob)...)).GetToken())
+			c.MustWrite(testcluster.Delete(bob))
+			return request
+		},
 		"after it was replaced in turn": func(c *testcluster.Client) trail.Request {
 			request := replace(c, sharedPlan, testcluster.Touch(bob))
 			request.Last = replace(c, bob, testcluster.Touch(bobsMenu)).Last
@@ -239,6 +246,39 @@ func TestDeletionsThatFindNothingStarveNoWrite(t *testing.T) {
 	}
 }
 
+func TestAnUndoWhoseRowsAreSlowToReadCommitsBesideSteadyWrites(t *testing.T) {
+	withFolders(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		rows := make([]string, 6000)
+		for i := range rows {
+			rows[i] = fmt.Sprintf("doc:d%d#parent@folder:public", i)
+		}
+		for page := range slices.Chunk(rows, 1000) {
+			c.MustWrite(testcluster.Touch(page...))
+		}
+		mistake := deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
+		far := cluster.Nodes[4]
+		cluster.Nodes[5].Crash()
+		for _, holder := range cluster.Nodes[:4] { // To read all the rows then takes longer than a reservation lasts.
+			cluster.Network.Delay(holder.Name, far.Name, time.Second)
+		}
+		var calls sync.WaitGroup
+		var done atomic.Bool
+		calls.Go(func() {
+			if lines, err := callTrail(t, far.Client(), trail.UndoMethod, only(mistake)); err != nil || len(lines) != len(rows) {
+				t.Errorf("the undo gave %d rows and %v", len(lines), err)
+			}
+			done.Store(true)
+		})
+		for began := time.Now(); !done.Load() && time.Since(began) < 90*time.Second; time.Sleep(200 * time.Millisecond) {
+			c.MustWrite(testcluster.Touch("doc:other#parent@folder:public"))
+		}
+		if !done.Load() {
+			t.Error("it did not commit in 90 s of writes")
+		}
+		calls.Wait()
+	})
+}
+
 func TestAnUndoSeesAnOffboardingWhoseFilterWasNotRecorded(t *testing.T) {
 	withFolders(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		c.MustWrite(testcluster.Touch(sharedPlan))
@@ -294,6 +334,13 @@ func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
 			const ban = "doc:plan#banned@user:ana"
 			c.MustWrite(testcluster.Touch(sharedPlan, ban))
 			mistake := c.MustWrite(testcluster.Delete(sharedPlan, ban)).GetToken()
+			c.MustWrite(testcluster.Touch(ban))
+			return mistake, func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
+		},
+		"lifting the ban on a folder's viewer that was put back": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			const ban = "doc:plan#banned@user:ana"
+			c.MustWrite(testcluster.Touch(inPublic, ban))
+			mistake := c.MustWrite(testcluster.Delete(inPublic, ban)).GetToken()
 			c.MustWrite(testcluster.Touch(ban))
 			return mistake, func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
 		},

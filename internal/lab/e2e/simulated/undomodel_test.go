@@ -95,6 +95,17 @@ func (m *undoModel) altered(k tuple.Key) bool {
 	return before.exists && before != m.left(k)
 }
 
+// widened reports whether an altered row lasts longer than it did.
+func (m *undoModel) widened(k tuple.Key) bool {
+	before, left := m.history[m.firstToName(k)].before[k], m.left(k)
+	return before.expires != 0 && (left.expires == 0 || left.expires > before.expires)
+}
+
+// sideBySide reports whether a row is still there, and another was altered in a way that cannot have made up for it.
+func (m *undoModel) sideBySide(k, other tuple.Key) bool {
+	return m.left(k).exists && m.altered(other) && (!m.widened(other) || !m.altered(k) || m.widened(k))
+}
+
 // decidedSince reports whether a decision from one on, which is not being undone, has named a row or matched it.
 func (m *undoModel) decidedSince(from int, k tuple.Key) bool {
 	for i := from; i < len(m.history); i++ {
@@ -135,7 +146,7 @@ func (m *undoModel) lostItsReplacement(k tuple.Key, seen map[tuple.Key]bool) boo
 	seen[k] = true
 	for i := m.first; i <= m.last; i++ {
 		for other, s := range m.history[i].sets {
-			if !s.exists || other.Resource != k.Resource && other.Subject != k.Subject || m.left(k).exists && m.altered(other) {
+			if !s.exists || other.Resource != k.Resource && other.Subject != k.Subject || m.sideBySide(k, other) {
 				continue
 			}
 			from, inside := i+1, m.within.Matches(other)
