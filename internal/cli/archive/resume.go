@@ -20,6 +20,9 @@ var errCannotResume = errors.New("nothing was changed, and --resume cannot tell 
 var errOtherRows = fmt.Errorf("%w: an earlier run with these file names had other rows, and may have committed them. "+
 	"To import these as well, leave --resume out", errCannotResume)
 
+var errUnknownRows = fmt.Errorf("%w: an earlier release sent a commit with these file names, and did not note its rows. "+
+	"They may have been these in another order: `pemba audit` shows whether it committed. To import these anyway, leave --resume out", errCannotResume)
+
 // nameLoad returns the name under which to commit the rows of a pass, which the cluster commits at most once.
 //
 // A ledger is found by the files' names alone, so it may be another run's. It vouches only for the rows that it has sent.
@@ -38,9 +41,11 @@ func (r *run) nameLoad(ctx context.Context, p *pass) (loading.ID, error) {
 	case r.ledger.inDoubt && noted != loading.ID{}:
 		return noted, errOtherRows
 	case r.ledger.inDoubt:
-		if load, token, err := r.firstCommitted(ctx, releasedNames(ordered, r.ledger.nonce)...); token != "" || err != nil {
-			return load, err
+		load, token, err := r.firstCommitted(ctx, releasedNames(ordered, r.ledger.nonce)...)
+		if token == "" && err == nil {
+			err = errUnknownRows
 		}
+		return load, err
 	}
 	_, token, err := r.firstCommitted(ctx, anyRun, loading.LoadID(ordered, "")) // The second is what 0d57b4c called them.
 	if token != "" {

@@ -13,6 +13,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -224,6 +225,37 @@ func TestTheNoteOfAReleasedProgramCommitsNoRunTwice(t *testing.T) {
 		}
 		f.want(nil)
 	}
+}
+
+// resumeReleasedRun commits two rows as 0d57b4c would have, and revokes one. It then resumes with the rows in another order.
+func resumeReleasedRun(t *testing.T, keepNote bool) {
+	const nonce, kept, revoked = "NONCE", "doc:plan#viewer@user:ana", "doc:plan#viewer@user:eve"
+	f := start(t, testSchema)
+	f.Overwrite = true
+	if keepNote {
+		f.loadUnheard([]string{kept, revoked}, false)
+		note := must.Get(filepath.Glob(filepath.Join(f.LedgerDir, "*")))[0]
+		must.Do(os.WriteFile(note, fmt.Appendf(nil, "{\"nonce\":%q}\n{\"in_doubt\":true}\n", nonce), 0o600))
+	}
+	small := new(v1.ImportBulkRelationshipsRequest)
+	for _, text := range []string{kept, revoked} {
+		small.Relationships = append(small.Relationships, must.Get(wire.Relationship(tuple.MustParse(text))))
+	}
+	load := loading.LoadID((&chunk{rows: []row{{text: kept}, {text: revoked}}}).settle(true), nonce)
+	must.Get(loading.Client{Conn: f.client.Conn}.Commit(t.Context(), loading.Commit{Load: load, Small: must.Get(proto.Marshal(small))}))
+	f.client.MustWrite(testcluster.Delete(revoked))
+	f.Resume = true
+	if _, err := f.load([]string{revoked, kept}); !errors.Is(err, errCannotResume) || f.client.MustAllow(wire.Latest(), revoked) {
+		t.Errorf("the run was committed again, with the error %v", err)
+	}
+}
+
+func TestAReleasedRunInDoubtIsNotCommittedAgainInAnotherOrder(t *testing.T) {
+	resumeReleasedRun(t, true)
+}
+
+func TestAReleasedRunWithoutItsNoteIsNotCommittedAgainInAnotherOrder(t *testing.T) {
+	knownbug.Expect(t, "resume-old-note-other-rows", "the run was committed again", func(t *testing.T) { resumeReleasedRun(t, false) })
 }
 
 func TestAnAlignedTableThatIsCutShortIsRefused(t *testing.T) {
