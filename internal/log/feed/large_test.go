@@ -49,6 +49,46 @@ func TestLargeWritesEnterTheLogNoFasterThanNodesApplyThem(t *testing.T) {
 	})
 }
 
+func TestALargeWriteWaitsForTheLimitThatTheLastOneLeft(t *testing.T) {
+	for name, idleLimit := range map[string]int{"idle nodes": 0, "busy nodes": 160 << 20} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(c *cluster) {
+				// Each write goes alone, and leaves every node deep in debt until it has merged.
+				const sizeBytes, writes, mergeTime, debtLimit = 9 << 20, 3, 4 * time.Second, 640 << 10
+				for _, n := range c.nodes {
+					var seen int64
+					var mergedAt time.Time
+					var mu sync.Mutex
+					n.SetWriteLimit(func() int {
+						mu.Lock()
+						defer mu.Unlock()
+						if applied := n.writes.Load(); applied > seen {
+							if applied > seen+1 || time.Now().Before(mergedAt) {
+								c.Errorf("%s was given write %d before it had merged the last", n.name, applied)
+							}
+							seen, mergedAt = applied, time.Now().Add(mergeTime)
+						}
+						if time.Now().Before(mergedAt) {
+							return debtLimit
+						}
+						return idleLimit
+					})
+				}
+				time.Sleep(time.Second)
+				began := time.Now()
+				var writers sync.WaitGroup
+				for i := range writes {
+					writers.Go(func() { c.writeLarge(c.nodes[i], sizeBytes) })
+				}
+				if writers.Wait(); time.Since(began) > 2*writes*mergeTime {
+					c.Errorf("the writes took %v of simulated time", time.Since(began))
+				}
+				c.expectFresh(2*time.Second, c.nodes...)
+			})
+		})
+	}
+}
+
 func TestALargeRecordMovesNoNodeToAnotherSource(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const region = "eu-north"

@@ -62,7 +62,15 @@ func (c *core) drainBacklogs() {
 			applied = min(applied, p.report.Followed)
 		}
 	}
+	large := &c.queues[Large]
+	before := large.backlog.bytes
 	for l := range c.queues {
 		c.queues[l].backlog.drain(applied, c.uptime())
+	}
+	// A node's limit falls only once it has applied a write. So a large one is paid for from now on, at the limit that it
+	// has left: what the lane earned meanwhile would send the next to nodes that have no room for it.
+	if drained := before - large.backlog.bytes; drained > 0 {
+		c.grantCredit()
+		large.creditBytes = min(large.creditBytes, c.bytesIn(burstTime)-drained)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -15,11 +16,15 @@ import (
 //	from 1.25 the node asks the log for fewer writes: half as many for each further sixteenth
 //	at 1.75   merges no longer give way. It comes to that only on a node that is much slower than the others
 //	at 3      the node stops following the log, until it has merged some. Here slots that wait to be mended count too
+//
+// A small budget is less than one large write, so a node stops no sooner than it has also taken those that were on their way.
 const (
 	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.25, 1.75, 3
 	halvingDebt                                        = 1.0 / 16
 	// leastBytesPerMergeRow makes the least budget 8 MiB, below which shards would be merged for a few rows each.
 	leastBytesPerMergeRow = 8 << 20 / DefaultMergeRows
+	// underWayBytesPerMergeRow leaves room for the largest proposal, which is more than the log's windows of heavy writes.
+	underWayBytesPerMergeRow = change.MaxProposalBytes / DefaultMergeRows
 
 	// writeBytesPerCore is the weight of the writes that a node follows each second, for each core that is left to its
 	// merges. An ordinary write weighs about 650 bytes. One goroutine follows the log, so more than a core adds nothing.
@@ -62,7 +67,9 @@ func (s *Store) WriteLimit() int {
 
 // AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of updates.
 func (s *Store) AwaitRoom(ctx context.Context) error {
-	for v := s.layers.Load(); s.debtOf(v, v.mergeable().Union(v.missedImport)) > stoppingDebt; v = s.layers.Load() {
+	underWayBytes := min(s.mergeRowsAtLeast, DefaultMergeRows) * underWayBytesPerMergeRow
+	most := max(stoppingDebt, overdueDebt+float64(underWayBytes)/float64(s.deltaBudget()))
+	for v := s.layers.Load(); s.debtOf(v, v.mergeable().Union(v.missedImport)) > most; v = s.layers.Load() {
 		if !pause.For(ctx, debtPause) {
 			return ctx.Err()
 		}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -44,6 +46,31 @@ func TestTheLimitOnWritesFallsWithTheDebtAndMergesLiftIt(t *testing.T) {
 	}
 	if s.GiveWay(true); s.WriteLimit() == 0 {
 		t.Error("a node that is busy with checks sets no limit")
+	}
+}
+
+func TestANodeHasRoomForTheWritesThatAreOnTheirWayWhenItAsksForFewer(t *testing.T) {
+	s := groupsStore(t)
+	s.deltaBytes, s.mergeRowsAtLeast = 4<<20, DefaultMergeRows
+	payload, docs := tuple.Payload{Caveat: "padded", Context: strings.Repeat("x", 16<<10)}, 0
+	write := func(sizeBytes int) {
+		updates := make([]tuple.Update, sizeBytes/len(payload.Context))
+		for i := range updates {
+			docs++
+			updates[i].Key, updates[i].Payload = tuple.MustParse(fmt.Sprintf("doc:%d#viewer@user:0", docs)).Key, payload
+		}
+		applyOne(s, change.Body{Kind: change.Write, Updates: updates})
+	}
+	for s.WriteLimit() == 0 {
+		write(1 << 20)
+	}
+	for range 2 { // A window of the medium lane, and one of the large.
+		if write(16 << 20); s.AwaitRoom(ended(t)) != nil {
+			t.Fatalf("the node stops following the log at a debt of %.1f", s.debt(s.Layers()))
+		}
+	}
+	if write(32 << 20); s.AwaitRoom(ended(t)) == nil {
+		t.Errorf("the node still follows the log at a debt of %.1f", s.debt(s.Layers()))
 	}
 }
 
