@@ -2,7 +2,7 @@
 
 State: fixed. It had no number, and is of the same kind as [X70](empty-value-widens.md).
 
-**Found by** an independent tester (a model), as two leads, and shown by the tests below.
+**Found by** an independent tester (a model), as two leads. Another showed the first on the real programs, and that script passes.
 
 **How it showed.** Go and .NET print an unset time as `0001-01-01T00:00:00Z`. With that for `--until`, an undo went on to the present, and with it for `--as-of`, a backup saved the newest snapshot.
 `pemba serve --data "$DIR"` with `DIR` unset kept its data in the working directory, so a start from elsewhere found none.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -181,6 +183,19 @@ func TestTheHTTPExportImports(t *testing.T) {
 			t.Fatal(err)
 		}
 		f.want(rows)
+	}
+}
+
+func TestADeepContextIsReportedWithItsLine(t *testing.T) {
+	f := start(t, strings.Replace(testSchema, "place string", "place any", 1))
+	rows := []string{"doc:a#viewer@user:ana", `doc:b#viewer@user:ana[near:{"place":` + strings.Repeat("[", 30) + strings.Repeat("]", 30) + "}]"}
+	var listed error
+	must.Get(f.DryRun(t.Context(), func(err error) { listed = err }, File{Name: "a", Reader: strings.NewReader(strings.Join(rows, "\n"))}))
+	_, stopped := f.load(rows)
+	for _, err := range []error{listed, stopped} {
+		if !strings.Contains(fmt.Sprint(err), ":2: the caveat context has objects and lists nested") {
+			t.Errorf("got %v", err)
+		}
 	}
 }
 

@@ -162,10 +162,17 @@ func (r *run) parse(row row) (*v1.Relationship, error) {
 	if err == nil && len(t.Context) > tuple.MaxContextBytes {
 		err = fmt.Errorf("the caveat's context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
 	}
+	var relationship *v1.Relationship
+	if err == nil {
+		relationship, err = wire.Relationship(t)
+	}
+	if err == nil && r.backup == "" { // A restore may bring any nesting that was once stored.
+		err = wire.CheckNesting("the caveat context", relationship.GetOptionalCaveat().GetContext())
+	}
 	if err != nil {
 		return nil, row.wrap(plain(err))
 	}
-	return wire.Relationship(t)
+	return relationship, nil
 }
 
 // explain adds to a server's error the line, or the lines, that it is about.

@@ -171,7 +171,7 @@ func (c *commit) send(ctx context.Context, through tuple.Revision) error {
 		if err != nil {
 			return err
 		}
-		pruneNesting(fields) // An earlier release may have stored it.
+		wire.PruneNesting(fields) // An earlier release may have stored it.
 		response.OptionalTransactionMetadata, response.FullRevisionMetadata = fields, []*structpb.Struct{fields}
 	}
 	return c.stream.Send(response)

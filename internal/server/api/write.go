@@ -168,7 +168,7 @@ func (s *Server) preconditionsOf(in []*v1.Precondition) ([]write.Precondition, e
 
 // metadataOf encodes a write's metadata for the log, in the same form as a caveat's context.
 func metadataOf(fields *structpb.Struct) ([]byte, error) {
-	if err := checkNesting("the transaction metadata", fields); err != nil {
+	if err := wire.CheckNesting("the transaction metadata", fields); err != nil {
 		return nil, err
 	}
 	encoded, err := tuple.EncodeContext(fields)

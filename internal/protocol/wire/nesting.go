@@ -1,6 +1,11 @@
-package api
+package wire
 
-import "google.golang.org/protobuf/types/known/structpb"
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/fault"
+)
 
 // maxNesting bounds the objects and lists, one inside another, of what is stored. Protobuf's libraries for Python, Java
 // and C++ stop at 100 levels of messages. An object takes three of those, and a response has up to five around it.
@@ -27,17 +32,17 @@ func eachBelow(value *structpb.Value, levels int, visit func(*structpb.Value)) {
 	}
 }
 
-// checkNesting refuses what some readers could not decode.
-func checkNesting(what string, fields *structpb.Struct) error {
+// CheckNesting refuses what some readers could not decode.
+func CheckNesting(what string, fields *structpb.Struct) error {
 	tooDeep := false
 	eachTooDeep(fields, func(*structpb.Value) { tooDeep = true })
 	if tooDeep {
-		return invalidf("%s has objects and lists nested deeper than the maximum of %d", what, maxNesting)
+		return fault.New(codes.InvalidArgument, "", "%s has objects and lists nested deeper than the maximum of %d", what, maxNesting)
 	}
 	return nil
 }
 
-// pruneNesting puts null in place of what checkNesting would refuse.
-func pruneNesting(fields *structpb.Struct) {
+// PruneNesting puts null in place of what CheckNesting would refuse.
+func PruneNesting(fields *structpb.Struct) {
 	eachTooDeep(fields, func(value *structpb.Value) { value.Kind = &structpb.Value_NullValue{} })
 }
