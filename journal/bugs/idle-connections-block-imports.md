@@ -1,6 +1,6 @@
 # Idle connections took the room of a small node's calls
 
-State: fixed for small writes and checks, and open for the largest messages. Caused in this round, by [charging connections](requests-pass-memory-limit.md).
+State: fixed, in two steps. Caused in this round, by [charging connections](requests-pass-memory-limit.md).
 
 **Found by** an independent tester (a model), working on that fix.
 
@@ -10,6 +10,6 @@ State: fixed for small writes and checks, and open for the largest messages. Cau
 
 **Fix.** Connections stop at 12 MiB of room, and small writes may use the room down to 8 MiB.
 
-**What is left.** A call that waits for room should close idle connections. That was not built. Undoing the charge would let idle connections get the process killed, which is worse than a refusal.
+A large call that waits for room [closes idle connections](idle-connections-block-deletion.md), which came later. Undoing the charge would let idle connections get the process killed, which is worse than a refusal.
 
-**Tests.** `TestConnectionsAndALargeCallLeaveRoomForSmallWrites` fails without the fix. `TestTheLargestCallFitsBesideIdleConnections` is expected to fail.
+**Tests.** `TestConnectionsAndALargeCallLeaveRoomForSmallWrites` fails without the fix.

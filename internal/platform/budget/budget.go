@@ -64,6 +64,8 @@ type Budget struct {
 	overdrawn [Kinds]*Grant
 	// connectedBytes is what Connect has taken, and lobbyBytes what calls hold while they wait to begin.
 	connectedBytes, lobbyBytes int
+	// closeIdle is what YieldConnections was given, or nil.
+	closeIdle func(enough func() bool)
 	// queued lists the accounts that have waiters.
 	queued   []*account
 	refusals [Kinds]uint64

@@ -1,5 +1,7 @@
 package budget
 
+import "slices"
+
 // Connect takes room for what a connection holds even while it is idle, or reports that there is none.
 //
 // Connections may have half of the process's room. They are in no account, since a client that keeps thousands
@@ -13,6 +15,32 @@ func (b *Budget) Connect(sizeBytes int) bool {
 		b.connectedBytes += sizeBytes
 	}
 	return fits
+}
+
+// YieldConnections sets how idle connections make way for a large call: closeIdle closes some until enough reports true.
+func (b *Budget) YieldConnections(closeIdle func(enough func() bool)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.closeIdle = closeIdle
+}
+
+// makeWay has idle connections closed, for as long as that is all that a waiter needs.
+func (b *Budget) makeWay(w *waiter) {
+	if b.closeIdle == nil || !b.onlyConnectionsBar(w) {
+		return
+	}
+	go b.closeIdle(func() bool {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return !slices.Contains(w.grant.account.waiters, w) || !b.onlyConnectionsBar(w)
+	})
+}
+
+// onlyConnectionsBar reports whether a waiter lacks the room to overdraw, and would have it beside a few hundred connections.
+func (b *Budget) onlyConnectionsBar(w *waiter) bool {
+	overdrawn, lackingBytes := b.overdrawn[w.grant.account.kind], w.sizeBytes+keptBytes/2-b.roomLeft()
+	return (overdrawn == nil || overdrawn == w.grant) && w.grant.heldBytes+w.sizeBytes > largeBytes &&
+		lackingBytes > 0 && lackingBytes <= b.connectedBytes-keptBytes/2
 }
 
 // Disconnect gives back what Connect took.

@@ -3,8 +3,6 @@ package budget
 import (
 	"testing"
 	"testing/synctest"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 const connectionBytes = 96 << 10
@@ -35,16 +33,4 @@ func TestConnectionsAndALargeCallLeaveRoomForSmallWrites(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestTheLargestCallFitsBesideIdleConnections(t *testing.T) {
-	knownbug.Expect(t, "idle-connections-block-imports", "the only call was refused", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			b := smallest()
-			connectAll(b)
-			if err := b.Open("key", Imports).Await(t.Context(), 6*16<<20); err != nil {
-				t.Errorf("the only call was refused: %v", err)
-			}
-		})
-	})
 }

@@ -120,6 +120,7 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 			a.waiters = slices.Insert(others, first, w)
 		}
 	}
+	b.makeWay(w)
 	return w.wait(ctx)
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 // keyedSockets bounds the connections that have shown a key, in number and in memory. Clients leak connections, so
-// a new one takes the place of one that has long been idle, whose client connects again when it next has a call.
+// a new one, or a large call, takes the place of one that has long been idle, whose client connects again when it next has a call.
 type keyedSockets struct {
 	limit  int
 	budget *budget.Budget
@@ -34,11 +34,27 @@ func (k *keyedSockets) admit(s *socket) *status.Status {
 	if s.removed { // It has been closed since its request was read, and nothing would remove it.
 		return nil
 	}
+	if !k.closeIdleUntil(func() bool { return k.order.Len() < k.limit && k.budget.Connect(s.idleBytes) }) {
+		return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its memory or its limit on open files allows; "+
+			"try another node, or raise the limit", k.order.Len())
+	}
+	s.place = k.order.PushBack(s)
+	return nil
+}
+
+// yield closes idle connections for the sake of a large call.
+func (k *keyedSockets) yield(enough func() bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.closeIdleUntil(enough)
+}
+
+// closeIdleUntil reports false if it runs out of idle connections first. The caller holds the lock.
+func (k *keyedSockets) closeIdleUntil(enough func() bool) bool {
 	// A socket that has been read since the last round is spared in the first round, but not in the second.
-	for tries := 2 * k.order.Len(); k.order.Len() >= k.limit || !k.budget.Connect(s.idleBytes); tries-- {
+	for tries := 2 * k.order.Len(); !enough(); tries-- {
 		if tries == 0 || k.order.Len() == 0 {
-			return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its memory or its limit on open files allows; "+
-				"try another node, or raise the limit", k.order.Len())
+			return false
 		}
 		next := k.order.Front()
 		k.order.MoveToBack(next)
@@ -48,8 +64,7 @@ func (k *keyedSockets) admit(s *socket) *status.Status {
 			k.forget(other)
 		}
 	}
-	s.place = k.order.PushBack(s)
-	return nil
+	return true
 }
 
 func (k *keyedSockets) remove(s *socket) {

@@ -104,6 +104,23 @@ func TestIdleConnectionsMakeRoomInMemory(t *testing.T) {
 	})
 }
 
+func TestIdleConnectionsMakeRoomForTheLargestCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := budget.New(1, budget.LeastRoomFor(1))
+		k := &New(Config{Budget: b, MaxFiles: 10_000}).keyed
+		for range 1100 {
+			must.Do(k.admit(&socket{idleBytes: http2Bytes, closeIfIdle: func() bool { return true }}).Err())
+		}
+		if err := b.Open("key", budget.Imports).Await(t.Context(), budget.Copies*16<<20); err != nil {
+			t.Errorf("the only call was refused: %v", err)
+		}
+		synctest.Wait()
+		if left := k.order.Len(); left < 800 {
+			t.Errorf("only %d connections are left", left)
+		}
+	})
+}
+
 func TestAnIdleConnectionDropsItsLargeBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, client := serveInMemory(t)

@@ -112,6 +112,7 @@ func New(c Config) *Server {
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
 	s.keyed.limit, s.keyed.budget = files-2*s.anonymous.limit, c.Budget
+	c.Budget.YieldConnections(s.keyed.yield)
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
