@@ -1,13 +1,17 @@
-# A region whose voter hangs as it is elected cannot write for about 4 s
+# A region whose voter hung as it was elected could not write for about 4 s
 
-State: open. Found in this round.
+State: fixed. Found in this round.
 
-**Found by** `TestCostSeeds`, in 2 of 500 seeds: 1013, now and then, and 1311. It allows a write 4 s, and its limit was left as it is.
+**Found by** `TestCostSeeds`, in 2 of 500 seeds: 1013 and 1311, now and then. It allows a write 4 s, and its limit was left as it is.
 
-**How it shows.** The leader crashes, and the disk of the next in line hangs a moment later. That voter is elected, and a write through its region takes just over 4 s. Nothing is lost, and no plain check is refused.
+**How it showed.** The leader crashed, and the disk of the next in line hung a moment later. That voter was elected, and a write through its region took just over 4 s. Nothing was lost, and no plain check was refused.
 
-**Cause.** Three waits follow each other: the election, 1.5 s for the new leader to blame its disk, and a second for its region's nodes to give up a voter that answers but applies nothing.
+**Cause.** Three waits followed each other: the election, 1.5 s for the new leader to blame its disk, and a second for its region's nodes to give up a voter that answered their pings but applied nothing.
 
-**Fix.** None was built. A voter with a stalled disk could turn its nodes away at once, but when all disks are slow, every node would then leave its voter for the leader. Shorter waits would move the lead at every long sync.
+**Fix.** A voter fails its nodes' pings by the rule by which a leader hands over: its disk has stalled, and a majority syncs in half that time. So the nodes turn to another voter during the handover, and not after it.
 
-**Test.** `TestARegionWhoseVoterHangsAsItIsElectedWritesSoon` is expected to fail.
+**Tried and dropped.** Both were ruled out on paper. Turning nodes away for any stalled disk would move them all when every disk is slow. Shorter waits would move the lead at every long sync.
+
+**Cost.** None was found.
+
+**Test.** `TestARegionWhoseVoterHangsAsItIsElectedWritesSoon` fails without the fix. The two seeds failed in 3 of 6 runs without it, and in none of 12 with it.

@@ -158,9 +158,10 @@ func (s *Server) skipToHead() tuple.Revision {
 	return head
 }
 
+// ping fails if this voter will be of no use when an election ends, so that its nodes are with another by then.
 func (s *Server) ping(context.Context, request) (reply, error) {
 	status := s.log.Status()
-	if status.Recovering {
+	if status.Recovering || status.Outpaced {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
 	return reply{Encoded: encodeNumbers(excuse(status))}, nil

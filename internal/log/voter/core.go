@@ -119,7 +119,6 @@ func (c *core) tick() {
 	c.tickRoom()
 	c.survey()
 	if c.raft != nil {
-		c.useDisk()
 		c.checkRoster()
 		c.tickElection()
 		c.tickRequests()
@@ -150,6 +149,7 @@ func (c *core) round() (wait time.Duration) {
 	if appended && c.readyBytes() > 0 {
 		wait = time.Nanosecond
 	}
+	c.useDisk()
 	c.flushDisk()
 	c.flushPeers(c.sequencer != nil && wait > 0)
 	return wait

@@ -22,8 +22,14 @@ func (c *core) startsCold() bool {
 		return false
 	}
 	// A leader that has been frozen believes in itself for a while, so its word needs that of enough voters that stayed up.
+	// One of those was in any quorum that changed the members. A suspect's term may be that of an election that nobody heard of.
 	s := c.gather()
-	term, _ := s.Floor()
+	var term uint64
+	for _, r := range s.Others {
+		if r.Standing == recovery.Sound {
+			term = max(term, r.Term)
+		}
+	}
 	leads := func(p *peer) bool { return !p.report.NotLeading && p.report.Term == term }
 	return s.Witnesses(recovery.Sound) < s.Needed() || !slices.ContainsFunc(c.healthyVoters(), leads)
 }

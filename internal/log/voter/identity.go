@@ -187,10 +187,10 @@ func (c *core) hearUse(heard claim) {
 	c.setClaim(held)
 }
 
-// useDisk says that this disk takes part in Raft. It waits for the cluster's name, without which voters that have founded
-// another by mistake would be believed.
+// useDisk says that this disk takes part in Raft, in the envelope of its first acknowledgement. It waits for the cluster's
+// name, without which voters that have founded another by mistake would be believed.
 func (c *core) useDisk() {
-	if own := c.claims.of(c.id); own.Used < own.Disk && c.machine.Cluster.Name != [8]byte{} {
+	if own := c.claims.of(c.id); c.raft != nil && own.Used < own.Disk && c.machine.Cluster.Name != [8]byte{} {
 		own.Used = own.Disk
 		c.setClaim(own)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
@@ -371,6 +372,65 @@ func TestAColdStartDoesNotWaitForARemovedVoterThatOnlyAnOldRosterNames(t *testin
 		g.kill(g.hosts...)
 		g.start(g.hosts[0], lagging, fresh)
 		g.mustHold(lagging, revision, "kept")
+	})
+}
+
+// The voter dies as it stands for election, before anyone has heard of its term. Its config still lists a removed voter.
+func TestAVoterWhoseTermNobodyKnowsRejoinsALiveLog(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		candidate := others[0]
+		heal := g.cut([]*host{candidate}, []*host{leader, others[1]})
+		candidate.post(g.Context(), func(c *core) {
+			c.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(c.leader), To: new(c.id), Term: new(c.term)})
+		})
+		time.Sleep(time.Second)
+		if own, led := candidate.Status().Testimony.Term, leader.Status().Testimony.Term; own <= led {
+			g.Fatalf("the candidate is in term %d, and the leader in %d", own, led)
+		}
+		g.kill(candidate)
+		time.Sleep(time.Minute) // What it had sent is lost.
+		heal()
+		revision := g.write(leader, "kept")
+		g.members = append(g.members, Member{Name: "removed", Addr: "removed:1"})
+		g.start(candidate)
+		g.mustHold(candidate, revision, "kept")
+	})
+}
+
+// The replacement is lost at the moment when the leader first counts on it.
+func TestADiskIsKnownToBeUsedOnceItHasAcknowledged(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		replaced := others[0]
+		g.kill(replaced)
+		old := replaced.disk
+		g.write(leader, "kept")
+		var head uint64
+		inLeader := func(step func(*core)) {
+			_, err := leader.await(g.Context(), func(c *core, w waiter) {
+				step(c)
+				w.answer(0, nil)
+			})
+			g.must(err)
+		}
+		inLeader(func(c *core) { head = c.appliedIndex })
+		wipe(replaced)
+		g.start(replaced)
+		for counted := false; !counted; time.Sleep(time.Millisecond) {
+			inLeader(func(c *core) {
+				counted = c.progressOf(replaced.member.id()).Match >= head
+				if held := c.claims.of(replaced.member.id()); counted && held.Used != held.Disk {
+					g.Error("the leader counts on a disk that it does not know to be used")
+				}
+			})
+		}
+		g.kill(replaced)
+		replaced.disk = old
+		g.start(replaced)
+		g.mustHold(replaced, g.write(leader, "later"), "later")
 	})
 }
 

@@ -128,6 +128,43 @@ func TestAVoterLeavesOnlyOnceItsKeysHaveBeenCopied(t *testing.T) {
 	})
 }
 
+// An operator goes on to the other voters' disks as soon as the first is ready.
+func TestARefilledVoterIsReadyOnlyOnceItHasTheKeys(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		refilled, others := g.hosts[0], g.hosts[1:]
+		g.kill(refilled)
+		wipe(refilled)
+		g.start(refilled)
+		g.eventually("the refilled voter is ready", func() bool { return refilled.Status().Ready() })
+		g.kill(others...)
+		for _, h := range others {
+			g.must(h.disk.RemoveAll(h.disk.PathJoin("log", keysFolder)))
+		}
+		g.start(others...)
+		g.awaitServing(g.hosts...)
+		wantKept(g.hosts...)
+	})
+}
+
+func TestALearnerIsNotReady(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		fresh := g.addHost("fresh", "eu-west")
+		g.members = append(g.members, fresh.member)
+		g.start(fresh)
+		var adding sync.WaitGroup
+		adding.Go(func() {
+			if err := g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member}); err != nil {
+				g.Error(err)
+			}
+		})
+		g.eventually("the new voter is ready", func() bool { return fresh.Status().Ready() })
+		if slices.ContainsFunc(fresh.Status().Peers, func(p Peer) bool { return p.Learner }) {
+			g.Error("a voter was ready before it had a vote")
+		}
+		adding.Wait()
+	})
+}
+
 func TestKeysAreNotGivenUpWhileAVoterIsBrieflySilent(t *testing.T) {
 	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
 		emptied, whole := g.hosts[:2], g.hosts[2]

@@ -47,15 +47,21 @@ func (c *core) majoritysSyncTime() (time.Duration, bool) {
 	return times[c.roster.quorum()-1], true
 }
 
-// giveWay hands over the lead if this voter's disk has stalled, and a majority would do much better without it.
-// Unlike handOver, it cannot wait for its batches to be applied here.
-func (c *core) giveWay() {
+// outpaced reports whether this voter's disk has stalled, and a majority would do much better without it.
+func (c *core) outpaced() bool {
 	if !c.stalled() {
-		return
+		return false
 	}
 	others, known := c.majoritysSyncTime()
-	best := c.successor()
-	if known && 2*others < c.busyTime() && best != nil && !c.transferring() {
+	return known && 2*others < c.busyTime()
+}
+
+// giveWay hands over the lead if this voter is outpaced. Unlike handOver, it cannot wait for its batches to be applied here.
+func (c *core) giveWay() {
+	if !c.outpaced() {
+		return
+	}
+	if best := c.successor(); best != nil && !c.transferring() {
 		c.config.Logger.Warn("handing over the lead, as this voter's disk does not answer", "to", best.Name)
 		c.raft.TransferLeader(best.id)
 	}

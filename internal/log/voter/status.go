@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
@@ -27,8 +28,10 @@ type Status struct {
 	Problem string
 	// Recovering is set from a start until the voter holds all that it may have acknowledged before.
 	Recovering bool
-	// CopyingKeys is set while it copies the idempotency keys of another voter, which must keep its disk until then.
+	// CopyingKeys is set until it has copied the idempotency keys of another voter, which must keep its disk until then.
 	CopyingKeys bool
+	// Outpaced is set while its disk has stalled, and a majority would do much better without it.
+	Outpaced bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
 	// Awaiting is set while it waits for one that is outside the roster.
@@ -61,6 +64,12 @@ type Peer struct {
 	RoundTrip time.Duration
 }
 
+// Ready reports whether the voter votes and holds all that the others do, so that the next may be restarted or emptied.
+func (s Status) Ready() bool {
+	votes := slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.Name == s.Name && !p.Learner })
+	return s.Serving && !s.Recovering && !s.CopyingKeys && votes
+}
+
 // Status returns the voter's view of the log. It is cheap.
 func (v *Voter) Status() Status {
 	s := *v.status.Load()
@@ -74,8 +83,8 @@ func (c *core) publishStatus() {
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.stranded(), Awaiting: len(c.unheard()) > 0, Testimony: c.ownReport(), CopyingKeys: c.keys.Incomplete() != 0,
-		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(),
+		Unvouched: c.stranded(), Awaiting: len(c.unheard()) > 0, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
+		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}
 	if c.stalled() {

@@ -19,15 +19,15 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
-// ServeProbes answers an orchestrator, since a voter has no port for clients. It is ready once it counts towards a majority.
+// ServeProbes answers an orchestrator, since a voter has no port for clients.
 func (v *Voter) ServeProbes(listener net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc(console.LivePattern, console.Live)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		if s := v.Log.Status(); s.Serving && !s.Recovering {
+		if v.Log.Status().Ready() {
 			_, _ = io.WriteString(w, "voting\n")
 		} else {
-			http.Error(w, "not voting", http.StatusServiceUnavailable)
+			http.Error(w, "not ready", http.StatusServiceUnavailable)
 		}
 	})
 	server := &http.Server{Handler: mux, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -191,20 +190,18 @@ func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 }
 
 func TestARegionWhoseVoterHangsAsItIsElectedWritesSoon(t *testing.T) {
-	knownbug.Expect(t, "hang-in-an-election", "its region's write took", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
-			grantFor(cluster, time.Hour)
-			voters := leaderFirst(t, cluster)
-			voters[0].Crash()
-			time.Sleep(90 * time.Millisecond)
-			hung, began := voters[2], time.Now()
-			hung.SyncDelay.Store(int64(storefault.Hang))
-			node := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n *testcluster.Process) bool { return n.Region == hung.Region })]
-			wantWrite(t, node, 10*time.Second, testcluster.Touch("doc:plan#viewer@user:ben"))
-			if took := time.Since(began); took > 3*time.Second { // The election and the handover take 2 s.
-				t.Errorf("its region's write took %v", took)
-			}
-		})
+	testcluster.Simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		grantFor(cluster, time.Hour)
+		voters := leaderFirst(t, cluster)
+		voters[0].Crash()
+		time.Sleep(90 * time.Millisecond)
+		hung, began := voters[2], time.Now()
+		hung.SyncDelay.Store(int64(storefault.Hang))
+		node := cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(n *testcluster.Process) bool { return n.Region == hung.Region })]
+		wantWrite(t, node, 10*time.Second, testcluster.Touch("doc:plan#viewer@user:ben"))
+		if took := time.Since(began); took > 3*time.Second { // The election and the handover take 2 s.
+			t.Errorf("its region's write took %v", took)
+		}
 	})
 }
 
