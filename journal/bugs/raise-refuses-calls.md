@@ -1,13 +1,18 @@
-# The rise to format 3 has calls refused beside a node that lags
+# The rise to format 3 had calls refused beside a node that lagged
 
-State: open. Caused in this round, by [beginning an epoch with the rise](owed-epoch-forgotten.md).
+State: fixed. Caused in this round, by [beginning an epoch with the rise](owed-epoch-forgotten.md), and never released.
 
 **Found by** an independent tester (a model), working on the core.
 
-**How it shows.** With half of a sharded cell's nodes 300 ms behind, 9 and 14 reads and lookups failed as the format rose. At 1.5 s behind, those nodes also refused 22 checks, and writes took up to 7.4 s. With no lag nothing was refused. No answer was wrong. It happens once in an upgrade.
+**How it showed.** With half of a sharded cell's nodes 300 ms behind, 9 and 14 reads and lookups failed as the format rose. At 1.5 s behind, those nodes also refused 22 checks, and writes took up to 7.4 s. No answer was wrong.
 
-**Cause.** A node refuses a peer in another epoch, and one that lags has not reached the new one. A scan is not tried again. The lagging node's calls to the voters are dropped until it has learned of the epoch, which by the code lets its proof lapse.
+**Cause.** A node refuses a peer in another epoch, and a read from that peer was not tried again. A lagging node also needed three trips for its first proof in the new epoch: a refused probe, a question about the history, and the probe again.
 
-**Fix.** None was tried. Taking a peer whose epoch comes just before this one's would need the greeting to show that the peer holds nothing which the new epoch has replaced. Leaving the epoch out would let a lost revocation's token allow, which is worse.
+**Fix.** Nodes of two histories still exchange nothing. A read from a peer is repeated once if its stream breaks, and for up to 10 s while the two differ only in their history. Other holders are asked meanwhile.
+A voter answers a probe from another history, and sends its own history with the answer. The node judges that as it would the answer to its question.
 
-**Test.** `TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags` is expected to fail.
+**Tried and dropped.** Answering the probe without the history saved one trip, and checks were still refused at 2.3 s behind. Keeping the streams open across the rise was ruled out on paper, since a node that holds lost records could then answer for the new epoch.
+
+**Cost.** A read waits 150 ms for a holder that really has another history, or 10 s if there is no other holder. A write through a lagging node still takes a few more trips as the epoch begins. The streams of an import are not opened again.
+
+**Tests.** `TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags` and `TestChecksOutlastTheRiseOfTheFormatOnANodeThatIsFarFromTheLog` fail without the fix. The second also passed with a lag of 3.9 s. `TestACallAcrossHistoriesWaitsOnlyForANodeThatMayFollow` bounds the wait.

@@ -64,7 +64,7 @@ func Connect(config Config) *Client {
 	}
 	c := &Client{endpoint: config.Endpoint, logger: config.Logger}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.following.current.Store(new(history))
+	c.following.current.Store(&history{left: make(chan struct{})})
 	c.following.lost, c.following.stop = context.WithCancelCause(context.Background())
 	for lane := range voter.Lanes {
 		c.doors[lane] = &door{lane: lane, applied: c.progress, queues: map[string]*keyQueue{}}
@@ -137,13 +137,17 @@ func errStopping() error { return fault.Unavailable("this node is stopping") }
 
 // call asks one voter, once. A reply is of the node's history.
 func (c *Client) call(ctx context.Context, addr, method string, req request) (reply, error) {
-	req.Cluster = c.clusterName()
+	asked := c.following.current.Load()
+	req.Cluster = asked.name
 	r, err := c.exchange(ctx, addr, method, req)
-	if isForeign(err) && c.inquire(ctx, addr) == nil && req.Cluster != c.clusterName() {
+	if isForeign(err) && c.inquire(ctx, asked, addr) == nil && req.Cluster != c.clusterName() {
 		return c.call(ctx, addr, method, req)
 	}
 	if err != nil || method == pingMethod { // A ping tells of no revision, and is answered during an election.
 		return r, err
+	}
+	if method == probeMethod && r.Checkpoint != nil {
+		c.judge(asked, addr, r.Cluster, r.Checkpoint)
 	}
 	return r, c.admit(ctx, addr, r.Cluster, r.Revision)
 }

@@ -22,6 +22,8 @@ type history struct {
 	name    clusterName
 	cluster [8]byte
 	epochs  token.Epochs
+	// left is closed once the node has gone on to another.
+	left chan struct{}
 }
 
 // following keeps a node on one history.
@@ -61,10 +63,11 @@ func (c *Client) admit(ctx context.Context, voterAddr string, name clusterName, 
 	if name == (clusterName{}) {
 		return fault.Unavailable("the log has not begun yet")
 	}
+	own := c.following.current.Load()
 	if c.following.tell(name, revision) {
 		return nil
 	}
-	if err := c.inquire(ctx, voterAddr); err != nil {
+	if err := c.inquire(ctx, own, voterAddr); err != nil {
 		return err
 	}
 	if !c.following.tell(name, revision) {
@@ -83,8 +86,8 @@ func (f *following) tell(name clusterName, revision tuple.Revision) bool {
 	return true
 }
 
-// inquire asks a voter for the log's history, and acts on it.
-func (c *Client) inquire(ctx context.Context, addr string) error {
+// inquire asks a voter for the log's history, and acts on it. It returns early if the node leaves the one that it had.
+func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 	answer := c.following.inquiries.DoChan(addr, func() (any, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 		defer cancel()
@@ -101,6 +104,8 @@ func (c *Client) inquire(ctx context.Context, addr string) error {
 			return fault.Unavailable("the voter at %s could not confirm the log's history: %v", addr, result.Err)
 		}
 		return nil
+	case <-had.left:
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -111,7 +116,7 @@ func (c *Client) judge(asked *history, addr string, name clusterName, confirmed 
 	f, voters := &c.following, c.Voters()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	own, next := f.current.Load(), &history{name: name, cluster: confirmed.Cluster.Name, epochs: confirmed.Epochs()}
+	own, next := f.current.Load(), &history{name: name, cluster: confirmed.Cluster.Name, epochs: confirmed.Epochs(), left: make(chan struct{})}
 	switch {
 	case own != asked || own.name == name:
 	case own.name != clusterName{} && own.cluster != next.cluster:
@@ -124,6 +129,7 @@ func (c *Client) judge(asked *history, addr string, name clusterName, confirmed 
 	default:
 		c.endpoint.SetHistory(name)
 		f.current.Store(next)
+		close(own.left)
 		f.told, f.estranged = confirmed.Revision, nil
 	}
 }

@@ -98,15 +98,26 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 		switch {
 		case s.ctx.Err() != nil || name == clusterName{}:
 			return reply{}, fault.Unavailable("the log voter at %s is starting or stopping", s.endpoint.Addr())
-		case req.Cluster != name && req.Cluster != clusterName{}:
+		case !req.follows(name) && method != probeMethod:
 			return reply{}, errForeign(s.endpoint.Addr())
 		}
 		r, err := answer(ctx, req)
 		if r.Checkpoint == nil {
 			r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
 		}
+		// A node of another history is told of this one with its probe, or a distant one would go two more trips without a proof.
+		if method == probeMethod && err == nil && !req.follows(r.Cluster) {
+			name, confirmed := s.log.History()
+			confirmed.SchemaText = ""
+			r.Cluster, r.Checkpoint = name, &confirmed
+		}
 		return r, err
 	})
+}
+
+// follows reports whether the caller has a history, or none yet.
+func (r request) follows(name clusterName) bool {
+	return r.Cluster == name || r.Cluster == clusterName{}
 }
 
 // confirmOnce waits for the first leader since this voter started, who may begin an epoch. Until then the voter's
@@ -172,7 +183,9 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 		revision, err := s.probes.ask(ctx, 0)
 		return reply{Revision: revision}, err
 	}
-	s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
+	if req.follows(s.log.Lineage()) {
+		s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
+	}
 	head, err := s.standing.ask(ctx, gatherTime)
 	status := s.log.Status()
 	numbers := encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset))

@@ -33,14 +33,21 @@ func Call[Request, Reply any](ctx context.Context, e *Endpoint, addr, method str
 	return reply, nil
 }
 
-// strangerCall is the failure of a call that reached a stranger.
-type strangerCall struct {
-	fault    *fault.Error
-	stranger *StrangerError
+// lostCall is the failure of a call whose stream ended, or could not be opened.
+type lostCall struct {
+	fault *fault.Error
+	cause error
 }
 
-func (e strangerCall) Error() string   { return e.fault.Message }
-func (e strangerCall) Unwrap() []error { return []error{e.fault, e.stranger} }
+func (e lostCall) Error() string { return e.fault.Message }
+
+// Unwrap hides any other cause than a stranger, so that none looks like the end of the caller's own context.
+func (e lostCall) Unwrap() []error {
+	if stranger := Stranger(e.cause); stranger != nil {
+		return []error{e.fault, stranger}
+	}
+	return []error{e.fault}
+}
 
 // idleTimeout is how long a connection for calls is kept without any, so that a peer that was needed
 // once does not cost heartbeats for ever.
@@ -142,11 +149,8 @@ func (c *caller) call(ctx context.Context, request *message) ([]byte, error) {
 			}
 			return reply.Body, nil
 		case <-c.ctx.Done():
-			lost := fault.Unavailable("%s: %v", request.Method, context.Cause(c.ctx))
-			if stranger := Stranger(context.Cause(c.ctx)); stranger != nil {
-				return nil, strangerCall{lost, stranger}
-			}
-			return nil, lost
+			cause := context.Cause(c.ctx)
+			return nil, lostCall{fault.Unavailable("%s: %v", request.Method, cause), cause}
 		case <-ctx.Done():
 			c.forget(request.ID)
 			select {

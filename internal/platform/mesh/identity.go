@@ -1,9 +1,13 @@
 package mesh
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // History names the log whose revisions a node counts. It is zero until the node has reached the log.
@@ -61,7 +65,37 @@ func (e *Endpoint) SetHistory(history History) {
 	e.identity.history = history
 	for s := range e.streams {
 		if s.history != nil && *s.history != history {
-			_ = s.closeWith(errors.New("this node has learned of a new start of the log"))
+			_ = s.closeWith(errNewHistory)
+		}
+	}
+}
+
+// otherHistory is the Cause of a StrangerError from the node that was named. One of the two may only be late.
+const otherHistory = "has the data of another cluster, or of another history of this one"
+
+var errNewHistory = errors.New("this node has learned of a new start of the log")
+
+const (
+	// historyTime is how long after one node another may take a new history: two trips to a voter, for the farthest that stays fresh.
+	historyTime  = 10 * time.Second
+	historyPause = 100 * time.Millisecond
+)
+
+// AcrossHistories runs a call to a Named address that may be repeated, and repeats it while the two nodes are taking a new
+// history. The first to do so closes their stream, which the other cannot tell from any break, and refuses it until it follows.
+func AcrossHistories[Reply any](ctx context.Context, call func() (Reply, error)) (Reply, error) {
+	for began, broke := time.Now(), false; ; {
+		reply, err := call()
+		lost, _ := errors.AsType[lostCall](err)
+		switch stranger := Stranger(lost.cause); {
+		case errors.Is(lost.cause, errLost) && !errors.Is(lost.cause, errSilent) && !broke:
+			broke = true
+		case errors.Is(lost.cause, errNewHistory), stranger != nil && stranger.Cause == otherHistory:
+			if time.Since(began) > historyTime || !pause.For(ctx, historyPause) {
+				return reply, err
+			}
+		default:
+			return reply, err
 		}
 	}
 }
@@ -118,7 +152,7 @@ func (e *Endpoint) misfit(s *Stream, g greeting) string {
 	case own.name != g.name:
 		return fmt.Sprintf("is %s, and not %.64s", own.name, g.name)
 	case own.history != g.history && own.history != History{} && g.history != History{}:
-		return "has the data of another cluster, or of another history of this one"
+		return otherHistory
 	}
 	s.history = &g.history
 	return ""

@@ -1,8 +1,12 @@
 package mesh
 
 import (
+	"context"
 	"crypto/tls"
 	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 func TestANamedStreamReachesOnlyThatNodeOfThatHistory(t *testing.T) {
@@ -63,6 +67,34 @@ func FuzzGreeting(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if g := decodeGreeting(frame); g.name != "" && decodeGreeting(g.encode()) != g {
 			t.Errorf("%+v does not survive its encoding", g)
+		}
+	})
+}
+
+func TestACallAcrossHistoriesWaitsOnlyForANodeThatMayFollow(t *testing.T) {
+	simulate(t, func(t *testing.T, _ *Memory, a, b *Endpoint) {
+		b.SetName("ana")
+		Handle(b, "slow", func(ctx context.Context, _ bool) (bool, error) { return pause.For(ctx, time.Second), nil })
+		call := func(name string) (time.Duration, error) {
+			began := time.Now()
+			_, err := AcrossHistories(t.Context(), func() (bool, error) { return Call[bool, bool](t.Context(), a, Named(name, "b"), "slow", true) })
+			return time.Since(began), err
+		}
+		for _, order := range [][2]*Endpoint{{a, b}, {b, a}} {
+			a.SetHistory(History{1})
+			b.SetHistory(History{1})
+			time.AfterFunc(time.Second/2, func() { order[0].SetHistory(History{2}) })
+			time.AfterFunc(3*time.Second, func() { order[1].SetHistory(History{2}) })
+			if took, err := call("ana"); err != nil || took < 3*time.Second {
+				t.Errorf("a call between nodes that took a new history 2.5 s apart gave %v after %v", err, took)
+			}
+		}
+		if took, err := call("bob"); Stranger(err) == nil || took >= historyPause {
+			t.Errorf("a call to another node gave %v after %v", err, took)
+		}
+		b.SetHistory(History{3})
+		if took, err := call("ana"); Stranger(err) == nil || took > historyTime+time.Second {
+			t.Errorf("a call to a node of another history gave %v after %v", err, took)
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 const (
@@ -63,7 +64,7 @@ func gather[T any](ctx context.Context, r *Replica, at tuple.Revision, missing i
 				unanswered[p] = true
 				awaited++
 				running.Go(func() {
-					p.value, p.err = ask(ctx, member, *slots)
+					p.value, p.err = mesh.AcrossHistories(ctx, func() (T, error) { return ask(ctx, member, *slots) })
 					select {
 					case answers <- p:
 					case <-ctx.Done():

@@ -174,35 +174,53 @@ func TestTokensFromBeforeEpochsStayValidAndThoseLostAreRefused(t *testing.T) {
 }
 
 func TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags(t *testing.T) {
-	knownbug.Expect(t, "raise-refuses-calls", "a read was refused", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
-			c := cluster.Nodes[0].Client()
-			c.MustWriteSchema(testcluster.LedgerSchema)
-			c.MustWrite(testcluster.Touch(sharedPlan))
-			cluster.Voters[0].Stop() // As it is upgraded.
-			cluster.Voters[0].Start()
-			time.Sleep(5 * time.Second)
-			for _, source := range []*testcluster.Process{cluster.Voters[0], cluster.Nodes[0]} {
-				cluster.Network.Delay(source.Name, cluster.Nodes[1].Name, 300*time.Millisecond)
-			}
-			request := &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
-			var reader sync.WaitGroup
-			reader.Go(func() {
-				for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
-					stream, err := c.ReadRelationships(t.Context(), request)
-					for err == nil {
-						_, err = stream.Recv()
-					}
-					if !errors.Is(err, io.EOF) {
-						t.Errorf("a read was refused: %v", err)
-						return
-					}
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		cluster.Voters[0].Stop() // As it is upgraded.
+		cluster.Voters[0].Start()
+		time.Sleep(5 * time.Second)
+		for _, source := range []*testcluster.Process{cluster.Voters[0], cluster.Nodes[0]} {
+			cluster.Network.Delay(source.Name, cluster.Nodes[1].Name, 300*time.Millisecond)
+		}
+		request := &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
+		var reader sync.WaitGroup
+		reader.Go(func() {
+			for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				stream, err := c.ReadRelationships(t.Context(), request)
+				for err == nil {
+					_, err = stream.Recv()
 				}
-			})
-			time.Sleep(2 * time.Second)
-			cluster.RaiseFormat()
-			reader.Wait()
+				if !errors.Is(err, io.EOF) {
+					t.Errorf("a read was refused: %v", err)
+					return
+				}
+			}
 		})
+		time.Sleep(2 * time.Second)
+		cluster.RaiseFormat()
+		reader.Wait()
+	})
+}
+
+func TestChecksOutlastTheRiseOfTheFormatOnANodeThatIsFarFromTheLog(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Format: format.Level2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		expiry := grantFor(cluster, time.Hour)
+		cluster.Voters[0].Stop() // As it is upgraded.
+		cluster.Voters[0].Start()
+		time.Sleep(5 * time.Second)
+		cluster.Network.Delay(cluster.Voters[0].Name, cluster.Nodes[1].Name, 3*time.Second)
+		time.Sleep(10 * time.Second)
+		var checker sync.WaitGroup
+		checker.Go(func() {
+			if refused := watchGrant(t, cluster, nil, expiry, 20*time.Second); refused > 0 {
+				t.Errorf("%d checks were refused", refused)
+			}
+		})
+		time.Sleep(2 * time.Second)
+		cluster.RaiseFormat()
+		checker.Wait()
 	})
 }
 
