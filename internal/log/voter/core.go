@@ -149,6 +149,7 @@ func (c *core) round() (wait time.Duration) {
 	if appended && c.readyBytes() > 0 {
 		wait = time.Nanosecond
 	}
+	c.settleHearsay()
 	c.useDisk()
 	c.flushDisk()
 	c.flushPeers(c.sequencer != nil && wait > 0)

@@ -55,12 +55,16 @@ func (c *core) awaited() (names []string) {
 	}
 	for _, p := range c.peers {
 		_, seated := c.roster.seat(p.id)
-		listed := slices.ContainsFunc(c.config.Members, func(m Member) bool { return m.Name == p.Name })
-		if p.report == nil && !c.roster.votes(p.id) && (listed || seated || c.uptime()-p.activeAt < unseatedTime) {
+		if p.report == nil && !c.roster.votes(p.id) && (c.lists(p.Name) || seated || c.uptime()-p.activeAt < unseatedTime) {
 			names = append(names, p.Name)
 		}
 	}
 	return names
+}
+
+// lists reports whether the config names a voter.
+func (c *core) lists(name string) bool {
+	return slices.ContainsFunc(c.config.Members, func(m Member) bool { return m.Name == name })
 }
 
 // listening reports whether a cold start is still giving others the time to call.

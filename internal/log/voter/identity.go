@@ -38,6 +38,15 @@ func (a claim) before(b claim) bool {
 	return cmp.Or(cmp.Compare(a.Disk, b.Disk), cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Run, b.Run)) < 0
 }
 
+// merge returns the later of two claims to a name, with all that either knows of its disks.
+func (a claim) merge(b claim) claim {
+	if a.before(b) {
+		a, b = b, a
+	}
+	a.Used = max(a.Used, b.Used)
+	return a
+}
+
 // claims holds the latest claim to each name. It is replaced, never changed, since envelopes share it.
 type claims []claim
 
@@ -57,6 +66,7 @@ type identity struct {
 	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
 	Cluster [8]byte
 	Claims  claims
+	Hearsay hearsay `cbor:",omitempty"`
 }
 
 // refusal answers a hello that is not accepted.
@@ -71,7 +81,8 @@ func (r *refusal) Error() string { return r.Reason }
 
 // identifying is what a voter knows of who holds each name.
 type identifying struct {
-	claims claims
+	claims  claims
+	hearsay hearsay
 	// sharedIdentity is the last that was sent, or nil if the claims have changed since.
 	sharedIdentity *identity
 	// rival says where another process with this voter's name was running, as of the uptime rivalAt.
@@ -84,10 +95,13 @@ type identifying struct {
 
 func (c *core) identity() *identity {
 	if c.sharedIdentity == nil || c.sharedIdentity.Cluster != c.machine.Cluster.Name {
-		c.sharedIdentity = &identity{Cluster: c.machine.Cluster.Name, Claims: c.claims}
+		c.sharedIdentity = &identity{Cluster: c.machine.Cluster.Name, Claims: c.claims, Hearsay: c.hearsay}
 	}
 	return c.sharedIdentity
 }
+
+// named reports whether this voter knows its cluster's name.
+func (c *core) named() bool { return c.machine.Cluster.Name != [8]byte{} }
 
 // foreign reports whether a cluster is known not to be this voter's.
 func (c *core) foreign(cluster [8]byte) bool {
@@ -98,7 +112,8 @@ func (c *core) foreign(cluster [8]byte) bool {
 // judge returns why a hello must be refused, or nil.
 func (c *core) judge(h hello) *refusal {
 	refuse := func(format string, args ...any) *refusal { return &refusal{Reason: fmt.Sprintf(format, args...)} }
-	p, held := c.peers[h.From.id()], c.claims.of(h.From.id())
+	p, held := c.peers[h.From.id()], c.rivalOf(h)
+	replaced := h.Generation != 0 && h.claim().before(held)
 	switch {
 	case h.To != c.self.Name || h.From.Name == c.self.Name || c.foreign(h.Cluster):
 		return refuse("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
@@ -109,8 +124,11 @@ func (c *core) judge(h hello) *refusal {
 	case p != nil && p.Addr != h.From.Addr && c.healthy(p):
 		r := refuse("another voter named %s is running at %s", p.Name, p.Addr)
 		r.Running = true
+		if replaced {
+			r.Later = &held
+		}
 		return r
-	case h.Generation != 0 && h.claim().before(held):
+	case replaced:
 		r := refuse("voter %s at %s has been replaced by a later process of that name", h.From.Name, h.From.Addr)
 		r.Later, r.Running = &held, h.Disk < held.Disk && p != nil && c.healthy(p) // The later disk may have the same address.
 		return r
@@ -139,7 +157,11 @@ func (c *core) dismiss(p *peer, e *envelope) {
 // hearRefusal acts on the answer to a hello of this run.
 func (c *core) hearRefusal(r *refusal) {
 	if r.Later != nil {
-		c.hearClaim(*r.Later)
+		later := *r.Later
+		if !c.named() {
+			later.Used = 0 // It may be any cluster's.
+		}
+		c.hearClaim([8]byte{}, later)
 	}
 	switch {
 	case !r.Running || c.raft != nil: // Those that have vouched for this run will tell the others.
@@ -150,18 +172,35 @@ func (c *core) hearRefusal(r *refusal) {
 	}
 }
 
-// hearClaim takes a claim if it is later than the one known.
-func (c *core) hearClaim(heard claim) {
-	c.hearUse(heard)
-	switch heard.Used = c.claims.of(heard.Voter).Used; {
-	case !c.claims.of(heard.Voter).before(heard):
+// hearIdentity takes the claims that a peer passes on.
+func (c *core) hearIdentity(told *identity) {
+	for _, heard := range told.Claims {
+		c.hearClaim(told.Cluster, heard)
+	}
+	for i := range told.Hearsay {
+		c.hearIdentity(&told.Hearsay[i])
+	}
+}
+
+// hearClaim acts on a claim that was made in a cluster, or by a voter that knows of none.
+func (c *core) hearClaim(cluster [8]byte, heard claim) {
+	if c.foreign(cluster) {
+		return
+	}
+	held, own := c.held(cluster, heard.Voter), c.claims.of(c.id)
+	// A later disk that was only started, like an empty folder that was given by mistake, has acknowledged nothing.
+	if heard.Voter == c.id && c.raft == nil && heard.Used > held.Used && heard.Used != own.Disk {
+		c.standing = recovery.Lossy
+	}
+	c.keep(cluster, heard)
+	switch {
 	case heard.Voter != c.id:
-		c.setClaim(heard)
-		if p := c.peers[heard.Voter]; p != nil {
+		if p := c.peers[heard.Voter]; p != nil && held.before(heard) {
 			c.forgetRun(p)
 			c.doubtReads(heard)
 		}
-	case c.raft == nil && heard.Disk > c.claims.of(c.id).Disk && c.lastPosition().Index > 0:
+	case !own.before(heard):
+	case c.raft == nil && heard.Disk > own.Disk && c.lastPosition().Index > 0:
 		if c.laterDisk == nil {
 			c.laterDiskAt = c.uptime()
 		}
@@ -173,24 +212,25 @@ func (c *core) hearClaim(heard claim) {
 	}
 }
 
-// hearUse learns of a later disk that has been used. One that was only started, like an empty folder that was given
-// by mistake and that nobody vouched for, has acknowledged nothing.
-func (c *core) hearUse(heard claim) {
-	held := c.claims.of(heard.Voter)
-	if heard.Used <= held.Used {
+// keep stores what is new in a claim. This voter's own stays that of its run.
+func (c *core) keep(cluster [8]byte, heard claim) {
+	if cluster != [8]byte{} && !c.named() {
+		c.keepApart(cluster, heard)
 		return
 	}
-	if held.Voter == c.id && c.raft == nil && heard.Used != held.Disk {
-		c.standing = recovery.Lossy
+	held := c.claims.of(heard.Voter)
+	if heard.Voter == c.id {
+		heard = claim{Voter: c.id, Used: heard.Used}
 	}
-	held.Used = heard.Used
-	c.setClaim(held)
+	if latest := held.merge(heard); latest != held {
+		c.setClaim(latest)
+	}
 }
 
 // useDisk says that this disk takes part in Raft, in the envelope of its first acknowledgement. It waits for the cluster's
 // name, without which voters that have founded another by mistake would be believed.
 func (c *core) useDisk() {
-	if own := c.claims.of(c.id); c.raft != nil && own.Used < own.Disk && c.machine.Cluster.Name != [8]byte{} {
+	if own := c.claims.of(c.id); c.raft != nil && own.Used < own.Disk && c.named() {
 		own.Used = own.Disk
 		c.setClaim(own)
 	}

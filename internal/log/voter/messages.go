@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -30,7 +31,7 @@ func (c *core) greet(h hello, in *inbound) error {
 		return nil
 	}
 	if h.Generation != 0 {
-		c.hearClaim(h.claim())
+		c.hearClaim(h.Cluster, h.claim())
 	}
 	c.hearOf(in.peer, h.Incarnation)
 	in.epoch = in.peer.epoch
@@ -82,11 +83,10 @@ func (c *core) open(in *inbound, e *envelope) {
 		return
 	}
 	if e.Identity != nil {
-		for _, heard := range e.Identity.Claims {
-			c.hearClaim(heard)
-		}
+		c.hearIdentity(e.Identity)
 	}
 	p.activeAt = c.uptime()
+	p.belongsTo(in.cluster)
 	c.setRun(p, in.incarnation)
 	for _, i := range e.Runs {
 		if other := c.peers[i.Voter]; other != nil {
@@ -105,6 +105,7 @@ func (c *core) open(in *inbound, e *envelope) {
 		c.enqueue(r)
 	}
 	if e.Report != nil {
+		e.Report.cluster, e.Report.Roster.Cluster = in.cluster, cmp.Or(e.Report.Roster.Cluster, in.cluster)
 		c.hearReport(p, e.Report)
 	}
 	if e.Ping != nil {

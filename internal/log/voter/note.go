@@ -11,8 +11,9 @@ import (
 // note is what a voter must still know after a restart, besides its log.
 type note struct {
 	// Lossy is set until a voter that has lost entries has caught up, since a log that is part refilled looks whole.
-	Lossy  bool
-	Claims claims
+	Lossy   bool
+	Claims  claims
+	Hearsay hearsay `cbor:",omitempty"`
 }
 
 // noting tracks the note on its way to the disk.
@@ -48,13 +49,14 @@ func (c *core) writeNote() {
 }
 
 func (c *core) encodeNote() []byte {
-	return encode(note{Lossy: c.standing == recovery.Lossy, Claims: c.claims})
+	return encode(note{Lossy: c.standing == recovery.Lossy, Claims: c.claims, Hearsay: c.hearsay})
 }
 
 // claimIsSynced reports whether this voter would still know of the latest claim to a name after a crash.
 func (c *core) claimIsSynced(voter uint64) bool {
 	if bytes.Equal(c.log.Note(), c.noted) {
 		c.synced = c.claims
+		return true
 	}
-	return c.synced.of(voter) == c.claims.of(voter)
+	return len(c.hearsay) == 0 && c.synced.of(voter) == c.claims.of(voter)
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -52,6 +53,16 @@ type peer struct {
 	doubted bool
 	// soundAt is the end of the peer's log when it last reported itself sound.
 	soundAt recovery.Position
+	// cluster is the last that the peer has named, if any.
+	cluster [8]byte
+}
+
+// belongsTo forgets how far the peer's log reached, if that was another cluster's.
+func (p *peer) belongsTo(cluster [8]byte) {
+	if cluster != p.cluster && cluster != [8]byte{} && p.cluster != [8]byte{} {
+		p.soundAt = recovery.Position{}
+	}
+	p.cluster = cmp.Or(cluster, p.cluster)
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -213,7 +224,7 @@ func (c *core) hearReport(p *peer, r *report) {
 		c.takeNote()
 		c.config.Logger.Warn("this voter's disk is older than another voter last saw it", "witness", p.Name)
 	}
-	c.adoptRoster(r.Roster)
+	c.followRosters()
 	r.Diverged = r.Diverged || c.contradicts(r.Applied)
 	if r.Diverged {
 		c.checkHistory()

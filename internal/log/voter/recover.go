@@ -39,7 +39,7 @@ type recovering struct {
 
 func (c *core) suspect() {
 	recalled := c.recall()
-	c.standing, c.claims = recovery.Suspect, recalled.Claims
+	c.standing, c.claims, c.hearsay = recovery.Suspect, recalled.Claims, recalled.Hearsay
 	if recalled.Lossy || c.lastPosition().Index == 0 {
 		c.standing = recovery.Lossy
 	}
@@ -60,15 +60,19 @@ func (c *core) ownReport() recovery.Report {
 func (c *core) gather() recovery.Survey {
 	s := recovery.Survey{Self: c.ownReport(), Voters: c.roster.voters(), IsVoter: c.roster.votes(c.id)}
 	for _, p := range c.healthyVoters() {
+		known := p.report.Roster
+		if c.disbelieves(known.Cluster) {
+			known.Index = 0 // It is worth no more than a config's list.
+		}
 		// Voters that were configured with different lists must not found a group between them.
-		sameGroup := p.report.Roster.Index > 0 || c.roster.Index > 0 || p.report.Roster.sameNames(c.roster)
+		sameGroup := known.Index > 0 || c.roster.Index > 0 || known.sameNames(c.roster)
 		// One that has yet to hear of this roster cannot say whether it is sound by it, or whom else it waits for.
-		unaware := p.report.Cold && p.report.Roster.Index < c.roster.Index
+		unaware := p.report.Cold && known.Index < c.roster.Index
 		witness := p.report.Report
 		if unaware {
 			witness.Standing = min(witness.Standing, recovery.Suspect)
 		}
-		if sameGroup && (!unaware || p.report.Roster.sameNames(c.roster)) && !p.diverged() {
+		if sameGroup && (!unaware || known.sameNames(c.roster)) && !p.diverged() && !c.disbelieves(p.report.cluster) {
 			s.Others = append(s.Others, witness)
 		}
 	}
@@ -78,6 +82,7 @@ func (c *core) gather() recovery.Survey {
 // survey acts on the others' reports. It goes on after Raft has started, because the entry at the floor may
 // never have been committed, and may be gone with its only holder: then a later survey gives a lower one.
 func (c *core) survey() {
+	c.followRosters()
 	if c.outdated() {
 		c.leaveRaft()
 		return

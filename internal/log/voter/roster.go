@@ -38,6 +38,8 @@ type roster struct {
 	// Term is the entry's. It is zero in the first roster, and in one that an earlier release has kept.
 	Term  uint64
 	Seats []seat
+	// Cluster is set in one that was heard from another voter. One with no cluster's name may have heard any cluster's.
+	Cluster [8]byte `cbor:",omitzero"`
 }
 
 func rosterOf(members []Member) (r roster) {

@@ -99,6 +99,9 @@ type report struct {
 	LacksKeys bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need
+
+	// cluster is the sender's as of the envelope, or zero if it knew none.
+	cluster [8]byte
 }
 
 func encodeEnvelope(e *envelope) ([]byte, error) {
