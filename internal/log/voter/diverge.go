@@ -122,6 +122,24 @@ func (c *core) contradicts(theirs token.Stamp) bool {
 	return theirs.Revision <= c.machine.Revision && !c.machine.Epochs().Has(theirs)
 }
 
+// abandoned reports whether a roster that this voter has not applied is of a history which most of its own voters have
+// left, as when all were put back from a copy. With fewer gone, that history may still run, and must be heard of.
+func (c *core) abandoned(r roster) bool {
+	if r.Index <= c.members.Index {
+		return false
+	}
+	theirs, gone := token.Epochs(r.Epochs), 0
+	if r.votes(c.id) && !theirs.Has(c.lastApplied()) {
+		gone++
+	}
+	for _, p := range c.peers {
+		if r.votes(p.id) && p.report != nil && !theirs.Has(p.report.Applied) {
+			gone++
+		}
+	}
+	return gone >= r.quorum()
+}
+
 // diverged reports whether a peer is known to have another history, so that nothing it says in Raft may count.
 func (p *peer) diverged() bool { return p.report != nil && p.report.Diverged }
 

@@ -7,7 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -190,5 +193,69 @@ func TestAVoterThatWasReplacedWhileItWasCutOffStops(t *testing.T) {
 		heal()
 		g.mustStop(old, "has taken its place")
 		g.mustHold(twin, g.write(g.hosts[0], "kept"), "kept")
+	})
+}
+
+// rollBackPastASwap puts every disk back from before the last voter was swapped, and then starts its successor.
+func (g *group) rollBackPastASwap(beforeTheSwap func()) (successor *host) {
+	members, hosts := slices.Clone(g.members), slices.Clone(g.hosts)
+	_, err := hosts[0].Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}}})
+	g.must(err)
+	time.Sleep(2 * time.Second)
+	var copies []*vfs.MemFS
+	for _, h := range hosts {
+		copies = append(copies, h.copyDisk())
+	}
+	time.Sleep(time.Minute)
+	beforeTheSwap()
+	successor = g.addHost("successor", members[2].Region)
+	g.members[2] = successor.member
+	g.start(successor)
+	g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &successor.member, Remove: members[2].Name}))
+	time.Sleep(time.Second)
+	g.kill(g.hosts...)
+
+	later := g.members
+	g.members = members
+	for i, h := range hosts {
+		h.disk = copies[i]
+	}
+	g.start(hosts...)
+	g.awaitServing(hosts...)
+	g.write(hosts[0], "kept")
+	g.members = later
+	g.start(successor)
+	g.members = members
+	return successor
+}
+
+func TestAVoterOfADiscardedHistoryGivesTheLogNoMembers(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		hosts := slices.Clone(g.hosts)
+		g.mustStop(g.rollBackPastASwap(func() {}), "records that the log does not have")
+		g.kill(hosts[0])
+		g.start(hosts[0])
+		revision := g.write(hosts[1], "later")
+		for _, h := range hosts {
+			if g.mustHold(h, revision, "later"); h.Status().Reseated {
+				g.Errorf("%s has the members of the discarded history", h.member.Name)
+			}
+		}
+	})
+}
+
+func TestAVoterOfADiscardedHistoryStopsNoOther(t *testing.T) {
+	knownbug.Expect(t, "diverged-voter-poisons-the-log", "has taken its place", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			first := g.hosts[0]
+			g.rollBackPastASwap(func() {
+				g.kill(first)
+				wipe(first)
+				g.start(first)
+				g.awaitServing(first)
+			})
+			time.Sleep(5 * time.Second)
+			g.must(first.Err())
+		})
 	})
 }

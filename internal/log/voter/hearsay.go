@@ -83,12 +83,12 @@ func (c *core) disbelieves(cluster [8]byte) bool {
 
 // followRosters adopts the newest roster that is believed, and gives up one that no longer is, with its witnesses' word.
 func (c *core) followRosters() {
-	if c.disbelieves(c.roster.Cluster) {
+	if c.disbelieves(c.roster.Cluster) || c.abandoned(c.roster) {
 		c.roster, c.surveyed = rosterOf(c.config.Members), 0
 		c.adoptRoster(c.members)
 	}
 	for _, p := range c.peers {
-		if p.report != nil && !c.disbelieves(p.report.Roster.Cluster) {
+		if p.report != nil && !c.disbelieves(p.report.Roster.Cluster) && !c.abandoned(p.report.Roster) {
 			c.adoptRoster(p.report.Roster)
 		}
 	}

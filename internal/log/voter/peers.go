@@ -200,8 +200,12 @@ func (c *core) answerPing(p *peer, asked ping) {
 	if !c.claimIsSynced(p.id) {
 		return
 	}
+	told := c.roster
+	if told.Index == c.members.Index {
+		told.Epochs = []byte(c.machine.Epochs())
+	}
 	c.envelopeFor(p, p.control, 0).Report = &report{
-		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: c.roster,
+		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: told,
 		Applied: c.lastApplied(), Diverged: c.contradicts(asked.Applied),
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),

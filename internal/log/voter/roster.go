@@ -40,6 +40,8 @@ type roster struct {
 	Seats []seat
 	// Cluster is set in one that was heard from another voter. One with no cluster's name may have heard any cluster's.
 	Cluster [8]byte `cbor:",omitzero"`
+	// Epochs is set in such a one too. It is the token.Epochs of a voter that has applied the entry.
+	Epochs []byte `cbor:",omitempty"`
 }
 
 func rosterOf(members []Member) (r roster) {

@@ -1,0 +1,22 @@
+# A voter of a discarded history gave the running log its members, or stopped its voters
+
+State: fixed for members, while most voters of the discarded history have left it. No safe fix is possible for the rest.
+
+**Found by** an independent tester (a model), working on the voters.
+
+**How it showed.** Every process was copied, a voter was swapped, and all were put back from the copy. Then the newer voter's machine booted. It rightly stopped, but the others had taken its list of members.
+Status lost a real member, a restarted voter never rejoined, and restarts were vouched for by the wrong voters. If two voters had also had new disks since the copy, both stopped as replaced, and only `--accept-loss` resumed the log.
+
+**Cause.** A roster gave way only to one with a higher index, and did not say of which history that index was.
+
+**Fix.** A roster is told with the epochs of its history. A voter gives up, or never takes, one that it has not applied, if most of that roster's own voters are in an epoch which it lacks.
+
+**Ruled out.** The tester proposed to take neither members nor claims from a voter of another history. But that is how [old disks that lead beside the real log](two-voter-disks-lead-grown-log.md) learn that they must stop.
+
+**What stays.** The running voters cannot tell a discarded history from one that goes on out of their reach, if its later disks or its other voters could make a majority. In that second case they are the ones that lose writes.
+So a voter still stops when it hears of a later disk under its name, and voters still take a roster of which they are not a majority. Nothing is lost that the return to the copy had not lost already.
+The manual's steps for that return now begin with deleting the later disks.
+
+**Cost.** 12 bytes in each report for each cold start that the log has had.
+
+**Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` is expected to fail. The script passes, but for its mode with new disks.
