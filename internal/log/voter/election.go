@@ -31,6 +31,8 @@ const (
 	// A leader yields to a voter whose cost has been lower by yieldMargin for yieldTicks.
 	yieldMargin = 20 * time.Millisecond
 	yieldTicks  = 60
+	// Once a majority takes slowElectionSync to sync, an election costs seconds, and a shorter trip is not worth one.
+	slowElectionSync = 500 * time.Millisecond
 	// unreachableCost is added to a voter's cost for each other voter that it cannot reach.
 	unreachableCost = time.Second
 )
@@ -180,7 +182,11 @@ func (c *core) successor() (best *peer) {
 func (c *core) yieldLeadership() {
 	best := c.successor()
 	leaving := c.members.replacing(c.id)
-	if best == nil || best.report.Cost+yieldMargin > c.cost() && !leaving {
+	margin := yieldMargin
+	if syncTime, _ := c.majoritysSyncTime(); syncTime > slowElectionSync {
+		margin = unreachableCost / 2
+	}
+	if best == nil || best.report.Cost+margin > c.cost() && !leaving {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())

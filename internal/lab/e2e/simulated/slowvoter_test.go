@@ -189,6 +189,26 @@ func TestASlowDiskDoesNotSplitTheVote(t *testing.T) {
 	})
 }
 
+func TestTheLeadIsNotMovedNearerWhileAnElectionNeedsASlowDisk(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		nearest := cluster.Voters[0]
+		nearest.Crash()
+		cluster.Voters[4].Crash()
+		time.Sleep(10 * time.Second)
+		others := leaderFirst(t, cluster)
+		for _, v := range others[1:] {
+			v.SyncDelay.Store(int64(time.Second))
+		}
+		nearest.Start()
+		time.Sleep(20 * time.Second)
+		if now := nearest.Voter.Log.Status(); now.Leader != others[0].Name || !now.Serving {
+			t.Errorf("the lead went from %s to %q: %s", others[0].Name, now.Leader, now.Problem)
+		}
+		others[1].SyncDelay.Store(0)
+		cluster.Await("the lead to move", func() bool { return nearest.Voter.Log.Status().Leader == nearest.Name })
+	})
+}
+
 func TestARegionWhoseVoterHangsAsItIsElectedWritesSoon(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		grantFor(cluster, time.Hour)
