@@ -13,6 +13,8 @@ A voter answers a probe from another history, and sends its own history with the
 
 **Tried and dropped.** Answering the probe without the history saved one trip, and checks were still refused at 2.3 s behind. Keeping the streams open across the rise was ruled out on paper, since a node that holds lost records could then answer for the new epoch.
 
+The first form of the fix also repeated a read whose stream could not be opened. A node that was cut off from its peers then took twice as long to serve without a skeleton, and `TestANodeThatCannotGetTheSkeletonServesWithoutIt` failed in 358 runs of 400.
+
 **Cost.** A read waits 150 ms for a holder that really has another history, or 10 s if there is no other holder. A write through a lagging node still takes a few more trips as the epoch begins. The streams of an import are not opened again.
 
 **Tests.** `TestAReadOutlastsTheRiseOfTheFormatBesideANodeThatLags` and `TestChecksOutlastTheRiseOfTheFormatOnANodeThatIsFarFromTheLog` fail without the fix. The second also passed with a lag of 3.9 s. `TestACallAcrossHistoriesWaitsOnlyForANodeThatMayFollow` bounds the wait.

@@ -110,8 +110,13 @@ func (c *caller) run(e *Endpoint, addr string) error {
 			waiter <- reply
 		}
 	})
-	return context.Cause(s.ctx)
+	return brokenStream{context.Cause(s.ctx)}
 }
+
+// brokenStream is the end of a stream that had been opened.
+type brokenStream struct{ error }
+
+func (e brokenStream) Unwrap() error { return e.error }
 
 func (c *caller) isWaiting() bool {
 	c.mu.Lock()

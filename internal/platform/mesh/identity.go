@@ -87,13 +87,14 @@ func AcrossHistories[Reply any](ctx context.Context, call func() (Reply, error))
 	for began, broke := time.Now(), false; ; {
 		reply, err := call()
 		lost, _ := errors.AsType[lostCall](err)
+		_, wasOpen := errors.AsType[brokenStream](lost.cause)
 		switch stranger := Stranger(lost.cause); {
-		case errors.Is(lost.cause, errLost) && !errors.Is(lost.cause, errSilent) && !broke:
-			broke = true
 		case errors.Is(lost.cause, errNewHistory), stranger != nil && stranger.Cause == otherHistory:
 			if time.Since(began) > historyTime || !pause.For(ctx, historyPause) {
 				return reply, err
 			}
+		case wasOpen && !errors.Is(lost.cause, errSilent) && !broke:
+			broke = true
 		default:
 			return reply, err
 		}

@@ -40,7 +40,6 @@ const (
 var (
 	// ErrTooLarge refuses a frame, call or reply of more than MaxFrameBytes.
 	ErrTooLarge = fmt.Errorf("a message between processes may hold at most %d MiB", MaxFrameBytes>>20)
-	errLost     = errors.New("lost")
 	errSilent   = errors.New("the peer has gone silent")
 )
 
@@ -195,7 +194,7 @@ func (s *Stream) fail(err error) error {
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	return s.closeWith(fmt.Errorf("connection to %s %w: %w", s.raw.RemoteAddr(), errLost, err))
+	return s.closeWith(fmt.Errorf("connection to %s lost: %w", s.raw.RemoteAddr(), err))
 }
 
 // closeWith closes the stream and returns the first cause that it was closed for.
