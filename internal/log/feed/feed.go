@@ -48,6 +48,7 @@ type request struct {
 	// Revision is where to read after, what to trim through or, in a standing probe, the node's progress.
 	Revision tuple.Revision
 	// Number is the revision of the placement under which a trim was decided or, in a standing probe, the node's limit on writes.
+	// With a proposal it is the newest format that the node reads, which earlier releases do not say.
 	Number uint64
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -90,7 +91,7 @@ func (c *Client) send(ctx context.Context, p *change.Proposal) (_ change.Receipt
 	}
 	c.proposals.Add(1)
 	defer c.proposals.Add(-1)
-	req := request{Proposal: change.AppendProposal(nil, p)}
+	req := request{Number: uint64(format.Newest), Proposal: change.AppendProposal(nil, p)}
 	if c.busy() && !c.voters.lone() {
 		req.linger = proposalLinger
 	}

@@ -2,10 +2,12 @@ package feed
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -73,5 +75,25 @@ func TestABurstLengthensTheHold(t *testing.T) {
 		if small, large := took(0), took(followBytesPerSecond/4); large-small < 200*time.Millisecond {
 			c.Errorf("in simulated time a small write took %v, and a quarter of a second's worth %v", small, large)
 		}
+	})
+}
+
+// Such a node runs until it has read as far as the rise. Its tokens name no epoch, so the others would call them lost.
+func TestANodeOfAnEarlierReleaseWritesNothingOnceTheFormatHasRisen(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodeIn("us-east")
+		proposeAsOld := func(id byte) error {
+			p := change.Proposal{ID: change.RequestID{id}, ReadAt: n.head(), Body: change.Body{Kind: change.Write}}
+			_, err := n.exchange(c.Context(), "us-east", proposeMethod, request{Cluster: c.voters["us-east"].Lineage(), Proposal: change.AppendProposal(nil, &p)})
+			return err
+		}
+		c.must(proposeAsOld(1))
+		_, err := n.Propose(c.Context(), change.Proposal{ReadAt: n.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}}})
+		c.must(err)
+		time.Sleep(time.Second)
+		if err := proposeAsOld(2); err == nil || !strings.Contains(err.Error(), "upgrade") {
+			c.Errorf("after the rise, its write gave %v", err)
+		}
+		c.write(n)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -227,6 +228,10 @@ func nearestFirst(status voter.Status) []address {
 }
 
 func (s *Server) propose(ctx context.Context, req request) (reply, error) {
+	// A node that is too old runs until it has read that far, and its tokens would name no epoch.
+	if checkpoint := s.log.Checkpoint(); checkpoint.Format() >= format.Level3 && req.Number < uint64(checkpoint.Format()) {
+		return reply{}, fault.Unavailable("this node is too old for the cluster's format: upgrade it")
+	}
 	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
 	r := reply{Revision: receipt.Revision, Encoded: encodeNumbers(uint64(receipt.Result))}
 	if err == nil && !s.alone() {
