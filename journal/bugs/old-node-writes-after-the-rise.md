@@ -14,4 +14,5 @@ State: fixed. It came with epochs in tokens, and was never released.
 
 **Cost.** One byte in each proposal. The old node's callers wait until it stops, and are then told that the write may be saved.
 
-**Test.** `TestANodeOfAnEarlierReleaseWritesNothingOnceTheFormatHasRisen` fails without the fix.
+**Test.** `TestANodeOfAnEarlierReleaseWritesNothingOnceTheFormatHasRisen` fails without the fix. The checker's run, repeated once with the fix, had no such token, but it had also passed once without.
+A script that started an old node on a log of plain writes got no write through it, with or without the fix, so the trigger on real programs is not fully known. In the failing run, that node was waiting for the rows of an import.

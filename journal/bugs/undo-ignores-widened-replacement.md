@@ -14,4 +14,4 @@ State: fixed. It was a gap in [an earlier fix of this round](undo-misses-lost-re
 
 **Cost.** Two conditions cannot be compared, so a write that changed a whole list's conditions counts as both. Once one of its rows is contested or has expired, the others with the same object or subject are skipped.
 
-**Test.** One case of `TestAnUndoBringsBackNoGrantWhoseReplacementWasLost` fails without the fix, and the model of `TestUndoFollowsItsRule` has the new rule. The script passes.
+**Test.** One case of `TestAnUndoBringsBackNoGrantWhoseReplacementWasLost` fails without the fix, and the model of `TestUndoFollowsItsRule` has the new rule for expiry. `TestAnAlteredRowReplacesAnotherOnlyIfItGainedAndTheOtherLost` covers conditions. The script passes.

@@ -111,12 +111,13 @@ func TestIdleConnectionsMakeRoomForTheLargestCall(t *testing.T) {
 		for range 1100 {
 			must.Do(k.admit(&socket{idleBytes: http2Bytes, closeIfIdle: func() bool { return true }}).Err())
 		}
+		before := k.order.Len()
 		if err := b.Open("key", budget.Imports).Await(t.Context(), budget.Copies*16<<20); err != nil {
 			t.Errorf("the only call was refused: %v", err)
 		}
 		synctest.Wait()
-		if left := k.order.Len(); left < 800 {
-			t.Errorf("only %d connections are left", left)
+		if left := k.order.Len(); left < 800 || left == before {
+			t.Errorf("%d connections of %d are left", left, before)
 		}
 	})
 }
