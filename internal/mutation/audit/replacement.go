@@ -29,6 +29,12 @@ func mayExceed(p, other tuple.Payload) bool {
 		other.Expires != 0 && (p.Expires == 0 || p.Expires > other.Expires)
 }
 
+// gained reports whether any of the selected changes may have let the row hold where it did not before them.
+func (r *row) gained() bool {
+	exceeds := func(p tuple.Payload) bool { return mayExceed(p, r.before.Payload) }
+	return exceeds(r.left.Payload) || slices.ContainsFunc(r.earlier, exceeds)
+}
+
 // findReplacements lists the rows that may have taken the place of those which the selected writes removed or altered.
 // If the selection has a filter they may lie outside it, so it reads the records after a revision again.
 func (u *Undo) findReplacements(ctx context.Context, after tuple.Revision) error {
@@ -108,13 +114,20 @@ func coveringEnds(ends map[end]bool) []tuple.Filter {
 // revision that shows it.
 type losses struct {
 	// Those of altered rows are apart, since one altered row replaces another only if it gained and the other lost.
-	ofLimited, ofWidened, ofOthers map[end]tuple.Revision
+	ofLimited, ofOthers map[end]tuple.Revision
+	// ofWidened has up to two for each end, since no row replaces itself.
+	ofWidened map[end][]loss
+}
+
+type loss struct {
+	row      *row
+	revision tuple.Revision
 }
 
 // lossesAt returns the replacements that have been contested or have expired, and those that the selected writes
 // replaced in turn by such a one.
 func (u *Undo) lossesAt(now tuple.Time) losses {
-	l := losses{map[end]tuple.Revision{}, map[end]tuple.Revision{}, map[end]tuple.Revision{}}
+	l := losses{map[end]tuple.Revision{}, map[end]tuple.Revision{}, map[end][]loss{}}
 	var news []end
 	lose := func(r *row, revision tuple.Revision) {
 		for _, e := range endsOf(r.Key) {
@@ -122,10 +135,10 @@ func (u *Undo) lossesAt(now tuple.Time) losses {
 			switch {
 			case !r.altered():
 				l.ofOthers[e] = revision
-			case mayExceed(r.left.Payload, r.before.Payload):
-				l.ofWidened[e] = revision
-			default:
+			case !r.gained():
 				l.ofLimited[e] = revision
+			case len(l.ofWidened[e]) < 2:
+				l.ofWidened[e] = append(l.ofWidened[e], loss{r, revision})
 			}
 		}
 	}
@@ -156,9 +169,12 @@ func (l losses) against(r *row) (revision tuple.Revision) {
 	for _, e := range endsOf(r.Key) {
 		revision = max(revision, l.ofOthers[e])
 		if !r.left.Exists {
-			revision = max(revision, l.ofLimited[e], l.ofWidened[e])
-		} else if mayExceed(r.before.Payload, r.left.Payload) {
-			revision = max(revision, l.ofWidened[e])
+			revision = max(revision, l.ofLimited[e])
+		}
+		for _, widened := range l.ofWidened[e] {
+			if widened.row != r && (!r.left.Exists || mayExceed(r.before.Payload, r.left.Payload)) {
+				revision = max(revision, widened.revision)
+			}
 		}
 	}
 	return revision

@@ -34,3 +34,14 @@ func TestAnAlteredRowReplacesAnotherOnlyIfItGainedAndTheOtherLost(t *testing.T) 
 		}
 	}
 }
+
+func TestARowIsNotItsOwnLostReplacement(t *testing.T) {
+	expired := &row{
+		Key: tuple.MustParse("doc:plan#banned@user:cy").Key, set: true, leftAt: 7,
+		before: replica.Found{Exists: true, Payload: tuple.Payload{Caveat: "near"}}, left: replica.Found{Exists: true, Payload: tuple.Payload{Expires: 100}},
+	}
+	u := Undo{replacements: []*row{expired}}
+	if revision := u.lossesAt(200).against(expired); revision != 0 {
+		t.Errorf("revision %d stands against the undo", revision)
+	}
+}

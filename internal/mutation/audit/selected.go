@@ -82,6 +82,10 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 			}
 			u.sizeBytes += rowBytes + budget.Copies*(update.SizeBytes()+len(update.Context))
 		}
+		if n := len(noted.earlier); noted.left.Exists && (n == 0 || noted.earlier[n-1] != noted.left.Payload) {
+			noted.earlier = append(noted.earlier, noted.left.Payload)
+			u.sizeBytes += budget.Copies * (update.SizeBytes() + len(noted.left.Payload.Context))
+		}
 		noted.left, noted.leftAt, noted.deletion = replica.Found{}, r.Revision, round
 		if !update.Delete {
 			noted.left, noted.set = replica.Found{Exists: true, Payload: update.Payload}, true

@@ -85,6 +85,8 @@ type row struct {
 	// before is its state at revision base, and left what the selected writes made of it, at leftAt.
 	before, left replica.Found
 	base, leftAt tuple.Revision
+	// earlier holds the payloads that selected changes gave it before the last.
+	earlier []tuple.Payload
 	// now is its state at the last revision that has been read, if current is set. Any record that names it clears that.
 	now     replica.Found
 	current bool

@@ -189,6 +189,15 @@ func TestAnUndoBringsBackNoGrantWhoseReplacementWasLost(t *testing.T) {
 			c.MustWrite(testcluster.Delete(bob))
 			return request
 		},
+		"that one change made lasting, and the next limited": func(c *testcluster.Client) trail.Request {
+			place := testcluster.Touch(bob)
+			place[0].Expires = tuple.Expiry(time.Now().Add(time.Hour))
+			c.MustWrite(place)
+			request := only(c.MustWrite(append(briefly(sharedPlan), testcluster.Touch(bob)...)).GetToken())
+			request.Last = c.MustWrite(briefly(bob)).GetToken()
+			c.MustWrite(testcluster.Delete(bob))
+			return request
+		},
 		"after it was replaced in turn": func(c *testcluster.Client) trail.Request {
 			request := replace(c, sharedPlan, testcluster.Touch(bob))
 			request.Last = replace(c, bob, testcluster.Touch(bobsMenu)).Last

@@ -101,9 +101,20 @@ func (m *undoModel) widened(k tuple.Key) bool {
 	return before.expires != 0 && (left.expires == 0 || left.expires > before.expires)
 }
 
+// gained reports whether any selected decision made a row last longer than it did before them.
+func (m *undoModel) gained(k tuple.Key) bool {
+	before := m.history[m.firstToName(k)].before[k]
+	for i, d := range m.history {
+		if s := d.sets[k]; m.selects(i, k) && s.exists && before.expires != 0 && (s.expires == 0 || s.expires > before.expires) {
+			return true
+		}
+	}
+	return false
+}
+
 // sideBySide reports whether a row is still there, and another was altered in a way that cannot have made up for it.
 func (m *undoModel) sideBySide(k, other tuple.Key) bool {
-	return m.left(k).exists && m.altered(other) && (!m.widened(other) || !m.altered(k) || m.widened(k))
+	return m.left(k).exists && m.altered(other) && (other == k || !m.gained(other) || !m.altered(k) || m.widened(k))
 }
 
 // decidedSince reports whether a decision from one on, which is not being undone, has named a row or matched it.
