@@ -593,3 +593,27 @@ Each was redone through the binary, in both passes.
 - An infinite number in a backup, status's p99 and its page, and a key that is a real day old.
 - A new secret that is cut after its sixth character still loads, as docs/keys.md says.
 - `pemba chaos` itself still has no restore, audit, undo, paged lookup or limited key, and the program that had them is not kept.
+
+## 2027-01-07: the check repeated on the round of fixes
+
+All of these ran on one machine, beside other work.
+
+| Test | Commit | Result |
+|---|---|---|
+| An independent judge, model-made, in all its modes: 16 runs, 185,000 writes and 2.1 million check results | 2f9c8f3 | No lost write or wrong answer. It caught 14 planted lies of 14, and found [a replaced voter that ran on](bugs/woken-voter-never-stops.md). One run on starved cores did not recover in 90 s, and was not repeated |
+| `pemba chaos --for 60m --seed 1`, on eight cores | 2f9c8f3 | [Failed](bugs/large-writes-stop-small-nodes.md), and was stopped after 20 minutes |
+| The same | 545a1a3 | No promise was broken in 294 faults, with 1.2 million checks compared. That commit lacks the later fixes to the voters |
+| The judge: three runs without an upgrade, and one from 0d57b4c | 40ee71c | The three passed. The fourth found [an old node's writes](bugs/old-node-writes-after-the-rise.md) |
+| The judge: one run without an upgrade, and two from 0d57b4c | 8d1e8e9 | The first passed. The others failed, as below |
+| About 690 seeds each of `TestSeeds`, `TestVoterSeeds`, `TestCostSeeds` and `TestMoveSeeds`, from 1000 and from 1500 | 8d1e8e9 | One failed, as below |
+
+The judge's two failures had three causes.
+
+- It looks for a change of schema to find where the format rose, which the rise to format 3 does not make. So it held later deletions to 0d57b4c's way of counting rows that expire, and excused more than it should. With the rise found from the tokens, the first record's writes pass. The second was not judged again.
+- A leader that still ran 0d57b4c was paused, and then stamped two writes with [an old time](bugs/expired-grant-allows.md). A cluster has that release's bugs until its voters are upgraded.
+- A `voter remove` lost its leader but took effect. Its repeats said that there was no such voter, which the judge took for a failure.
+
+Seed 1582 of `TestSeeds` fails in about one run of six, and in none of 24 on 2f9c8f3: a write took 3.1 s after the leader was killed, where 3 s are allowed. A trace showed that the log took writes again after 0.74 s.
+The test times a write of the schema, and that lost two attempts to the load's own schemas. The test has not been changed.
+
+The judge allows two things that concern rows which expire between a request's read and its commit. A partial deletion may then count fewer than its limit, and an undo may judge expiry at any time during its call.

@@ -3,6 +3,8 @@ package budget
 import (
 	"testing"
 	"testing/synctest"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 const connectionBytes = 96 << 10
@@ -33,4 +35,19 @@ func TestConnectionsAndALargeCallLeaveRoomForSmallWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConnectionsAndALargeCallLeaveRoomForSmallReads(t *testing.T) {
+	knownbug.Expect(t, "large-deletion-refuses-small-reads", "a small read was refused", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			b := smallest()
+			connectAll(b)
+			for g := b.Open("key", Writes); g.Await(t.Context(), 4<<20) == nil; {
+				continue
+			}
+			if err := b.Open("key", Reads).Await(t.Context(), CallBytes); err != nil {
+				t.Errorf("a small read was refused: %v", err)
+			}
+		})
+	})
 }
