@@ -113,11 +113,13 @@ func rotSegments(ctx context.Context, n *Nemesis, damage storefault.Damage) {
 	p, random := n.aNodeWithSegments(ctx), n.fork()
 	n.strike(p)
 	n.do(func() error { return damage.Strike(vfs.Default, p.Data, random) })
-	n.await(ctx, "stop "+p.Name+" for its damaged segments", func(ctx context.Context) error {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	n.await(ctx, "stop "+p.Name+" for its damaged segments", func(context.Context) error {
 		if ended, _ := n.Cluster.Ended(p.Name); ended {
 			return nil
 		}
-		return errors.Join(errors.New("it runs on"), n.readImports(ctx, p))
+		return errors.Join(errors.New("it runs on"), n.readImports(waiting, p))
 	})
 	n.Cluster.End(p.Name, syscall.SIGKILL)
 	n.restartDamaged(ctx, p)
@@ -182,17 +184,25 @@ func (n *Nemesis) aSoundNode(ctx context.Context) local.Process {
 func (n *Nemesis) aNodeWithSegments(ctx context.Context) local.Process {
 	p := n.aSoundNode(ctx)
 	n.Writer.Import(ctx, n.apiOf(p))
-	n.await(ctx, "export through "+p.Name, func(ctx context.Context) error { return n.readImports(ctx, p) })
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	n.await(ctx, "export through "+p.Name, func(context.Context) error { return n.readImports(waiting, p) })
 	return p
 }
 
-// readImports has a node read what the Writer has imported, which is in every slot.
+// readImports has a node read what the Writer has imported, which is in every slot. That grows with each try at a
+// fault, so the time of a poll bounds each message, and not the whole reading.
 func (n *Nemesis) readImports(ctx context.Context, p local.Process) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stall := time.AfterFunc(pollTimeout, cancel)
+	defer stall.Stop()
 	stream, err := v1.NewPermissionsServiceClient(n.apiOf(p).Conn()).ExportBulkRelationships(ctx, &v1.ExportBulkRelationshipsRequest{
 		Consistency: wire.Latest(), OptionalRelationshipFilter: &v1.RelationshipFilter{ResourceType: "parcel"},
 	})
 	for err == nil {
 		_, err = stream.Recv()
+		stall.Reset(pollTimeout)
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

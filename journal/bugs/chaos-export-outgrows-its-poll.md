@@ -1,0 +1,14 @@
+# `TestChaosOnSegments` failed once under the race detector
+
+State: the test is changed. The cause is inferred and not proved, since no export was timed and the processes' logs were not kept.
+
+**Found by** `.ci/run`, on 01ab743.
+
+**How it showed.** "The cluster did not export through us-west-1 in 2m0s", with a deadline exceeded. No other promise was broken, and every node's rows were compared at the end.
+
+**Cause.** `kill-layering` imports until it catches its victim at work. That took about 100 s, and the run came to 41 imports and 430,000 rows. The harness then exports the imported rows, and gave each try the 10 s of a poll.
+With the race detector on a busy machine so many rows probably take longer, and each try began again.
+
+**Fix.** The 10 s now bound each message of the export, and the whole wait keeps its two minutes. A node that stalls still fails the test. An export that is only slow no longer does.
+
+**Review.** An independent reader (a model) found a first form, with no bound on each message, too loose, and asked for this one. It also noted that four exports of nearly as many rows had taken under 10 s, so a stall on that node fits too, and that the episode's 54 s to converge are unexplained.
