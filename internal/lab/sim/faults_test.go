@@ -176,18 +176,33 @@ func (w *world) crashLeader() func() {
 	time.Sleep(maxStaleness)
 	client, began := pick(w.random, w.clients...), time.Now()
 	restart := w.crash(w.leader())
-	if err := w.writeSchema(client, 1<<28); err != nil || time.Since(began) > 3*time.Second {
-		w.Errorf("a write took %v after the leader was killed (%v)", time.Since(began), err)
-	}
+	err := w.writeSchema(client, 1<<28)
+	done := time.Now()
 	time.Sleep(maxStaleness)
 	w.record.mu.Lock()
 	defer w.record.mu.Unlock()
+	if wait := w.record.longestWithoutASchema(began, done); err != nil || wait > 3*time.Second {
+		w.Errorf("a write took %v after the leader was killed, %v of that with no rival saved (%v)", done.Sub(began), wait, err)
+	}
 	for _, op := range w.record.checks {
 		if op.consistency == nil && op.err != nil && op.sent.After(began) {
 			w.Errorf("%s refused a check at %s, after the leader was killed: %v", op.node, w.clock(op.sent), op.err)
 		}
 	}
 	return restart
+}
+
+// longestWithoutASchema is the longest part of a period in which no schema that was sent in it was acknowledged.
+// A schema that loses to a rival begins again, which shows that writes have resumed. The caller holds the lock.
+func (r *clientRecord) longestWithoutASchema(from, to time.Time) time.Duration {
+	var longest time.Duration
+	last := from
+	for _, op := range r.writes { // These are in the order of their replies.
+		if op.schema != "" && op.err == nil && op.sent.After(from) && op.done.Before(to) {
+			longest, last = max(longest, op.done.Sub(last)), op.done
+		}
+	}
+	return max(longest, to.Sub(last))
 }
 
 func (w *world) partition() func() {
