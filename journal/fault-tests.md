@@ -614,6 +614,6 @@ The judge's two failures had three causes.
 - A `voter remove` lost its leader but took effect. Its repeats said that there was no such voter, which the judge took for a failure.
 
 Seed 1582 of `TestSeeds` fails in about one run of six, and in none of 24 on 2f9c8f3: a write took 3.1 s after the leader was killed, where 3 s are allowed. A trace showed that the log took writes again after 0.74 s.
-The test times a write of the schema, and that lost two attempts to the load's own schemas. The test has not been changed.
+The test times a write of the schema, and that lost two attempts to the load's own schemas, so it was [replaced](bugs/election-timed-with-rival-schemas.md).
 
 The judge allows two things that concern rows which expire between a request's read and its commit. A partial deletion may then count fewer than its limit, and an undo may judge expiry at any time during its call.

@@ -1,6 +1,6 @@
 # `TestChaosOnSegments` failed once under the race detector
 
-State: the test is changed. The cause is inferred and not proved, since no export was timed and the processes' logs were not kept.
+State: the test is changed. A timing supports the cause, but the failed run's logs were not kept.
 
 **Found by** `.ci/run`, on 01ab743.
 
@@ -8,6 +8,9 @@ State: the test is changed. The cause is inferred and not proved, since no expor
 
 **Cause.** `kill-layering` imports until it catches its victim at work. That took about 100 s, and the run came to 41 imports and 430,000 rows. The harness then exports the imported rows, and gave each try the 10 s of a poll.
 With the race detector on a busy machine so many rows probably take longer, and each try began again.
+
+A cluster of that shape, built with the race detector, was later given 41 imports and 414,100 rows on five cores with no other load. Seven exports took 4.8 to 6.7 s each, three of them after a node had been emptied.
+None paused for over 0.45 s between messages. So half the speed is enough to miss 10 s, and no stall showed.
 
 **Fix.** The 10 s now bound each message of the export, and the whole wait keeps its two minutes. A node that stalls still fails the test. An export that is only slow no longer does.
 
