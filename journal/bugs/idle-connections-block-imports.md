@@ -8,7 +8,7 @@ State: fixed, in two steps. Caused in this round, by [charging connections](requ
 
 **Cause.** Connections could take the last of the process's room, and so could not leave what is kept for small calls. They may also have half of it, which the largest call needs, and only a new connection closes an idle one.
 
-**Fix.** Connections stop at 12 MiB of room, and small writes may use the room down to 8 MiB.
+**Fix.** Connections stop at 12 MiB of room ([now 16](large-deletion-refuses-small-reads.md)), and small writes may use the room down to 8 MiB.
 
 A large call that waits for room [closes idle connections](idle-connections-block-deletion.md), which came later. Undoing the charge would let idle connections get the process killed, which is worse than a refusal.
 

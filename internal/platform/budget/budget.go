@@ -31,6 +31,14 @@ const (
 	keptBytes = leastBytes / 4
 )
 
+// What each use must leave of the room. Each stops short of the next, so that it cannot keep that one out. Checks may have the rest.
+const (
+	overdraftsLeave  = 20 << 20
+	connectionsLeave = 16 << 20
+	readsLeave       = 12 << 20 // So do all the other kinds after Writes, and the lobby.
+	writesLeave      = 8 << 20
+)
+
 // Kind is a class of calls that should not be able to stop the others.
 type Kind uint8
 
@@ -161,11 +169,11 @@ func (b *Budget) roomLeft() int {
 // fits reports whether an account may hold more.
 func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
 	free, room := b.limitBytes-b.usedBytes, b.roomLeft()
-	if a.kind > Checks {
-		free, room = free-b.limitBytes/8, room-keptBytes/4
-	}
-	if a.kind > Writes {
-		room -= keptBytes / 4
+	switch {
+	case a.kind == Writes:
+		free, room = free-b.limitBytes/8, room-writesLeave
+	case a.kind > Writes:
+		free, room = free-b.limitBytes/8, room-readsLeave
 	}
 	switch {
 	case n != awaited:
@@ -179,8 +187,8 @@ func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
 
 // admit adds to a grant if the rules allow it.
 func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
-	// The first few hundred connections come out of what is kept, so they leave the largest call its room.
-	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-max(keptBytes-b.connectedBytes, keptBytes/2)
+	// The first hundred connections come out of what is kept, so they leave the largest call its room.
+	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-max(keptBytes-b.connectedBytes, overdraftsLeave)
 	switch overdrawn := &b.overdrawn[a.kind]; {
 	case *overdrawn == g:
 		if !hasRoom {
@@ -211,7 +219,11 @@ func (b *Budget) release(g *Grant, sizeBytes int) {
 }
 
 func (b *Budget) enqueue(line *[]*waiter, w *waiter) {
-	if *line = append(*line, w); !slices.Contains(b.queued, w.grant.account) {
+	at := len(*line)
+	if b.overdrawn[w.grant.account.kind] == w.grant { // The others may be waiting for it to finish.
+		at = 0
+	}
+	if *line = slices.Insert(*line, at, w); !slices.Contains(b.queued, w.grant.account) {
 		b.queued = append(b.queued, w.grant.account)
 	}
 }
@@ -227,6 +239,9 @@ func (b *Budget) admitWaiters() {
 		// Imports hold much as they wait, so the first in line may need one behind it to overdraw and finish.
 		if a.kind == Imports {
 			a.waiters = slices.DeleteFunc(a.waiters, (*waiter).settle)
+		}
+		if len(a.waiters) > 0 {
+			b.makeWay(a.waiters[0])
 		}
 		return len(a.waiters)+len(a.entrants) == 0
 	})

@@ -35,6 +35,8 @@ type waiter struct {
 	need      need
 	// lobbyBytes is the part of sizeBytes which it holds already, in the lobby.
 	lobbyBytes int
+	// madeWayAt is when idle connections were last closed for it.
+	madeWayAt time.Time
 	// settled is closed once err is final.
 	settled chan struct{}
 	err     error
@@ -114,7 +116,7 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	}
 	w := &waiter{grant: g, sizeBytes: sizeBytes, need: awaited, settled: make(chan struct{})}
 	b.enqueue(&a.waiters, w)
-	if g.insideCommit() { // It would lose what it has sent, so it goes before those that have nothing to lose.
+	if g.insideCommit() && b.overdrawn[a.kind] != g { // It would lose what it has sent, so it goes before those that have nothing to lose.
 		others := a.waiters[:len(a.waiters)-1]
 		if first := slices.IndexFunc(others, func(other *waiter) bool { return !other.grant.insideCommit() }); first >= 0 {
 			a.waiters = slices.Insert(others, first, w)

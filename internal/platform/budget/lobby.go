@@ -43,7 +43,7 @@ func (w Wait) Run(ctx context.Context) error {
 // takeLobby adds to what a call holds in the lobby, and so to what it waits for.
 func (w *waiter) takeLobby(sizeBytes int) bool {
 	b, a := w.grant.budget, w.grant.account
-	if a.lobbyBytes+sizeBytes > min(b.limitBytes/8-b.lobbyBytes, b.roomLeft()-keptBytes/2)-sizeBytes {
+	if a.lobbyBytes+sizeBytes > min(b.limitBytes/8-b.lobbyBytes, b.roomLeft()-readsLeave)-sizeBytes {
 		return false
 	}
 	w.sizeBytes += sizeBytes
