@@ -21,7 +21,8 @@ import (
 type history struct {
 	name    clusterName
 	cluster [8]byte
-	epochs  token.Epochs
+	// epochs are the log's, and forTokens the same as tokens name them.
+	epochs, forTokens token.Epochs
 	// left is closed once the node has gone on to another.
 	left chan struct{}
 }
@@ -46,8 +47,8 @@ type following struct {
 	estranged []string
 }
 
-// Epochs returns the log's epochs. They cover every revision that the client has returned.
-func (c *Client) Epochs() token.Epochs { return c.following.current.Load().epochs }
+// Epochs returns the log's epochs as tokens name them. They cover every revision that the client has returned.
+func (c *Client) Epochs() token.Epochs { return c.following.current.Load().forTokens }
 
 func (c *Client) clusterName() clusterName { return c.following.current.Load().name }
 
@@ -127,6 +128,7 @@ func (c *Client) judge(asked *history, addr string, name clusterName, confirmed 
 	case own.name != clusterName{} && voter.InEpoch(own.name, own.epochs.Last().ID) != voter.InEpoch(name, next.epochs.Last().ID):
 		// A loss has been accepted. Before format.Level3 no epoch says where, so only a start can vouch for the disk.
 	default:
+		next.forTokens = next.epochs.ForTokens()
 		c.endpoint.SetHistory(name)
 		f.current.Store(next)
 		close(own.left)

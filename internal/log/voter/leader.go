@@ -149,7 +149,7 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 	}
 	// Below Level3 nothing records that an epoch is owed, so any leader may have inherited that debt.
 	if first && before != 0 && (c.machine.Format() < format.Level3 || c.mayHaveLostRecords()) {
-		s.BeginEpoch(newEpochID())
+		s.BeginEpoch(newEpochID(), c.doubtedRecords())
 	}
 	for lane := range Lanes {
 		c.fillFrom(lane)

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // complainTicks is how often a voter that cannot recover says so.
@@ -35,6 +36,8 @@ type recovering struct {
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
 	lossAccepted   bool
 	acceptedInTerm uint64
+	// sureThrough is the last revision that a voter had applied when the loss was accepted.
+	sureThrough tuple.Revision
 }
 
 func (c *core) suspect() {
@@ -218,11 +221,24 @@ func (c *core) override(acceptLoss bool) error {
 			return fault.New(codes.FailedPrecondition, "", "only %d of %d voters have their data, so the newest acknowledged writes may be "+
 				"on the others alone: bring one of those back, or add --accept-loss", s.Intact(), s.Voters)
 		}
-		c.lossAccepted = true
-		c.acceptedInTerm, _ = s.Floor()
+		c.acceptLoss(s)
 	}
 	c.overridden = true
 	return nil
+}
+
+func (c *core) acceptLoss(s recovery.Survey) {
+	if !c.inheritsDoubt() {
+		c.sureThrough = c.machine.Revision
+		for _, p := range c.healthyVoters() {
+			if !p.diverged() && !c.disbelieves(p.report.cluster) {
+				c.sureThrough = max(c.sureThrough, p.report.Applied.Revision)
+			}
+		}
+	}
+	c.lossAccepted = true
+	c.acceptedInTerm, _ = s.Floor()
+	c.tail.withhold()
 }
 
 // risksLoss reports whether an acknowledged write may be on none of a survey's disks, even if none of them is old.

@@ -25,6 +25,9 @@ type tail struct {
 	// runs ends at state.Revision.
 	runs  []run
 	bytes int
+	// released is unset from a start or an accepted loss until a new batch is applied. That may rename the history, and
+	// the records before it must not reach a node under the old name: it may hold others with the same revisions.
+	released bool
 	// grown is closed, and replaced, when state changes.
 	grown chan struct{}
 }
@@ -72,9 +75,10 @@ func (t *tail) reset(state sequence.State, index uint64) {
 }
 
 // append keeps up to maxBytes of the newest records.
-func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, maxBytes int) {
+func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, maxBytes int, release bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.released = release
 	t.runs = append(t.runs, runOf(b))
 	t.bytes += runOf(b).footprint()
 	for t.bytes > maxBytes && len(t.runs) > 1 {
@@ -84,6 +88,12 @@ func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, max
 	t.show(state, index)
 }
 
+func (t *tail) withhold() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.released = false
+}
+
 func (t *tail) show(state sequence.State, index uint64) {
 	if t.grown != nil {
 		close(t.grown)
@@ -91,11 +101,16 @@ func (t *tail) show(state sequence.State, index uint64) {
 	t.state, t.index, t.grown = state, index, make(chan struct{})
 }
 
-// read returns the records after a revision if memory holds them, and how things stood.
+// read returns the records after a revision if memory holds them, and how things stood. While they are withheld,
+// the log seems to end at that revision.
 func (t *tail) read(after tuple.Revision, maxBytes int) (found run, state sequence.State, index uint64, grown <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	found = run{after: after, last: after}
+	found, state = run{after: after, last: after}, t.state
+	if !t.released {
+		state.Revision = min(state.Revision, after)
+		return found, state, t.index, t.grown
+	}
 	if len(t.runs) > 0 && t.runs[0].after <= after {
 		for _, r := range t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].last > after }):] {
 			if !found.extend(r, maxBytes) {
@@ -103,7 +118,7 @@ func (t *tail) read(after tuple.Revision, maxBytes int) (found run, state sequen
 			}
 		}
 	}
-	return found, t.state, t.index, t.grown
+	return found, state, t.index, t.grown
 }
 
 // Checkpoint returns the state at the last revision that this voter knows to be committed. That is zero

@@ -26,11 +26,33 @@ type Epoch struct {
 const EpochBytes = 12
 
 // Epochs lists a log's epochs in order, encoded. The one with which the log began is left out.
+// An entry with the same First as the next has no revisions, and holds the count given to ThenDoubting in place of an ID.
 type Epochs string
 
 // Then returns the list with one more.
 func (e Epochs) Then(next Epoch) Epochs {
 	return e + Epochs(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(next.First)), uint32(next.ID)))
+}
+
+// ThenDoubting is Then for an epoch that follows so many records whose revisions a lost history may also have used.
+func (e Epochs) ThenDoubting(next Epoch, records uint32) Epochs {
+	if records > 0 {
+		e = e.Then(Epoch{First: next.First, ID: EpochID(records)})
+	}
+	return e.Then(next)
+}
+
+// ForTokens returns the epochs as tokens name them: a doubted record counts as one of the epoch that doubts it.
+func (e Epochs) ForTokens() (named Epochs) {
+	for i := 0; i < e.count(); i++ {
+		next := e.at(i)
+		if i+1 < e.count() && e.at(i+1).First == next.First {
+			i++
+			next = Epoch{First: next.First - tuple.Revision(next.ID), ID: e.at(i).ID}
+		}
+		named = named.Through(next.First - 1).Then(next)
+	}
+	return named
 }
 
 func (e Epochs) count() int { return len(e) / EpochBytes }

@@ -275,6 +275,71 @@ func TestATokenOfAWriteWhoseLossWasAcceptedIsRefused(t *testing.T) {
 	})
 }
 
+// The survivor has records that it could not commit, and the others have given their revisions to other writes.
+func TestALossIsAcceptedBesideALeaderThatWasCutOff(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+		kept := cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(10 * time.Second)
+		i := leaderOf(cluster)
+		survivor, innocent, ahead := cluster.Voters[i], cluster.Nodes[i], cluster.Nodes[(i+1)%3]
+		innocent.Stop()
+		cluster.Nodes[(i+2)%3].Stop()
+		heal := strandRecords(t, cluster, survivor)
+		lost := ahead.Client().MustWrite(testcluster.Delete(sharedPlan))
+		time.Sleep(3 * time.Second)
+		for _, p := range cluster.Voters {
+			if p != survivor {
+				p.Crash()
+				p.Disk = vfs.NewCrashableMem()
+				p.Start()
+			}
+		}
+		heal()
+		time.Sleep(6 * time.Second)
+		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
+		defer endpoint.Close()
+		must(voter.Admin{Endpoint: endpoint, Addrs: []string{survivor.Addr}}.Override(t.Context(), true))
+		time.Sleep(5 * time.Second)
+		ahead.Stop()
+		ahead.Start()
+		innocent.Start()
+		cluster.Await("the innocent node to serve", innocent.Node.API.Serving)
+		c := innocent.Client()
+		if wantLost(t, c, lost); !c.MustAllow(wire.AtLeast(kept), sharedPlan) {
+			t.Error("the token of a write that was kept denies")
+		}
+		wantStopped(t, cluster, ahead, "the log has lost records")
+	})
+}
+
+func leaderOf(cluster *testcluster.Cluster) int {
+	leader := cluster.Voters[0].Voter.Log.Status().Leader
+	return slices.IndexFunc(cluster.Voters, func(v *testcluster.Process) bool { return v.Name == leader })
+}
+
+// strandRecords cuts the leader off from the other voters, and gives it a hundred records that it cannot commit.
+func strandRecords(t *testing.T, cluster *testcluster.Cluster, leader *testcluster.Process) (heal func()) {
+	eachLink := func(do func(from, to string)) {
+		for _, v := range cluster.Voters {
+			do(leader.Name, v.Name)
+			do(v.Name, leader.Name)
+		}
+	}
+	eachLink(cluster.Network.Cut)
+	log := leader.Voter.Log
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	var proposers sync.WaitGroup
+	for range 100 {
+		proposers.Go(func() {
+			_, _ = log.Propose(ctx, change.Proposal{ReadAt: log.Checkpoint().Revision, Body: change.Body{Kind: change.Tick}})
+		})
+	}
+	proposers.Wait()
+	return func() { eachLink(cluster.Network.Heal) }
+}
+
 func TestNodesThatRunOnWhileTheVotersArePutBackStop(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
 		ahead := cluster.Nodes[0]
@@ -421,30 +486,13 @@ func putBackAnUncommittedTail(t *testing.T, cluster *testcluster.Cluster) {
 	cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
 	cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))
 	time.Sleep(10 * time.Second)
-	leader := cluster.Voters[0].Voter.Log.Status().Leader
-	i := slices.IndexFunc(cluster.Voters, func(v *testcluster.Process) bool { return v.Name == leader })
-	eachLink := func(do func(from, to string)) {
-		for _, v := range cluster.Voters {
-			do(leader, v.Name)
-			do(v.Name, leader)
-		}
-	}
-	eachLink(cluster.Network.Cut)
-	log := cluster.Voters[i].Voter.Log
-	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-	defer cancel()
-	var proposers sync.WaitGroup
-	for range 100 {
-		proposers.Go(func() {
-			_, _ = log.Propose(ctx, change.Proposal{ReadAt: log.Checkpoint().Revision, Body: change.Body{Kind: change.Tick}})
-		})
-	}
-	proposers.Wait()
+	i := leaderOf(cluster)
+	heal := strandRecords(t, cluster, cluster.Voters[i])
 	putBack := copyDisks(cluster.Processes()...)
 	cluster.Voters[i].Crash()
 	lost := cluster.Nodes[(i+1)%3].Client().MustWrite(testcluster.Delete(sharedPlan))
 	putBack()
-	eachLink(cluster.Network.Heal)
+	heal()
 	cluster.AwaitServing()
 	wantLost(t, cluster.Nodes[0].Client(), lost)
 }

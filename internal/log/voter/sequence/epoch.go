@@ -6,10 +6,12 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// BeginEpoch adds a record that begins an epoch: the placement again. Below format.Level3, the one that raises the format will.
-func (s *Sequencer) BeginEpoch(id token.EpochID) {
+// BeginEpoch adds a record that begins an epoch: the placement again. Earlier tokens of so many records before it are
+// then refused. Below format.Level3, the record that raises the format will begin it, and doubts none.
+func (s *Sequencer) BeginEpoch(id token.EpochID, doubted uint32) {
 	s.owedEpoch = id
 	if s.state.Format() >= format.Level3 {
+		s.doubted = doubted
 		s.add(Prepare(&change.Proposal{Body: change.Body{Kind: change.Placement, Data: s.state.Placement}}))
 	}
 }
@@ -17,7 +19,7 @@ func (s *Sequencer) BeginEpoch(id token.EpochID) {
 func (s *Sequencer) markEpochs(placement *change.Record) {
 	epochs := s.state.Epochs()
 	if s.owedEpoch != 0 && placement.Format() >= format.Level3 {
-		epochs, s.owedEpoch = epochs.Then(token.Epoch{First: placement.Revision, ID: s.owedEpoch}), 0
+		epochs, s.owedEpoch = epochs.ThenDoubting(token.Epoch{First: placement.Revision, ID: s.owedEpoch}, s.doubted), 0
 	}
 	placement.Data = change.MarkPlacement(placement.Data, epochs)
 }

@@ -31,8 +31,9 @@ type Sequencer struct {
 	batch         Batch
 	// now is the time of the batch's records.
 	now tuple.Time
-	// owedEpoch, if set, is to begin with the next placement whose format allows it.
+	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
 	owedEpoch token.EpochID
+	doubted   uint32
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
