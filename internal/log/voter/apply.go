@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
@@ -129,12 +128,8 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 
 // applyMembers applies a change of members. Its entry holds the whole new list.
 func (c *core) applyMembers(e *raftpb.Entry) error {
-	var confChange raftpb.ConfChange
-	if err := proto.Unmarshal(e.GetData(), &confChange); err != nil {
-		return err
-	}
-	next := roster{Index: e.GetIndex(), Term: e.GetTerm()}
-	if err := decode(confChange.GetContext(), &next.Seats); err != nil {
+	next, err := decodeRoster(e)
+	if err != nil {
 		return err
 	}
 	previous := c.members

@@ -105,6 +105,10 @@ func (c *core) written(group []diskWrite) {
 	c.diskBusy = false
 	for _, w := range group {
 		c.log.Committed(w.Write)
+		if err := c.noteUnapplied(w.Write); err != nil {
+			c.stop(err)
+			return
+		}
 		if w.snapshot != nil {
 			c.restore(*w.Mark, w.snapshot)
 			c.markedIndex = w.Mark.Index

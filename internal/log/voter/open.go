@@ -116,7 +116,7 @@ func (c *core) replay() error {
 			return err
 		}
 	}
-	return nil
+	return c.loadUnapplied()
 }
 
 func (c *core) snapshotAt(m raftlog.Mark) (*snapshot, error) {

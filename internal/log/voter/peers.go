@@ -101,8 +101,10 @@ func (p *peer) roundTrip() time.Duration {
 func (c *core) healthy(p *peer) bool { return p.report != nil && c.uptime()-p.heardAt < healthyTime }
 
 // healthyVoters returns the other voters that have reported lately.
-func (c *core) healthyVoters() (voters []*peer) {
-	for _, s := range c.roster.Seats {
+func (c *core) healthyVoters() []*peer { return c.healthyVotersOf(c.roster) }
+
+func (c *core) healthyVotersOf(r roster) (voters []*peer) {
+	for _, s := range r.Seats {
 		if p := c.peers[s.id()]; p != nil && !s.Learner && c.healthy(p) {
 			voters = append(voters, p)
 		}
@@ -205,7 +207,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		told.Epochs = []byte(c.machine.Epochs())
 	}
 	c.envelopeFor(p, p.control, 0).Report = &report{
-		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: told,
+		Ping: asked, Report: c.ownReport(), Saw: p.soundAt, Roster: told, Unapplied: slices.Clone(c.unapplied),
 		Applied: c.lastApplied(), Diverged: c.contradicts(asked.Applied),
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),

@@ -31,6 +31,8 @@ type recovering struct {
 	floor recovery.Position
 	// surveyed is the index of the roster by which it was vouched for.
 	surveyed uint64
+	// unapplied holds the changes of members in the log on disk, from about the last that was applied.
+	unapplied []roster
 	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
 	overridden bool
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
@@ -60,9 +62,14 @@ func (c *core) ownReport() recovery.Report {
 	return recovery.Report{Term: max(c.term, c.log.HardState().GetTerm()), Last: c.lastPosition(), Standing: c.standing}
 }
 
-func (c *core) gather() recovery.Survey {
-	s := recovery.Survey{Self: c.ownReport(), Voters: c.roster.voters(), IsVoter: c.roster.votes(c.id)}
-	for _, p := range c.healthyVoters() {
+func (c *core) gather() recovery.Survey { return c.gatherBy(c.roster) }
+
+// believes reports whether a peer that has reported is of this voter's cluster and history, as far as is known.
+func (c *core) believes(p *peer) bool { return !p.diverged() && !c.disbelieves(p.report.cluster) }
+
+func (c *core) gatherBy(r roster) recovery.Survey {
+	s := recovery.Survey{Self: c.ownReport(), Voters: r.voters(), IsVoter: r.votes(c.id)}
+	for _, p := range c.healthyVotersOf(r) {
 		known := p.report.Roster
 		if c.disbelieves(known.Cluster) {
 			known.Index = 0 // It is worth no more than a config's list.
@@ -75,7 +82,7 @@ func (c *core) gather() recovery.Survey {
 		if unaware {
 			witness.Standing = min(witness.Standing, recovery.Suspect)
 		}
-		if sameGroup && (!unaware || known.sameNames(c.roster)) && !p.diverged() && !c.disbelieves(p.report.cluster) {
+		if sameGroup && (!unaware || known.sameNames(c.roster)) && c.believes(p) {
 			s.Others = append(s.Others, witness)
 		}
 	}
@@ -125,7 +132,8 @@ func (c *core) leaveRaft() {
 }
 
 func (c *core) vouched(s recovery.Survey) bool {
-	return s.Verdict() != recovery.Wait && len(c.unheard()) == 0
+	_, unvouched := c.unvouchedBy()
+	return s.Verdict() != recovery.Wait && len(c.unheard()) == 0 && !unvouched
 }
 
 // stranded reports whether this voter needs one that is missing, or else an override, to recover.
@@ -231,7 +239,7 @@ func (c *core) acceptLoss(s recovery.Survey) {
 	if !c.inheritsDoubt() {
 		c.sureThrough = c.machine.Revision
 		for _, p := range c.healthyVoters() {
-			if !p.diverged() && !c.disbelieves(p.report.cluster) {
+			if c.believes(p) {
 				c.sureThrough = max(c.sureThrough, p.report.Applied.Revision)
 			}
 		}
@@ -315,6 +323,7 @@ func (c *core) discount(id uint64) {
 // problem says in plain words why the voter does not serve, or returns "".
 func (c *core) problem() string {
 	_, seated := c.roster.seat(c.id)
+	next, unvouched := c.unvouchedBy()
 	switch s := c.gather(); {
 	case c.raft == nil && c.rival != "" && c.uptime()-c.rivalAt < healthyTime:
 		return c.rival
@@ -324,6 +333,8 @@ func (c *core) problem() string {
 		return fmt.Sprintf("voter %s has a disk that may be a copy from before the voters changed, so it must hear from %s. If they are gone for good, "+
 			"take them out of every voter's list, and if that is not enough run `pemba voter override`",
 			c.self.Name, strings.Join(c.unheard(), ", "))
+	case c.raft == nil && unvouched && len(c.missingFrom(next)) > 0:
+		return fmt.Sprintf("voter %s has restarted during a change of the voters, so it must hear from %s", c.self.Name, strings.Join(c.missingFrom(next), ", "))
 	case c.raft == nil && c.roster.onlyVoter(c.id):
 		return fmt.Sprintf("voter %s is starting", c.self.Name)
 	case c.raft == nil && c.appliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:

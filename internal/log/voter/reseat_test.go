@@ -3,8 +3,11 @@ package voter
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -52,6 +55,41 @@ func TestSwapUnderLoad(t *testing.T) {
 				g.must(admin.Reseat(g.within(time.Minute), Reseat{Remove: others[0].member.Name}))
 				g.kill(others[1])
 				g.write(fresh, "three-of-four")
+			})
+		})
+	}
+}
+
+// Two of the three that are left are a majority, though two of the four that the others know of are not.
+func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
+	for name, restart := range map[string]bool{"cut off": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 4, func(g *group) {
+				time.Sleep(6 * time.Second)
+				leader, others := g.split()
+				holder, unaware := others[0], others[1:]
+				leader.post(t.Context(), func(c *core) { c.unseat(unaware[0].member.Name) })
+				for len(leader.Status().Peers) == 4 {
+					time.Sleep(time.Millisecond)
+				}
+				heal := g.cut([]*host{leader, holder}, unaware)
+				if restart {
+					g.kill(unaware...)
+				}
+				revision := g.write(leader, "kept")
+				g.kill(leader, holder)
+				leader.disk = vfs.NewCrashableMem()
+				time.Sleep(2 * time.Second)
+				heal()
+				if g.start(leader); restart {
+					g.start(unaware...)
+				}
+				g.mustStayDown(leader, unaware[1])
+				if status := leader.Status(); !status.Unvouched || !strings.Contains(status.Problem, "must hear from "+holder.member.Name) {
+					g.Errorf("the status does not say whom it waits for: %s", status.Problem)
+				}
+				g.start(holder)
+				g.mustHold(leader, revision, "kept")
 			})
 		})
 	}

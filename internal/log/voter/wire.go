@@ -75,8 +75,10 @@ type report struct {
 	Applied  token.Stamp
 	Diverged bool
 	Roster   roster
-	Clock    tuple.Time
-	Cost     time.Duration
+	// Unapplied are the later rosters in its log. See unapplied.go.
+	Unapplied []roster `cbor:",omitempty"`
+	Clock     tuple.Time
+	Cost      time.Duration
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
