@@ -3,11 +3,10 @@ package voter
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -72,24 +71,23 @@ func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
 				for len(leader.Status().Peers) == 4 {
 					time.Sleep(time.Millisecond)
 				}
-				heal := g.cut([]*host{leader, holder}, unaware)
+				emptied := g.addTwin(leader)
+				g.cut([]*host{leader}, unaware)
+				heal := g.cut([]*host{holder}, append(slices.Clone(unaware), emptied))
 				if restart {
 					g.kill(unaware...)
-				}
-				revision := g.write(leader, "kept")
-				g.kill(leader, holder)
-				leader.disk = vfs.NewCrashableMem()
-				time.Sleep(2 * time.Second)
-				heal()
-				if g.start(leader); restart {
 					g.start(unaware...)
 				}
-				g.mustStayDown(leader, unaware[1])
-				if status := leader.Status(); !status.Unvouched || !strings.Contains(status.Problem, "must hear from "+holder.member.Name) {
+				revision := g.write(leader, "kept")
+				g.kill(leader)
+				time.Sleep(2 * time.Second)
+				g.start(emptied)
+				g.mustStayDown(emptied, unaware[1])
+				if status := emptied.Status(); !status.Unvouched || !strings.Contains(status.Problem, "must hear from "+holder.member.Name) {
 					g.Errorf("the status does not say whom it waits for: %s", status.Problem)
 				}
-				g.start(holder)
-				g.mustHold(leader, revision, "kept")
+				heal()
+				g.mustHold(emptied, revision, "kept")
 			})
 		})
 	}
