@@ -63,9 +63,16 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 }
 
 // completeSwap takes the next step of a change of members: a learner that has caught up votes, and then the
-// member that it replaces leaves. Each step changes one seat, so that any two quorums overlap.
+// member that it replaces leaves. Each step changes one seat, so that any two quorums overlap. One swap ends before the
+// next votes, since two regions of five would be a quorum if each had two voters.
 func (c *core) completeSwap() {
 	if c.ticks%pingTicks != 0 {
+		return
+	}
+	if i := slices.IndexFunc(c.members.Seats, func(s seat) bool { return c.members.replacing(s.id()) }); i >= 0 {
+		if old := c.members.Seats[i]; old.id() != c.id { // A leader hands over first.
+			c.unseat(old.Name)
+		}
 		return
 	}
 	for i, s := range c.members.Seats {
@@ -74,10 +81,6 @@ func (c *core) completeSwap() {
 			seats := slices.Clone(c.members.Seats)
 			seats[i].Learner = false
 			c.proposeSeats(seats)
-			return
-		}
-		if p != nil && c.members.replacing(p.id) {
-			c.unseat(s.Name)
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -91,6 +92,32 @@ func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoSwapsAtOnceNeverGiveTwoRegionsAQuorum(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		done := make(chan error, 2)
+		for _, old := range []*host{leader, others[0]} {
+			fresh, admin := g.addHost("new-"+old.member.Name, old.member.Region), g.admin()
+			g.members = append(g.members, fresh.member)
+			g.start(fresh)
+			go func() {
+				done <- admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
+			}()
+			g.eventually("the new voter is seated", func() bool {
+				return slices.ContainsFunc(leader.Status().Peers, func(p Peer) bool { return p.Name == fresh.member.Name })
+			})
+		}
+		most := 0
+		for ; len(done) < 2; time.Sleep(10 * time.Millisecond) {
+			most = max(most, len(slices.DeleteFunc(slices.Clone(others[1].Status().Peers), func(p Peer) bool { return p.Learner })))
+		}
+		if g.must(errors.Join(<-done, <-done)); most != 6 {
+			g.Errorf("five regions had %d voters", most)
+		}
+	})
 }
 
 func TestASwapThatAnEarlierReleaseHasFinishedMayBeRepeated(t *testing.T) {
