@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -78,6 +80,22 @@ func TestDiagnose(t *testing.T) {
 		if !matches {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
 		}
+	}
+}
+
+// The empty voters are past an override, and wait for a log that only the one which has restarted since has.
+func TestAMajorityOfWhichNoneCanLeadIsNotSaidToRecover(t *testing.T) {
+	survivor := &Voter{Name: "a-log", Reachable: true, Unvouched: true, Program: Program{Format: format.Newest}}
+	survivor.testimony = recovery.Report{Standing: recovery.Suspect, Last: recovery.Position{Term: 2, Index: 9}}
+	q := quorum{survivor}
+	for _, name := range []string{"b-log", "c-log"} {
+		q = append(q, &Voter{Name: name, Reachable: true, Program: survivor.Program})
+	}
+	if remedy := q.remedy(); !strings.Contains(remedy, "does not end by itself") {
+		t.Error(remedy)
+	}
+	if q[1].testimony.Last = survivor.testimony.Last; !strings.Contains(q.remedy(), "Enough of them answer") {
+		t.Error(q.remedy())
 	}
 }
 

@@ -60,7 +60,7 @@ func (q quorum) remedy() string {
 	switch {
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
-	case len(able) >= q.majority():
+	case len(able) >= q.majority() && slices.ContainsFunc(q.names(q.couldLead), func(name string) bool { return slices.Contains(able, name) }):
 		return "Enough of them answer, so that ends once they have reached each other, recovered and elected a leader."
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.starting }):
 		return "Some have only just started, and are waiting for the others: start any that are not running."
@@ -69,6 +69,12 @@ func (q quorum) remedy() string {
 	default:
 		return fmt.Sprintf("That does not end by itself: start or reconnect %s. %s", list(silent), voter.OverrideAdvice)
 	}
+}
+
+// couldLead reports whether a voter needs no entries from another before it can stand.
+func (q quorum) couldLead(candidate *Voter) bool {
+	own := candidate.testimony
+	return candidate.Format == 0 || own.Standing == recovery.Sound || !slices.ContainsFunc(q, func(v *Voter) bool { return own.Last.Before(v.testimony.Last) })
 }
 
 // couldVouchFor reports whether a voter will recover once it has heard from the others that answer.

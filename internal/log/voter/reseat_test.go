@@ -84,7 +84,7 @@ func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
 				time.Sleep(2 * time.Second)
 				g.start(emptied)
 				g.mustStayDown(emptied, unaware[1])
-				if status := emptied.Status(); !status.Unvouched || !strings.Contains(status.Problem, "must hear from "+holder.member.Name) {
+				if status := emptied.Status(); !status.Awaiting || !strings.Contains(status.Problem, "must hear from "+holder.member.Name) {
 					g.Errorf("the status does not say whom it waits for: %s", status.Problem)
 				}
 				heal()

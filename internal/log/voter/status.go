@@ -34,7 +34,7 @@ type Status struct {
 	Outpaced bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
-	// Awaiting is set while it waits for one that is outside the roster.
+	// Awaiting is set while it waits for one that is outside the roster, or by a roster that it has not applied.
 	Awaiting bool
 	// Testimony is what it tells a voter that has restarted.
 	Testimony recovery.Report
@@ -80,10 +80,12 @@ func (v *Voter) Status() Status {
 }
 
 func (c *core) publishStatus() {
+	stranded := c.stranded()
+	_, unvouched := c.unvouchedBy()
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: c.stranded(), Awaiting: len(c.unheard()) > 0, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
+		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}
