@@ -147,7 +147,7 @@ func (c *Client) call(ctx context.Context, addr, method string, req request) (re
 		return r, err
 	}
 	if method == probeMethod && r.Checkpoint != nil {
-		c.judge(asked, addr, r.Cluster, r.Checkpoint)
+		c.judge(asked, addr, r)
 	}
 	return r, c.admit(ctx, addr, r.Cluster, r.Revision)
 }
@@ -159,6 +159,7 @@ func (c *Client) exchange(ctx context.Context, addr, method string, req request)
 	case readMethod, archiveMethod:
 		r, err = mesh.Call[readRequest, reply](ctx, c.endpoint, addr, method, readRequest(req))
 	case probeMethod:
+		req.Proposal = c.window.mark()
 		r, err = mesh.Call[probeRequest, reply](ctx, c.endpoint, addr, method, probeRequest(req))
 	default:
 		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)

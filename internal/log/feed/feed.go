@@ -52,7 +52,7 @@ type request struct {
 	Number uint64
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool
-	// Proposal is encoded. In a search of the archive it is a time.
+	// Proposal is encoded. In a search of the archive it is a time, and in a probe or a call for a checkpoint it is a mark.
 	Proposal []byte
 
 	linger time.Duration

@@ -31,7 +31,7 @@ type history struct {
 //
 // Invariant: every revision that the node has been told of is one of the current history. Each call and frame bears
 // its sender's name for that, and is dropped unless the name is the node's. The name changes with each epoch, and the
-// node takes the new one only if the epoch began after all that it has been told of.
+// node takes the new one only if the epoch began after all that it has been told of, and the log has its last record.
 type following struct {
 	current atomic.Pointer[history]
 	// inquiries lets one question at a time be put to each voter.
@@ -93,9 +93,9 @@ func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 		ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 		defer cancel()
 		asked := c.following.current.Load()
-		r, err := c.exchange(ctx, addr, checkpointMethod, request{})
+		r, err := c.exchange(ctx, addr, checkpointMethod, request{Proposal: c.window.mark()})
 		if err == nil {
-			c.judge(asked, addr, r.Cluster, r.Checkpoint)
+			c.judge(asked, addr, r)
 		}
 		return nil, err
 	})
@@ -113,8 +113,8 @@ func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 }
 
 // judge acts on a confirmed checkpoint, unless the node's history has changed since it asked for that.
-func (c *Client) judge(asked *history, addr string, name clusterName, confirmed *change.Checkpoint) {
-	f, voters := &c.following, c.Voters()
+func (c *Client) judge(asked *history, addr string, r reply) {
+	f, voters, name, confirmed := &c.following, c.Voters(), r.Cluster, r.Checkpoint
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	own, next := f.current.Load(), &history{name: name, cluster: confirmed.Cluster.Name, epochs: confirmed.Epochs(), left: make(chan struct{})}
@@ -123,7 +123,7 @@ func (c *Client) judge(asked *history, addr string, name clusterName, confirmed 
 	case own.name != clusterName{} && own.cluster != next.cluster:
 		f.estrange(addr, voters, fmt.Errorf("this node's data belongs to cluster %x, but the voters are now those of cluster %x. %s",
 			own.cluster, next.cluster, change.ForeignAdvice))
-	case next.epochs.Through(f.told) != own.epochs || confirmed.Revision < f.told:
+	case next.epochs.Through(f.told) != own.epochs || confirmed.Revision < f.told || r.disowns():
 		f.estrange(addr, voters, fmt.Errorf("this node has been told of revision %d, and the log has lost records up to there. %s", f.told, change.LostAdvice))
 	case own.name != clusterName{} && voter.InEpoch(own.name, own.epochs.Last().ID) != voter.InEpoch(name, next.epochs.Last().ID):
 		// A loss has been accepted. Before format.Level3 no epoch says where, so only a start can vouch for the disk.

@@ -112,6 +112,9 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 			confirmed.SchemaText = ""
 			r.Cluster, r.Checkpoint = name, &confirmed
 		}
+		if r.Checkpoint != nil {
+			err = s.compare(ctx, req.Proposal, &r)
+		}
 		return r, err
 	})
 }

@@ -100,13 +100,14 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		return err
 	}
 	c.batchTerm = e.GetTerm()
-	c.warm = c.warm || c.leader != raft.None && c.batchTerm == c.term
+	sitting := c.leader != raft.None && c.batchTerm == c.term
+	c.warm, c.doubting = c.warm || sitting, c.doubting && !sitting
 	if c.sequencer == nil && len(batch.IDs) > 0 {
 		c.followLogTime(batch.Time)
 	}
 	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
-	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), c.warm && !c.inheritsDoubt())
+	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), c.warm && !c.doubting)
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
 			if p := c.pending[id]; p != nil {

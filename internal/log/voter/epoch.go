@@ -46,13 +46,10 @@ func (c *core) mayHaveLostRecords() bool {
 	return c.lossAccepted || 2*warm < c.roster.voters()
 }
 
-// inheritsDoubt reports whether a loss has been accepted, and no batch of a later leader has been applied.
-func (c *core) inheritsDoubt() bool { return c.lossAccepted && c.batchTerm <= c.acceptedInTerm }
-
 // doubtedRecords counts those that nobody knew to be committed when a loss was accepted. They are kept, since they may
 // have been acknowledged. But the lost voters may as well have replaced them, and given out tokens for their revisions.
 func (c *core) doubtedRecords() uint32 {
-	if !c.inheritsDoubt() {
+	if !c.doubting {
 		return 0
 	}
 	return uint32(c.machine.Revision - min(c.sureThrough, c.machine.Revision)) // A leader has far fewer in flight.

@@ -38,7 +38,8 @@ type recovering struct {
 	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
 	lossAccepted   bool
 	acceptedInTerm uint64
-	// sureThrough is the last revision that a voter had applied when the loss was accepted.
+	// doubting is set from then until a sitting leader's batch. sureThrough is the last revision that any voter had applied.
+	doubting    bool
 	sureThrough tuple.Revision
 }
 
@@ -236,7 +237,7 @@ func (c *core) override(acceptLoss bool) error {
 }
 
 func (c *core) acceptLoss(s recovery.Survey) {
-	if !c.inheritsDoubt() {
+	if !c.doubting {
 		c.sureThrough = c.machine.Revision
 		for _, p := range c.healthyVoters() {
 			if c.believes(p) {
@@ -244,7 +245,7 @@ func (c *core) acceptLoss(s recovery.Survey) {
 			}
 		}
 	}
-	c.lossAccepted = true
+	c.lossAccepted, c.doubting = true, true
 	c.acceptedInTerm, _ = s.Floor()
 	c.tail.withhold()
 }

@@ -354,6 +354,24 @@ func TestNodesThatRunOnWhileTheVotersArePutBackStop(t *testing.T) {
 	})
 }
 
+// The copy's uncommitted records reach past the node's, so the new epoch begins after all that the node has heard of.
+func TestANodeThatRunsOnStopsIfTheCopyHasOtherRecordsAtItsRevisions(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+		time.Sleep(10 * time.Second)
+		i := leaderOf(cluster)
+		heal := strandRecords(t, cluster, cluster.Voters[i])
+		putBack := copyDisks(cluster.Voters...)
+		cluster.Voters[i].Crash()
+		ahead := cluster.Nodes[(i+1)%3]
+		ahead.Client().MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(time.Second)
+		putBack()
+		heal()
+		wantStopped(t, cluster, ahead, "the log has lost records")
+	})
+}
+
 // The log no longer has the disk's last record to compare it with.
 func TestADivergedDiskAtTheTrimIsRefused(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
