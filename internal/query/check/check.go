@@ -17,6 +17,7 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/eval"
 )
 
 // Request is one check. The caller has validated its syntax.
@@ -30,6 +31,9 @@ type Request struct {
 	Client string
 	// Lenient asks what the answer would be if no ban applied and every condition held. It is for explanations, never for access.
 	Lenient bool
+	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.
+	// A check may go on reading it after a CheckAll that has failed.
+	Known *eval.Known
 }
 
 // Answer is the outcome of a check.

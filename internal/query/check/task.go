@@ -75,7 +75,7 @@ func (e *Engine) newTask(snapshot *replica.Snapshot, r *Request) (*task, error) 
 		Resource: cluster.Of(r.Resource), Permission: permission,
 		Subject: cluster.Of(r.Subject.Object), SubjectType: subjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: subjectType.Relation(r.Subject.Relation),
-		Context:         r.Context, Lenient: r.Lenient,
+		Context:         r.Context, Lenient: r.Lenient, Known: r.Known,
 	}}
 	return t, nil
 }

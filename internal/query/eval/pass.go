@@ -49,6 +49,8 @@ type Query struct {
 	Context map[string]any
 	// Lenient passes over exclusions and conditions.
 	Lenient bool
+	// Known may be nil.
+	Known *Known
 }
 
 // Verdict is what is known of whether the subject is in a set.

@@ -96,6 +96,8 @@ func (p *Pass) visit(o *object, index int32) value {
 	switch {
 	case p.isSubject(o, r):
 		v = yes
+	case p.knows(o, r):
+		v = p.recall(o, r)
 	case p.searches(r) && !p.reader.Excludes(r):
 		v = p.searchObject(o, r)
 	case r.Expr != nil:

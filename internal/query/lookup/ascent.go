@@ -8,9 +8,11 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -31,6 +33,10 @@ type ascent struct {
 	distinct *distinct
 	// doubtful holds the usersets that await their checks.
 	doubtful []question
+	// known holds the outcomes of the usersets that the walk has passed, at its snapshot. A check ends at those.
+	// Otherwise each check down a chain would pass through all that is above it.
+	known   *eval.Known
+	cluster *ident.Cluster
 
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
@@ -74,7 +80,7 @@ func memberOf(set tuple.Subject) schema.Member {
 func (c *call) newAscent(q ResourcesQuery) *ascent {
 	a := &ascent{
 		plan:  newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot)),
-		query: q, distinct: newDistinct(c.sizes.distinct),
+		query: q, distinct: newDistinct(c.sizes.distinct), known: new(eval.Known), cluster: c.graph.Cluster(),
 	}
 	a.start()
 	return a
@@ -160,19 +166,37 @@ func (a *ascent) settle(ctx context.Context, c *call) error {
 		return err
 	}
 	for i, outcome := range outcomes {
-		r := wholeAnswer &^ sufficient
+		set, r := questions[i].set, wholeAnswer&^sufficient
 		switch {
 		case outcome.Err != nil && !undefined(outcome.Err):
 			return outcome.Err
-		case outcome.Err != nil:
+		case status.Code(outcome.Err) == codes.InvalidArgument:
+			a.learn(set, eval.Fact{Verdict: eval.Open, Err: outcome.Err})
+		case outcome.Err != nil: // It depends on its own negation.
+		case outcome.Answer == check.Conditional:
+			a.learn(set, eval.Fact{Verdict: eval.Open, Missing: outcome.Missing})
 		case outcome.Answer == check.No:
+			a.learn(set, eval.Fact{Verdict: eval.No})
 			continue
 		case outcome.Answer == check.Yes:
 			r = wholeAnswer
 		}
-		a.enqueue(reached{questions[i].set, r})
+		a.enqueue(reached{set, r})
 	}
 	return nil
+}
+
+func (a *ascent) learn(set tuple.Subject, f eval.Fact) {
+	a.known.Add(a.cluster.Of(set.Object), set.Relation, f)
+}
+
+// request returns the check of a userset at a snapshot, with what the walk knows if that is the walk's own.
+func (a *ascent) request(c *call, at *replica.Snapshot, set tuple.Subject) check.Request {
+	r := a.query.request(set)
+	if at.Revision == c.snapshot.Revision {
+		r.Known = a.known
+	}
+	return r
 }
 
 // undefined reports whether a check failed as it would on any node, in a way that need not fail the checks above it:
@@ -215,7 +239,7 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 }
 
 func (a *ascent) sizeBytes() int {
-	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes
+	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes + a.known.SizeBytes()
 }
 
 // take drops the first n pending candidates.

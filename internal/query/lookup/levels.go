@@ -1,6 +1,9 @@
 package lookup
 
-import "quillhouse.example/pemba/internal/model/tuple"
+import (
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/eval"
+)
 
 // reached is a userset from which an ascent has yet to go on.
 type reached struct {
@@ -18,6 +21,11 @@ type levels struct {
 
 // enqueue has the ascent go on from some usersets of one object.
 func (a *ascent) enqueue(sets ...reached) {
+	for _, s := range sets {
+		if s.role&sufficient != 0 {
+			a.learn(s.set, eval.Fact{Verdict: eval.Yes})
+		}
+	}
 	if a.plan.order < byLevel {
 		a.open(sets)
 		return

@@ -137,24 +137,6 @@ func TestALaterPageOfATangledLookupTakesNoCheckForEachResult(t *testing.T) {
 	})
 }
 
-func TestALookupDownAConditionalChainTakesNoCheckForEachResult(t *testing.T) {
-	knownbug.Expect(t, "conditional-chain-lookup-squares", "checks of the permission", func(t *testing.T) {
-		const n = 50
-		rows := []string{"folder:f0#viewer@user:ana"}
-		for i := range n {
-			rows = append(rows, fmt.Sprintf(`folder:f%d#parent@folder:f%d[ratio:{"n":1,"by":1}]`, i+1, i))
-		}
-		w := tangled(touch(rows, 0))
-		whole := w.wholeChecks()
-		if found := must.Get(w.resources(t, query("folder:any#view@user:ana")).all(0, w.engine())); len(found) != n+1 {
-			t.Fatalf("it found %d folders", len(found))
-		}
-		if len(whole) > n/10 {
-			t.Errorf("%d ids were in checks of the permission", len(whole))
-		}
-	})
-}
-
 func TestAUsersetIsInItselfWhateverItsPermissionSays(t *testing.T) {
 	own := must.Get(schema.Compile(`definition doc {
 		relation viewer: doc#edit

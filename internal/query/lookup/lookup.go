@@ -11,6 +11,7 @@ import (
 	"context"
 	"runtime"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -20,6 +21,7 @@ import (
 // of that id. *replica.Replica implements it.
 type Graph interface {
 	Scan(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error)
+	Cluster() *ident.Cluster
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
 	// Holds reports whether a scan needs no other node.
 	Holds(tuple.Filter) bool

@@ -79,6 +79,9 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 
 // verify compares an answer with the check of each id. A lookup may fail only if one of those does.
 func (w *world) verify(found []Found, failure error, ids []string, query func(id string) reference.Query) error {
+	if w.wrong != nil {
+		return w.wrong
+	}
 	byID := map[string]Found{}
 	for _, f := range found {
 		if _, twice := byID[f.ID]; twice || f.ID != tuple.Wildcard && !slices.Contains(ids, f.ID) {
@@ -220,7 +223,7 @@ func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool) (
 			listed[found.ID], page.After = found, string(found.Position)
 			return wrong
 		})
-		if err != nil {
+		if wrong = errors.Join(wrong, w.wrong); err != nil || wrong != nil {
 			return p, wrong // A check failed, which other tests judge.
 		}
 	}

@@ -163,7 +163,7 @@ func (a *ascent) answer(ctx context.Context, c *call, at *replica.Snapshot, ques
 		case isFalse:
 			outcomes[i].Answer = check.No
 		case isUnknown:
-			requests, unknown = append(requests, a.query.request(q.set)), append(unknown, i)
+			requests, unknown = append(requests, a.request(c, at, q.set)), append(unknown, i)
 		}
 	}
 	if len(requests) == 0 {
@@ -189,7 +189,7 @@ func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []quest
 			}
 		}
 	}
-	if err := u.resolve(ctx, c, a.query); err != nil {
+	if err := u.resolve(ctx, c, a); err != nil {
 		return nil, err
 	}
 	truths := make([]truth, len(questions))
@@ -229,7 +229,7 @@ func (u *unions) add(s *schema.Schema, object tuple.Object, e *schema.Expr) {
 	}
 }
 
-func (u *unions) resolve(ctx context.Context, c *call, q ResourcesQuery) error {
+func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
 	if err := c.fill(ctx, u.arrows, func(*list) int { return arrowRows }); err != nil {
 		return err
 	}
@@ -252,7 +252,7 @@ func (u *unions) resolve(ctx context.Context, c *call, q ResourcesQuery) error {
 	requestOf := make(map[tuple.Subject]int, len(u.terms))
 	for _, t := range u.terms {
 		if _, asked := requestOf[t.set]; !asked {
-			requestOf[t.set], requests = len(requests), append(requests, q.request(t.set))
+			requestOf[t.set], requests = len(requests), append(requests, a.request(c, c.snapshot, t.set))
 		}
 	}
 	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)

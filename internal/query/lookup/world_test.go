@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -31,6 +33,7 @@ type world struct {
 	uses, rows, checks atomic.Int64
 	// checked, if set, is told of each check.
 	checked func(check.Request, check.Outcome)
+	shortcuts
 }
 
 type placed struct {
@@ -47,6 +50,7 @@ func worldOf(c *randomcase.Case, steps int) *world {
 			w.snapshot.SchemaRevision = tuple.Revision(i + 1)
 		}
 	}
+	w.lists = sync.OnceValue(func() lists { return listsOf(w.Schema, h.Tuples(revision, now)) })
 	seen := map[tuple.Object]bool{}
 	for _, t := range h.Tuples(revision, now) {
 		for _, anchor := range []tuple.Filter{
@@ -78,6 +82,8 @@ func tiny(e *Engine) *Engine {
 	e.sizes.firstRows, e.sizes.laterRows, e.sizes.distinct, e.sizes.chunk = 2, 3, 2, 2
 	return e
 }
+
+func (w *world) Cluster() *ident.Cluster { return cluster }
 
 func (w *world) CursorAfter(f tuple.Filter, k tuple.Key) replica.Cursor {
 	peer := k.Resource
@@ -134,6 +140,9 @@ func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []chec
 	for i, r := range requests {
 		w.checks.Add(1)
 		result, err := w.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
+		if r.Known != nil {
+			w.compare(r, result, err)
+		}
 		if w.uses.Add(1) == w.failAt {
 			err = errInjected
 		}
@@ -153,6 +162,8 @@ func (l timeline) at(s *replica.Snapshot) *world { return l[s.Revision-l[0].snap
 func (l timeline) engine() *Engine {
 	return New(l, l, l[0].engine().pace, func() bool { return true })
 }
+
+func (l timeline) Cluster() *ident.Cluster { return cluster }
 
 func (l timeline) Holds(f tuple.Filter) bool { return l[0].Holds(f) }
 
