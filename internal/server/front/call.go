@@ -121,7 +121,10 @@ func (call *Call) end(block []byte) {
 func (call *Call) release() {
 	c := call.conn
 	delete(c.calls, call.id)
-	c.hasCalls.Store(len(c.calls) > 0)
+	if len(c.calls) == 0 {
+		c.socket.noteUse()
+		c.hasCalls.Store(false)
+	}
 	if call.cancelled {
 		c.cancelled--
 	}
@@ -183,12 +186,14 @@ func (call *Call) reset(code http2.ErrCode) {
 }
 
 // refuse ends a call that has had no response yet.
-func (call *Call) refuse(s *status.Status) {
+func (call *Call) refuse(s *status.Status) { call.refuseWith(call.refusal(s)) }
+
+// refusal returns the headers of a response that has only a status, in the call's own protocol.
+func (call *Call) refusal(s *status.Status) []byte {
 	if call.method.web {
-		call.refuseWith(appendField(nil, ":status", strconv.Itoa(http.StatusServiceUnavailable)))
-	} else {
-		call.refuseWith(statusBlock(s))
+		return appendField(nil, ":status", strconv.Itoa(http.StatusServiceUnavailable))
 	}
+	return statusBlock(s)
 }
 
 func (call *Call) refuseWith(block []byte) {

@@ -33,8 +33,6 @@ const (
 	sliceTime  = 500 * time.Microsecond
 )
 
-var drainPing = [8]byte{'d', 'r', 'a', 'i', 'n'}
-
 // conn is one HTTP/2 connection. One goroutine reads it, and runs its inline handlers. It never waits
 // for the client to read: see socket.
 type conn struct {
@@ -135,9 +133,9 @@ func (c *conn) serve() {
 	c.held.Close()
 }
 
-// sayGoodbye gives the client a second to read why the connection ends.
+// sayGoodbye gives the client a moment to read why the connection ends.
 func (c *conn) sayGoodbye(code http2.ErrCode) {
-	defer time.AfterFunc(time.Second, c.socket.abort).Stop()
+	defer time.AfterFunc(goodbyeTimeout, c.socket.abort).Stop()
 	c.readerWillFlush = false
 	_ = c.framer.WriteGoAway(min(c.lastStream, c.finalStream), code, nil)
 	for c.flush(); !c.failed && (c.flushing || len(c.pending) > 0 || c.socket.queuedBytes.Load() > 0); {
@@ -306,37 +304,4 @@ func (c *conn) applySettings(f *http2.SettingsFrame) error {
 		defer c.resume() // After the acknowledgement.
 	}
 	return c.framer.WriteSettingsAck()
-}
-
-// drain asks the client to begin no more calls. Those on their way are still served: the last
-// stream is named only once the client has answered a ping. It closes the connection when it is done.
-func (c *conn) drain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
-	_ = c.framer.WritePing(false, drainPing)
-	c.wakeWriter()
-}
-
-// closeIfIdle begins to end the connection if it has no call. It does not wait for the lock, whose holder may be closing the socket.
-func (c *conn) closeIfIdle() bool {
-	if c.hasCalls.Load() {
-		return false
-	}
-	go c.leave()
-	return true
-}
-
-// leave has the reader end the connection, and tell the client that a call on its way may be sent again. One that has just begun is served.
-func (c *conn) leave() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	// This must come before the refusal of any stream, or the client would spend its one retry on this connection.
-	c.finalStream = min(c.finalStream, c.lastStream)
-	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
-	if len(c.calls) > 0 {
-		c.wakeWriter() // The client closes it once it has its answers.
-		return
-	}
-	_ = c.socket.SetReadDeadline(time.Unix(1, 0)) // It fails only if the socket is closed already.
 }

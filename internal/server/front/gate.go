@@ -1,9 +1,12 @@
 package front
 
 import (
+	"bytes"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // gate is the listener through which net/http gets the connections that are not HTTP/2.
@@ -40,21 +43,60 @@ func (g *gate) Close() error {
 
 func (g *gate) Addr() net.Addr { return g.addr }
 
-// greeted is a connection whose first bytes have been read already.
+// The states of a connection of HTTP/1.1. It never leaves the last.
+const (
+	betweenRequests int32 = iota
+	owingReply
+	sendingReply
+	closing
+)
+
+// greeted is a connection of HTTP/1.1, whose first bytes have been read already.
+//
+// Clients send a request again if its connection ends before any of the reply. So a handler starts, and the
+// server closes the connection, only by a change of state, and of two that meet only one succeeds.
 type greeted struct {
 	net.Conn
 	socket *socket
 	first  []byte
-	// idle is set between requests.
-	idle atomic.Bool
+	state  atomic.Int32
+}
+
+// beginRequest reports whether a request may be run.
+func (g *greeted) beginRequest() bool { return g.state.CompareAndSwap(betweenRequests, owingReply) }
+
+// endRequest is called once the whole reply has been written.
+func (g *greeted) endRequest() {
+	g.socket.noteUse()
+	g.state.CompareAndSwap(sendingReply, betweenRequests)
 }
 
 func (g *greeted) closeIfIdle() bool {
-	idle := g.idle.Load()
+	idle := g.state.CompareAndSwap(betweenRequests, closing)
 	if idle {
 		go g.socket.abort()
 	}
 	return idle
+}
+
+// abandon closes the connection, and first answers for a handler that has not begun to.
+func (g *greeted) abandon() {
+	if g.state.Swap(closing) == owingReply {
+		defer time.AfterFunc(goodbyeTimeout, g.socket.abort).Stop()
+		_, _ = fmt.Fprintf(g.Conn, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: text/plain\r\nContent-Length: %d\r\n\r\n%s",
+			len(errStopped.Message()), errStopped.Message()) // It fails only if the client has gone.
+	}
+	g.socket.abort()
+}
+
+func (g *greeted) Write(p []byte) (int, error) {
+	if !bytes.HasPrefix(p, []byte("HTTP/1.1 100 ")) { // That only asks for the body.
+		g.state.CompareAndSwap(owingReply, sendingReply)
+	}
+	if g.state.Load() == closing {
+		return 0, net.ErrClosed
+	}
+	return g.Conn.Write(p)
 }
 
 func (g *greeted) Read(p []byte) (int, error) {

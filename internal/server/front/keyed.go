@@ -1,7 +1,9 @@
 package front
 
 import (
+	"cmp"
 	"container/list"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc/codes"
@@ -18,13 +20,21 @@ const (
 )
 
 // keyedSockets bounds the connections that have shown a key, in number and in memory. Clients leak connections, so
-// a new one, or a large call, takes the place of one that has long been idle, whose client connects again when it next has a call.
+// a new one, or a large call, takes the place of the one that has been idle longest, whose client connects again when it next has a call.
 type keyedSockets struct {
 	limit  int
 	budget *budget.Budget
 
-	mu    sync.Mutex // Guards order, and the place and removed of every socket.
+	mu    sync.Mutex // Guards the rest, and the place and removed of every socket.
 	order list.List
+	// candidates is what is left of the last ranking. Requests take no lock to keep it current: a socket that has
+	// been used since then is passed over, as it ranks behind all those that have not.
+	candidates []candidate
+}
+
+type candidate struct {
+	place  *list.Element // Its value is nil once the socket is forgotten.
+	usedAt int64
 }
 
 // admit counts a connection, or returns the refusal of its call if every other has a call open.
@@ -38,6 +48,7 @@ func (k *keyedSockets) admit(s *socket) *status.Status {
 		return status.Newf(codes.Unavailable, "this node has %d busy connections, which is all that its memory or its limit on open files allows; "+
 			"try another node, or raise the limit", k.order.Len())
 	}
+	s.noteUse()
 	s.place = k.order.PushBack(s)
 	return nil
 }
@@ -51,20 +62,32 @@ func (k *keyedSockets) yield(enough func() bool) {
 
 // closeIdleUntil reports false if it runs out of idle connections first. The caller holds the lock.
 func (k *keyedSockets) closeIdleUntil(enough func() bool) bool {
-	// A socket that has been read since the last round is spared in the first round, but not in the second.
-	for tries := 2 * k.order.Len(); !enough(); tries-- {
-		if tries == 0 || k.order.Len() == 0 {
-			return false
+	for fresh := false; !enough(); {
+		if len(k.candidates) == 0 {
+			if fresh {
+				return false
+			}
+			k.rank()
+			fresh = true
+			continue
 		}
-		next := k.order.Front()
-		k.order.MoveToBack(next)
-		other := next.Value.(*socket)
-		spared := other.used.Swap(false) && tries > k.order.Len()
-		if !spared && other.closeIfIdle() {
-			k.forget(other)
+		next := k.candidates[0]
+		k.candidates = k.candidates[1:]
+		s, counted := next.place.Value.(*socket)
+		if counted && (fresh || s.usedAt.Load() == next.usedAt) && s.closeIfIdle() {
+			k.forget(s)
 		}
 	}
 	return true
+}
+
+// rank lists every socket, with the one that has been idle longest first.
+func (k *keyedSockets) rank() {
+	k.candidates = make([]candidate, 0, k.order.Len())
+	for place := k.order.Front(); place != nil; place = place.Next() {
+		k.candidates = append(k.candidates, candidate{place, place.Value.(*socket).usedAt.Load()})
+	}
+	slices.SortStableFunc(k.candidates, func(a, b candidate) int { return cmp.Compare(a.usedAt, b.usedAt) })
 }
 
 func (k *keyedSockets) remove(s *socket) {
@@ -78,6 +101,7 @@ func (k *keyedSockets) forget(s *socket) {
 	if s.place != nil {
 		k.order.Remove(s.place)
 		k.budget.Disconnect(s.idleBytes)
+		s.place.Value = nil
 		s.place = nil
 	}
 }

@@ -47,7 +47,10 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	client, identified := c.server.config.Identify(authorization)
 	c.client = client
 	c.hasCalls.Store(true) // From here on another connection may ask.
-	crowded := c.server.requested(c.socket, identified)
+	crowded, dismissed := c.server.requested(c.socket, identified)
+	if dismissed { // The client is told that this stream was not served.
+		return http2.ConnectionError(http2.ErrCodeNo)
+	}
 	if identified && !c.keyed {
 		c.held.Use(c.server.config.Budget.Open(client, budget.Connections))
 	}

@@ -40,7 +40,7 @@ func connectPeer(t *testing.T, settings ...http2.Setting) *peer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &peer{Framer: http2.NewFramer(conn, conn), t: t, heard: make(chan string, 1000)}
+	p := &peer{Framer: http2.NewFramer(conn, conn), t: t, heard: make(chan string, 8*maxStreams)}
 	p.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	go func() {
 		for frame, err := p.ReadFrame(); err == nil; frame, err = p.ReadFrame() {

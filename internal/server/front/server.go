@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
@@ -102,12 +101,13 @@ type Server struct {
 	listener net.Listener
 	// conns holds every open connection but those of HTTP/1.1. One that is still greeting has no state.
 	conns    map[*socket]*conn
+	webConns map[*greeted]struct{}
 	stopping bool
 }
 
 // New returns a server with no methods.
 func New(c Config) *Server {
-	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webGate: newGate(), turns: newTurns()}
+	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webConns: map[*greeted]struct{}{}, webGate: newGate(), turns: newTurns()}
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))
@@ -118,9 +118,21 @@ func New(c Config) *Server {
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return context.WithValue(ctx, greetedKey{}, c)
 		},
-		ConnState: func(c net.Conn, state http.ConnState) { c.(*greeted).idle.Store(state == http.StateIdle) },
+		ConnState: s.noteWebState,
 	}
 	return s
+}
+
+func (s *Server) noteWebState(c net.Conn, state http.ConnState) {
+	switch g := c.(*greeted); state {
+	case http.StateIdle:
+		g.endRequest()
+	case http.StateClosed:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.webConns, g)
+	default:
+	}
 }
 
 func holds(condition func() bool) bool { return condition != nil && condition() }
@@ -129,32 +141,39 @@ type greetedKey struct{}
 
 // serveHTTP serves a request of HTTP/1.1.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	socket := r.Context().Value(greetedKey{}).(*greeted).socket
+	g := r.Context().Value(greetedKey{}).(*greeted)
+	if !g.beginRequest() {
+		panic(http.ErrAbortHandler)
+	}
 	// A connection that is kept until the stop is closed under the client's next request, which it may not repeat.
-	if time.Now().After(socket.retireAt) || holds(s.config.Draining) || holds(s.config.CutOff) {
+	if time.Now().After(g.socket.retireAt) || holds(s.config.Draining) || holds(s.config.CutOff) {
 		w.Header().Set("Connection", "close")
 	}
 	if id := r.Header.Get(RequestID); IsRequestID(id) {
 		w.Header().Set(RequestID, id)
 	}
 	_, identified := s.config.Identify(bearer(r.Header.Get("Authorization")))
-	if refusal := s.requested(socket, identified); refusal != nil {
+	switch refusal, dismissed := s.requested(g.socket, identified); {
+	case dismissed:
+		panic(http.ErrAbortHandler)
+	case refusal != nil:
 		http.Error(w, refusal.Message(), http.StatusServiceUnavailable)
-		return
+	default:
+		s.config.HTTP.ServeHTTP(w, r)
 	}
-	s.config.HTTP.ServeHTTP(w, r)
 }
 
 // requested notes a request on a connection, and refuses the first with a key if there is no room for another such.
-func (s *Server) requested(socket *socket, withKey bool) (refusal *status.Status) {
+// The request must not be run if the connection was dismissed, as an anonymous one, before the key was seen.
+func (s *Server) requested(socket *socket, withKey bool) (refusal *status.Status, dismissed bool) {
 	if socket.visit.known.Load() {
-		return nil
+		return nil, false
 	}
 	if withKey {
 		refusal = s.keyed.admit(socket)
 	}
 	socket.visit.requested(withKey && refusal == nil)
-	return refusal
+	return refusal, socket.visit.dismissed()
 }
 
 // RegisterService adds the methods of a generated service.
@@ -242,21 +261,34 @@ func (s *Server) greet(socket *socket) {
 		more, err = wire.Read(first[n:])
 		n += more
 	}
-	if err != nil || socket.SetDeadline(time.Time{}) != nil {
+	if err != nil {
 		_ = socket.Close()
 		return
 	}
 	if string(first) != http2.ClientPreface {
-		g := &greeted{Conn: wire, socket: socket, first: first[:n]}
-		socket.closeIfIdle = g.closeIfIdle
-		socket.idleBytes += http1Bytes
-		s.webGate.admit(g)
-		return
+		s.greetHTTP1(&greeted{Conn: wire, socket: socket, first: first[:n]})
+	} else {
+		s.greetHTTP2(newConn(s, socket, wire))
 	}
-	socket.idleBytes += http2Bytes
-	c := newConn(s, socket, wire)
+}
+
+// greetHTTP1 and greetHTTP2 lift the greeting's deadline only once Stop can set no other, which would cut a call short.
+func (s *Server) greetHTTP1(g *greeted) {
+	g.socket.closeIfIdle = g.closeIfIdle
+	g.socket.idleBytes += http1Bytes
 	s.mu.Lock()
-	if s.conns[socket] = c; s.stopping {
+	delete(s.conns, g.socket)
+	s.webConns[g] = struct{}{}
+	s.mu.Unlock()
+	_ = g.socket.SetDeadline(time.Time{}) // The next read reports a failure.
+	s.webGate.admit(g)
+}
+
+func (s *Server) greetHTTP2(c *conn) {
+	c.socket.idleBytes += http2Bytes
+	s.mu.Lock()
+	_ = c.socket.SetDeadline(time.Time{}) // The next read reports a failure.
+	if s.conns[c.socket] = c; s.stopping {
 		c.drain()
 	}
 	s.mu.Unlock()
@@ -264,7 +296,7 @@ func (s *Server) greet(socket *socket) {
 }
 
 // Stop tells clients to go elsewhere, and lets their calls finish until the context ends. Then it
-// closes what is left, and waits for the handlers to return.
+// answers the rest with UNAVAILABLE, closes what is left, and waits for the handlers to return.
 func (s *Server) Stop(ctx context.Context) {
 	s.mu.Lock()
 	if s.stopping = true; s.listener != nil {
@@ -280,14 +312,24 @@ func (s *Server) Stop(ctx context.Context) {
 	s.mu.Unlock()
 	defer context.AfterFunc(ctx, func() {
 		s.mu.Lock()
-		sockets := slices.Collect(maps.Keys(s.conns))
+		conns := maps.Clone(s.conns)
 		s.mu.Unlock()
-		for _, socket := range sockets {
-			socket.abort()
+		for socket, c := range conns {
+			if c != nil {
+				c.abandon()
+			} else {
+				socket.abort()
+			}
 		}
 	})()
 	if s.web.Shutdown(ctx) != nil {
-		_ = s.web.Close()
+		var abandoning sync.WaitGroup
+		s.mu.Lock()
+		for g := range s.webConns {
+			abandoning.Go(g.abandon)
+		}
+		s.mu.Unlock()
+		abandoning.Wait()
 	}
 	_ = s.webGate.Close()
 	s.running.Wait()

@@ -27,11 +27,12 @@ type socket struct {
 	// closed tells the server, and closeIfIdle begins to end the connection unless it has a request open.
 	closed      func()
 	closeIfIdle func() bool
-	// These belong to keyedSockets. Each read sets used, and idleBytes is final before the first request.
+	// These belong to keyedSockets, and idleBytes is final before the first request.
 	place     *list.Element
 	removed   bool
 	idleBytes int
-	used      atomic.Bool
+	// usedAt is when it last became idle, in nanoseconds of Unix time.
+	usedAt atomic.Int64
 	// raw is nil for a connection with no descriptor, all of whose writes are queued.
 	raw syscall.RawConn
 	// queuedBytes counts queue and what drain is writing.
@@ -64,8 +65,10 @@ func (s *socket) neverWait(writer chan<- struct{}) {
 	}
 }
 
+func (s *socket) noteUse() { s.usedAt.Store(time.Now().UnixNano()) }
+
 func (s *socket) Read(p []byte) (int, error) {
-	if s.used.Store(true); s.visit.known.Load() {
+	if s.visit.known.Load() {
 		return s.Conn.Read(p)
 	}
 	return s.visit.read(p)
