@@ -101,13 +101,13 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	}
 	c.batchTerm = e.GetTerm()
 	sitting := c.leader != raft.None && c.batchTerm == c.term
-	c.warm, c.doubting = c.warm || sitting, c.doubting && !sitting
+	c.warm = c.warm || sitting
 	if c.sequencer == nil && len(batch.IDs) > 0 {
 		c.followLogTime(batch.Time)
 	}
-	c.lossAccepted = c.lossAccepted && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
+	c.lossAccepted = c.lossAccepted && !sitting && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
-	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), c.warm && !c.doubting)
+	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), c.warm && !c.lossAccepted)
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
 			if p := c.pending[id]; p != nil {

@@ -49,7 +49,7 @@ func (c *core) mayHaveLostRecords() bool {
 // doubtedRecords counts those that nobody knew to be committed when a loss was accepted. They are kept, since they may
 // have been acknowledged. But the lost voters may as well have replaced them, and given out tokens for their revisions.
 func (c *core) doubtedRecords() uint32 {
-	if !c.doubting {
+	if !c.lossAccepted {
 		return 0
 	}
 	return uint32(c.machine.Revision - min(c.sureThrough, c.machine.Revision)) // A leader has far fewer in flight.

@@ -35,11 +35,11 @@ type recovering struct {
 	unapplied []roster
 	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
 	overridden bool
-	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm.
+	// lossAccepted is set while the log owes nodes a break, which must come in a term after acceptedInTerm. Any sitting
+	// leader's batch ends that, since a later break would only stop nodes that have followed on already.
 	lossAccepted   bool
 	acceptedInTerm uint64
-	// doubting is set from then until a sitting leader's batch. sureThrough is the last revision that any voter had applied.
-	doubting    bool
+	// sureThrough is the last revision that any voter had applied when the loss was accepted.
 	sureThrough tuple.Revision
 }
 
@@ -237,7 +237,7 @@ func (c *core) override(acceptLoss bool) error {
 }
 
 func (c *core) acceptLoss(s recovery.Survey) {
-	if !c.doubting {
+	if !c.lossAccepted {
 		c.sureThrough = c.machine.Revision
 		for _, p := range c.healthyVoters() {
 			if c.believes(p) {
@@ -245,7 +245,7 @@ func (c *core) acceptLoss(s recovery.Survey) {
 			}
 		}
 	}
-	c.lossAccepted, c.doubting = true, true
+	c.lossAccepted = true
 	c.acceptedInTerm, _ = s.Floor()
 	c.tail.withhold()
 }

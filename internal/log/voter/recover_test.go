@@ -187,3 +187,20 @@ func TestOverride(t *testing.T) {
 		g.mustHold(g.hosts[1], revision, "kept")
 	})
 }
+
+// So it is if the command is repeated while the first empty voter is refilled, or fails before the lost disks turn up.
+func TestAVoterThatAcceptedALossInVainBreaksNoLaterHistory(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		for _, h := range others {
+			h.post(t.Context(), func(c *core) { c.acceptLoss(c.gather()) })
+		}
+		time.Sleep(2 * time.Second)
+		name := leader.Lineage()
+		g.kill(leader)
+		if g.write(others[0], "later"); others[0].Lineage() != name {
+			g.Error("an ordinary election renamed the history")
+		}
+	})
+}
