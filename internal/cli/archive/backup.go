@@ -112,11 +112,13 @@ func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, asOf 
 	return snapshot, err
 }
 
-// export passes on each page of a snapshot as text. It goes on from its cursor if a node fails.
+// export passes on each page of a snapshot as text. It goes on from its cursor if a node fails, until a whole round of
+// tries has brought nothing.
 func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedToken, write func(lines []byte, count int) error) error {
 	request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(at)}
 	var lines []byte
-	return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error {
+	advanced := false
+	read := func(node grpc.ClientConnInterface) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		stream, err := v1.NewPermissionsServiceClient(node).ExportBulkRelationships(ctx, request)
@@ -134,12 +136,19 @@ func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedTok
 				lines = append(append(lines, t.String()...), '\n')
 			}
 			request.OptionalCursor, err = page.GetAfterResultCursor(), write(lines, len(page.GetRelationships()))
+			advanced = true
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		return err
-	})
+	}
+	for first := 0; ; first += maxAttempts {
+		advanced = false
+		if err := retry(ctx, nodes, first, read); !isPassing(err) || !advanced {
+			return err
+		}
+	}
 }
 
 // writeFile durably writes a new file, and returns its checksum.
