@@ -89,7 +89,7 @@ func newUndoCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	cmd.Flags().BoolVar(&f.request.Apply, "apply", false, "make the changes, which needs a key that may write")
-	cmd.Flags().BoolVar(&f.request.InParts, "in-parts", false, "use several writes, if the changes do not fit one")
+	cmd.Flags().BoolVar(&f.request.InParts, "in-parts", false, "allow an undo of a part of a change, and several writes if the changes do not fit one")
 	cmd.Flags().BoolVar(&f.request.AllowSkips, "allow-skips", false, "go ahead although some relationships cannot be put back")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -36,7 +37,7 @@ func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round
 		u.outdate(updates) // An import's are not in its record.
 		for i := range updates {
 			if !picked || !u.selection.Filter.Matches(updates[i].Key) {
-				u.contestNamed(r.Revision, &updates[i], round)
+				u.contestNamed(r.Revision, &updates[i])
 			}
 		}
 		return nil
@@ -60,7 +61,7 @@ func filterOf(r *change.Record) (_ tuple.Filter, may bool) {
 	return tuple.Filter{}, r.Kind == change.Write && r.Author == "" && !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete })
 }
 
-func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update, round *deletion) {
+func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update) {
 	if _, noted := u.listChanged[listOf(update.Key)]; noted {
 		u.listChanged[listOf(update.Key)] = revision
 	}
@@ -68,7 +69,8 @@ func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update, round
 		named.superseded = revision
 	}
 	if update.Delete || update.Payload != (tuple.Payload{}) {
-		u.demote(revision, update.Key, round)
+		u.demote(revision, update.Key)
+		u.lift(revision, update.Key)
 	}
 }
 
@@ -78,7 +80,7 @@ func (u *Undo) relatedChange(r *row, putsBack bool, followed map[list]bool, lost
 		revision = u.listChanged[l]
 	}
 	if putsBack {
-		revision = max(revision, r.demoted, lost.against(r))
+		revision = max(revision, r.demoted, u.liftedFrom(r.Key), lost.against(r))
 	}
 	return revision
 }
@@ -139,11 +141,13 @@ type deletion struct {
 	time     tuple.Time
 }
 
-// roundOf returns the selected deletion that a record is a round of, if any.
+// roundOf returns the deletion that a selected record is a round of, if any. A round outside the selection is a
+// decision like any other.
 func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*deletion, error) {
-	if r.Filter == nil {
+	if r.Filter == nil || !picked {
 		return nil, nil
 	}
+	u.firstDeletion = cmp.Or(u.firstDeletion, r.Time)
 	asked := request{strings.Clone(r.Author), string(r.Metadata), copyOfFilter(*r.Filter)}
 	round := u.deletions[asked]
 	if round != nil {
@@ -152,18 +156,15 @@ func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*del
 			return nil, err
 		}
 		if !continues {
-			delete(u.deletions, asked)
 			round = nil
 		}
 	}
-	if round == nil && picked {
+	if round == nil {
 		round = new(deletion)
 		u.deletions[asked] = round
 		u.sizeBytes += rowBytes + len(asked.metadata)
 	}
-	if round != nil {
-		round.revision, round.time = r.Revision, r.Time
-	}
+	round.revision, round.time = r.Revision, r.Time
 	return round, nil
 }
 

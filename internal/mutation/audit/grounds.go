@@ -11,7 +11,7 @@ import (
 const maxGroundsBytes = 1 << 20
 
 // groundsOf returns filters for all that the updates of some rows depend on: those rows, even the ones that need no
-// update, the lists that arrows follow, and the replacements and the other roles of those that are put back.
+// update, the lists that arrows follow, and the replacements, other roles and bans of those that are put back.
 func (u *Undo) groundsOf(rows []*row, updates []tuple.Update, s *schema.Schema) []tuple.Filter {
 	var filters []tuple.Filter
 	updated, lists, followed := map[*row]bool{}, map[list]bool{}, followedIn(s)
@@ -45,6 +45,9 @@ func (u *Undo) groundsOf(rows []*row, updates []tuple.Update, s *schema.Schema) 
 		}
 		role := update.Key
 		for _, relation := range s.Definition(role.Resource.Type).Relations {
+			if u.mayHoldBanOn(update.Key, relation) {
+				lists[list{role.Resource, relation.Name}] = true
+			}
 			if slices.ContainsFunc(relation.Allowed, func(a schema.Allowed) bool { return a.Type == role.Subject.Type && a.Relation == role.Subject.Relation }) {
 				role.Relation = relation.Name
 				dependOn(role)

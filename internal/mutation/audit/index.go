@@ -62,14 +62,14 @@ func (x *index) contestMatches(revision tuple.Revision, f tuple.Filter, round *d
 	}
 }
 
-// demote marks the rows with a key's object and subject, but for those that the same change left.
-func (x *index) demote(revision tuple.Revision, k tuple.Key, round *deletion) {
+// demote marks the rows with a key's object and subject.
+func (x *index) demote(revision tuple.Revision, k tuple.Key) {
 	candidates := x.byID[k.Resource.ID]
 	if others := x.byID[k.Subject.ID]; len(others) < len(candidates) {
 		candidates = others
 	}
 	for _, c := range candidates {
-		if c.Resource == k.Resource && c.Subject == k.Subject && !c.leftBy(revision, round) {
+		if c.Resource == k.Resource && c.Subject == k.Subject {
 			c.demoted = revision
 		}
 	}

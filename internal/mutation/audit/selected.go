@@ -80,6 +80,9 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 			if _, known := u.listChanged[listOf(noted.Key)]; !known {
 				u.listChanged[listOf(noted.Key)] = 0
 			}
+			if u.lifted[noted.Resource] == nil {
+				u.lifted[noted.Resource] = new(lifts)
+			}
 			u.sizeBytes += rowBytes + budget.Copies*(update.SizeBytes()+len(update.Context))
 		}
 		if n := len(noted.earlier); noted.left.Exists && (n == 0 || noted.earlier[n-1] != noted.left.Payload) {

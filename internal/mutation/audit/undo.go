@@ -46,13 +46,17 @@ type Skip struct {
 // Whatever has happened since, outside the selection, is a decision too, and undoing a deletion must not undo a
 // revocation. So it leaves a relationship that is contested, which is so if a later change
 //   - names it, even if that changed nothing;
-//   - is a deletion whose filter matches it, or is unknown, unless that is the next round of the one that removed it;
+//   - is a deletion whose filter matches it, or is unknown, unless that is a selected round of the one that removed it;
 //   - changes the same relation of the same object, and an arrow follows that relation, which says where the object is.
 //
 // Nor does it put one back if what the subject had in its place may have been lost, which is so if
 //   - a selected change set another with the same object or subject, and that is contested in one of the first two
 //     ways, or has expired, or was replaced in turn by such a one;
 //   - a later change removes another relation of that subject on that object, or gives it a condition or an expiry.
+//
+// Nor does it if a later change does that to a ban on that object which may have covered the subject.
+//
+// A selection may also have only a part of a change, for which see FindRest.
 type Undo struct {
 	*Trail
 	selection Selection
@@ -68,13 +72,17 @@ type Undo struct {
 	index
 	// listChanged has each row's list, with the last revision that changed it outside the selection, or zero.
 	listChanged map[list]tuple.Revision
+	// lifted has each row's object, and bearing is that of the schema when the undo was prepared.
+	lifted map[tuple.Object]*lifts
+	bearing
 	// vacated has the ends of the rows that the selected writes removed or altered, and replacements the rows with
 	// such an end that they set. outside indexes those of them that the selection's filter does not match.
 	vacated      map[end]bool
 	replacements []*row
 	outside      index
-	// deletions holds the selected ones that may yet have another round.
-	deletions map[request]*deletion
+	// deletions holds the last selected one of each request, and firstDeletion is the time of the first of all.
+	deletions     map[request]*deletion
+	firstDeletion tuple.Time
 
 	held      budget.Part
 	sizeBytes int
@@ -118,7 +126,7 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	}
 	u := &Undo{
 		Trail: t, selection: s, metadata: metadata, seen: after, held: budget.Part{Grant: budget.FromContext(ctx)},
-		index: newIndex(), outside: newIndex(),
+		index: newIndex(), outside: newIndex(), lifted: map[tuple.Object]*lifts{}, bearing: bearingIn(head.Schema),
 		listChanged: map[list]tuple.Revision{}, vacated: map[end]bool{}, deletions: map[request]*deletion{},
 	}
 	if err := u.follow(ctx, head); err != nil {

@@ -30,8 +30,8 @@ type Request struct {
 	// Key is the name of a client key.
 	Key string `json:"key,omitempty"`
 
-	// Apply makes an undo more than a preview. InParts lets it take several writes, if it does not fit one.
-	// AllowSkips lets it go ahead although it must leave some relationships.
+	// Apply makes an undo more than a preview. InParts lets it undo a part of a change, and take several writes if it
+	// does not fit one. AllowSkips lets it go ahead although it must leave some relationships.
 	Apply      bool `json:"apply,omitempty"`
 	InParts    bool `json:"in_parts,omitempty"`
 	AllowSkips bool `json:"allow_skips,omitempty"`

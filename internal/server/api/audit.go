@@ -173,6 +173,11 @@ func (c *auditCall) undo() error {
 	if undo.First != 0 && (!ended || c.request.Slides) {
 		pinned.First, pinned.Last = c.token(undo.First).GetToken(), c.token(undo.Last).GetToken()
 	}
+	if !c.request.InParts {
+		if err := c.requireWhole(undo, preview); err != nil {
+			return cmp.Or(c.sendUndoing(pinned, preview), err)
+		}
+	}
 	if !c.request.Apply {
 		return c.sendUndoing(pinned, preview)
 	}
@@ -190,6 +195,16 @@ func (c *auditCall) undo() error {
 	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, func(done audit.Undoing) error {
 		return c.sendUndoing(trail.Entry{Kind: trail.Undo}, done)
 	})
+}
+
+// requireWhole refuses a part of a change that may not be safe without the rest.
+func (c *auditCall) requireWhole(undo *audit.Undo, preview audit.Undoing) error {
+	rest, err := undo.FindRest(c.ctx, preview.Updates)
+	if err != nil || rest == 0 {
+		return err
+	}
+	return fault.New(codes.FailedPrecondition, "", "nothing was undone: the selection has only a part of a change, and a grant might be left without its ban. "+
+		"More of that change is at %s. Select all of it, with every round of a deletion, or allow a part with --in-parts", c.token(rest).GetToken())
 }
 
 // undoMetadata returns the metadata of an undo's writes, which is its selection.

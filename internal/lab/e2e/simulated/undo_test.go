@@ -76,25 +76,6 @@ func TestAnUndoLeavesAnOffboardingThatWasMadeAgain(t *testing.T) {
 	})
 }
 
-func TestTheRoundsOfAPartialDeletionAreUndoneOneByOne(t *testing.T) {
-	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		rows := []string{"doc:a#viewer@user:ana", "doc:b#viewer@user:ana", "doc:c#viewer@user:ana"}
-		c.MustWrite(testcluster.Touch(rows...))
-		var rounds []string
-		for range rows {
-			rounds = append(rounds, deleteBy(t, c, rowsOf("ana"), 1))
-		}
-		for _, round := range rounds {
-			if got, err := callTrail(t, c, trail.UndoMethod, only(round)); err != nil || len(got) != 1 {
-				t.Errorf("got %v and %q", err, got)
-			}
-		}
-		if slices.ContainsFunc(rows, func(row string) bool { return !c.MustAllow(wire.Latest(), row) }) {
-			t.Error("a row is not back")
-		}
-	})
-}
-
 func TestAnUndoOfOneObjectSeesADeletionBySubject(t *testing.T) {
 	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 		c.MustWrite(testcluster.Touch(sharedPlan))
@@ -352,6 +333,11 @@ func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
 			mistake := c.MustWrite(testcluster.Delete(inPublic, ban)).GetToken()
 			c.MustWrite(testcluster.Touch(ban))
 			return mistake, func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
+		},
+		"lifting the ban on a folder's viewer": func(t *testing.T, c *testcluster.Client) (string, func() string) {
+			const ban = "doc:plan#banned@user:ana"
+			c.MustWrite(testcluster.Touch(inPublic, ban))
+			return c.MustWrite(testcluster.Delete(inPublic)).GetToken(), func() string { return c.MustWrite(testcluster.Delete(ban)).GetToken() }
 		},
 		"taking away another role": func(t *testing.T, c *testcluster.Client) (string, func() string) {
 			const editor = "doc:plan#editor@user:ana"

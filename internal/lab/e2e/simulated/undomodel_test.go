@@ -144,7 +144,19 @@ func (m *undoModel) moved(k tuple.Key) bool {
 func (m *undoModel) demoted(k tuple.Key) bool {
 	for i := m.firstToName(k); i < len(m.history); i++ {
 		for other, s := range m.history[i].sets {
-			if other.Resource == k.Resource && other.Subject == k.Subject && s != (standing{exists: true}) && !m.selects(i, other) && !m.selects(i, k) {
+			if other.Resource == k.Resource && other.Subject == k.Subject && s != (standing{exists: true}) && !m.selects(i, other) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lostABan reports whether a row that stands for many subjects is on an object that has since lost a ban.
+func (m *undoModel) lostABan(k tuple.Key) bool {
+	for i := m.firstTo(func(other tuple.Key) bool { return other.Resource == k.Resource }); k.Relation == "parent" && i < len(m.history); i++ {
+		for other, s := range m.history[i].sets {
+			if other.Resource == k.Resource && other.Relation == "banned" && s != (standing{exists: true}) && !m.selects(i, other) {
 				return true
 			}
 		}
@@ -181,7 +193,7 @@ func (m *undoModel) preview(rows []tuple.Key) (lines []string, after map[tuple.K
 		}
 		switch wanted := m.history[i].before[k].now(); {
 		case wanted == m.now[k]:
-		case m.decidedSince(i, k), m.moved(k), wanted.exists && (m.demoted(k) || m.lostItsReplacement(k, map[tuple.Key]bool{})):
+		case m.decidedSince(i, k), m.moved(k), wanted.exists && (m.demoted(k) || m.lostABan(k) || m.lostItsReplacement(k, map[tuple.Key]bool{})):
 			lines, skips = append(lines, "undo ="+k.String()), true
 		case wanted.exists:
 			lines, after[k] = append(lines, "undo +"+wanted.of(k).Tuple.String()), wanted
@@ -190,6 +202,27 @@ func (m *undoModel) preview(rows []tuple.Key) (lines []string, after map[tuple.K
 		}
 	}
 	return lines, after, skips
+}
+
+// divides reports whether the undo may give access by a part of a decision, and the rest may too, in the same check.
+func (m *undoModel) divides(after map[tuple.Key]standing) bool {
+	gives := func(k tuple.Key, s standing) bool { return s.exists || k.Relation == "banned" }
+	undoGives := func(k tuple.Key) bool { return after[k] != m.now[k] && gives(k, after[k]) }
+	for i := m.first; i <= m.last; i++ {
+		sets := m.history[i].sets
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(sets)), undoGives) {
+			continue
+		}
+		for rest, s := range sets {
+			for k := range after {
+				together := k.Resource == rest.Resource && (k.Subject == rest.Subject || k.Relation == "parent" || rest.Relation == "parent")
+				if together && undoGives(k) && !m.within.Matches(rest) && gives(rest, s) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (m *undoModel) grant(random *rand.Rand) standing {
@@ -276,6 +309,13 @@ func followUndoRule(t *testing.T, rounds, decisions int, expiring bool) {
 				m.within, request.Subject = tuple.Filter{SubjectType: "user", SubjectID: "ana"}, "user:ana"
 			}
 			lines, after, skips := m.preview(rows)
+			if request.InParts = m.divides(after); request.InParts {
+				whole := request
+				whole.InParts, whole.Apply, whole.AllowSkips = false, true, true
+				if got, err := callTrail(t, c, trail.UndoMethod, whole); status.Code(err) != codes.FailedPrecondition || !slices.Equal(got, slices.Sorted(slices.Values(lines))) {
+					t.Errorf("an undo of a part of a decision gave %v and %q", err, got)
+				}
+			}
 			expectTrail(t, c, trail.UndoMethod, request, lines...)
 
 			request.Apply, request.AllowSkips = true, random.IntN(2) == 0

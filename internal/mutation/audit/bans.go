@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// bearing is what a schema says about the checks that a row can bear on, and in which way.
+type bearing struct {
+	followed map[list]bool
+	// limiting has the relations whose rows are bans, in that they may take access away.
+	limiting map[schema.Member]bool
+	// shared has the types whose objects can be subjects.
+	shared map[string]bool
+}
+
+func bearingIn(s *schema.Schema) bearing {
+	if s == nil {
+		return bearing{}
+	}
+	b := bearing{followedIn(s), limitingIn(s), map[string]bool{}}
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			for _, a := range r.Allowed {
+				b.shared[a.Type] = true
+			}
+		}
+	}
+	return b
+}
+
+func (b bearing) isBan(k tuple.Key) bool {
+	return b.limiting[schema.Member{Type: k.Resource.Type, Name: k.Relation}]
+}
+
+// isBroad reports whether a row can bear on others than its subject.
+func (b bearing) isBroad(k tuple.Key) bool {
+	return k.Subject.Relation != "" || k.Subject.ID == tuple.Wildcard || b.followed[listOf(k).onAnyObject()]
+}
+
+// mayHoldBanOn reports whether a relation of a row's object may have a ban that covers its subject, without naming that.
+func (b bearing) mayHoldBanOn(k tuple.Key, r *schema.Relation) bool {
+	ban := tuple.Key{Resource: k.Resource, Relation: r.Name}
+	return b.isBan(ban) && slices.ContainsFunc(r.Allowed, func(a schema.Allowed) bool {
+		return b.isBroad(k) || b.isBroad(ban) || a.Relation != "" || a.Wildcard
+	})
+}
+
+// lifts has the last revisions at which an object has lost any ban, and a broad one.
+type lifts struct{ ofAny, ofBroad tuple.Revision }
+
+// lift notes that a row has been removed or limited, if it is a ban on an object that the undo has rows of.
+func (u *Undo) lift(revision tuple.Revision, k tuple.Key) {
+	if l := u.lifted[k.Resource]; l != nil && u.isBan(k) {
+		l.ofAny = revision
+		if u.isBroad(k) {
+			l.ofBroad = revision
+		}
+	}
+}
+
+// liftedFrom returns the revision at which a row's object lost a ban that may have covered the row's subject, or zero.
+// A ban that names the same subject is another of its roles, for which see demote.
+func (u *Undo) liftedFrom(k tuple.Key) tuple.Revision {
+	if u.isBroad(k) {
+		return u.lifted[k.Resource].ofAny
+	}
+	return u.lifted[k.Resource].ofBroad
+}
+
+// limitingIn returns the relations whose rows may take access away: all that the right side of an exclusion reads,
+// and those that an arrow follows to all of its subjects.
+func limitingIn(s *schema.Schema) map[schema.Member]bool {
+	limiting := map[schema.Member]bool{}
+	var limit func(schema.Member)
+	limitBy := func(typeName string, e *schema.Expr) {
+		e.Walk(func(e *schema.Expr) {
+			if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
+				for _, target := range s.Targets(typeName, e) {
+					limit(target)
+				}
+			}
+			if e.Name != "" {
+				limit(schema.Member{Type: typeName, Name: e.Name})
+			}
+		})
+	}
+	limit = func(m schema.Member) {
+		if limiting[m] {
+			return
+		}
+		limiting[m] = true
+		limitBy(m.Type, s.Member(m).Expr)
+		for _, input := range s.Inputs(m) {
+			limit(input)
+		}
+	}
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			r.Expr.Walk(func(e *schema.Expr) {
+				switch e.Op {
+				case schema.OpExclude:
+					limitBy(d.Name, e.Args[1])
+				case schema.OpArrowAll:
+					limit(schema.Member{Type: d.Name, Name: e.Name})
+				}
+			})
+		}
+	}
+	return limiting
+}
