@@ -122,7 +122,7 @@ func (p pager) verify(ctx context.Context, oracle reference.Evaluator, known []t
 	if err != nil {
 		return err
 	}
-	ids := map[string]reference.Answer{q.Resource.ID: 0, q.Subject.ID: 0}
+	ids := map[string]reference.Answer{q.Resource.ID: 0, q.Subject.ID: 0, "nobody": 0} // The last has the wildcard's answer.
 	for _, t := range known {
 		ids[t.Resource.ID], ids[t.Subject.ID] = 0, 0
 	}
