@@ -1,6 +1,6 @@
 # A few hundred prompt watchers starved each other
 
-State: the deadlock is fixed, and was never released. Refusals remain with thousands of watchers, or [a few dozen and the largest deletion](tens-of-watchers-collapse.md).
+State: fixed. The deadlock was never released. The refusals that its fix left were [fixed later](prompt-watchers-ended.md).
 
 **Found by** an independent tester (a model), working on this round's fixes.
 
@@ -10,6 +10,6 @@ State: the deadlock is fixed, and was never released. Refusals remain with thous
 
 **Fix.** A watcher takes the whole charge in one step, before it queues. Nothing waits for memory in a watcher's turn.
 
-**Cost.** A queued watcher is charged for decoding that it has not begun, so the rest wait for memory and not for a turn. That wait ends after 2 s, so watchers whose decoding adds up to more than that can still be refused as overloaded, and must resume. On four cores, the script now serves all of 600 watchers in 2.2 s, but ends 1,031 of 2,000.
+**Cost.** A queued watcher is charged for decoding that it has not begun, so the rest wait for memory and not for a turn. That wait then ended after 2 s. On four cores, the script served all of 600 watchers in 2.2 s, but ended 1,031 of 2,000.
 
-**Test.** `TestManyPromptWatchersDoNotStarveEachOther` fails without the fix. The script passes. `TestWatchersWaitWhileTheirQueueMoves` shows what is left in the budget alone, and is expected to fail.
+**Test.** `TestManyPromptWatchersDoNotStarveEachOther` fails without the fix. The script passes.

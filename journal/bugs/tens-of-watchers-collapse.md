@@ -1,6 +1,6 @@
 # After one large deletion, a hundred watchers kept each other from getting past it
 
-State: the collapse is fixed. Watchers can still be [refused before they begin](many-watchers-starve-each-other.md), and then resume. 0d57b4c was about as bad.
+State: fixed. Watchers were still refused before they began, until [a later fix](prompt-watchers-ended.md) replaced this one. 0d57b4c was about as bad.
 
 **Found by** an independent tester (a model), working on the clients.
 
@@ -14,4 +14,4 @@ State: the collapse is fixed. Watchers can still be [refused before they begin](
 
 **Cost.** A watcher that has yet to begin waits longer, so it may be refused where it was not.
 
-**Test.** `TestAWatcherThatHasBegunALargeCommitFinishesIt` fails without the fix. The tester's script still fails, since it counts every refusal.
+**Test.** `TestAWatcherThatHasBegunALargeCommitFinishesIt` fails without the fix. The tester's script counts every refusal, and passes only with the later fix.

@@ -12,7 +12,7 @@ import (
 // any failure of voters and relays, but returns change.ErrTrimmed if the log no longer has the next record.
 // Many may run at once, each at its own pace. The records belong to deliver.
 func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func([]change.Record) error) error {
-	return c.FollowEncoded(ctx, after, func(_ int, decode func() ([]change.Record, error)) error {
+	return c.FollowEncoded(ctx, after, nil, func(_ int, decode func() ([]change.Record, error)) error {
 		records, err := decode()
 		if err != nil {
 			return err
@@ -22,12 +22,13 @@ func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func(
 }
 
 // FollowEncoded is Follow for a reader that must find the time and the memory to decode each batch of records.
-func (c *Client) FollowEncoded(ctx context.Context, after tuple.Revision, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error {
+// Unless mayRead is nil, it is asked before each read from a voter, whose reply no other reader shares.
+func (c *Client) FollowEncoded(ctx context.Context, after tuple.Revision, mayRead func() error, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
 	for {
-		b, err := c.batchAfter(ctx, after)
+		b, err := c.batchAfter(ctx, after, mayRead)
 		if c.ctx.Err() != nil {
 			return errStopping()
 		}
@@ -42,10 +43,15 @@ func (c *Client) FollowEncoded(ctx context.Context, after tuple.Revision, delive
 }
 
 // batchAfter returns a batch that holds the record after a revision, from memory if that is recent.
-func (c *Client) batchAfter(ctx context.Context, after tuple.Revision) (batch, error) {
+func (c *Client) batchAfter(ctx context.Context, after tuple.Revision, mayRead func() error) (batch, error) {
 	b, err := c.window.next(ctx, after)
 	if err != nil || b.after <= after {
 		return b, err
+	}
+	if mayRead != nil {
+		if err := mayRead(); err != nil {
+			return batch{}, err
+		}
 	}
 	r, _, err := c.insist(ctx, readMethod, request{Revision: after})
 	return batch{after: after, last: r.Revision, records: r.Encoded}, err

@@ -17,12 +17,13 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 )
 
 const (
 	// leastBytes lets a node with little memory have several thousand writes in progress.
 	leastBytes = 128 << 20
-	// Only a call of over largeBytes may overdraw, and none may hold over maxGrantBytes.
+	// Only a call that takes turns or has over largeBytes may overdraw, and none may hold over maxGrantBytes.
 	largeBytes    = 2 << 20
 	maxGrantBytes = 1 << 30
 	// leastOverdraftBytes is the room beyond the limit with which the least budget takes the largest message.
@@ -87,8 +88,10 @@ type accountKey struct {
 type account struct {
 	accountKey
 	heldBytes, lobbyBytes int
-	// entrants wait to begin, and waiters for more. Each are oldest first, but for watches inside a large commit.
+	// entrants wait to begin, and waiters for more. Each are in order of rank, and then oldest first.
 	entrants, waiters []*waiter
+	// movedAt is when a waiter of each rank was last admitted.
+	movedAt [ranks]time.Time
 }
 
 // LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
@@ -196,8 +199,11 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 		}
 	case b.fits(a, sizeBytes, n):
 		b.count(a, sizeBytes)
-	case hasRoom && n != optional && *overdrawn == nil && g.heldBytes+sizeBytes > largeBytes:
-		*overdrawn = g
+	case hasRoom && *overdrawn == nil && g.mayOverdraw(sizeBytes, n):
+		*overdrawn, g.repaidBytes = g, largeBytes
+		if g.takesTurns { // Or each in turn would bring up to largeBytes into an account that is full.
+			g.repaidBytes = min(g.heldBytes, largeBytes)
+		}
 		b.count(a, -g.heldBytes)
 	default:
 		return false
@@ -206,22 +212,29 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 	return true
 }
 
+func (g *Grant) mayOverdraw(sizeBytes int, n need) bool {
+	return n != optional && g.heldBytes+sizeBytes > largeBytes || n == awaited && g.takesTurns
+}
+
 // release takes from a grant, and admits the waiters that then fit.
 func (b *Budget) release(g *Grant, sizeBytes int) {
 	g.heldBytes -= sizeBytes
 	if a := g.account; b.overdrawn[a.kind] != g {
 		b.count(a, -sizeBytes)
-	} else if g.heldBytes <= largeBytes || a.kind == Watches && b.fits(a, g.heldBytes, inUse) { // A watch may stall for hours.
+	} else if g.heldBytes <= g.repaidBytes || a.kind == Watches && b.fits(a, g.heldBytes, inUse) { // A watch may stall for hours.
 		b.overdrawn[a.kind] = nil
 		b.count(a, g.heldBytes)
+		if i := slices.Index(b.queued, a); i >= 0 { // Another key has the overdraft next.
+			b.queued = append(slices.Delete(b.queued, i, i+1), a)
+		}
 	}
 	b.admitWaiters()
 }
 
 func (b *Budget) enqueue(line *[]*waiter, w *waiter) {
 	at := len(*line)
-	if b.overdrawn[w.grant.account.kind] == w.grant { // The others may be waiting for it to finish.
-		at = 0
+	for at > 0 && (*line)[at-1].rank > w.rank {
+		at--
 	}
 	if *line = slices.Insert(*line, at, w); !slices.Contains(b.queued, w.grant.account) {
 		b.queued = append(b.queued, w.grant.account)
@@ -231,6 +244,7 @@ func (b *Budget) enqueue(line *[]*waiter, w *waiter) {
 func (b *Budget) admitWaiters() {
 	b.queued = slices.DeleteFunc(b.queued, func(a *account) bool {
 		for len(a.waiters) > 0 && a.waiters[0].settle() {
+			a.movedAt[a.waiters[0].rank] = time.Now()
 			a.waiters = a.waiters[1:]
 		}
 		for len(a.entrants) > 0 && a.entrants[0].settle() {

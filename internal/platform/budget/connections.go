@@ -46,7 +46,7 @@ func (b *Budget) makeWay(w *waiter) {
 // onlyConnectionsBar reports whether a waiter lacks the room to overdraw, and would have it beside a hundred connections.
 func (b *Budget) onlyConnectionsBar(w *waiter) bool {
 	overdrawn, lackingBytes := b.overdrawn[w.grant.account.kind], w.sizeBytes+overdraftsLeave-b.roomLeft()
-	return (overdrawn == nil || overdrawn == w.grant) && w.grant.heldBytes+w.sizeBytes > largeBytes &&
+	return (overdrawn == nil || overdrawn == w.grant) && w.grant.mayOverdraw(w.sizeBytes, w.need) &&
 		lackingBytes > 0 && lackingBytes <= b.connectedBytes-(keptBytes-overdraftsLeave)
 }
 

@@ -27,12 +27,27 @@ type Grant struct {
 	closed    bool
 	// entrant is set while the call is in the lobby.
 	entrant *waiter
+	// takesTurns is set by TakeTurns.
+	takesTurns bool
+	// repaidBytes is what it must come down to, if it has overdrawn, to be counted in its account again.
+	repaidBytes int
 }
+
+// rank orders the waiters of an account.
+type rank uint8
+
+const (
+	overdrawing rank = iota // The others may be waiting for it to finish.
+	working
+	beginning // It waits for a turn, and has nothing to lose.
+	ranks
+)
 
 type waiter struct {
 	grant     *Grant
 	sizeBytes int
 	need      need
+	rank      rank
 	// lobbyBytes is the part of sizeBytes which it holds already, in the lobby.
 	lobbyBytes int
 	// madeWayAt is when idle connections were last closed for it.
@@ -102,9 +117,13 @@ func (g *Grant) take(sizeBytes int, n need) error {
 	return g.refuse()
 }
 
-// Await adds to the grant as soon as there is room, and refuses after a short wait. It always succeeds for a
+// Await adds to the grant as soon as there is room, and refuses after a short wait unless the call takes turns. It always succeeds for a
 // call that is alone, if the call can be served at all.
 func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
+	return g.await(ctx, sizeBytes, working)
+}
+
+func (g *Grant) await(ctx context.Context, sizeBytes int, r rank) error {
 	if g == nil || sizeBytes == 0 {
 		return nil
 	}
@@ -114,35 +133,34 @@ func (g *Grant) Await(ctx context.Context, sizeBytes int) error {
 	if settled, err := g.try(sizeBytes, awaited); settled {
 		return err
 	}
-	w := &waiter{grant: g, sizeBytes: sizeBytes, need: awaited, settled: make(chan struct{})}
-	b.enqueue(&a.waiters, w)
-	if g.insideCommit() && b.overdrawn[a.kind] != g { // It would lose what it has sent, so it goes before those that have nothing to lose.
-		others := a.waiters[:len(a.waiters)-1]
-		if first := slices.IndexFunc(others, func(other *waiter) bool { return !other.grant.insideCommit() }); first >= 0 {
-			a.waiters = slices.Insert(others, first, w)
-		}
+	if b.overdrawn[a.kind] == g {
+		r = overdrawing
 	}
+	w := &waiter{grant: g, sizeBytes: sizeBytes, need: awaited, rank: r, settled: make(chan struct{})}
+	b.enqueue(&a.waiters, w)
 	b.makeWay(w)
 	return w.wait(ctx)
 }
 
-// insideCommit reports whether the call is a watch that is sending a large commit.
-func (g *Grant) insideCommit() bool { return g.account.kind == Watches && g.heldBytes > largeBytes }
-
 // wait is called with the budget's lock, which it lets go meanwhile.
 func (w *waiter) wait(ctx context.Context) error {
-	b, a := w.grant.budget, w.grant.account
-	b.mu.Unlock()
-	select {
-	case <-w.settled:
-	case <-ctx.Done():
-	case <-time.After(a.kind.patience()):
-	}
-	b.mu.Lock()
-	select {
-	case <-w.settled:
-		return w.err
-	default:
+	b, a, since := w.grant.budget, w.grant.account, time.Now()
+	for left := w.patienceLeft(since); ; {
+		b.mu.Unlock()
+		select {
+		case <-w.settled:
+		case <-ctx.Done():
+		case <-time.After(left):
+		}
+		b.mu.Lock()
+		select {
+		case <-w.settled:
+			return w.err
+		default:
+		}
+		if left = w.patienceLeft(since); left <= 0 || ctx.Err() != nil {
+			break
+		}
 	}
 	isThis := func(other *waiter) bool { return other == w }
 	a.waiters, a.entrants = slices.DeleteFunc(a.waiters, isThis), slices.DeleteFunc(a.entrants, isThis)

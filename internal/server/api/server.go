@@ -42,7 +42,7 @@ type Log interface {
 	audit.Log
 	Epochs() token.Epochs
 	Offset() voter.Offset
-	FollowEncoded(ctx context.Context, after tuple.Revision, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error
+	FollowEncoded(ctx context.Context, after tuple.Revision, mayRead func() error, deliver func(sizeBytes int, decode func() ([]change.Record, error)) error) error
 }
 
 // DefaultSlowCheck is ten times what a check should take.

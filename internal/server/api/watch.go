@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -13,6 +14,8 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -22,6 +25,10 @@ const watchSilence = 10 * time.Second
 
 // importMessageBytes is where an import's messages are cut. It would seldom fit one, so they are kept cheap to hold.
 const importMessageBytes = 256 << 10
+
+// turnBytes is what a watcher holds while it reads something of unknown size: a batch from a voter, or an import's page.
+// A batch is up to 4 MiB, as it arrives and once more, unless it is one larger record.
+const turnBytes = 8 << 20
 
 // Watch streams the changes after a token, in order. It never skips one: where it cannot go on, it ends
 // with an error that says what to do.
@@ -46,11 +53,7 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	})
 	defer silence.Stop()
 
-	err = s.Feed.FollowEncoded(ctx, after, func(sizeBytes int, decode func() ([]change.Record, error)) error {
-		silence.Stop()
-		defer silence.Reset(watchSilence)
-		return w.deliver(ctx, sizeBytes, decode)
-	})
+	err = w.follow(ctx, after, silence)
 	switch {
 	case errors.Is(err, change.ErrTrimmed):
 		return errWatchTooOld("the log no longer holds the changes")
@@ -58,6 +61,67 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// errNoRoom says that a watcher must wait for memory. It does so without its batch, which it reads again in its turn.
+var errNoRoom = errors.New("no room for the batch")
+
+// follow delivers each batch of the log after a revision. The silence timer stops while it sends one.
+func (w *watcher) follow(ctx context.Context, after tuple.Revision, silence *time.Timer) error {
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	held.Grant.TakeTurns()
+	defer held.Release()
+	var decodeBytes int // What the batch in hand needs, if there is one.
+	mayRead := func() error {
+		decodeBytes = 0
+		if !held.TryGrow(turnBytes) {
+			return errNoRoom
+		}
+		return nil
+	}
+	deliver := func(sizeBytes int, decode func() ([]change.Record, error)) (err error) {
+		// All is charged in one step. Watchers that waited for more with a batch in hand would wait for each other.
+		decodeBytes = budget.Copies * sizeBytes
+		if !held.TryGrow(decodeBytes) {
+			return errNoRoom
+		}
+		silence.Stop()
+		defer silence.Reset(watchSilence)
+		defer held.Release()
+		after, err = w.deliver(ctx, &held, sizeBytes, decode)
+		return err
+	}
+	for {
+		err := w.server.Feed.FollowEncoded(ctx, after, mayRead, deliver)
+		if !errors.Is(err, errNoRoom) {
+			return err
+		}
+		stop := w.server.resetOnRecords(ctx, silence)
+		err = held.AwaitTurn(ctx, decodeBytes+turnBytes) // The batch may have grown by then.
+		stop()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// resetOnRecords keeps a watch's silence timer from firing while the node applies records, so that one
+// that waits for memory still learns when the node is cut off.
+func (s *Server) resetOnRecords(ctx context.Context, silence *time.Timer) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var looking sync.WaitGroup
+	looking.Go(func() {
+		for last := s.Replica.Head().Revision; pause.For(ctx, time.Second); {
+			if now := s.Replica.Head().Revision; now > last {
+				last = now
+				silence.Reset(watchSilence)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		looking.Wait()
+	}
 }
 
 func errWatchTooOld(cause string) error {

@@ -33,12 +33,10 @@ type event struct {
 	updates string
 }
 
-// deliver sends what the watcher wants of a batch of the log. Each watcher decodes that for itself, which is work for a long read's turn.
-func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]change.Record, error)) error {
-	held := budget.Part{Grant: budget.FromContext(ctx)}
-	defer held.Release()
+// deliver sends what the watcher wants of a batch of the log, and returns its last revision. Each watcher decodes
+// that for itself, which is work for a long read's turn.
+func (w *watcher) deliver(ctx context.Context, held *budget.Part, sizeBytes int, decode func() ([]change.Record, error)) (last tuple.Revision, _ error) {
 	var events []event
-	var last tuple.Revision
 	sift := func() error {
 		records, err := decode()
 		if err != nil {
@@ -48,8 +46,7 @@ func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]c
 		events, err = w.eventsOf(records)
 		return err
 	}
-	// All is charged in one step. A watcher that waited for more in its turn would wait for those that queue behind it.
-	err := held.Resize(ctx, budget.Copies*sizeBytes)
+	err := held.Resize(ctx, budget.Copies*sizeBytes) // It holds at least that, so this does not wait.
 	switch {
 	case err != nil:
 	case sizeBytes*(1+len(w.filters)/filtersPerDecode) < briefBytes:
@@ -58,15 +55,15 @@ func (w *watcher) deliver(ctx context.Context, sizeBytes int, decode func() ([]c
 		err = w.server.pace.page(ctx, sift)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, e := range events {
 		sizeBytes += eventBytes + len(e.metadata) + len(e.updates)
 	}
 	if err := held.Resize(ctx, sizeBytes); err != nil {
-		return err
+		return 0, err
 	}
-	return w.sendEvents(ctx, events, last)
+	return last, w.sendEvents(ctx, events, last)
 }
 
 func (w *watcher) eventsOf(records []change.Record) (events []event, _ error) {
@@ -191,6 +188,9 @@ func (w *watcher) sendWrite(ctx context.Context, e event) error {
 func (w *watcher) sendImport(ctx context.Context, e event) error {
 	c := commit{watcher: w, event: e, maxBytes: importMessageBytes}
 	held := budget.Part{Grant: budget.FromContext(ctx)}
+	if err := held.AwaitTurn(ctx, turnBytes); err != nil {
+		return err
+	}
 	defer held.Release()
 	err := w.server.Replica.EachImported(ctx, e.revision, w.filters, func(page []tuple.Update) error {
 		err := w.authorize()
