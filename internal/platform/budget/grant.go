@@ -114,6 +114,9 @@ func (g *Grant) take(sizeBytes int, n need) error {
 	if settled, err := g.try(sizeBytes, n); settled {
 		return err
 	}
+	if settled, err := g.takeFromIdle(sizeBytes, n); settled {
+		return err
+	}
 	return g.refuse()
 }
 
