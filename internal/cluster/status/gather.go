@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -43,8 +44,10 @@ type Gatherer struct {
 	config  Config
 	flights singleflight.Group
 
-	mu     sync.Mutex // guards voters
+	mu     sync.Mutex // guards voters and seen
 	voters []voter.Member
+	// seen is the highest revision that any of them has reported.
+	seen tuple.Revision
 }
 
 // NewGatherer returns a gatherer, which does nothing until it is asked.
@@ -127,6 +130,8 @@ type Log struct {
 	// Voters is keyed by region. Of a voter and the one that is replacing it, it has the first.
 	Voters map[string]*Voter
 
+	// ahead is the status with the highest revision, or nil.
+	ahead *voter.Status
 	// seconds holds the others of such pairs.
 	seconds []*Voter
 	// split says how the voters show that they keep more than one log, or is empty.
@@ -146,6 +151,13 @@ func (g *Gatherer) log(ctx context.Context, timeout time.Duration) Log {
 	if current == nil {
 		current = g.discover(ctx, members)
 	}
+	g.mu.Lock()
+	if ahead := log.ahead; ahead != nil && ahead.Revision > g.seen { // In an outage, a voter knows more than a config file.
+		if g.seen = ahead.Revision; current == nil {
+			current = membersOf(ahead)
+		}
+	}
+	g.mu.Unlock()
 	if current != nil && !sameMembers(current, members) {
 		g.mu.Lock()
 		g.voters = current
@@ -232,6 +244,9 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 			if s.Name == m.Name || m.Name == "" {
 				v.describe(s, a.heardAt[i])
 				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
+			}
+			if log.ahead == nil || s.Revision > log.ahead.Revision {
+				log.ahead = s
 			}
 			if s.Serving && s.Leader != "" && (newest == nil || s.Revision > newest.Revision) {
 				newest = s

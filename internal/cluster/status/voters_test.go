@@ -36,6 +36,21 @@ func TestNodesKnowTheVotersOnceAllTheFirstAreGone(t *testing.T) {
 	})
 }
 
+func TestRemovedVotersAreNotCountedInAnOutage(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
+		voters := slices.Clone(cluster.Voters)
+		for _, old := range voters[3:] {
+			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Remove: old.Name}))
+			old.Stop()
+		}
+		time.Sleep(5 * time.Second)
+		voters[1].Crash()
+		voters[2].Crash()
+		time.Sleep(10 * time.Second)
+		report(t, cluster.Nodes[0], "0 voters of 3 work")
+	})
+}
+
 func TestAJoinedNodeNamesTheDeadVoters(t *testing.T) {
 	onlyAddresses := func(c *node.Config) {
 		c.Voters = slices.Clone(c.Voters)
