@@ -82,7 +82,11 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 				With("limit", strconv.Itoa(len(m.found))).With("filter_resource_type", d.Filter.ResourceType)
 		default:
 			// A partial deletion promises only that it removed these and left one, so new matches are no conflict.
-			a.restOn(m.next)
+			left, err := w.lastingWitness(ctx, a, d.Filter, m.next)
+			if err != nil {
+				return err
+			}
+			a.restOn(left)
 			for _, t := range m.found {
 				a.proposal.Present = append(a.proposal.Present, t.Key)
 			}

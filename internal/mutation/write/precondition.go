@@ -21,8 +21,8 @@ type Precondition struct {
 	MustMatch bool
 }
 
-// require evaluates the preconditions and records what they rest on. One that must match rests on the
-// first relationship found alone, so that writes to the filter's other matches do not conflict with it.
+// require evaluates the preconditions and records what they rest on. One that must match rests on one
+// relationship alone, so that writes to the filter's other matches do not conflict with it.
 func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precondition) error {
 	if len(preconditions) == 0 {
 		return nil
@@ -37,10 +37,14 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 	group.SetLimit(concurrentPreconditions)
 	for i, p := range preconditions {
 		group.Go(func() error {
-			return w.each(ctx, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
+			err := w.each(ctx, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
 				witnesses[i] = &t
 				return errStop
 			})
+			if err == nil && p.MustMatch && witnesses[i] != nil {
+				*witnesses[i], err = w.lastingWitness(ctx, a, p.Filter, *witnesses[i])
+			}
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -57,6 +61,24 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		}
 	}
 	return nil
+}
+
+// lastingWitness returns the first match, from a given one on, that should outlast the attempt, or else the last to expire.
+// Matches often expire in the order in which they are read, and the first would then be gone at every commit.
+func (w *Writer) lastingWitness(ctx context.Context, a *attempt, f tuple.Filter, best tuple.Tuple) (tuple.Tuple, error) {
+	if !best.ExpiredAt(a.lasting) {
+		return best, nil
+	}
+	err := w.eachAfter(ctx, a.snap, f, w.graph.CursorAfter(f, best.Key), pageRows, func(t tuple.Tuple) error {
+		if !t.ExpiredAt(best.Expires) {
+			best = detached(t)
+		}
+		if !best.ExpiredAt(a.lasting) {
+			return errStop
+		}
+		return nil
+	})
+	return best, err
 }
 
 // restOn has the attempt rejected unless a relationship still exists when it is committed.

@@ -36,6 +36,8 @@ const (
 	// The pause before a retry is random, up to a bound that doubles between these two.
 	firstBackoff = time.Millisecond
 	maxBackoff   = 250 * time.Millisecond
+	// A later attempt rests on matches that outlast lastingFactor times what the request has taken so far.
+	lastingFactor = 4
 	// syncTimeout bounds the wait for a current snapshot. It is long enough for an election or two.
 	syncTimeout   = 15 * time.Second
 	replayTimeout = 5 * time.Minute
@@ -75,6 +77,8 @@ func New(graph Graph, log Log) *Writer { return &Writer{graph: graph, log: log} 
 // attempt is one try at a change.
 type attempt struct {
 	snap *replica.Snapshot
+	// lasting is a time by which the try has probably ended, to judge by those before it.
+	lasting tuple.Time
 	// proposal is what the try fills in.
 	proposal change.Proposal
 }
@@ -85,6 +89,7 @@ type attempt struct {
 // could, if repeated, undo a later one.
 func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := time.Now(), w.graph.Head()
+	began := snap.Time
 	var ticket uint64 // that the log has been shown
 	grace := w.graceOf(ctx, named)
 	defer grace.end()
@@ -93,6 +98,7 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 			return change.Receipt{}, fault.Unavailable("the log has not been asked about the request for over %v, and may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
 		a := attempt{snap: snap, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named.In(snap.Format)}}
+		a.lasting = snap.Time + lastingFactor*(snap.Time-began)
 		err := snap.Usable()
 		if err == nil {
 			err = prepare(&a)

@@ -239,6 +239,33 @@ func TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit(t *testing.T) {
 	}
 }
 
+// Sessions with ids that grow, and one lifetime, expire in the order in which they are read.
+func TestARequestCommitsThoughItsFirstMatchesKeepExpiring(t *testing.T) {
+	var rows []string
+	for i := range 1000 {
+		rows = append(rows, fmt.Sprintf("%s%03d[expiration:%s]", ana, i, time.UnixMilli(int64(100+100*i)).UTC().Format(time.RFC3339Nano)))
+	}
+	for name, call := range map[string]func(*Writer) (bool, error){
+		"precondition": func(writer *Writer) (bool, error) {
+			guarded := request(bob)
+			guarded.Preconditions = []Precondition{{Filter: owners, MustMatch: true}}
+			_, err := writer.Write(t.Context(), guarded)
+			return true, err
+		},
+		"partial deletion": func(writer *Writer) (bool, error) {
+			deleted, err := writer.Delete(t.Context(), Deletion{Filter: owners, Limit: 2, AllowPartial: true})
+			return deleted.Partial, err
+		},
+	} {
+		w := newWorld(t, testSchema, rows...)
+		n := w.node()
+		n.meanwhile = func() { w.now += tuple.Time(time.Second.Microseconds()) }
+		if left, err := call(n.writer); !left || err != nil || n.proposals > 2 {
+			t.Errorf("the %s gave %v and %v after %d proposals", name, left, err, n.proposals)
+		}
+	}
+}
+
 func TestDeletionLimit(t *testing.T) {
 	w := newWorld(t, testSchema, bob+"1", bob+"2", bob+"3", bob+"4")
 	_, err := w.node().writer.Delete(t.Context(), Deletion{Filter: viewers, Limit: 2})
