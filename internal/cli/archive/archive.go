@@ -14,6 +14,7 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -100,6 +101,8 @@ type run struct {
 	// began is the token at which the schema was read. A restore has none.
 	began  string
 	ledger *ledger
+	// epochNames holds the other names by which earlier releases may have known the cluster.
+	epochNames [][]byte
 	// backup is set if the run is a restore.
 	backup token.Lineage
 	// outOfRoom is set once the cluster has had no room for a part.
@@ -197,6 +200,7 @@ func (r *run) rewind() bool {
 func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	var reply *v1.ReadSchemaResponse
 	var header metadata.MD
+	ctx = metadata.AppendToOutgoingContext(ctx, loading.EpochNamesHeader, "1")
 	err = anyReady(r.Nodes, func(node grpc.ClientConnInterface) (err error) {
 		reply, err = v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{}, grpc.Header(&header))
 		return err
@@ -210,6 +214,11 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 		return nil, fmt.Errorf("the cluster's schema: %w", err)
 	}
 	r.began = reply.GetReadAt().GetToken()
+	names, err := hex.DecodeString(strings.Join(header.Get(loading.EpochNamesHeader), ""))
+	if err != nil {
+		return nil, err
+	}
+	r.epochNames = slices.Collect(slices.Chunk(names, 8))
 	if name := header.Get(loading.ClusterHeader); len(name) > 0 {
 		return hex.DecodeString(name[0])
 	}
@@ -225,7 +234,17 @@ func (r *run) openLedger(ctx context.Context, cluster []byte) (err error) {
 		}
 		paths = append(append(paths, path...), 0)
 	}
-	path := filepath.Join(r.LedgerDir, fmt.Sprintf("import-%.16x", sha256.Sum256(slices.Concat(cluster, paths))))
+	pathBy := func(name []byte) string {
+		return filepath.Join(r.LedgerDir, fmt.Sprintf("import-%.16x", sha256.Sum256(slices.Concat(name, paths))))
+	}
+	var others []string
+	for _, name := range r.epochNames {
+		others = append(others, pathBy(name))
+	}
+	path, err := chooseLedger(pathBy(cluster), others, r.Resume)
+	if err != nil {
+		return err
+	}
 	var abandoned []loading.ID
 	if r.ledger, abandoned, err = openLedger(path, r.began, r.Resume); err == nil {
 		r.keep(ctx, loading.Keep{Abandoned: abandoned})

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -92,4 +93,23 @@ func doubtIn(path string) (none loading.ID, _ error) {
 		return l.load, err
 	}
 	return none, err
+}
+
+// chooseLedger returns the path of a run's ledger. Earlier releases named theirs after a token, and so have another
+// path in each epoch. A resumed run takes up the first of all that is in doubt, and any other run replaces them.
+func chooseLedger(own string, others []string, resume bool) (string, error) {
+	for _, path := range slices.Concat([]string{own}, others) {
+		text, err := os.ReadFile(path)
+		inDoubt := parseLedger(text).inDoubt
+		if inDoubt && resume {
+			return path, nil
+		}
+		if inDoubt && path != own {
+			err = os.Remove(path)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return "", err
+		}
+	}
+	return own, nil
 }

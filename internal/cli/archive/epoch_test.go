@@ -1,6 +1,11 @@
 package archive
 
 import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -8,7 +13,9 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -57,6 +64,28 @@ func TestAnImportResumesInALaterEpoch(t *testing.T) {
 		f.Resume = true
 		if totals := f.mustLoad(rows); totals.Resumed == 0 {
 			f.Errorf("%+v", totals)
+		}
+	})
+}
+
+func TestTheNoteOfAReleasedProgramIsFoundInAnyEpoch(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		for laterEpochs := range 2 {
+			beginEpoch(cluster)
+			name := must.Get(token.Issuer(f.client.MustWrite(nil).GetToken()))
+			sum := sha256.Sum256(fmt.Appendf(name, "%s\x00", must.Get(filepath.Abs("rows.txt"))))
+			must.Do(os.WriteFile(filepath.Join(f.LedgerDir, fmt.Sprintf("import-%.16x", sum)), []byte("{\"nonce\":\"N\"}\n{\"in_doubt\":true}\n"), 0o600))
+			for range laterEpochs {
+				beginEpoch(cluster)
+			}
+			f.Resume = true
+			if _, err := f.load(viewersOf(fmt.Sprint("first", laterEpochs), 2)); !errors.Is(err, errUnknownRows) {
+				f.Errorf("%d epochs later, the run gave %v", laterEpochs, err)
+			}
+			f.Resume = false
+			f.mustLoad(viewersOf(fmt.Sprint("afresh", laterEpochs), 2))
+			f.Resume = true
+			f.mustLoad(viewersOf(fmt.Sprint("next", laterEpochs), 2))
 		}
 	})
 }

@@ -41,16 +41,17 @@ func (r *run) nameLoad(ctx context.Context, p *pass) (loading.ID, error) {
 	case r.ledger.inDoubt && noted != loading.ID{}:
 		return noted, errOtherRows
 	case r.ledger.inDoubt:
-		load, token, err := r.firstCommitted(ctx, releasedNames(ordered, r.ledger.nonce)...)
-		if token == "" && err == nil {
-			err = errUnknownRows
+		if load, token, err := r.firstCommitted(ctx, releasedNames(ordered, r.ledger.nonce)...); token != "" || err != nil {
+			return load, err
 		}
-		return load, err
 	}
 	_, token, err := r.firstCommitted(ctx, anyRun, loading.LoadID(ordered, "")) // The second is what 0d57b4c called them.
 	if token != "" {
 		err = fmt.Errorf("%w: the cluster imported the same rows at %s, and no note here says whether that was this run. "+
 			"If it was, the import is done. To import them again, leave --resume out", errCannotResume, token)
+	}
+	if err == nil && r.ledger.inDoubt {
+		err = errUnknownRows
 	}
 	if err != nil {
 		return anyRun, err

@@ -227,6 +227,21 @@ func TestTheNoteOfAReleasedProgramCommitsNoRunTwice(t *testing.T) {
 	}
 }
 
+func TestAReleasedRunThatWasItselfResumedIsToldOfItsCommit(t *testing.T) {
+	const text = "doc:plan#viewer@user:ana"
+	f := start(t, testSchema)
+	f.Overwrite = true
+	f.loadUnheard([]string{text}, false)
+	must.Do(os.WriteFile(must.Get(filepath.Glob(filepath.Join(f.LedgerDir, "*")))[0], []byte(`{"in_doubt":true}`), 0o600))
+	small := &v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{must.Get(wire.Relationship(tuple.MustParse(text)))}}
+	load := loading.LoadID((&chunk{rows: []row{{text: text}}}).settle(true), "")
+	outcome := must.Get(loading.Client{Conn: f.client.Conn}.Commit(t.Context(), loading.Commit{Load: load, Small: must.Get(proto.Marshal(small))}))
+	f.Resume = true
+	if _, err := f.load([]string{text}); !errors.Is(err, errCannotResume) || !strings.Contains(err.Error(), outcome.WrittenAt) {
+		t.Error(err)
+	}
+}
+
 // resumeReleasedRun commits two rows as 0d57b4c would have, and revokes one. It then resumes with the rows in another order.
 func resumeReleasedRun(t *testing.T, keepNote bool) {
 	const nonce, kept, revoked = "NONCE", "doc:plan#viewer@user:ana", "doc:plan#viewer@user:eve"

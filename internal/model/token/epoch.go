@@ -69,6 +69,14 @@ func (e Epochs) at(i int) Epoch {
 // Last returns the newest epoch.
 func (e Epochs) Last() Epoch { return e.at(e.count() - 1) }
 
+// Names returns what Issuer gives for a cluster's tokens in up to so many epochs, joined and newest first.
+func (e Epochs) Names(name [8]byte, most int) (names []byte) {
+	for i := e.count() - 1; i >= max(0, e.count()-most); i-- {
+		names = binary.BigEndian.AppendUint64(names, binary.BigEndian.Uint64(name[:])^uint64(e.at(i).ID)<<32)
+	}
+	return names
+}
+
 // Stamp is what a token says: a revision, and which of the records that have borne it is meant.
 type Stamp struct {
 	Revision tuple.Revision

@@ -26,7 +26,11 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
 	}
 	name := snap.Lineage.Name(s.Replica.Cluster())
-	_ = grpc.SetHeader(ctx, metadata.Pairs(loading.ClusterHeader, hex.EncodeToString(name[:]))) // It fails only once the call has ended.
+	header := metadata.Pairs(loading.ClusterHeader, hex.EncodeToString(name[:]))
+	if len(metadata.ValueFromIncomingContext(ctx, loading.EpochNamesHeader)) > 0 {
+		header.Set(loading.EpochNamesHeader, hex.EncodeToString(s.Feed.Epochs().Names(name, loading.MaxEpochNames)))
+	}
+	_ = grpc.SetHeader(ctx, header) // It fails only once the call has ended.
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 
