@@ -1,15 +1,16 @@
-# The simulation blamed an election for time lost to rival schemas
+# The simulation blamed faults for time lost to rival schemas
 
-State: fixed. The test was wrong.
+State: fixed. The tests were wrong.
 
-**Found by** seed 1582 of `TestSeeds`, in about one run of six.
+**Found by** seeds 1582 and 4029 of `TestSeeds`, and 4019 of `TestCostSeeds`. The first failed about one run in six, and the others nearly always.
 
-**How it showed.** "A write took 3.1 s after the leader was killed", where 3 s are allowed.
+**How it showed.** One write took 3.1 to 3.5 s after the leader was killed, or beside a flood, where 3 s are allowed.
 
-**Cause.** `crashLeader` shows that writes resume by timing one write of the schema. The log took writes again after 0.74 s. Two of the load's schemas were then saved first, and each sent the timed one back to be evaluated again, as promise W4 says. The third attempt holds rivals back, and succeeded.
+**Cause.** These faults show that the log takes writes by timing one. Traces showed that the log did, within 1.1 s. But each time two of the load's schemas were saved first, and each sent the timed write back to be evaluated again, as promise W4 says.
+The third attempt holds rivals back, and succeeded.
 
-**Fix.** The write must still succeed, and the load, the seeds and the 3 s are the same. The 3 s now bound each stretch, from the kill to that write's reply, in which no schema that was sent after the kill is acknowledged. With no rival, that is the old test.
+**Fix.** The write must still succeed, and the load, the seeds and the limits are the same. A limit now bounds each stretch of the write's time in which no schema is saved. With no rival, that is the old test.
 
-**Considered.** Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
+**Tried.** Counting only the schemas that were sent after the fault mended seed 1582 alone: in 4029 one of them had waited through the election. Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
 
-**Test.** The seed passed 25 runs of 25. In 15 more, with the old limit, the four that failed had stretches of at most 1.23 s.
+**Test.** The three seeds pass. With elections made to take 3 s, `TestSeeds` still fails.

@@ -87,6 +87,12 @@ type clientRecord struct {
 	listings []*listing
 	repeated []*repeated
 	tokens   []*v1.ZedToken
+	schemas  []savedSchema
+}
+
+type savedSchema struct {
+	revision tuple.Revision
+	at       time.Time
 }
 
 func (r *clientRecord) token(random *rand.Rand, amongLast int) *v1.ZedToken {
@@ -169,6 +175,11 @@ func (w *world) sendSchema(client *testcluster.Client, op *write) error {
 		reply, err := client.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: op.schema})
 		return reply.GetWrittenAt(), err
 	})
+	if op.err == nil {
+		w.record.mu.Lock()
+		defer w.record.mu.Unlock()
+		w.record.schemas = append(w.record.schemas, savedSchema{op.revision(), time.Now()})
+	}
 	return op.err
 }
 

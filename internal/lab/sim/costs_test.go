@@ -71,10 +71,15 @@ func (w *world) expectService(spared processes, limit time.Duration) {
 
 // expectWrite deletes what never exists, which the record of the clients need not explain.
 func (w *world) expectWrite(client *testcluster.Client, limit time.Duration) {
-	ctx, cancel := context.WithTimeout(w.Context(), limit)
+	const attempts = 3 // The last holds rivals back.
+	ctx, cancel := context.WithTimeout(w.Context(), attempts*limit)
 	defer cancel()
-	if _, err := client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0")); err != nil {
-		w.Errorf("%s took no write within %v: %v", client.Conn.Target(), limit, err)
+	took, err := w.timeWrite(time.Now(), func() error {
+		_, err := client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0"))
+		return err
+	})
+	if err != nil || took > limit {
+		w.Errorf("%s took no write within %v: %v after %v", client.Conn.Target(), limit, err, took)
 	}
 }
 

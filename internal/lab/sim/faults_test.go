@@ -176,14 +176,12 @@ func (w *world) crashLeader() func() {
 	time.Sleep(maxStaleness)
 	client, began := pick(w.random, w.clients...), time.Now()
 	restart := w.crash(w.leader())
-	err := w.writeSchema(client, 1<<28)
-	done := time.Now()
+	if took, err := w.timeWrite(began, func() error { return w.writeSchema(client, 1<<28) }); err != nil || took > 3*time.Second {
+		w.Errorf("a write took %v after the leader was killed (%v)", took, err)
+	}
 	time.Sleep(maxStaleness)
 	w.record.mu.Lock()
 	defer w.record.mu.Unlock()
-	if wait := w.record.longestWithoutASchema(began, done); err != nil || wait > 3*time.Second {
-		w.Errorf("a write took %v after the leader was killed, %v of that with no rival saved (%v)", done.Sub(began), wait, err)
-	}
 	for _, op := range w.record.checks {
 		if op.consistency == nil && op.err != nil && op.sent.After(began) {
 			w.Errorf("%s refused a check at %s, after the leader was killed: %v", op.node, w.clock(op.sent), op.err)
@@ -192,17 +190,19 @@ func (w *world) crashLeader() func() {
 	return restart
 }
 
-// longestWithoutASchema is the longest part of a period in which no schema that was sent in it was acknowledged.
-// A schema that loses to a rival begins again, which shows that writes have resumed. The caller holds the lock.
-func (r *clientRecord) longestWithoutASchema(from, to time.Time) time.Duration {
-	var longest time.Duration
-	last := from
-	for _, op := range r.writes { // These are in the order of their replies.
-		if op.schema != "" && op.err == nil && op.sent.After(from) && op.done.Before(to) {
-			longest, last = max(longest, op.done.Sub(last)), op.done
+// timeWrite returns the longest part of a write's time in which no rival schema was saved. Each of those has the write
+// begin again, and shows that the log takes writes.
+func (w *world) timeWrite(began time.Time, write func() error) (longest time.Duration, _ error) {
+	last, head := began, w.log.last()
+	err := write()
+	w.record.mu.Lock()
+	defer w.record.mu.Unlock()
+	for _, saved := range w.record.schemas {
+		if saved.revision > head {
+			longest, last = max(longest, saved.at.Sub(last)), saved.at
 		}
 	}
-	return max(longest, to.Sub(last))
+	return max(longest, time.Since(last)), err
 }
 
 func (w *world) partition() func() {
