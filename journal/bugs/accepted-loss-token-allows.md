@@ -12,7 +12,7 @@ Nodes that held the revocation followed on with the old leader's later records, 
 **Fix.** There are three parts.
 
 - The epoch *doubts* the records that no survivor knew to be committed. Tokens name them by the new epoch, so an old token of their revisions is refused. Disks and voters still compare the epochs as they began.
-- From a start or an accepted loss, a voter passes on no record until it has applied a sitting leader's batch, which holds any new epoch.
+- A voter passes on no record until it has applied a sitting leader's batch, which holds any new epoch. At first that held only from a start or an accepted loss, [which was too little](copies-beside-running-voter-split-nodes.md).
 - A node's probes carry a checksum of its last record, and it takes no new epoch from a log that has another in its place. We found that case by reading: a copy of the voters with such records, put back beside a running node, split it in the same way.
 
 **Considered.** Dropping the doubted records is simpler. But a voter's commit index reaches its disk only with the next entry, so after a crash nearly every node would be one record ahead of the log and would stop, although nothing had been lost.

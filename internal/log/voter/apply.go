@@ -107,7 +107,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	}
 	c.lossAccepted = c.lossAccepted && !sitting && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
-	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), c.warm && !c.lossAccepted)
+	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), sitting)
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
 			if p := c.pending[id]; p != nil {

@@ -203,15 +203,16 @@ func (c *core) lacksKeys() bool {
 	return c.machine.Format() >= format.Level3 && (c.keys.Reached() < c.machine.Revision || c.keys.Incomplete() != 0)
 }
 
-// mayNeedKeysOf reports whether a member is up, and another has yet to copy the keys.
+// mayNeedKeysOf reports whether another member has yet to copy the keys, and this one is up or may alone have them all.
 func (c *core) mayNeedKeysOf(id uint64) bool {
-	if p := c.peers[id]; p != nil && !c.healthy(p) {
-		return false
+	another := func(lacks bool) bool {
+		return slices.ContainsFunc(c.members.Seats, func(s seat) bool {
+			p := c.peers[s.id()]
+			return s.id() != id && (p == nil && c.lacksKeys() == lacks || p != nil && c.healthy(p) && p.report.LacksKeys == lacks)
+		})
 	}
-	return slices.ContainsFunc(c.members.Seats, func(s seat) bool {
-		p := c.peers[s.id()]
-		return s.id() != id && (p == nil && c.lacksKeys() || p != nil && c.healthy(p) && p.report.LacksKeys)
-	})
+	p := c.peers[id]
+	return another(true) && (p == nil || c.healthy(p) || !another(false))
 }
 
 // copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,

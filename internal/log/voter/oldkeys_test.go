@@ -128,6 +128,34 @@ func TestAVoterLeavesOnlyOnceItsKeysHaveBeenCopied(t *testing.T) {
 	})
 }
 
+func TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent(t *testing.T) {
+	withForgottenKey(t, 1, func(g *group, wantKept func(...*host)) {
+		old := g.hosts[0]
+		fresh := g.addHost("fresh", old.member.Region)
+		fresh.wrap = slowKeys
+		g.members = append(g.members, fresh.member)
+		g.start(fresh)
+		swapped := make(chan error, 1)
+		go func() {
+			swapped <- g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
+		}()
+		g.eventually("the new voter leads while it copies", func() bool {
+			s := fresh.Status()
+			return s.Leader == s.Name && s.CopyingKeys && s.Revision > old.Status().Revision-2
+		})
+		time.Sleep(100 * time.Millisecond)
+		fresh.post(t.Context(), func(c *core) { // As after a break in the link, which a leader outlasts now and then.
+			c.peers[old.member.id()].report = nil
+			c.unseat(old.member.Name)
+		})
+		g.must(<-swapped)
+		if g.kill(old); fresh.keys.Incomplete() != 0 {
+			g.Error("the old voter left before its keys were copied")
+		}
+		wantKept(fresh)
+	})
+}
+
 // An operator goes on to the other voters' disks as soon as the first is ready.
 func TestARefilledVoterIsReadyOnlyOnceItHasTheKeys(t *testing.T) {
 	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {

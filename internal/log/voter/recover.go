@@ -217,10 +217,15 @@ func (c *core) checkCaughtUp() {
 // override has a suspect take the word of whichever majority is present. If too few of them have their data
 // for that to be safe, even supposing that no disk is old, the operator must have accepted the loss.
 func (c *core) override(acceptLoss bool) error {
+	s := c.gather()
 	if c.leader != raft.None {
+		// Such a leader would go on with the empty voters as if nothing had been lost.
+		if c.standing == recovery.Sound && risksLoss(s) {
+			return fault.New(codes.FailedPrecondition, "", "voter %s still takes %s for the leader, though it hears only %d of %d voters with "+
+				"their data: wait a few seconds, and run this again if the log has stopped", c.self.Name, c.nameOf(c.leader), s.Intact(), s.Voters)
+		}
 		return nil
 	}
-	s := c.gather()
 	if s.Present() < s.Quorum() {
 		return fault.New(codes.FailedPrecondition, "", "voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
 			"under the names of lost ones, and run this again", c.self.Name, s.Present(), s.Voters, s.Quorum())
@@ -247,7 +252,6 @@ func (c *core) acceptLoss(s recovery.Survey) {
 	}
 	c.lossAccepted = true
 	c.acceptedInTerm, _ = s.Floor()
-	c.tail.withhold()
 }
 
 // risksLoss reports whether an acknowledged write may be on none of a survey's disks, even if none of them is old.

@@ -188,6 +188,29 @@ func TestOverride(t *testing.T) {
 	})
 }
 
+// It would otherwise go on in its term with the empty voters, and begin no epoch.
+func TestALeaderThatHasYetToNoticeALossRefusesTheOverride(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(6 * time.Second)
+		leader, others := g.split()
+		name := leader.Lineage()
+		g.kill(others...)
+		wipe(others[0])
+		wipe(others[1])
+		g.start(others...)
+		time.Sleep(750 * time.Millisecond)
+		for _, err := g.admin().Override(g.within(time.Minute), true); err != nil; _, err = g.admin().Override(g.within(time.Minute), true) {
+			if !refused(err) {
+				g.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		if g.write(leader, "later"); leader.Lineage() == name {
+			g.Error("a loss was accepted, and the history kept its name")
+		}
+	})
+}
+
 // So it is if the command is repeated while the first empty voter is refilled, or fails before the lost disks turn up.
 func TestAVoterThatAcceptedALossInVainBreaksNoLaterHistory(t *testing.T) {
 	withGroup(t, 3, func(g *group) {

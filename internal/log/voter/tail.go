@@ -25,8 +25,8 @@ type tail struct {
 	// runs ends at state.Revision.
 	runs  []run
 	bytes int
-	// released is unset from a start or an accepted loss until a new batch is applied. That may rename the history, and
-	// the records before it must not reach a node under the old name: it may hold others with the same revisions.
+	// released is set while the last batch is a sitting leader's. A leader's first may rename the history, and the records
+	// that it inherited must not reach a node under the old name: the node may hold others with the same revisions.
 	released bool
 	// grown is closed, and replaced, when state changes.
 	grown chan struct{}
@@ -86,12 +86,6 @@ func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, max
 		t.runs[0], t.runs = run{}, t.runs[1:]
 	}
 	t.show(state, index)
-}
-
-func (t *tail) withhold() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.released = false
 }
 
 func (t *tail) show(state sequence.State, index uint64) {

@@ -372,6 +372,26 @@ func TestANodeThatRunsOnStopsIfTheCopyHasOtherRecordsAtItsRevisions(t *testing.T
 	})
 }
 
+// The voter that ran on leads again, and commits records whose revisions the others had used meanwhile.
+func TestANodeStopsIfCopiesArePutBackBesideALeaderThatWasCutOff(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Delays: true, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+		time.Sleep(10 * time.Second)
+		i := leaderOf(cluster)
+		one, other, ahead := cluster.Voters[(i+1)%3], cluster.Voters[(i+2)%3], cluster.Nodes[(i+1)%3]
+		cluster.Network.Cut(one.Name, other.Name)
+		heal := strandRecords(t, cluster, cluster.Voters[i])
+		time.Sleep(time.Second)
+		putBack := copyDisks(one, other)
+		cluster.Network.Heal(one.Name, other.Name)
+		ahead.Client().MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(15 * time.Second) // What they have sent to the old leader is given up.
+		putBack()
+		heal()
+		wantStopped(t, cluster, ahead, "the log has lost records")
+	})
+}
+
 // The log no longer has the disk's last record to compare it with.
 func TestADivergedDiskAtTheTrimIsRefused(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
