@@ -177,6 +177,7 @@ func (n *Nemesis) dial(node *target.Node, options ...grpc.DialOption) (conn *grp
 
 // expectCalm polls every node until the returned function judges that all kept serving, under the same leader.
 func (n *Nemesis) expectCalm(ctx context.Context) (judge func()) {
+	n.awaitSteadyLead(ctx)
 	leader := n.leader.Name
 	polling, stop := context.WithCancel(ctx)
 	refused := make([]bool, len(n.Target.Nodes))

@@ -37,6 +37,22 @@ func (n *Nemesis) converge(ctx context.Context) bool {
 	})
 }
 
+// awaitSteadyLead outlasts the handover to a better voter, which may follow 3 s after an earlier fault.
+func (n *Nemesis) awaitSteadyLead(ctx context.Context) {
+	const steadyTime = 5 * time.Second
+	leader, since := n.leader.Name, time.Now()
+	n.await(ctx, "keep one leader", func(ctx context.Context) error {
+		s, err := n.surveyVoters(ctx)
+		if err != nil || s.Name != leader {
+			leader, since = s.Name, time.Now()
+		}
+		if err == nil && time.Since(since) < steadyTime {
+			err = fmt.Errorf("%s has only just taken the lead", leader)
+		}
+		return err
+	})
+}
+
 func (n *Nemesis) awaitTrim(ctx context.Context) {
 	n.await(ctx, "trim its log", func(ctx context.Context) error {
 		s, err := n.surveyVoters(ctx)
