@@ -29,3 +29,5 @@ An HTTP/1.1 request that meets a close still gets no reply, but is never run.
 **Tests.** `TestARequestThatMeetsACloseIsAnsweredOrNeverRun` fails without the fix for each of the first four rows, and `TestTheLongestIdleConnectionIsClosedFirst` for the order.
 `TestAReplyThatTheKernelStillHoldsKeepsItsConnectionOpen` covers the kernel's part. The last row was found by reading, and has no test.
 The script failed at its first try before the fix. After it, four tries of about 45,000 writes each closed no busy connection.
+
+The same tester later showed the second row with a slow reader that had a large window. Its script passes with this fix.

@@ -71,4 +71,5 @@ func (c *Client) ping(addr string) {
 	r, err := c.call(ctx, addr, pingMethod, request{})
 	c.voters.excuse(addr, time.Duration(r.number()))
 	c.voters.note(addr, reachable, err == nil)
+	c.voters.consider(r.Voters)
 }

@@ -174,12 +174,17 @@ func (s *Server) skipToHead() tuple.Revision {
 }
 
 // ping fails if this voter will be of no use when an election ends, so that its nodes are with another by then.
+// One that has left names the members, for a node that was away while all that it knows were replaced.
 func (s *Server) ping(context.Context, request) (reply, error) {
 	status := s.log.Status()
 	if status.Recovering || status.Outpaced {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return reply{Encoded: encodeNumbers(excuse(status))}, nil
+	r := reply{Encoded: encodeNumbers(excuse(status))}
+	if !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name }) {
+		r.Voters = addressesOf(status.Peers)
+	}
+	return r, nil
 }
 
 func (s *Server) probe(ctx context.Context, req request) (reply, error) {
@@ -223,6 +228,10 @@ func nearestFirst(status voter.Status) []address {
 	if len(peers) == 0 || peers[0].Name != status.Name {
 		return nil
 	}
+	return addressesOf(peers)
+}
+
+func addressesOf(peers []voter.Peer) []address {
 	addresses := make([]address, len(peers))
 	for i, p := range peers {
 		addresses[i] = address{Region: p.Region, Addr: p.Addr}

@@ -242,6 +242,17 @@ func (v *voters) learn(via string, members []address) {
 	v.choose()
 }
 
+// consider adds voters to search among, on the word of one that can confirm nothing.
+func (v *voters) consider(members []address) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, m := range members {
+		if v.index(m.Addr) < 0 {
+			v.ranked = append(v.ranked, &voterState{addr: m.Addr})
+		}
+	}
+}
+
 // Voters returns the addresses of the log's voters as last heard, nearest first.
 func (c *Client) Voters() []string {
 	c.voters.mu.Lock()
