@@ -144,6 +144,13 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 	if len(voters) == 0 {
 		return leader, a.errNoVoter()
 	}
+	for _, s := range voters {
+		for _, p := range s.Peers {
+			if acceptLoss && p.Healthy && !slices.ContainsFunc(voters, func(found Status) bool { return found.Name == p.Name }) {
+				return leader, fmt.Errorf("voter %s is up and must hear of the loss, but does not answer at %s: run this where it can be reached", p.Name, p.Addr)
+			}
+		}
+	}
 	rank := func(s Status) int {
 		if s.Recovering {
 			return 1

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,6 +207,33 @@ func TestALeaderThatHasYetToNoticeALossRefusesTheOverride(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		if g.write(leader, "later"); leader.Lineage() == name {
+			g.Error("a loss was accepted, and the history kept its name")
+		}
+	})
+}
+
+func TestASurvivorThatWasNotToldOfALossIsNotElected(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		survivor, emptied := g.hosts[1], []*host{g.hosts[0], g.hosts[2]}
+		name := survivor.Lineage()
+		g.kill(emptied...)
+		wipe(emptied[0])
+		wipe(emptied[1])
+		g.start(emptied...)
+		time.Sleep(6 * time.Second)
+		admin := g.admin()
+		g.network.Cut("operator", survivor.machine())
+		if _, err := admin.Override(g.within(time.Minute), true); err == nil || !strings.Contains(err.Error(), survivor.member.Name+" is up") {
+			g.Errorf("an override that could not reach the survivor gave %v", err)
+		}
+		for _, h := range emptied { // As if it had come into their reach only now.
+			h.post(t.Context(), func(c *core) { _ = c.override(true) })
+		}
+		g.mustStayDown(g.hosts...)
+		g.network.Heal("operator", survivor.machine())
+		_, err := admin.Override(g.within(time.Minute), true)
+		g.must(err)
+		if g.write(survivor, "later"); survivor.Lineage() == name {
 			g.Error("a loss was accepted, and the history kept its name")
 		}
 	})

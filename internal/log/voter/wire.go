@@ -93,6 +93,8 @@ type report struct {
 	Format format.Level
 	// Cold is set until it has applied a sitting leader's batch in this run. See epoch.go.
 	Cold bool
+	// LossAccepted is set while it would write a break if it led.
+	LossAccepted bool `cbor:",omitempty"`
 	// NotLeading is set unless it is the leader. Earlier releases do not say.
 	NotLeading bool
 	// Awaits names those outside the roster that its cold start waits for.
