@@ -12,6 +12,6 @@ With the race detector on a busy machine so many rows probably take longer, and 
 A cluster of that shape, built with the race detector, was later given 41 imports and 414,100 rows on five cores with no other load. Seven exports took 4.8 to 6.7 s each, three of them after a node had been emptied.
 None paused for over 0.45 s between messages. So half the speed is enough to miss 10 s, and no stall showed.
 
-**Fix.** The 10 s now bound each message of the export, and the whole wait keeps its two minutes. A node that stalls still fails the test. An export that is only slow no longer does.
+**Fix.** The 10 s now bound each 100,000 rows of the export, and the whole wait keeps its two minutes. Up to that size it is the old test, and beyond it a node that stalls or crawls still fails.
 
-**Review.** An independent reader (a model) found a first form, with no bound on each message, too loose, and asked for this one. It also noted that four exports of nearly as many rows had taken under 10 s, so a stall on that node fits too, and that the episode's 54 s to converge are unexplained.
+**Review.** An independent reader (a model) found a first form, with only the two minutes, too loose. Another found a second, with 10 s for each message, less strict than the old test. The first also noted that four exports of nearly as many rows had taken under 10 s, so a stall on that node fits too, and that the episode's 54 s to converge are unexplained.

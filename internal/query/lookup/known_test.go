@@ -150,7 +150,11 @@ func TestALookupDownAChainWorksInProportionToItsLength(t *testing.T) {
 		}
 		found, err := w.resources(t, query(c.asked+"@user:ana")).all(0, w.engine())
 		var last reference.Result
-		if len(found) >= n {
+		ids := n
+		if strings.HasPrefix(c.asked, "folder") {
+			ids++ // Only the folders have a level 0.
+		}
+		if len(found) == ids {
 			last = reference.Result{Answer: reference.Answer(found[n-1].Answer), Missing: found[n-1].Missing}
 		}
 		if got := describe(last, err); got != c.last || w.wrong != nil || steps > 60*n {

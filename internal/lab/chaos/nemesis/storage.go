@@ -191,8 +191,9 @@ func (n *Nemesis) aNodeWithSegments(ctx context.Context) local.Process {
 }
 
 // readImports has a node read what the Writer has imported, which is in every slot. That grows with each try at a
-// fault, so the time of a poll bounds each message, and not the whole reading.
+// fault, so the time of a poll bounds each pollRows of it, and not the whole reading.
 func (n *Nemesis) readImports(ctx context.Context, p local.Process) error {
+	const pollRows = 100_000
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stall := time.AfterFunc(pollTimeout, cancel)
@@ -200,9 +201,13 @@ func (n *Nemesis) readImports(ctx context.Context, p local.Process) error {
 	stream, err := v1.NewPermissionsServiceClient(n.apiOf(p).Conn()).ExportBulkRelationships(ctx, &v1.ExportBulkRelationshipsRequest{
 		Consistency: wire.Latest(), OptionalRelationshipFilter: &v1.RelationshipFilter{ResourceType: "parcel"},
 	})
-	for err == nil {
-		_, err = stream.Recv()
-		stall.Reset(pollTimeout)
+	for rows := 0; err == nil; {
+		var page *v1.ExportBulkRelationshipsResponse
+		page, err = stream.Recv()
+		if rows += len(page.GetRelationships()); rows >= pollRows {
+			rows -= pollRows
+			stall.Reset(pollTimeout)
+		}
 	}
 	if errors.Is(err, io.EOF) {
 		return nil

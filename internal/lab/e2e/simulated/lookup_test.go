@@ -175,7 +175,7 @@ func TestConformanceThroughLookups(t *testing.T) {
 func TestLookupsAgreeWithTheReference(t *testing.T) {
 	onEachShape(t, aloneAndSharded(), func(t *testing.T, cluster *testcluster.Cluster) {
 		p, now := newPager(cluster, 0), tuple.TimeOf(time.Now())
-		for seed := range uint64(12) {
+		for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 56} { // In the last, only the wildcard's check fails.
 			c := randomcase.Generate(seed, randomcase.Options{Now: now, Steps: 4})
 			var tokens []*v1.ZedToken
 			var written []tuple.Update
