@@ -71,6 +71,8 @@ type Budget struct {
 	usedBytes int
 	accounts  map[accountKey]*account
 	overdrawn [Kinds]*Grant
+	// standingBytes is the part of usedBytes that calls which take turns hold between their rounds.
+	standingBytes int
 	// connectedBytes is what Connect has taken, and lobbyBytes what calls hold while they wait to begin.
 	connectedBytes, lobbyBytes int
 	// closeIdle is what YieldConnections was given, or nil.
@@ -92,6 +94,9 @@ type account struct {
 	entrants, waiters []*waiter
 	// movedAt is when a waiter of each rank was last admitted.
 	movedAt [ranks]time.Time
+	// overdrewAt is when one of its calls last overdrew. None may while it is resting.
+	overdrewAt time.Time
+	resting    bool
 }
 
 // LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
@@ -200,7 +205,7 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 	case b.fits(a, sizeBytes, n):
 		b.count(a, sizeBytes)
 	case hasRoom && *overdrawn == nil && g.mayOverdraw(sizeBytes, n):
-		*overdrawn, g.repaidBytes = g, largeBytes
+		*overdrawn, g.repaidBytes, a.overdrewAt = g, largeBytes, time.Now()
 		if g.takesTurns { // Or each in turn would bring up to largeBytes into an account that is full.
 			g.repaidBytes = min(g.heldBytes, largeBytes)
 		}
@@ -213,7 +218,7 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 }
 
 func (g *Grant) mayOverdraw(sizeBytes int, n need) bool {
-	return n != optional && g.heldBytes+sizeBytes > largeBytes || n == awaited && g.takesTurns
+	return !g.account.resting && (n != optional && g.heldBytes+sizeBytes > largeBytes || n == awaited && g.takesTurns)
 }
 
 // release takes from a grant, and admits the waiters that then fit.
@@ -226,6 +231,9 @@ func (b *Budget) release(g *Grant, sizeBytes int) {
 		b.count(a, g.heldBytes)
 		if i := slices.Index(b.queued, a); i >= 0 { // Another key has the overdraft next.
 			b.queued = append(slices.Delete(b.queued, i, i+1), a)
+		}
+		if g.takesTurns {
+			b.rest(a)
 		}
 	}
 	b.admitWaiters()

@@ -27,8 +27,9 @@ type Grant struct {
 	closed    bool
 	// entrant is set while the call is in the lobby.
 	entrant *waiter
-	// takesTurns is set by TakeTurns.
-	takesTurns bool
+	// takesTurns is set by TakeTurns, and standingBytes is what it held then.
+	takesTurns    bool
+	standingBytes int
 	// repaidBytes is what it must come down to, if it has overdrawn, to be counted in its account again.
 	repaidBytes int
 }
@@ -153,7 +154,7 @@ func (w *waiter) wait(ctx context.Context) error {
 		select {
 		case <-w.settled:
 		case <-ctx.Done():
-		case <-time.After(left):
+		case <-time.After(min(left, a.kind.patience())): // Its patience may shorten.
 		}
 		b.mu.Lock()
 		select {
@@ -220,7 +221,8 @@ func (g *Grant) Close() {
 	}
 	g.budget.mu.Lock()
 	defer g.budget.mu.Unlock()
-	g.closed = true
+	g.budget.standingBytes -= g.standingBytes
+	g.closed, g.standingBytes = true, 0
 	g.budget.release(g, g.heldBytes)
 }
 

@@ -20,7 +20,29 @@ func (g *Grant) TakeTurns() {
 	}
 	g.budget.mu.Lock()
 	defer g.budget.mu.Unlock()
-	g.takesTurns = true
+	g.takesTurns, g.standingBytes = true, g.heldBytes
+	g.budget.standingBytes += g.standingBytes
+}
+
+// rest keeps an account that has just repaid from overdrawing again, until each other key that waits could have had as long.
+// Turn for turn would not do: a key's stalled clients would take 30 s for each millisecond that another's prompt ones got.
+func (b *Budget) rest(a *account) {
+	var owed time.Duration
+	for _, other := range b.queued {
+		if other != a && other.kind == a.kind && !other.resting && len(other.waiters) > 0 {
+			owed += time.Since(a.overdrewAt)
+		}
+	}
+	if owed == 0 {
+		return
+	}
+	a.resting = true
+	time.AfterFunc(min(owed, turnPatience), func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		a.resting = false
+		b.admitWaiters()
+	})
 }
 
 // TryGrow makes the part at least a size, if that needs no wait.
@@ -51,8 +73,14 @@ func (p *Part) AwaitTurn(ctx context.Context, sizeBytes int) error {
 // patienceLeft is how much longer a waiter stays in line.
 func (w *waiter) patienceLeft(since time.Time) time.Duration {
 	a := w.grant.account
-	if !w.grant.takesTurns {
+	if !w.grant.takesTurns || w.crowdedOut() {
 		return a.kind.patience() - time.Since(since)
 	}
 	return turnPatience - min(time.Since(since), time.Since(a.movedAt[w.rank]))
+}
+
+// crowdedOut reports whether a waiter would lack room even if every other round ended. Then only refusals make room.
+func (w *waiter) crowdedOut() bool {
+	g, b := w.grant, w.grant.budget
+	return g.heldBytes-g.standingBytes+w.sizeBytes > b.roomBytes-b.connectedBytes-b.standingBytes-overdraftsLeave
 }

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 func newWatcher(b *Budget, client string) *Part {
@@ -123,5 +126,110 @@ func TestKeysTakeTurnsAtTheOverdraft(t *testing.T) {
 			return err
 		})
 		other.Wait()
+	})
+}
+
+func TestStalledKeysHoldUpAnotherForOneStallEach(t *testing.T) {
+	for _, c := range []struct {
+		stalledKeys, watchers, changes int
+		stall                          time.Duration
+	}{{1, 20, 1, Patience}, {1, 1, 20, Patience}, {2, 20, 5, Patience}, {1, 20, 5, 5 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			b, began := New(1, 0), time.Now()
+			var stalled sync.WaitGroup
+			defer stalled.Wait()
+			for i := range 10 * c.stalledKeys {
+				stalled.Go(func() {
+					p := newWatcher(b, strconv.Itoa(i%c.stalledKeys))
+					defer p.Grant.Close()
+					if p.AwaitTurn(t.Context(), leastBytes) == nil {
+						time.Sleep(c.stall)
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			runWatchers(t, b, c.watchers, func(p *Part) (err error) {
+				for range c.changes {
+					err = errors.Join(err, p.AwaitTurn(t.Context(), leastBytes))
+					time.Sleep(10 * time.Millisecond)
+					p.Release()
+					time.Sleep(10 * time.Millisecond)
+				}
+				return err
+			})
+			if took := time.Since(began); took > time.Duration(c.stalledKeys)*c.stall+2*time.Second {
+				t.Errorf("%+v: the prompt key took %v", c, took)
+			}
+		})
+	}
+}
+
+func TestAKeyThatHasRestedOverdrawsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New(1, 0)
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() {
+			time.Sleep(time.Second)
+			p := newWatcher(b, "other")
+			defer p.Grant.Close()
+			if err := p.AwaitTurn(t.Context(), leastBytes); err != nil {
+				t.Error(err)
+			}
+		})
+		began := time.Now()
+		runWatchers(t, b, 3, func(p *Part) error {
+			err := p.AwaitTurn(t.Context(), leastBytes)
+			time.Sleep(10 * time.Second)
+			return err
+		})
+		if took := time.Since(began); took > 40*time.Second {
+			t.Errorf("three turns of 10 s and one rest took %v", took)
+		}
+	})
+}
+
+// connectWatchers opens watchers that each have a connection.
+func connectWatchers(t *testing.T, b *Budget, count int) (parts []*Part) {
+	for range count {
+		g := b.Open("key", Watches)
+		if !b.Connect(96<<10) || g.Take(CallBytes+StreamBytes) != nil {
+			t.Fatal("no room to connect")
+		}
+		g.TakeTurns()
+		parts = append(parts, &Part{Grant: g})
+	}
+	return parts
+}
+
+func TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack(t *testing.T) {
+	const roundBytes = 90 << 20
+	synctest.Test(t, func(t *testing.T) {
+		b, began := New(1, LeastRoomFor(1)), time.Now()
+		parts := connectWatchers(t, b, 700)
+		if err := parts[0].AwaitTurn(t.Context(), roundBytes); status.Code(err) != codes.Unavailable || time.Since(began) > 2*time.Second {
+			t.Errorf("after %v, got %v", time.Since(began), err)
+		}
+		for _, p := range parts[600:] {
+			p.Grant.Close()
+			b.Disconnect(96 << 10)
+		}
+		if !parts[1].TryGrow(20 << 20) {
+			t.Fatal("no room for a round")
+		}
+		time.AfterFunc(Patience, parts[1].Release)
+		if err := parts[0].AwaitTurn(t.Context(), roundBytes); err != nil {
+			t.Errorf("behind a round that ends, got %v", err)
+		}
+	})
+}
+
+func TestTheLargestWriteReachesWatchersOnTheMostConnections(t *testing.T) {
+	knownbug.Expect(t, "watchers-wedged-by-own-connections", "this node is overloaded", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			if err := connectWatchers(t, New(1, LeastRoomFor(1)), 1000)[0].AwaitTurn(t.Context(), 64<<20); err != nil {
+				t.Error(err)
+			}
+		})
 	})
 }
