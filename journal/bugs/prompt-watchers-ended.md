@@ -1,6 +1,6 @@
 # A large change ended watchers that read promptly
 
-State: fixed. It is what [two](many-watchers-starve-each-other.md) earlier [fixes](tens-of-watchers-collapse.md) had left.
+State: fixed. It is what [two](many-watchers-starve-each-other.md) earlier [fixes](tens-of-watchers-collapse.md) had left. Its fix caused three more: [between keys](stalled-key-holds-up-other-keys-watches.md), [in imports](import-turn-starves-watchers.md) and [beside many connections](watchers-wedged-by-own-connections.md).
 
 **Found by** an independent tester (a model), working on the clients.
 

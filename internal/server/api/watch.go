@@ -48,12 +48,12 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	defer context.AfterFunc(s.draining, func() { cancel(errStopping()) })()
-	silence := time.AfterFunc(watchSilence, func() {
+	w.silence = time.AfterFunc(watchSilence, func() {
 		cancel(fault.Unavailable("this node has not heard from the log for %v; resume the watch on another", watchSilence))
 	})
-	defer silence.Stop()
+	defer w.silence.Stop()
 
-	err = w.follow(ctx, after, silence)
+	err = w.follow(ctx, after)
 	switch {
 	case errors.Is(err, change.ErrTrimmed):
 		return errWatchTooOld("the log no longer holds the changes")
@@ -67,7 +67,7 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 var errNoRoom = errors.New("no room for the batch")
 
 // follow delivers each batch of the log after a revision. The silence timer stops while it sends one.
-func (w *watcher) follow(ctx context.Context, after tuple.Revision, silence *time.Timer) error {
+func (w *watcher) follow(ctx context.Context, after tuple.Revision) error {
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	held.Grant.TakeTurns()
 	defer held.Release()
@@ -81,12 +81,12 @@ func (w *watcher) follow(ctx context.Context, after tuple.Revision, silence *tim
 	}
 	deliver := func(sizeBytes int, decode func() ([]change.Record, error)) (err error) {
 		// All is charged in one step. Watchers that waited for more with a batch in hand would wait for each other.
-		decodeBytes = budget.Copies * sizeBytes
+		decodeBytes = siftBytes(sizeBytes)
 		if !held.TryGrow(decodeBytes) {
 			return errNoRoom
 		}
-		silence.Stop()
-		defer silence.Reset(watchSilence)
+		w.silence.Stop()
+		defer w.silence.Reset(watchSilence)
 		defer held.Release()
 		after, err = w.deliver(ctx, &held, sizeBytes, decode)
 		return err
@@ -96,8 +96,9 @@ func (w *watcher) follow(ctx context.Context, after tuple.Revision, silence *tim
 		if !errors.Is(err, errNoRoom) {
 			return err
 		}
-		stop := w.server.resetOnRecords(ctx, silence)
-		err = held.AwaitTurn(ctx, decodeBytes+turnBytes) // The batch may have grown by then.
+		stop := w.server.resetOnRecords(ctx, w.silence)
+		// A batch may have grown by then, unless it is one larger record.
+		err = held.AwaitTurn(ctx, max(decodeBytes, min(decodeBytes+turnBytes, siftBytes(turnBytes/2))))
 		stop()
 		if err != nil {
 			return err
@@ -138,6 +139,8 @@ type watcher struct {
 	unchecked   []tuple.Filter
 	schemas     bool
 	checkpoints bool
+	// silence ends the watch if it fires.
+	silence *time.Timer
 }
 
 func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) (*watcher, error) {

@@ -3,6 +3,8 @@ package api
 import (
 	"bytes"
 	"context"
+	"slices"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -22,6 +24,8 @@ const (
 	filtersPerDecode = 16
 	// eventBytes is an event without its updates and metadata.
 	eventBytes = 128
+	// mostUpdatesBytes is the decoded updates of the largest deletion, without their text.
+	mostUpdatesBytes = 16 << 20
 )
 
 // event is what a watcher wants of one record. It is compact, and keeps none of the record in memory, since a client may stall.
@@ -31,6 +35,11 @@ type event struct {
 	metadata []byte
 	// updates holds those of a write, as tuple.AppendUpdate wrote them.
 	updates string
+}
+
+// siftBytes is what deliver needs for a batch: the batch, the decoder's copy, the events, and the decoded updates, whose number has a limit.
+func siftBytes(batchBytes int) int {
+	return min(budget.Copies*batchBytes, 3*batchBytes+mostUpdatesBytes)
 }
 
 // deliver sends what the watcher wants of a batch of the log, and returns its last revision. Each watcher decodes
@@ -46,7 +55,7 @@ func (w *watcher) deliver(ctx context.Context, held *budget.Part, sizeBytes int,
 		events, err = w.eventsOf(records)
 		return err
 	}
-	err := held.Resize(ctx, budget.Copies*sizeBytes) // It holds at least that, so this does not wait.
+	err := held.Resize(ctx, siftBytes(sizeBytes)) // It holds at least that, so this does not wait.
 	switch {
 	case err != nil:
 	case sizeBytes*(1+len(w.filters)/filtersPerDecode) < briefBytes:
@@ -67,18 +76,12 @@ func (w *watcher) deliver(ctx context.Context, held *budget.Part, sizeBytes int,
 }
 
 func (w *watcher) eventsOf(records []change.Record) (events []event, _ error) {
-	var wanted []byte
 	for i := range records {
 		r := &records[i]
-		wanted = wanted[:0]
-		for _, u := range r.Updates {
-			if w.wants(u.Key) {
-				wanted = tuple.AppendUpdate(wanted, u)
-			}
-		}
+		wanted := slices.DeleteFunc(r.Updates, func(u tuple.Update) bool { return !w.wants(u.Key) })
 		switch {
 		case r.Kind == change.Write && len(wanted) > 0:
-			events = append(events, event{kind: r.Kind, revision: r.Revision, metadata: bytes.Clone(r.Metadata), updates: string(wanted)})
+			events = append(events, event{kind: r.Kind, revision: r.Revision, metadata: bytes.Clone(r.Metadata), updates: encodeUpdates(wanted)})
 		case r.Kind == change.Schema && w.schemas:
 			events = append(events, event{kind: r.Kind, revision: r.Revision})
 		case r.Kind == change.Import:
@@ -90,6 +93,23 @@ func (w *watcher) eventsOf(records []change.Record) (events []event, _ error) {
 		}
 	}
 	return events, nil
+}
+
+// encodeUpdates measures first, so that it allocates nothing large but its result.
+func encodeUpdates(updates []tuple.Update) string {
+	var one []byte
+	var sizeBytes int
+	for _, u := range updates {
+		one = tuple.AppendUpdate(one[:0], u)
+		sizeBytes += len(one)
+	}
+	var all strings.Builder
+	all.Grow(sizeBytes)
+	for _, u := range updates {
+		one = tuple.AppendUpdate(one[:0], u)
+		all.Write(one)
+	}
+	return all.String()
 }
 
 func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Revision) error {
@@ -174,6 +194,25 @@ func (c *commit) send(ctx context.Context, through tuple.Revision) error {
 	return c.stream.Send(response)
 }
 
+// dropPage leaves the commit with little memory and no part of a page. It keeps the last update, for a message to name the revision.
+func (c *commit) dropPage(ctx context.Context) error {
+	kept := c.updates
+	if last := len(kept) - 1; last > 0 && budget.Excess(heldBytes(kept)) > 0 {
+		c.updates, kept = kept[:last], kept[last:]
+		if err := c.send(ctx, c.event.revision-1); err != nil {
+			return err
+		}
+	}
+	c.updates, c.sizeBytes, c.valueBytes = nil, 0, 0
+	for _, u := range kept {
+		copied := tuple.NewDecoder(string(tuple.AppendUpdate(nil, u)))
+		if err := c.add(ctx, copied.Update()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (w *watcher) sendWrite(ctx context.Context, e event) error {
 	c := commit{watcher: w, event: e, maxBytes: maxReplyBytes}
 	for updates := tuple.NewDecoder(e.updates); updates.Len() > 0; {
@@ -188,11 +227,18 @@ func (w *watcher) sendWrite(ctx context.Context, e event) error {
 func (w *watcher) sendImport(ctx context.Context, e event) error {
 	c := commit{watcher: w, event: e, maxBytes: importMessageBytes}
 	held := budget.Part{Grant: budget.FromContext(ctx)}
-	if err := held.AwaitTurn(ctx, turnBytes); err != nil {
-		return err
-	}
 	defer held.Release()
-	err := w.server.Replica.EachImported(ctx, e.revision, w.filters, func(page []tuple.Update) error {
+	// A turn is for one page, since the whole import may take a steady reader hours.
+	awaitTurn := func() error {
+		if err := c.dropPage(ctx); err != nil {
+			return err
+		}
+		w.silence.Reset(watchSilence)
+		defer w.silence.Stop()
+		defer w.server.resetOnRecords(ctx, w.silence)()
+		return held.AwaitTurn(ctx, turnBytes)
+	}
+	err := w.server.Replica.EachImportedInTurns(ctx, e.revision, w.filters, awaitTurn, func(page []tuple.Update) error {
 		err := w.authorize()
 		if err == nil {
 			err = held.Resize(ctx, heldBytes(page))

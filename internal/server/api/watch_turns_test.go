@@ -13,15 +13,23 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
-// crowdWatches leaves the test's key room for some watches to begin, but not to work on a large batch.
-func crowdWatches(t *testing.T, node *testcluster.Process) (release func()) {
+// otherWatches takes the overdraft, and returns a grant in the account of the test's watches.
+func otherWatches(t *testing.T, node *testcluster.Process) *budget.Grant {
 	withoutOverdraft(t, node, budget.Watches)
 	client, _ := node.Node.API.Identify("Bearer " + testcluster.Key)
 	grant := node.Node.Budget.Open(client, budget.Watches)
 	t.Cleanup(grant.Close)
+	return grant
+}
+
+// crowdWatches leaves the test's key room for some watches to begin, but not to work on a large batch.
+func crowdWatches(t *testing.T, node *testcluster.Process) (release func()) {
+	grant := otherWatches(t, node)
 	for grant.Spare(1<<20) == nil {
 		continue
 	}
@@ -104,5 +112,71 @@ func TestAWatcherThatWaitsLearnsThatItsNodeIsCutOff(t *testing.T) {
 		defer cluster.Network.Heal(voter.Name, node.Name)
 		_, err := watch.Recv()
 		wantError(t, err, codes.Unavailable, "", "has not heard from the log")
+	})
+}
+
+func TestSteadyWatchersOfAnImportLetAnotherThrough(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const rows = 40_000
+		node, before := cluster.Nodes[0], c.MustWrite(nil)
+		must.Get(importAll(t, c, numbered("doc:%d#viewer@user:ana", rows)...))
+		banned := c.MustWrite(testcluster.Touch("doc:plan#banned@user:ana"))
+		must.Do(otherWatches(t, node).Spare(46 << 20)) // That leaves room for one watcher in the import.
+
+		reader := testcluster.Connect(t, node.API, testcluster.Key, grpc.WithContextDialer(node.Dial), grpc.WithStaticStreamWindowSize(64<<10))
+		watch := must.Get(reader.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before}))
+		var steady sync.WaitGroup
+		defer steady.Wait()
+		steady.Go(func() {
+			seen := map[string]bool{}
+			for len(seen) < rows {
+				message, err := watch.Recv()
+				for _, u := range message.GetUpdates() {
+					seen[textOf(u.GetRelationship())] = true
+				}
+				if err != nil || message.GetChangesThrough().GetToken() == banned.Token {
+					t.Errorf("after %d rows: %v", len(seen), err)
+					return
+				}
+				time.Sleep(time.Duration(len(message.GetUpdates())) * 3 * time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+
+		began, bans := time.Now(), []*v1.RelationshipFilter{{ResourceType: "doc", OptionalRelation: "banned"}}
+		message, err := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before, OptionalRelationshipFilters: bans})).Recv()
+		if message.GetChangesThrough().GetToken() != banned.Token {
+			t.Errorf("after %v, the prompt watcher got %v and %v", time.Since(began), message, err)
+		}
+	})
+}
+
+func TestAWatcherThatWaitsAtAnImportLearnsThatItsNodeIsCutOff(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		node, voter := cluster.Nodes[0], cluster.Voters[0]
+		watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: c.MustWrite(nil)}))
+		must.Do(otherWatches(t, node).Spare(50 << 20)) // That leaves room for the import's record, but not for a page.
+		must.Get(importAll(t, c, numbered("doc:%d#viewer@user:ana", 2*loading.SmallRelationships)...))
+		time.Sleep(15 * time.Second)
+		cluster.Network.Cut(voter.Name, node.Name)
+		defer cluster.Network.Heal(voter.Name, node.Name)
+		_, err := watch.Recv()
+		wantError(t, err, codes.Unavailable, "", "has not heard from the log")
+	})
+}
+
+func TestALargeWriteReachesAWatcherBesideManyConnections(t *testing.T) {
+	simulate(t, testcluster.Options{RequestBytes: budget.LeastRoomFor(0)}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		node, before := cluster.Nodes[0], c.MustWrite(nil)
+		updates := testcluster.Delete(numbered("doc:"+strings.Repeat("a", 1000)+"%d#viewer@user:bob", 15_000)...)
+		must.Get(write.New(node.Node.Replica, node.Node.Feed).Write(t.Context(), write.Request{Updates: updates}))
+		const othersBytes = 90 << 20 // As much as 700 watchers hold, each with its connection.
+		if !node.Node.Budget.Connect(othersBytes) {
+			t.Fatal("no room for the connections")
+		}
+		defer node.Node.Budget.Disconnect(othersBytes)
+		if _, err := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before})).Recv(); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -56,7 +56,7 @@ func (r *Replica) EachEdge(ctx context.Context, at tuple.Revision, kinds []*plan
 		}
 		var edges []list.Edge
 		readers.Go(func() error {
-			return readPages(ctx, r, at, slots, edgesMethod, r.edgesLocal, ask, func(rows []byte, slots *ident.SlotSet) (err error) {
+			return readPages(ctx, r, at, slots, nil, edgesMethod, r.edgesLocal, ask, func(rows []byte, slots *ident.SlotSet) (err error) {
 				if edges, err = appendEdges(edges[:0], rows, kinds, slots); err != nil {
 					return err
 				}

@@ -26,6 +26,11 @@ type importedRequest struct {
 // EachImported visits, a page at a time, what the import at a revision wrote, wherever that is held: all of it, or
 // what matches any of the filters. Each relationship comes once, in no useful order. A page may be empty.
 func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, filters []tuple.Filter, visit func([]tuple.Update) error) error {
+	return r.EachImportedInTurns(ctx, revision, filters, nil, visit)
+}
+
+// EachImportedInTurns is EachImported for a reader that must find the memory for each page. MayRead is asked before each, while none is in hand.
+func (r *Replica) EachImportedInTurns(ctx context.Context, revision tuple.Revision, filters []tuple.Filter, mayRead func() error, visit func([]tuple.Update) error) error {
 	defer r.Pin(revision - 1)()
 	if _, err := r.Await(ctx, revision); err != nil {
 		return err
@@ -36,7 +41,7 @@ func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, fil
 			return visit(slices.DeleteFunc(page, func(u tuple.Update) bool { return matchesAny(ranges[:i], u.Key) }))
 		}
 		for _, slots := range r.slotsByOwner(scanned) {
-			if err := r.readImported(ctx, importedRequest{Revision: revision, Range: scanned, Filters: filters, Slots: slots}, visitNew); err != nil {
+			if err := r.readImported(ctx, importedRequest{Revision: revision, Range: scanned, Filters: filters, Slots: slots}, mayRead, visitNew); err != nil {
 				return err
 			}
 		}
@@ -81,11 +86,11 @@ func (r *Replica) slotsByOwner(f tuple.Filter) (shares []ident.SlotSet) {
 	return shares
 }
 
-func (r *Replica) readImported(ctx context.Context, first importedRequest, visit func([]tuple.Update) error) error {
+func (r *Replica) readImported(ctx context.Context, first importedRequest, mayRead func() error, visit func([]tuple.Update) error) error {
 	request := func(slots ident.SlotSet, after row.Position) importedRequest {
 		return importedRequest{Revision: first.Revision, Range: first.Range, Filters: first.Filters, Slots: slots, After: after}
 	}
-	return readPages(ctx, r, first.Revision, first.Slots, importedMethod, r.importedLocal, request, func(rows []byte, slots *ident.SlotSet) error {
+	return readPages(ctx, r, first.Revision, first.Slots, mayRead, importedMethod, r.importedLocal, request, func(rows []byte, slots *ident.SlotSet) error {
 		updates, err := updatesIn(rows, slots)
 		if err != nil {
 			return err

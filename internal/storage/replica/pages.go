@@ -21,13 +21,18 @@ type rowsPage struct {
 }
 
 // readPages follows a read of some slots to its end. Positions are the same on every node, so any holder may give the next
-// page. Visit must pass over the rows of other slots than those that it is given.
+// page. Visit must pass over the rows of other slots than those that it is given. Unless mayRead is nil, it is asked before each page.
 func readPages[Request any](
-	ctx context.Context, r *Replica, at tuple.Revision, slots ident.SlotSet,
+	ctx context.Context, r *Replica, at tuple.Revision, slots ident.SlotSet, mayRead func() error,
 	method string, local func(context.Context, Request) (rowsPage, error),
 	request func(_ ident.SlotSet, after row.Position) Request, visit func(rows []byte, _ *ident.SlotSet) error,
 ) error {
 	for pending := []part[rowsPage]{{slots: slots}}; len(pending) > 0; pending = pending[1:] {
+		if mayRead != nil {
+			if err := mayRead(); err != nil {
+				return err
+			}
+		}
 		after := pending[0].value.Next
 		parts, err := gather(ctx, r, at, pending[0].slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (rowsPage, error) {
 			if m == nil {
