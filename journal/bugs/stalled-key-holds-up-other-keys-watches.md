@@ -8,7 +8,7 @@ State: fixed. It came with [an earlier fix](prompt-watchers-ended.md), and was n
 
 **Cause.** All keys' watches share one overdraft, and had it turn for turn. A stalled watcher's turn took 30 s, and a prompt one's a few milliseconds.
 
-**Fix.** Keys share it by time. A key that repays it while others wait may not overdraw again until each of them could have had as long, for a minute at most. The tester's 20 watchers are now all through after one stall of 30 s.
+**Fix.** Keys share it by time. A key that repays it while others wait may not overdraw again until each of them could have had as long, for a minute at most. With this change alone, the tester's 20 watchers were all through after one stall of 30 s.
 
 **Rejected.** Putting the key at the back of the line for that time leaves no overdraft idle. But a prompt key's line is empty between two of its changes, and a stalled watcher would get in at each such moment.
 
