@@ -10,6 +10,8 @@ State: fixed. It came with [an earlier fix](prompt-watchers-ended.md), and was n
 
 **Fix.** A watcher takes a turn for each page, and the timer runs while it waits. Before it waits it sends what it has gathered and copies the little that it keeps, so it holds no page.
 
-**Cost.** An import comes in more and smaller messages. All its watchers now advance together, so none is through early.
+**Tried.** Sending what had gathered before every page split small imports into several messages even on an idle node, and failed `TestWatchListsImports`.
+
+**Cost.** A watcher that has to wait gets an import in more and smaller messages. All of an import's watchers now advance together, so none is through early.
 
 **Tests.** `TestSteadyWatchersOfAnImportLetAnotherThrough` and `TestAWatcherThatWaitsAtAnImportLearnsThatItsNodeIsCutOff` fail without the fix. The tester's script passes.

@@ -230,6 +230,10 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 	defer held.Release()
 	// A turn is for one page, since the whole import may take a steady reader hours.
 	awaitTurn := func() error {
+		held.Release() // Those that wait go first.
+		if held.TryGrow(turnBytes) {
+			return nil
+		}
 		if err := c.dropPage(ctx); err != nil {
 			return err
 		}
