@@ -13,3 +13,4 @@ State: fixed. A gap in the fix of [accepted-loss-token-allows](accepted-loss-tok
 **Cost.** The election may wait a quarter of a second for that report. A survivor of an earlier release reports nothing, and is taken on trust.
 
 **Test.** `TestASurvivorThatWasNotToldOfALossIsNotElected` fails without the fix, for both parts.
+The tester's script now meets the refusal, and exits with 2, since it expects the log to run.
