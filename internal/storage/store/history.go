@@ -113,6 +113,9 @@ func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error 
 	defer pause.Wake(s.mergeWanted)
 	space := disk.Measure(s.fs, s.dir)
 	floor := (space.FreeBytes + space.UpkeepFloor()) / 2 // The other half is for the compaction.
+	if space.FreeBytes < space.UpkeepFloor()+disk.LookBytes {
+		floor = space.FreeBytes * 3 / 4 // No compaction may write, but one that finds only garbage need not.
+	}
 	err := s.cutTimeline(below)
 	for from := historyStart; from != nil && err == nil; err = cmp.Or(err, ctx.Err()) {
 		cramped := s.Cramped()

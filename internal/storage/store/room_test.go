@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -10,21 +11,31 @@ import (
 )
 
 // crampedFS has too little free for any write but a revocation.
-type crampedFS struct{ vfs.FS }
-
-func (crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 100 << 20}, nil
+type crampedFS struct {
+	vfs.FS
+	freeBytes atomic.Uint64
 }
 
-func TestACrampedStoreFreesItsHistoryWithoutTakingMoreSpace(t *testing.T) {
+func (fs *crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: fs.freeBytes.Load()}, nil
+}
+
+func TestACrampedStoreFreesItsHistoryWithoutTakingMoreSpace(t *testing.T) { freeHistory(t, 100<<20) }
+
+func TestAStoreWithNoRoomToMergeFreesItsHistory(t *testing.T) { freeHistory(t, 50<<20) }
+
+func freeHistory(t *testing.T, freeBytes uint64) {
 	s := groupsStore(t)
-	s.fs = crampedFS{s.fs}
+	cramped := &crampedFS{FS: s.fs}
+	cramped.freeBytes.Store(100 << 20)
+	s.fs = cramped
 	writeRange(s, viewer, 0, 20_000, false)
 	writeRange(s, viewer, 100, 20_000, true)
 	oldest := s.Applied()
 	writeRange(s, viewer, 0, 100, true)
 	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 	must.Do(s.db.Flush())
+	cramped.freeBytes.Store(freeBytes)
 	before := s.db.Metrics()
 	must.Do(s.CollectGarbage(t.Context(), oldest))
 	after := s.db.Metrics()
