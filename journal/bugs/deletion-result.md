@@ -1,6 +1,6 @@
 # A deletion's result was not true at its own revision
 
-State: fixed. X8.
+State: fixed, but for the count of a repeat that comes after the history. X8.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -15,4 +15,5 @@ Rejecting in every case was not tried: a deletion whose rows expire all the time
 **Cost.** Such a deletion reads its rows twice. If the second read fails, it returns UNAVAILABLE and says that it was saved. A repeat that comes after the history has gone gets the count as first read, and so does any deletion until format 3 is in force.
 
 **Tests.** `TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision` and `TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit` fail with the fix taken out. There was no script.
+`TestARepeatAfterTheHistoryHasTheFirstCount` is expected to fail. The true count is known only after the commit, so the log could keep it only with a second record, which was not tried.
 The simulation required the count to be the number of the record's updates, which was this bug. It now requires that number less the expired.
