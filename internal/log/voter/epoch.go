@@ -3,8 +3,11 @@ package voter
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"slices"
 
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 )
 
@@ -44,6 +47,13 @@ func (c *core) mayHaveLostRecords() bool {
 		}
 	}
 	return c.lossAccepted || 2*warm < c.roster.voters()
+}
+
+// leaderIsAlone reports whether a voter still takes itself for the leader, though most have restarted. It may have been frozen
+// while they went on and were put back. Only a leader's first batch begins an epoch, so its term must end.
+func (c *core) leaderIsAlone(s recovery.Survey) bool {
+	leads := func(p *peer) bool { return p.report.Format >= format.Level3 && !p.report.NotLeading }
+	return s.Witnesses(recovery.Sound) < s.Needed() && slices.ContainsFunc(c.healthyVoters(), leads)
 }
 
 // doubtedRecords counts those that nobody knew to be committed when a loss was accepted. They are kept, since they may

@@ -111,6 +111,9 @@ func (c *core) survey() {
 			c.complain()
 		}
 	case c.raft == nil:
+		if c.leaderIsAlone(s) {
+			term++
+		}
 		c.rejoin(term, floor, s.IsVoter && !recovery.Founding.Before(floor))
 	case floor.Before(c.floor):
 		c.floor = floor

@@ -484,6 +484,20 @@ func TestANodeAtAnothersAddressIsNotThatNode(t *testing.T) {
 	})
 }
 
+// A leader that was frozen for hours cannot tell that from this, and the others' disks could then be copies.
+func TestALeaderThatOutlastsARestartOfMostVotersBeginsAnEpoch(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		n := cluster.Nodes[0]
+		n.Client().MustWriteSchema(testcluster.LedgerSchema)
+		time.Sleep(10 * time.Second)
+		i := leaderOf(cluster)
+		copyDisks(cluster.Voters[(i+1)%3], cluster.Voters[(i+2)%3])()
+		if n.Client().MustWrite(testcluster.Touch(sharedPlan)); n.Node.Feed.Epochs() == "" {
+			t.Error("the leader went on in its epoch")
+		}
+	})
+}
+
 func TestOnlyAColdStartBeginsAnEpoch(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		n := cluster.Nodes[0]
