@@ -60,3 +60,29 @@ func TestACompactionThatDoesNotFitWaits(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatIsDeletedIsFreedEvenBelowTheFloorOfCompactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var overfull atomic.Bool
+		fs := storefault.Sized{FS: vfs.NewMem(), TotalBytes: 100 << 20, Overfull: &overfull}
+		db, random, value := must.Get(open(fs)), rand.NewChaCha8([32]byte{}), make([]byte, 10<<10)
+		defer db.Close()
+		const rows = 2000
+		for i := range rows {
+			must.Get(random.Read(value))
+			must.Do(db.Set(fmt.Appendf(nil, "%04d", i*37%rows), value, pebble.NoSync))
+		}
+		must.Do(db.Flush())
+		synctest.Wait()
+		space := disk.Measure(fs, "db")
+		must.Get(must.Get(fs.Create("ballast", vfs.WriteCategoryUnspecified)).Write(make([]byte, space.FreeBytes-space.UpkeepFloor()*3/4)))
+		for i := 0; i < rows; i += 100 { // One row in a hundred stays.
+			must.Do(db.DeleteRange(fmt.Appendf(nil, "%04d", i+1), fmt.Appendf(nil, "%04d", i+100), pebble.NoSync))
+		}
+		must.Do(disk.Compact(t.Context(), db, []byte("0"), []byte("a")))
+		synctest.Wait()
+		if free := disk.Measure(fs, "db").FreeBytes; overfull.Load() || free < 15<<20 {
+			t.Errorf("the disk was full (%v), and %d bytes are free", overfull.Load(), free)
+		}
+	})
+}

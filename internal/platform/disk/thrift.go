@@ -68,18 +68,27 @@ type thriftyFile struct {
 	fs         *thriftyFS
 	compacting bool
 	// roomBytes may be written before the next look at the free space.
-	roomBytes int
+	roomBytes    int
+	writtenBytes int64
+}
+
+// fits reports whether a compaction may write more. A small file may take the half of the floor that a flush does not need:
+// to drop what has been deleted, a compaction must write what is left, and nothing else frees a disk that is so full.
+func (f *thriftyFile) fits(sizeBytes int) bool {
+	space := Measure(f.fs, f.fs.dir)
+	if space.Leaves(space.UpkeepFloor()+int64(max(sizeBytes, LookBytes))) == nil {
+		f.roomBytes = LookBytes
+		return true
+	}
+	return f.writtenBytes+int64(sizeBytes) <= min(LookBytes, space.UpkeepFloor()/8) && space.Leaves(space.UpkeepFloor()/2+int64(sizeBytes)) == nil
 }
 
 func (f *thriftyFile) Write(p []byte) (int, error) {
-	if f.compacting && f.roomBytes < len(p) {
-		if space := Measure(f.fs, f.fs.dir); space.Leaves(space.UpkeepFloor()+int64(max(len(p), LookBytes))) != nil {
-			f.fs.cancelledAt.Store(new(time.Now()))
-			return 0, errCompactionWaits
-		}
-		f.roomBytes = LookBytes
+	if f.compacting && f.roomBytes < len(p) && !f.fits(len(p)) {
+		f.fs.cancelledAt.Store(new(time.Now()))
+		return 0, errCompactionWaits
 	}
-	f.roomBytes -= len(p)
+	f.roomBytes, f.writtenBytes = f.roomBytes-len(p), f.writtenBytes+int64(len(p))
 	return f.File.Write(p)
 }
 
