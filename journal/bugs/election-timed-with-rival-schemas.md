@@ -9,8 +9,8 @@ State: fixed. The tests were wrong.
 **Cause.** These faults show that the log takes writes by timing one. Traces showed that the log did, within 1.1 s. But each time two of the load's schemas were saved first, and each sent the timed write back to be evaluated again, as promise W4 says.
 The third attempt holds rivals back, and succeeded.
 
-**Fix.** The write must still succeed, and the load, the seeds and the limits are the same. A limit now bounds each stretch of the write's time in which no schema is saved. With no rival, that is the old test.
+**Fix.** The write must still succeed, and the load, the seeds and the limits are the same. Only if two rival schemas came between the node's snapshot and the write does the limit bound each of its three attempts. Otherwise it is the old test.
 
-**Tried.** Counting only the schemas that were sent after the fault mended seed 1582 alone: in 4029 one of them had waited through the election. Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
+**Tried.** Letting any saved schema begin the time again was too loose: a reviewer (a model) made writes late on purpose, and 5 of 23 passed. Counting only the schemas that were sent after the fault mended seed 1582 alone: in 4029 one of them had waited through the election. Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
 
 **Test.** The three seeds pass. With elections made to take 3 s, `TestSeeds` still fails.

@@ -12,4 +12,4 @@ State: fixed. A gap in the fix of [lone-swap-forgets-keys](lone-swap-forgets-key
 
 **Cost.** If only a dead voter had them, its removal waits until the others have settled for what they have.
 
-**Test.** `TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent` fails without the fix. It makes the leader forget the leaver's report, which a break does only by chance.
+**Test.** `TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent` fails without the fix. It makes a voter forget the leaver's report, which a break does only by chance. The tester's script passes.

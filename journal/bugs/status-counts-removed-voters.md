@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** A node learnt the members only from a voter that served under a leader, and only when it was asked for its status. Until then it went by its config file.
 
-**Fix.** With no leader, it takes the members from the voter that is furthest on, unless it has seen a later revision before.
+**Fix.** With no leader, it takes the members from the voter that is furthest on, unless it has seen a later revision before. A second tester found the same with no voter up, so it then leaves out those that the node no longer follows.
 
 **Cost.** None.
 

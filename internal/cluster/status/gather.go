@@ -151,6 +151,9 @@ func (g *Gatherer) log(ctx context.Context, timeout time.Duration) Log {
 	if current == nil {
 		current = g.discover(ctx, members)
 	}
+	if current == nil && log.ahead == nil {
+		current = g.stillFollowed(members)
+	}
 	g.mu.Lock()
 	if ahead := log.ahead; ahead != nil && ahead.Revision > g.seen { // In an outage, a voter knows more than a config file.
 		if g.seen = ahead.Revision; current == nil {
@@ -186,6 +189,16 @@ func (g *Gatherer) discover(ctx context.Context, known []voter.Member) (current 
 		}
 	}
 	return current
+}
+
+// stillFollowed returns the members less those that the node has heard to have left, or nil if it follows others too.
+func (g *Gatherer) stillFollowed(members []voter.Member) []voter.Member {
+	addrs := g.config.Followed()
+	left := slices.DeleteFunc(slices.Clone(members), func(m voter.Member) bool { return !slices.Contains(addrs, m.Addr) })
+	if len(left) != len(addrs) {
+		return nil
+	}
+	return left
 }
 
 func membersOf(s *voter.Status) (members []voter.Member) {

@@ -48,6 +48,8 @@ func TestRemovedVotersAreNotCountedInAnOutage(t *testing.T) {
 		voters[2].Crash()
 		time.Sleep(10 * time.Second)
 		report(t, cluster.Nodes[0], "0 voters of 3 work")
+		voters[0].Crash()
+		report(t, cluster.Nodes[1], "0 voters of 3 work")
 	})
 }
 

@@ -160,6 +160,10 @@ func (w *world) send(op *write, client *testcluster.Client, timeout time.Duratio
 }
 
 func (w *world) writeSchema(client *testcluster.Client, n int) error {
+	return w.sendSchema(client, w.newSchema(n))
+}
+
+func (w *world) newSchema(n int) *write {
 	text := fmt.Sprintf(schemaText, n, []string{"+", "+", "&"}[n%3])
 	if w.storage != nil {
 		text = withGuests(w.storage.laidOut(text))
@@ -167,7 +171,7 @@ func (w *world) writeSchema(client *testcluster.Client, n int) error {
 	if w.mesh != nil {
 		text += withAides(w.mesh.schema())
 	}
-	return w.sendSchema(client, &write{schema: text})
+	return &write{schema: text}
 }
 
 func (w *world) sendSchema(client *testcluster.Client, op *write) error {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
@@ -74,9 +76,8 @@ func (w *world) expectWrite(client *testcluster.Client, limit time.Duration) {
 	const attempts = 3 // The last holds rivals back.
 	ctx, cancel := context.WithTimeout(w.Context(), attempts*limit)
 	defer cancel()
-	took, err := w.timeWrite(time.Now(), func() error {
-		_, err := client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0"))
-		return err
+	took, err := w.timeWrite(client, time.Now(), func() (*v1.ZedToken, error) {
+		return client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0"))
 	})
 	if err != nil || took > limit {
 		w.Errorf("%s took no write within %v: %v after %v", client.Conn.Target(), limit, err, took)

@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -144,12 +145,8 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 	if len(voters) == 0 {
 		return leader, a.errNoVoter()
 	}
-	for _, s := range voters {
-		for _, p := range s.Peers {
-			if acceptLoss && p.Healthy && !slices.ContainsFunc(voters, func(found Status) bool { return found.Name == p.Name }) {
-				return leader, fmt.Errorf("voter %s is up and must hear of the loss, but does not answer at %s: run this where it can be reached", p.Name, p.Addr)
-			}
-		}
+	if err := checkInTouch(voters, acceptLoss); err != nil {
+		return leader, err
 	}
 	rank := func(s Status) int {
 		if s.Recovering {
@@ -165,6 +162,22 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 		}
 	}
 	return a.awaitLeader(ctx)
+}
+
+// checkInTouch fails if an override would pass over a voter with data, which either the command or an empty voter cannot reach.
+func checkInTouch(voters []Status, acceptLoss bool) error {
+	holder := slices.IndexFunc(voters, func(s Status) bool { return recovery.Founding.Before(s.Testimony.Last) })
+	for _, s := range voters {
+		if s.Unfounded && holder >= 0 {
+			return fmt.Errorf("voter %s has data, but %s is empty and has not heard from it: let them reach each other, and run this again", voters[holder].Name, s.Name)
+		}
+		for _, p := range s.Peers {
+			if acceptLoss && p.Healthy && !slices.ContainsFunc(voters, func(found Status) bool { return found.Name == p.Name }) {
+				return fmt.Errorf("voter %s is up and must hear of the loss, but does not answer at %s: run this where it can be reached", p.Name, p.Addr)
+			}
+		}
+	}
+	return nil
 }
 
 func (a Admin) awaitLeader(ctx context.Context) (Status, error) {

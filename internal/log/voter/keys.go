@@ -203,22 +203,27 @@ func (c *core) lacksKeys() bool {
 	return c.machine.Format() >= format.Level3 && (c.keys.Reached() < c.machine.Revision || c.keys.Incomplete() != 0)
 }
 
-// mayNeedKeysOf reports whether another member has yet to copy the keys, and this one is up or may alone have them all.
+// mayNeedKeysOf reports whether no other member is known to have the keys, or this one is up and another is copying them.
+// One that has only just gone silent is not known to: it may come back empty, and a removal would commit then.
 func (c *core) mayNeedKeysOf(id uint64) bool {
-	another := func(lacks bool) bool {
-		return slices.ContainsFunc(c.members.Seats, func(s seat) bool {
-			p := c.peers[s.id()]
-			return s.id() != id && (p == nil && c.lacksKeys() == lacks || p != nil && c.healthy(p) && p.report.LacksKeys == lacks)
-		})
+	var kept, copying bool
+	for _, s := range c.members.Seats {
+		switch p := c.peers[s.id()]; {
+		case s.id() == id:
+		case p == nil:
+			kept, copying = kept || !c.lacksKeys(), copying || c.lacksKeys()
+		case c.healthy(p):
+			kept, copying = kept || !p.report.LacksKeys && c.inTouch(p), copying || p.report.LacksKeys
+		}
 	}
-	p := c.peers[id]
-	return another(true) && (p == nil || c.healthy(p) || !another(false))
+	leaver := c.peers[id]
+	return !kept || copying && (leaver == nil || c.healthy(leaver))
 }
 
 // copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,
 // it takes what a majority has, but not while one that may have them all is healthy, or has only just gone silent.
 func (v *Voter) copyKeys(through tuple.Revision, waited bool) error {
-	peers := slices.Clone(v.Status().Peers)
+	peers := slices.DeleteFunc(slices.Clone(v.Status().Peers), func(p Peer) bool { return p.Learner })
 	mayGiveUp := slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == v.config.Name })
 	slices.SortStableFunc(peers, comparePeers)
 	var partial []string

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 )
@@ -128,31 +129,63 @@ func TestAVoterLeavesOnlyOnceItsKeysHaveBeenCopied(t *testing.T) {
 	})
 }
 
+// mustStay fails if a voter would let another be removed, once prepare has run in its loop.
+func (g *group) mustStay(judge, leaver *host, prepare func(*core)) {
+	g.Helper()
+	var needed bool
+	_, err := judge.await(g.Context(), func(c *core, w waiter) {
+		prepare(c)
+		needed = c.mayNeedKeysOf(leaver.member.id())
+		w.answer(0, nil)
+	})
+	if g.must(err); !needed {
+		g.Errorf("%s could be removed before its keys are copied", leaver.member.Name)
+	}
+}
+
 func TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent(t *testing.T) {
+	withForgottenKey(t, 2, func(g *group, wantKept func(...*host)) {
+		whole, emptied := g.hosts[0], g.hosts[1]
+		g.kill(emptied)
+		wipe(emptied)
+		emptied.wrap = slowKeys
+		g.start(emptied)
+		g.eventually("the copy begins", func() bool { return emptied.keys.Incomplete() != 0 })
+		g.mustStay(emptied, whole, func(c *core) { c.peers[whole.member.id()].report = nil })
+		time.Sleep(time.Second) // Until they have heard from each other again.
+		g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Remove: whole.member.Name}))
+		g.kill(whole)
+		wantKept(emptied)
+	})
+}
+
+func TestAVoterThatHasJustGoneOrIsStillEmptyLacksTheKeys(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, _ func(...*host)) {
+		g.kill(g.hosts[1:]...)
+		time.Sleep(time.Second)
+		g.mustStay(g.hosts[0], g.hosts[0], func(*core) {}) // Their last reports still count.
+		wipe(g.hosts[1])
+		g.start(g.hosts[1]) // Without the third, it waits.
+		time.Sleep(5 * time.Second)
+		g.mustStay(g.hosts[0], g.hosts[0], func(*core) {})
+	})
+}
+
+func TestNewVotersCannotOutvoteTheOnlyOneWithTheKeys(t *testing.T) {
 	withForgottenKey(t, 1, func(g *group, wantKept func(...*host)) {
-		old := g.hosts[0]
-		fresh := g.addHost("fresh", old.member.Region)
-		fresh.wrap = slowKeys
-		g.members = append(g.members, fresh.member)
-		g.start(fresh)
-		swapped := make(chan error, 1)
-		go func() {
-			swapped <- g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
-		}()
-		g.eventually("the new voter leads while it copies", func() bool {
-			s := fresh.Status()
-			return s.Leader == s.Name && s.CopyingKeys && s.Revision > old.Status().Revision-2
-		})
-		time.Sleep(100 * time.Millisecond)
-		fresh.post(t.Context(), func(c *core) { // As after a break in the link, which a leader outlasts now and then.
-			c.peers[old.member.id()].report = nil
-			c.unseat(old.member.Name)
-		})
-		g.must(<-swapped)
-		if g.kill(old); fresh.keys.Incomplete() != 0 {
-			g.Error("the old voter left before its keys were copied")
+		first := g.hosts[0]
+		for _, region := range netem.Regions()[1:3] {
+			fresh := g.addHost(region, region)
+			fresh.wrap = slowKeys
+			g.members = append(g.members, fresh.member)
+			g.start(fresh)
+			g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member}))
+			if fresh.keys.Incomplete() != 0 {
+				g.Errorf("%s votes before it has the keys", region)
+			}
 		}
-		wantKept(fresh)
+		g.kill(first)
+		wantKept(g.hosts[1:]...)
 	})
 }
 

@@ -227,7 +227,7 @@ func TestASurvivorThatWasNotToldOfALossIsNotElected(t *testing.T) {
 			g.Errorf("an override that could not reach the survivor gave %v", err)
 		}
 		for _, h := range emptied { // As if it had come into their reach only now.
-			h.post(t.Context(), func(c *core) { _ = c.override(true) })
+			h.post(g.Context(), func(c *core) { _ = c.override(true) })
 		}
 		g.mustStayDown(g.hosts...)
 		g.network.Heal("operator", survivor.machine())
@@ -239,13 +239,35 @@ func TestASurvivorThatWasNotToldOfALossIsNotElected(t *testing.T) {
 	})
 }
 
+func TestAnOverrideFoundsNoClusterBesideAVoterWithData(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		survivor, emptied := g.hosts[1], []*host{g.hosts[0], g.hosts[2]} // The command finds the survivor last.
+		revision := g.write(survivor, "kept")
+		g.kill(g.hosts...)
+		wipe(emptied[0])
+		wipe(emptied[1])
+		heal := g.cut(emptied, []*host{survivor})
+		g.start(g.hosts...)
+		time.Sleep(3 * time.Second)
+		if _, err := g.admin().Override(g.within(time.Minute), true); err == nil {
+			g.Error("the override was accepted")
+		}
+		g.mustStayDown(g.hosts...)
+		heal()
+		time.Sleep(10 * time.Second)
+		_, err := g.admin().Override(g.within(time.Minute), true)
+		g.must(err)
+		g.mustHold(emptied[0], revision, "kept")
+	})
+}
+
 // So it is if the command is repeated while the first empty voter is refilled, or fails before the lost disks turn up.
 func TestAVoterThatAcceptedALossInVainBreaksNoLaterHistory(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		time.Sleep(6 * time.Second)
 		leader, others := g.split()
 		for _, h := range others {
-			h.post(t.Context(), func(c *core) { c.acceptLoss(c.gather()) })
+			h.post(g.Context(), func(c *core) { c.acceptLoss(c.gather()) })
 		}
 		time.Sleep(2 * time.Second)
 		name := leader.Lineage()

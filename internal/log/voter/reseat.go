@@ -62,7 +62,7 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 	return nil
 }
 
-// completeSwap takes the next step of a change of members: a learner that has caught up votes, and then the
+// completeSwap takes the next step of a change of members: a learner that has caught up and has the keys votes, and then the
 // member that it replaces leaves. Each step changes one seat, so that any two quorums overlap. One swap ends before the
 // next votes, since two regions of five would be a quorum if each had two voters.
 func (c *core) completeSwap() {
@@ -77,7 +77,7 @@ func (c *core) completeSwap() {
 	}
 	for i, s := range c.members.Seats {
 		p := c.peers[s.id()]
-		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && c.keepsUp(p.id) {
+		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && !p.report.LacksKeys && c.keepsUp(p.id) {
 			seats := slices.Clone(c.members.Seats)
 			seats[i].Learner = false
 			c.proposeSeats(seats)

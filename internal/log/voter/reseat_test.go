@@ -68,7 +68,7 @@ func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
 				time.Sleep(6 * time.Second)
 				leader, others := g.split()
 				holder, unaware := others[0], others[1:]
-				leader.post(t.Context(), func(c *core) { c.unseat(unaware[0].member.Name) })
+				leader.post(g.Context(), func(c *core) { c.unseat(unaware[0].member.Name) })
 				for len(leader.Status().Peers) == 4 {
 					time.Sleep(time.Millisecond)
 				}

@@ -36,6 +36,8 @@ type Status struct {
 	Unvouched bool
 	// Awaiting is set while it waits for one that is outside the roster, or by a roster that it has not applied.
 	Awaiting bool
+	// Unfounded is set while neither it nor any voter that it hears has data, so that an override would found a cluster.
+	Unfounded bool
 	// Testimony is what it tells a voter that has restarted.
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
@@ -82,12 +84,13 @@ func (v *Voter) Status() Status {
 func (c *core) publishStatus() {
 	stranded := c.stranded()
 	_, unvouched := c.unvouchedBy()
+	_, longest := c.gather().Floor()
 	s := &Status{
 		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
 		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
-		Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
+		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

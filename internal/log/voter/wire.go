@@ -99,7 +99,7 @@ type report struct {
 	NotLeading bool
 	// Awaits names those outside the roster that its cold start waits for.
 	Awaits []string
-	// LacksKeys is set until it has copied the idempotency keys that it never applied.
+	// LacksKeys is set until it has copied the idempotency keys that it never applied, and while it is too cold to know.
 	LacksKeys bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need

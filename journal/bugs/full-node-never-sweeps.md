@@ -1,0 +1,20 @@
+# A node below the floor of merges never got its space back
+
+State: fixed.
+
+**Found by** an independent tester (a model), working on the operator's tools.
+
+**How it showed.** Plain writes once took a node of 200 MB just under the floor, and it refused every addition for the 11 minutes that were left, although its history had expired. A file that took the free space showed it every time.
+
+**Cause.** There were two. A sweep kept half of what was free above the floor, so below it the sweep ended before it began. And a compaction could write nothing there, not even the few rows that stay when the rest is dropped.
+
+**Fix.** Below the floor a sweep may use a quarter of what is free. A compaction may write a small file, down to half of the floor, which is what a flush needs.
+
+**Tried.** The first change alone passed its test, and did not help the real program.
+
+**What is left.** With both, the script freed 51 MB and 30 MB in its two modes, where the old program freed none. In the second, writes were still refused: the outside file had taken the room for merging a delta of 84 MB. Only freeing the disk ends that, as the node's log says.
+The case of plain writes took 15 minutes to show in one run of five, and was not run again.
+
+**Cost.** Compactions can take a disk nearer to full.
+
+**Tests.** `TestAStoreWithNoRoomToMergeFreesItsHistory` and `TestWhatIsDeletedIsFreedEvenBelowTheFloorOfCompactions` each fail without their part.
