@@ -93,7 +93,8 @@ func (g *greeted) Write(p []byte) (int, error) {
 	if !bytes.HasPrefix(p, []byte("HTTP/1.1 100 ")) { // That only asks for the body.
 		g.state.CompareAndSwap(owingReply, sendingReply)
 	}
-	if g.state.Load() == closing {
+	// net/http answers 400 to a request that a dismissal has cut short, and nobody would send that again.
+	if g.state.Load() == closing || g.socket.visit.dismissed() {
 		return 0, net.ErrClosed
 	}
 	return g.Conn.Write(p)

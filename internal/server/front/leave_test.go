@@ -220,3 +220,21 @@ func TestTheLongestIdleConnectionIsClosedFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestARequestThatIsCutShortByADismissalIsNotCalledBad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := serveSlowly(t)
+		s.closeLag.Store(int64(time.Second))
+		conn := must.Get(s.network.Host("client").Dial(t.Context(), "server:80"))
+		defer conn.Close()
+		must.Get(io.WriteString(conn, "GET / HTTP/1.1\r\nHost: server\r\n\r\n"))
+		must.Get(conn.Read(make([]byte, 4096)))
+		time.Sleep(anonymousTimeout - time.Second)
+		must.Get(io.WriteString(conn, "POST /v1/relationships/write HTTP/1.1\r\nHo"))
+		time.Sleep(time.Second + time.Millisecond)
+		_, _ = io.WriteString(conn, "s") // It may have been closed.
+		if reply, _ := io.ReadAll(conn); len(reply) > 0 {
+			t.Errorf("it was answered with %q", reply)
+		}
+	})
+}
