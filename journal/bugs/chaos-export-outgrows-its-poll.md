@@ -14,4 +14,4 @@ None paused for over 0.45 s between messages. So half the speed is enough to mis
 
 **Fix.** The 10 s now bound each 100,000 rows of the export, and the whole wait keeps its two minutes. Up to that size it is the old test, and beyond it a node that stalls or crawls still fails.
 
-**Review.** An independent reader (a model) found a first form, with only the two minutes, too loose. Another found a second, with 10 s for each message, less strict than the old test. The first also noted that four exports of nearly as many rows had taken under 10 s, so a stall on that node fits too, and that the episode's 54 s to converge are unexplained.
+**Review.** An independent reader (a model) found a first form, with only the two minutes, too loose. Another found a second, with 10 s for each message, less strict than the old test. A third accepted this one. The first also noted that four exports of nearly as many rows had taken under 10 s, so a stall on that node fits too, and that the episode's 54 s to converge are unexplained.

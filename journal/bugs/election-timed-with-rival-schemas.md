@@ -13,4 +13,7 @@ The third attempt holds rivals back, and succeeded.
 
 **Tried.** Letting any saved schema begin the time again was too loose: a reviewer (a model) made writes late on purpose, and 5 of 23 passed. Counting only the schemas that were sent after the fault mended seed 1582 alone: in 4029 one of them had waited through the election. Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
 
+**Review.** A reader (a model) found this as strict with fewer than two rivals, and looser with two. The test counts schemas, not attempts, so a write that is stuck on its own node while two are saved elsewhere may take up to three times the limit.
+It accepted the test with that said. To close the gap the node would have to tell its attempts.
+
 **Test.** The three seeds pass. With elections made to take 3 s, `TestSeeds` still fails.

@@ -8,13 +8,13 @@ State: fixed.
 
 **Cause.** There were two. A sweep kept half of what was free above the floor, so below it the sweep ended before it began. And a compaction could write nothing there, not even the few rows that stay when the rest is dropped.
 
-**Fix.** Below the floor a sweep may use a quarter of what is free. A compaction may write a small file, down to half of the floor, which is what a flush needs.
+**Fix.** Below the floor a sweep may use a quarter of what is free. A compaction may write a small file, down to half of the floor.
 
 **Tried.** The first change alone passed its test, and did not help the real program.
 
 **What is left.** With both, the script freed 51 MB and 30 MB in its two modes, where the old program freed none. In the second, writes were still refused: the outside file had taken the room for merging a delta of 84 MB. Only freeing the disk ends that, as the node's log says.
 The case of plain writes took 15 minutes to show in one run of five, and was not run again.
 
-**Cost.** Compactions can take a disk nearer to full.
+**Cost.** Compactions can take a disk nearer to full. Half of the floor holds a flush, but not the next journal too. So, by a second tester's reading, many small files during a flush could fill a very small disk, which stops the node and loses nothing. That was not tried.
 
 **Tests.** `TestAStoreWithNoRoomToMergeFreesItsHistory` and `TestWhatIsDeletedIsFreedEvenBelowTheFloorOfCompactions` each fail without their part.

@@ -72,7 +72,7 @@ type thriftyFile struct {
 	writtenBytes int64
 }
 
-// fits reports whether a compaction may write more. A small file may take the half of the floor that a flush does not need:
+// fits reports whether a compaction may write more. A small file may take half of the floor, which leaves room for one flush:
 // to drop what has been deleted, a compaction must write what is left, and nothing else frees a disk that is so full.
 func (f *thriftyFile) fits(sizeBytes int) bool {
 	space := Measure(f.fs, f.fs.dir)
