@@ -634,6 +634,6 @@ The judge allows two things that concern rows which expire between a request's r
 The judge holds an undo to the rule as it was before [lifted bans were counted](bugs/undo-part-of-a-change-drops-ban.md), and has not been brought up to date.
 In all 15 commits that it faulted, the undo had skipped rows that the old rule restores, and had changed none that it leaves. Seven more were previews, refusals or empty undos, whose rows were not examined.
 
-In seed 5230 of `TestSeeds`, a write of the schema took 3.3 s after the leader was killed, where 3 s are allowed. An import committed meanwhile, and may have held it back. That was not traced, and the test still fails.
+In seed 5230 of `TestSeeds`, a write of the schema took 3.3 s after the leader was killed, where 3 s are allowed. An import committed meanwhile, and may have held it back. That was not traced. It then passed 8 runs of 8, and failed 1 of 8 on the product of e8a3d59.
 
 Reading the code behind a promise again found far more than random faults did. Most finds were in `--accept-loss` and in changes of the voters, and each of the first three testers of those found a way round the fixes before. The fourth, with 20 minutes, found none.
