@@ -7,7 +7,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -38,7 +42,13 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 		if !pause.For(ctx, delay) || r.Routes().Placement != nil {
 			return ctx.Err()
 		}
-		if _, err := r.ProposePlacement(ctx, initial, checkpoint.Revision); err != nil && !errors.Is(err, change.ErrConflict) && ctx.Err() == nil {
+		_, err = r.ProposePlacement(ctx, initial, checkpoint.Revision)
+		switch {
+		case err == nil || errors.Is(err, change.ErrConflict) || ctx.Err() != nil:
+		case fault.From(err).Code == codes.FailedPrecondition && initial.Format() > format.Level1:
+			r.logger.Warn("the cluster's first placement will have an earlier format, until every member has been upgraded", "cause", err)
+			initial = initial.WithFormat(initial.Format() - 1)
+		default:
 			r.logger.Warn("the cluster's first placement was not accepted", "error", err)
 		}
 	}

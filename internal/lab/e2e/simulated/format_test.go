@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // wantFormat gives the controllers time to act, and then looks at every running process.
@@ -42,6 +43,23 @@ func TestANewClusterHasTheNewestFormatFromItsFirstSnapshot(t *testing.T) {
 			t.Errorf("it serves with format %d", got)
 		}
 	})
+}
+
+func TestNewNodesFoundAClusterOnVotersOfAnEarlierFormat(t *testing.T) {
+	t.Parallel()
+	for level := format.Level1; level < format.Newest; level++ {
+		t.Run(fmt.Sprint("of ", level), func(t *testing.T) {
+			options := testcluster.Options{Regions: 3, Format: level, Configure: func(c *node.Config) { c.Format = nil }}
+			testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+				wantFormat(t, cluster, level, "while the voters are old")
+				cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+				for _, p := range cluster.Voters {
+					p.Outdated.Store(false)
+				}
+				wantFormat(t, cluster, format.Newest, "once they have been upgraded")
+			})
+		})
+	}
 }
 
 func TestTheFormatRisesOnlyOnceEveryMemberReadsIt(t *testing.T) {
