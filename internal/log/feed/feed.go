@@ -33,6 +33,7 @@ const (
 	sinceMethod      = "feed.since"
 	checkpointMethod = "feed.checkpoint"
 	trimMethod       = "feed.trim"
+	membersMethod    = "feed.members"
 )
 
 // batchBytes is about the most that is read from the log, sent or delivered at once.
@@ -79,7 +80,7 @@ type reply struct {
 	Cluster clusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse and then a voter.Timing.
+	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse, a voter.Timing and a SeatedAt.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters     []address
@@ -104,15 +105,21 @@ func (r reply) number() uint64 {
 	return n
 }
 
-// timing returns the numbers after the first in the reply to a standing probe.
-func (r reply) timing() voter.Timing {
-	var numbers [4]uint64
+// numbers returns those in the reply to a standing probe.
+func (r reply) numbers() (numbers [5]uint64) {
 	encoded := bytes.NewReader(r.Encoded)
 	for i := range numbers {
 		numbers[i], _ = binary.ReadUvarint(encoded) // One that is left out is zero.
 	}
+	return numbers
+}
+
+func (r reply) timing() voter.Timing {
+	numbers := r.numbers()
 	return voter.Timing{Lag: time.Duration(numbers[1]), Now: tuple.Time(numbers[2]), Offset: voter.Offset(numbers[3])}
 }
+
+func (r reply) seatedAt() uint64 { return r.numbers()[4] }
 
 // address says where a voter is.
 type address struct {

@@ -138,6 +138,9 @@ func (c *Client) judge(asked *history, addr string, r reply) {
 
 // estrange stops the node once it has the word of most voters, since any one address may lead to a stray process.
 func (f *following) estrange(addr string, voters []string, cause error) {
+	if !slices.Contains(voters, addr) {
+		return // It was only a lead.
+	}
 	f.estranged = slices.DeleteFunc(f.estranged, func(a string) bool { return a == addr || !slices.Contains(voters, a) })
 	f.estranged = append(f.estranged, addr)
 	if 2*len(f.estranged) > len(voters) {

@@ -32,6 +32,7 @@ func (c *Client) keepProving() {
 			c.running.Go(func() { c.prove(addr) })
 			if searching {
 				c.running.Go(func() { c.ping(addr) })
+				c.running.Go(func() { c.askForMembers(addr) })
 			}
 		}
 		interval := probeInterval
@@ -57,7 +58,7 @@ func (c *Client) prove(addr string) {
 		c.subscriptions.allowance.Store(int64(r.number()))
 		c.subscriptions.expect(r.Revision)
 		c.following.reassure()
-		c.voters.learn(addr, r.Voters)
+		c.voters.learn(addr, r.Voters, r.seatedAt())
 	}
 	if time.Since(asked) <= patience { // A later answer does not say how the voter is now.
 		c.voters.note(addr, healthy, err == nil)
@@ -71,5 +72,4 @@ func (c *Client) ping(addr string) {
 	r, err := c.call(ctx, addr, pingMethod, request{})
 	c.voters.excuse(addr, time.Duration(r.number()))
 	c.voters.note(addr, reachable, err == nil)
-	c.voters.consider(r.Voters)
 }

@@ -63,6 +63,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.handle(sinceMethod, s.since)
 	s.handle(checkpointMethod, s.checkpoint)
 	s.handle(trimMethod, s.trim)
+	mesh.Handle(endpoint, membersMethod, s.members)
 	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {
 		defer context.AfterFunc(s.ctx, stream.Close)()
 		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
@@ -174,17 +175,12 @@ func (s *Server) skipToHead() tuple.Revision {
 }
 
 // ping fails if this voter will be of no use when an election ends, so that its nodes are with another by then.
-// One that has left names the members, for a node that was away while all that it knows were replaced.
 func (s *Server) ping(context.Context, request) (reply, error) {
 	status := s.log.Status()
 	if status.Recovering || status.Outpaced {
 		return reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	r := reply{Encoded: encodeNumbers(excuse(status))}
-	if !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name }) {
-		r.Voters = addressesOf(status.Peers)
-	}
-	return r, nil
+	return reply{Encoded: encodeNumbers(excuse(status))}, nil
 }
 
 func (s *Server) probe(ctx context.Context, req request) (reply, error) {
@@ -197,7 +193,7 @@ func (s *Server) probe(ctx context.Context, req request) (reply, error) {
 	}
 	head, err := s.standing.ask(ctx, gatherTime)
 	status := s.log.Status()
-	numbers := encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset))
+	numbers := encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.SeatedAt)
 	return reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}, err
 }
 
@@ -228,10 +224,6 @@ func nearestFirst(status voter.Status) []address {
 	if len(peers) == 0 || peers[0].Name != status.Name {
 		return nil
 	}
-	return addressesOf(peers)
-}
-
-func addressesOf(peers []voter.Peer) []address {
 	addresses := make([]address, len(peers))
 	for i, p := range peers {
 		addresses[i] = address{Region: p.Region, Addr: p.Addr}

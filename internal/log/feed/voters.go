@@ -40,6 +40,8 @@ type voters struct {
 	mu     sync.Mutex    // guards the fields below
 	ranked []*voterState // nearest first; never empty
 	chosen choice
+	// seatedAt is the voter.Status.SeatedAt of those in ranked, or zero if no voter has said.
+	seatedAt uint64
 	// entrusted holds the voters that may have proposals of this node, by address. Each context ends at their recall.
 	entrusted  map[string]choice
 	recalledAt time.Time
@@ -211,7 +213,7 @@ func (v *voters) excuse(addr string, delay time.Duration) {
 
 // learn takes the log's membership from a voter that has just confirmed the commit index. The order is
 // taken only from this region's voter, which measures the distances that matter here.
-func (v *voters) learn(via string, members []address) {
+func (v *voters) learn(via string, members []address, seatedAt uint64) {
 	if len(members) == 0 {
 		return
 	}
@@ -238,19 +240,8 @@ func (v *voters) learn(via string, members []address) {
 			ranked[i] = v.ranked[known]
 		}
 	}
-	v.ranked = ranked
+	v.ranked, v.seatedAt = ranked, seatedAt
 	v.choose()
-}
-
-// consider adds voters to search among, on the word of one that can confirm nothing.
-func (v *voters) consider(members []address) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, m := range members {
-		if v.index(m.Addr) < 0 {
-			v.ranked = append(v.ranked, &voterState{addr: m.Addr})
-		}
-	}
 }
 
 // Voters returns the addresses of the log's voters as last heard, nearest first.

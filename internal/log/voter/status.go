@@ -52,6 +52,8 @@ type Status struct {
 	Hauling bool
 	// Reseated is set once the members have ever changed.
 	Reseated bool
+	// SeatedAt is the index of the Raft entry that made the members what they are, or zero if only the config names them.
+	SeatedAt uint64
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
 }
@@ -91,6 +93,7 @@ func (c *core) publishStatus() {
 		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
+		SeatedAt: c.roster.Index,
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

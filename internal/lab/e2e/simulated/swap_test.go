@@ -9,23 +9,51 @@ import (
 	"quillhouse.example/pemba/internal/log/voter"
 )
 
-func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) { missSwap(t, false) }
-
-func TestANodeThatMissesASwapFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
-	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", func(t *testing.T) { missSwap(t, true) })
+// missedSwap is what else happens while the first node is cut off, and the only voter is swapped.
+type missedSwap struct {
+	nodes                                         int
+	restartBefore, restartAfter, stop, restartNew bool
 }
 
-func missSwap(t *testing.T, stopOld bool) {
-	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) {
+	for name, swap := range map[string]missedSwap{
+		"from the old one":                         {nodes: 1},
+		"from the old one, restarted before":       {nodes: 1, restartBefore: true},
+		"from the old one, restarted after":        {nodes: 1, restartAfter: true},
+		"from another node":                        {nodes: 2, stop: true},
+		"from another node that has a later epoch": {nodes: 2, stop: true, restartNew: true},
+	} {
+		t.Run(name, swap.run)
+	}
+}
+
+func TestTheOnlyNodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
+	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", missedSwap{nodes: 1, stop: true}.run)
+}
+
+func (s missedSwap) run(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: s.nodes, Cells: s.nodes, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
 		away, old := cluster.Nodes[0], cluster.Voters[0]
+		restartIf := func(wanted bool, p *testcluster.Process) {
+			if wanted {
+				p.Stop()
+				p.Start()
+				time.Sleep(5 * time.Second)
+			}
+		}
 		away.Client().MustWriteSchema(testcluster.LedgerSchema)
-		heal := cutFromVoters(cluster, away)
+		cutFromVoters(cluster, away)
+		restartIf(s.restartBefore, old)
 		fresh := cluster.ListVoter("fresh", "fresh", old.Region, nil)
+		heal := cutFromVoters(cluster, away)
 		fresh.Start()
 		if err := cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat, Remove: old.Name}); err != nil {
 			t.Fatal(err)
 		}
-		if time.Sleep(10 * time.Second); stopOld {
+		time.Sleep(10 * time.Second)
+		restartIf(s.restartAfter, old)
+		restartIf(s.restartNew, fresh)
+		if s.stop {
 			old.Stop()
 		}
 		heal()

@@ -1,0 +1,54 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/platform/mesh"
+)
+
+func TestOnlyALaterChangeOfTheAskersOwnVotersIsTold(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		asker := c.nodes[0]
+		own := asker.knownMembers()
+		if own.SeatedAt == 0 {
+			c.Fatal("the node does not know how recent its voters are")
+		}
+		for _, addr := range []string{"us-east", c.nodes[1].name} {
+			for _, req := range []membersRequest{own, {own.Cluster, own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
+				named, err := mesh.Call[membersRequest, []string](c.Context(), asker.endpoint, addr, membersMethod, req)
+				if err != nil || len(named) != 0 {
+					c.Errorf("%s answers %+v with %v, %v", addr, req, named, err)
+				}
+			}
+		}
+	})
+}
+
+func TestALeadToAnotherClusterNeitherMovesNorStopsANode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const own, foreign = "us-east", "eu-west"
+		c := &cluster{T: t, network: mesh.NewMemory(), regions: map[string]string{}, voters: map[string]*voter.Voter{}, kill: map[string]func(){}}
+		for _, name := range []string{own, foreign} {
+			c.addVoter(name, []voter.Member{{Name: name, Region: name, Addr: name}})
+		}
+		n := c.addNode("node", own)
+		time.Sleep(5 * time.Second)
+		c.expectFresh(time.Second, n)
+
+		peer := c.listen("peer", own)
+		defer peer.Close()
+		mesh.Handle(peer, membersMethod, func(context.Context, membersRequest) ([]string, error) { return []string{foreign}, nil })
+		n.AskPeers(func() []string { return []string{"peer"} })
+		c.kill[own]()
+		time.Sleep(20 * time.Second)
+		if n.Err() != nil || n.fresh() || !slices.Equal(n.Voters(), []string{own}) {
+			t.Errorf("the node has the voters %v, is fresh: %t, and has stopped with %v", n.Voters(), n.fresh(), n.Err())
+		}
+	})
+}
