@@ -54,6 +54,7 @@ type Client struct {
 	limit         atomic.Pointer[func() int]
 	beside        atomic.Pointer[voter.Voter]
 	applied       atomic.Pointer[func() tuple.Revision]
+	observer      atomic.Pointer[func(Attempt)]
 }
 
 // Connect starts to follow the log and to prove freshness. It does not wait for a voter.

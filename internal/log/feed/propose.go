@@ -31,6 +31,7 @@ func (c *Client) Propose(ctx context.Context, p change.Proposal) (tuple.Revision
 // Commit commits a proposal and returns its receipt, once nodes everywhere should have it.
 //
 // After change.ErrConflict or change.ErrTooOld the proposal has not been and never will be committed.
+// The first may come as a change.ConflictError, which says at which revision to try again.
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
 func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
 	weight := voter.WeightBytes(&p)
@@ -51,6 +52,9 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 	}
 	sent := time.Now()
 	receipt, resent, err := c.send(bounded, &p)
+	if observe := c.observer.Load(); observe != nil {
+		(*observe)(Attempt{Proposal: p, Sent: sent, Answered: time.Now(), Err: err})
+	}
 	if err == nil || definite(err) && !errors.Is(err, change.ErrBusy) {
 		c.doors[lane].deliver(weight, sent, receipt.Revision)
 	} else {
@@ -72,6 +76,16 @@ func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt,
 		return change.Receipt{}, err
 	}
 }
+
+// Attempt is a proposal that has passed the door, and what became of it.
+type Attempt struct {
+	change.Proposal
+	Sent, Answered time.Time
+	Err            error
+}
+
+// Observe shows every attempt from now on to a test that must tell why a write was slow.
+func (c *Client) Observe(observe func(Attempt)) { c.observer.Store(&observe) }
 
 // ProposeTo has proposals go straight to the log's only voter, which is in this process. A call would cost a third of the write.
 func (c *Client) ProposeTo(only *voter.Voter) {

@@ -42,6 +42,20 @@ func TestAWriteWhoseAnswerIsLostIsCommittedOnce(t *testing.T) {
 	})
 }
 
+func TestAConflictNamesARevisionThatHoldsTheRival(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		for _, n := range c.nodes {
+			stale := n.proposal(0)
+			stale.Reads = []tuple.Filter{{ResourceType: "doc"}}
+			rival := c.write(c.nodes[0])
+			_, err := n.Propose(c.Context(), stale)
+			if conflict, _ := errors.AsType[change.ConflictError](err); conflict.Revision < rival || conflict.Revision >= c.write(n) {
+				c.Errorf("%s was told %#v, and the rival is at revision %d", n.name, err, rival)
+			}
+		}
+	})
+}
+
 func TestRefusalsKeepTheirIdentity(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		n := c.nodes[0]

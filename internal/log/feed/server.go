@@ -237,6 +237,9 @@ func (s *Server) propose(ctx context.Context, req request) (reply, error) {
 		return reply{}, fault.Unavailable("this node is too old for the cluster's format: upgrade it")
 	}
 	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
+	if errors.Is(err, change.ErrConflict) {
+		return reply{}, change.ConflictError{Revision: s.log.Checkpoint().Revision}
+	}
 	r := reply{Revision: receipt.Revision, Encoded: encodeNumbers(uint64(receipt.Result))}
 	if err == nil && !s.alone() {
 		s.holdAcknowledgement(ctx, receipt.Revision)

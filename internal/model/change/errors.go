@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // Refusal is an answer of the log that asking again, or asking another voter, would not change.
@@ -36,8 +37,19 @@ const (
 // KeyReusedReason is the reason that clients see for ErrKeyReused. SpiceDB has none like it.
 const KeyReusedReason = "IDEMPOTENCY_KEY_REUSED"
 
-// refusalKey is the item of a fault's metadata that holds a Refusal.
-const refusalKey = "log_refusal"
+// These items of a fault's metadata hold a Refusal, and a ConflictError's revision.
+const refusalKey, revisionKey = "log_refusal", "log_revision"
+
+// ConflictError is ErrConflict with a committed revision that includes whatever spoilt the proposal.
+// An earlier release neither sends the revision nor reads it.
+type ConflictError struct{ Revision tuple.Revision }
+
+func (ConflictError) Error() string { return ErrConflict.Error() }
+
+// Unwrap returns the error as it reaches another process, and ErrConflict.
+func (c ConflictError) Unwrap() []error {
+	return []error{fault.From(ErrConflict).With(revisionKey, strconv.FormatUint(uint64(c.Revision), 10)), ErrConflict}
+}
 
 func (r Refusal) Error() string { return r.describe().Message }
 
@@ -66,9 +78,12 @@ func (r Refusal) describe() *fault.Error {
 	}
 }
 
-// Restore returns the Refusal of which err is a copy made by a call between processes, or else err itself.
+// Restore returns the Refusal or ConflictError of which err is a copy made by a call between processes, or else err itself.
 func Restore(err error) error {
 	if copied, ok := errors.AsType[*fault.Error](err); ok {
+		if n, parseErr := strconv.ParseUint(copied.Metadata[revisionKey], 10, 64); parseErr == nil {
+			return ConflictError{Revision: tuple.Revision(n)}
+		}
 		if n, parseErr := strconv.ParseUint(copied.Metadata[refusalKey], 10, 8); parseErr == nil {
 			return Refusal(n)
 		}

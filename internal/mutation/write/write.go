@@ -46,6 +46,7 @@ const (
 // Graph reads relationships at snapshots. *replica.Replica implements it.
 type Graph interface {
 	Head() *replica.Snapshot
+	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Sync(context.Context) (*replica.Snapshot, error)
 	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
@@ -84,13 +85,14 @@ type attempt struct {
 }
 
 // commit calls prepare at newer and newer snapshots, until the log commits its proposal or it fails at a
-// current one: any but the first, since those hold every write acknowledged before the request arrived.
+// current one, which is known to hold every write acknowledged before the request arrived.
 // An attempt is repeated only after a definite rejection: a write whose outcome is unknown
 // could, if repeated, undo a later one.
 func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := time.Now(), w.graph.Head()
 	began := snap.Time
 	var ticket uint64 // that the log has been shown
+	current := false
 	grace := w.graceOf(ctx, named)
 	defer grace.end()
 	for try := 0; try < minAttempts || time.Since(arrived) < contendTime; try++ {
@@ -111,17 +113,20 @@ func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare f
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
-			receipt, err := w.offer(ctx, &a)
+			var receipt change.Receipt
+			receipt, err = w.offer(ctx, &a)
 			switch noRoom := errors.Is(err, change.ErrNoRoom); {
-			case noRoom && try > 0:
+			case noRoom && current:
 				return w.refuse(ctx, &a, ticket, err)
 			case !noRoom && !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld):
 				return receipt, err
 			}
-		} else if try > 0 {
+		} else if current {
 			return w.refuse(ctx, &a, ticket, err)
 		}
-		if snap, err = w.newer(ctx, try, named); err != nil {
+		conflict, _ := errors.AsType[change.ConflictError](err)
+		current = conflict.Revision == 0
+		if snap, err = w.newer(ctx, try, conflict.Revision, named); err != nil {
 			return change.Receipt{}, err
 		}
 	}
@@ -141,14 +146,19 @@ func (w *Writer) propose(ctx context.Context, p change.Proposal) (change.Receipt
 	return receipt, err
 }
 
-// newer returns a current snapshot for the attempt after the given one.
-func (w *Writer) newer(ctx context.Context, try int, named change.Idempotency) (*replica.Snapshot, error) {
+// newer returns a snapshot for the attempt after the given one. If the log has not said at which revision it rejected
+// that, the snapshot is a current one. Asking for one takes as long as an attempt.
+func (w *Writer) newer(ctx context.Context, try int, rejectedAt tuple.Revision, named change.Idempotency) (snap *replica.Snapshot, err error) {
 	bounded, cancel := context.WithTimeout(ctx, syncTimeout)
 	defer cancel()
 	if try > 0 {
 		pause.For(bounded, rand.N(min(firstBackoff<<min(try, minAttempts), maxBackoff)))
 	}
-	snap, err := w.graph.Sync(bounded)
+	if rejectedAt != 0 {
+		snap, err = w.graph.Await(bounded, rejectedAt)
+	} else {
+		snap, err = w.graph.Sync(bounded)
+	}
 	if err != nil && ctx.Err() == nil {
 		return nil, fault.Unavailable("%s: this node could not catch up with the log: %v", named.Unwritten(), err)
 	}
