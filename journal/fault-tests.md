@@ -614,7 +614,7 @@ The judge's two failures had three causes.
 - A `voter remove` lost its leader but took effect. Its repeats said that there was no such voter, which the judge took for a failure.
 
 Seed 1582 of `TestSeeds` fails in about one run of six, and in none of 24 on 2f9c8f3: a write took 3.1 s after the leader was killed, where 3 s are allowed. A trace showed that the log took writes again after 0.74 s.
-The test times a write of the schema, and that lost two attempts to the load's own schemas, so it was [replaced](bugs/election-timed-with-rival-schemas.md).
+The test times a write of the schema, and that lost two attempts to the load's own schemas, so it was replaced by a looser one. That was wrong: [the node was at fault](bugs/retry-takes-two-trips.md), and the first test is [back](bugs/election-timed-with-rival-schemas.md).
 
 The judge allows two things that concern rows which expire between a request's read and its commit. A partial deletion may then count fewer than its limit, and an undo may judge expiry at any time during its call.
 
@@ -626,7 +626,7 @@ The judge allows two things that concern rows which expire between a request's r
 | `pemba chaos --for 60m --seed 2`, on eight cores | e8a3d59 | One of 293 faults failed, by [a mistake of the test](bugs/chaos-blamed-a-flood-for-a-handover.md) |
 | The same, with that mended | 8e4d86c | No promise was broken in 287 faults, with 1.2 million checks compared. That commit lacks the last fixes to the voters, Watch and full disks |
 | 125 seeds each of `TestStorageSeeds` and `TestSkeletonSeeds` | e8a3d59 | All passed |
-| About 128 seeds each of `TestSeeds`, `TestVoterSeeds` and `TestCostSeeds` | 3e79e00 | Two failed, by [a mistake of the test](bugs/election-timed-with-rival-schemas.md) |
+| About 128 seeds each of `TestSeeds`, `TestVoterSeeds` and `TestCostSeeds` | 3e79e00 | Two failed: one by [slow retries](bugs/retry-takes-two-trips.md), and one by [a mistake of the test](bugs/election-timed-with-rival-schemas.md) |
 | About 497 seeds each of those and `TestMoveSeeds` | 3619180 | One failed, as below |
 | The judge: six runs, three of them from 0d57b4c | 3619180 | Two passed. Four failed on undo alone, as below |
 | 24 of the earlier testers' scripts, for the parts that had changed | 3619180 | All passed |
@@ -634,6 +634,6 @@ The judge allows two things that concern rows which expire between a request's r
 The judge holds an undo to the rule as it was before [lifted bans were counted](bugs/undo-part-of-a-change-drops-ban.md), and has not been brought up to date.
 In all 15 commits that it faulted, the undo had skipped rows that the old rule restores, and had changed none that it leaves. Seven more were previews, refusals or empty undos, whose rows were not examined.
 
-In seed 5230 of `TestSeeds`, a write of the schema took 3.3 s after the leader was killed, where 3 s are allowed. An import committed meanwhile, and may have held it back. That was not traced. It then passed 8 runs of 8, and failed 1 of 8 on the product of e8a3d59.
+In seed 5230 of `TestSeeds`, a write of the schema took 3.3 s after the leader was killed, where 3 s are allowed. An import committed meanwhile, but a later trace cleared it. The cause was that [each retry took two trips](bugs/retry-takes-two-trips.md), which is fixed.
 
 Reading the code behind a promise again found far more than random faults did. Most finds were in `--accept-loss` and in changes of the voters, and each of the first three testers of those found a way round the fixes before. The fourth, with 20 minutes, found none.

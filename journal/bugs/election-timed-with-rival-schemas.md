@@ -1,19 +1,23 @@
-# The simulation blamed faults for time lost to rival schemas
+# The simulation's timed writes lost to rival schemas
 
-State: fixed. The tests were wrong.
+State: fixed. The node was at fault after an election, and the test was wrong in a flood.
 
 **Found by** seeds 1582 and 4029 of `TestSeeds`, and 4019 of `TestCostSeeds`. The first failed about one run in six, and the others nearly always.
 
 **How it showed.** One write took 3.1 to 3.5 s after the leader was killed, or beside a flood, where 3 s are allowed.
 
-**Cause.** These faults show that the log takes writes by timing one. Traces showed that the log did, within 1.1 s. But each time two of the load's schemas were saved first, and each sent the timed write back to be evaluated again, as promise W4 says.
-The third attempt holds rivals back, and succeeded.
+**Cause.** These faults show that the log takes writes by timing one. Two or three of the load's schemas were saved first, and each sent the timed write back to be evaluated again, as promise W4 says.
+After an election that took too long only because [each retry took two trips](retry-takes-two-trips.md). In a flood each attempt also queues for about a second, as docs/log.md says, so three or four cannot fit in 3 s.
 
-**Fix.** The write must still succeed, and the load, the seeds and the limits are the same. Only if two rival schemas came between the node's snapshot and the write does the limit bound each of its three attempts. Otherwise it is the old test.
+**Fix.** The node's retries were mended, and every fault but the flood has its first test again, unchanged.
+In the flood, the node reports each attempt of the timed write. The 3 s begin again only at a rejection that came within them, and only if the log has a schema between that attempt's snapshot and the rejection.
+No schema counts twice. As under the old deadline, an attempt must leave the node within 2 s. The load and the seeds are the same.
 
-**Tried.** Letting any saved schema begin the time again was too loose: a reviewer (a model) made writes late on purpose, and 5 of 23 passed. Counting only the schemas that were sent after the fault mended seed 1582 alone: in 4029 one of them had waited through the election. Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
+**Tried.**
 
-**Review.** A reader (a model) found this as strict with fewer than two rivals, and looser with two. The test counts schemas, not attempts, so a write that is stuck on its own node while two are saved elsewhere may take up to three times the limit.
-It accepted the test with that said. To close the gap the node would have to tell its attempts.
+- Three earlier tests counted the schemas that were saved meanwhile, in every fault, and not the node's attempts. A reader (a model) showed that a write which was stuck on its own node could then take three times the limit.
+- Timing a write of relationships would not do, since a new schema sends that back too. Holding the load's schemas back would change the workload.
+- After a change of schema the log rejects all of a flood's queued writes and makes no records, so the node's window is not aged, and an attempt's wait grows from 0.6 s to 1.5 s.
+  Ageing it at rejections held that to about 0.9 s, but the first test still failed 4019 in 9 runs of 16, on a fourth attempt. That change was not kept.
 
-**Test.** The three seeds pass. With elections made to take 3 s, `TestSeeds` still fails.
+**Test.** The three seeds pass. With the timed write stalled on its node for 2.1 s, before its first attempt or its second, 4019 fails.

@@ -87,12 +87,6 @@ type clientRecord struct {
 	listings []*listing
 	repeated []*repeated
 	tokens   []*v1.ZedToken
-	schemas  []savedSchema
-}
-
-type savedSchema struct {
-	revision tuple.Revision
-	at       time.Time
 }
 
 func (r *clientRecord) token(random *rand.Rand, amongLast int) *v1.ZedToken {
@@ -160,10 +154,6 @@ func (w *world) send(op *write, client *testcluster.Client, timeout time.Duratio
 }
 
 func (w *world) writeSchema(client *testcluster.Client, n int) error {
-	return w.sendSchema(client, w.newSchema(n))
-}
-
-func (w *world) newSchema(n int) *write {
 	text := fmt.Sprintf(schemaText, n, []string{"+", "+", "&"}[n%3])
 	if w.storage != nil {
 		text = withGuests(w.storage.laidOut(text))
@@ -171,7 +161,7 @@ func (w *world) newSchema(n int) *write {
 	if w.mesh != nil {
 		text += withAides(w.mesh.schema())
 	}
-	return &write{schema: text}
+	return w.sendSchema(client, &write{schema: text})
 }
 
 func (w *world) sendSchema(client *testcluster.Client, op *write) error {
@@ -179,11 +169,6 @@ func (w *world) sendSchema(client *testcluster.Client, op *write) error {
 		reply, err := client.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: op.schema})
 		return reply.GetWrittenAt(), err
 	})
-	if op.err == nil {
-		w.record.mu.Lock()
-		defer w.record.mu.Unlock()
-		w.record.schemas = append(w.record.schemas, savedSchema{op.revision(), time.Now()})
-	}
 	return op.err
 }
 

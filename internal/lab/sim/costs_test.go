@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -51,13 +51,17 @@ func (w *world) calm() {
 // expectService requires, of the nodes that a fault spares, that each takes a write within a limit and refuses no plain
 // check in the time that a proof could lapse.
 func (w *world) expectService(spared processes, limit time.Duration) {
+	w.expectServiceBy(spared, func(client *testcluster.Client) { w.expectWrite(client, limit) })
+}
+
+func (w *world) expectServiceBy(spared processes, expectWrite func(*testcluster.Client)) {
 	began := time.Now()
 	var writers sync.WaitGroup
 	targets := map[string]bool{}
 	for _, p := range spared {
 		client := w.clients[slices.Index(w.Nodes, p)]
 		targets[client.Conn.Target()] = true
-		writers.Go(func() { w.expectWrite(client, limit) })
+		writers.Go(func() { expectWrite(client) })
 	}
 	writers.Wait()
 	time.Sleep(time.Until(began.Add(maxStaleness + 2*time.Second)))
@@ -73,13 +77,42 @@ func (w *world) expectService(spared processes, limit time.Duration) {
 
 // expectWrite deletes what never exists, which the record of the clients need not explain.
 func (w *world) expectWrite(client *testcluster.Client, limit time.Duration) {
-	const attempts = 3 // The last holds rivals back.
-	ctx, cancel := context.WithTimeout(w.Context(), attempts*limit)
+	ctx, cancel := context.WithTimeout(w.Context(), limit)
 	defer cancel()
-	took, err := w.timeWrite(client, time.Now(), func() (*v1.ZedToken, error) {
-		return client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0"))
+	if _, err := client.Write(ctx, testcluster.Delete("receipt:never#owner@user:0")); err != nil {
+		w.Errorf("%s took no write within %v: %v", client.Conn.Target(), limit, err)
+	}
+}
+
+// expectWriteInFlood is expectWrite for a log in which each attempt queues for about a second, and so do the clients' schemas.
+// The limit begins again only when the node has been told that this very write was rejected, and the log shows a schema
+// that came after the attempt's snapshot and before the rejection. No schema counts twice.
+func (w *world) expectWriteInFlood(client *testcluster.Client, limit time.Duration) {
+	const tripTime = time.Second // A node gives up on a write that is still at its door so long before the deadline.
+	updates, attempts := testcluster.Delete("receipt:never#owner@user:0"), make(chan feed.Attempt, 100)
+	w.Nodes[slices.Index(w.clients, client)].Node.Feed.Observe(func(a feed.Attempt) {
+		if a.Author != flooder && len(a.Updates) == 1 && a.Updates[0].Delete && a.Updates[0].Key == updates[0].Key {
+			attempts <- a
+		}
 	})
-	if err != nil || took > limit {
+	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+	defer cancel()
+	began := time.Now()
+	_, err := client.Write(ctx, updates)
+	done := time.Now()
+	time.Sleep(60 * time.Millisecond) // The record of the log is at most one retry behind.
+	var counted tuple.Revision
+	for len(attempts) > 0 {
+		a := <-attempts
+		if waited := a.Sent.Sub(began); waited > limit-tripTime {
+			w.Errorf("%s kept a write waiting for %v", client.Conn.Target(), waited)
+		}
+		conflict, _ := errors.AsType[change.ConflictError](a.Err)
+		if a.Answered.Sub(began) <= limit && w.log.hasSchema(max(a.ReadAt, counted), conflict.Revision) {
+			began, counted = a.Answered, conflict.Revision
+		}
+	}
+	if took := done.Sub(began); err != nil || took > limit {
 		w.Errorf("%s took no write within %v: %v after %v", client.Conn.Target(), limit, err, took)
 	}
 }
@@ -157,11 +190,13 @@ func (w *world) cutTwoRegions() func() {
 	return heal
 }
 
+const flooder = "flood"
+
 // floodWrites has another key offer three or ten times what the log takes, through two nodes.
 func (w *world) floodWrites() func() {
 	const perSecond = 100
 	w.calm()
-	body := change.Body{Kind: change.Write, Author: "flood", Metadata: []byte(strings.Repeat("x", 7<<10)), Updates: testcluster.Delete("receipt:never#owner@user:0")}
+	body := change.Body{Kind: change.Write, Author: flooder, Metadata: []byte(strings.Repeat("x", 7<<10)), Updates: testcluster.Delete("receipt:never#owner@user:0")}
 	for _, p := range w.Nodes {
 		p.Node.Feed.SetWriteLimit(func() int { return perSecond * voter.WeightBytes(&change.Proposal{Body: body}) })
 	}
@@ -185,7 +220,7 @@ func (w *world) floodWrites() func() {
 		})
 	}
 	time.Sleep(3 * time.Second)
-	w.expectService(w.Nodes, 3*time.Second)
+	w.expectServiceBy(w.Nodes, func(client *testcluster.Client) { w.expectWriteInFlood(client, 3*time.Second) })
 	stop()
 	writers.Wait()
 	if rate := float64(saved.Load()) / time.Since(began).Seconds(); rate < 0.8*perSecond || refused.Load() == 0 {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
@@ -177,13 +176,8 @@ func (w *world) crashLeader() func() {
 	time.Sleep(maxStaleness)
 	client, began := pick(w.random, w.clients...), time.Now()
 	restart := w.crash(w.leader())
-	took, err := w.timeWrite(client, began, func() (*v1.ZedToken, error) {
-		op := w.newSchema(1 << 28)
-		err := w.sendSchema(client, op)
-		return op.token, err
-	})
-	if err != nil || took > 3*time.Second {
-		w.Errorf("a write took %v after the leader was killed (%v)", took, err)
+	if err := w.writeSchema(client, 1<<28); err != nil || time.Since(began) > 3*time.Second {
+		w.Errorf("a write took %v after the leader was killed (%v)", time.Since(began), err)
 	}
 	time.Sleep(maxStaleness)
 	w.record.mu.Lock()
@@ -194,25 +188,6 @@ func (w *world) crashLeader() func() {
 		}
 	}
 	return restart
-}
-
-// timeWrite returns the time that a write took. If two rival schemas came between its node's snapshot and it, it had to be
-// made three times, and it is the longest of those that counts. The third holds rivals back.
-func (w *world) timeWrite(client *testcluster.Client, began time.Time, write func() (*v1.ZedToken, error)) (time.Duration, error) {
-	head := w.Nodes[slices.Index(w.clients, client)].Node.Replica.Head().Revision
-	token, err := write()
-	if err != nil {
-		return time.Since(began), err
-	}
-	w.record.mu.Lock()
-	defer w.record.mu.Unlock()
-	rivals := slices.DeleteFunc(slices.Clone(w.record.schemas), func(s savedSchema) bool {
-		return s.revision <= head || s.revision >= testcluster.Revision(token)
-	})
-	if len(rivals) < 2 {
-		return time.Since(began), nil
-	}
-	return max(rivals[0].at.Sub(began), rivals[1].at.Sub(rivals[0].at), time.Since(rivals[1].at)), nil
 }
 
 func (w *world) partition() func() {

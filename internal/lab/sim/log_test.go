@@ -82,6 +82,18 @@ func (l *logRecord) last() tuple.Revision {
 	return l.head
 }
 
+// hasSchema reports whether a schema was committed after one revision and by another.
+func (l *logRecord) hasSchema(after, through tuple.Revision) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for revision := after + 1; revision <= through; revision++ {
+		if l.records[revision].Kind == change.Schema {
+			return true
+		}
+	}
+	return false
+}
+
 // through returns the records up to a revision, each at the index of its revision.
 func (l *logRecord) through(last tuple.Revision) []change.Record {
 	l.mu.Lock()
