@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -97,6 +98,31 @@ func TestKeysChangeWithoutRestart(t *testing.T) {
 		save(t, path, "")
 		time.Sleep(2 * pollInterval)
 		expect(t, keys, "Bearer new", read, codes.PermissionDenied)
+	})
+}
+
+func TestARemovalTakesEffectWhileTheFileGoesOnChanging(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := save(t, filepath.Join(t.TempDir(), "keys"), "web read-write old\n")
+		keys, err := NewKeyring("", path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		time.Sleep(pollInterval / 2)
+		for i := range 10 {
+			save(t, path, fmt.Sprintf("web read-write secret-%d\n", i))
+			time.Sleep(pollInterval)
+			if i > 0 {
+				expect(t, keys, "Bearer old", read, codes.PermissionDenied)
+			}
+			if i > 1 {
+				expect(t, keys, fmt.Sprint("Bearer secret-", i-2), read, codes.PermissionDenied)
+			}
+			if i%2 == 1 {
+				expect(t, keys, fmt.Sprint("Bearer secret-", i), write, codes.OK)
+			}
+		}
 	})
 }
 

@@ -72,9 +72,9 @@ func NewKeyring(secret, path string) (*Keyring, error) {
 // FileErrors returns what is wrong with the key file now.
 func (r *Keyring) FileErrors() FileErrors { return *r.errors.Load() }
 
-// Run follows changes to the key file until ctx ends. A change takes effect once two reads in a row agree,
-// so that a half-written file does not. A key is valid only while a good line is known to give it, so
-// no mistake elsewhere in the file can keep a removed key alive.
+// Run follows changes to the key file until ctx ends. A change takes effect at the read after the one that
+// first sees it, so that its writer has time to finish, even if the file has changed again by then. A key is valid
+// only while a good line is known to give it, so no mistake elsewhere in the file can keep a removed key alive.
 func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 	if r.path == "" {
 		return
@@ -89,7 +89,7 @@ func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
 		case <-ticker.C:
 		}
 		file := previous.reread(r.path)
-		if file.equal(previous) && !file.equal(applied) {
+		if !previous.equal(applied) && !file.equal(applied) {
 			applied = file
 			if keys, bad := r.load(file); bad.Count > 0 {
 				log.Error("the key file has errors, and only its good lines count", "keys", keys, "error", bad.Summary)
