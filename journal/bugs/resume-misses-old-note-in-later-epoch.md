@@ -9,7 +9,7 @@ The new command's `--resume`, on the same machine and with the rows in another o
 
 **Cause.** 0d57b4c names its note after the issuer in a token, which now changes with each epoch. The new command looked only under the cluster's own name, so the [earlier fix](resume-old-note-other-rows.md) never saw the note.
 
-**Fix.** The command asks ReadSchema for the names of the last 128 epochs. A resumed run takes up a note in doubt under any of them, and any other run removes those, as it replaces its own.
+**Fix.** The command asks ReadSchema for the names of the last 128 epochs. A resumed run takes up a note in doubt under any of them, and any other run [sets those aside](other-job-erases-old-doubt.md), as it does its own.
 Beside it, an old run that had itself been resumed, and had committed, is now told its token. It was told only that its rows may have had another order.
 
 **Tried and dropped.** Treating every old note in the directory as a doubt needs no header, but a note for other files or another cluster would then stop every resumed run.

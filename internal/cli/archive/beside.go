@@ -52,7 +52,8 @@ func (l *ledger) setDoubtAside() error {
 	return errors.Join((&ledger{file: file}).noteDoubt(l.load, true), file.Close(), syncDir(filepath.Dir(l.path)))
 }
 
-// doubtsBeside returns the loads that the ledgers beside one have in doubt. It fails if any is in use.
+// doubtsBeside returns the loads that the ledgers beside one have in doubt, with a zero one for a run of an earlier
+// release. It fails if any is in use.
 func doubtsBeside(path string) (loads []loading.ID, _ error) {
 	dir := filepath.Dir(path)
 	entries, err := os.ReadDir(dir)
@@ -63,40 +64,38 @@ func doubtsBeside(path string) (loads []loading.ID, _ error) {
 		if !strings.HasPrefix(entry.Name(), filepath.Base(path)+"-") {
 			continue
 		}
-		load, err := doubtIn(filepath.Join(dir, entry.Name()))
+		load, inDoubt, err := doubtIn(filepath.Join(dir, entry.Name()))
 		if err != nil && !errors.Is(err, os.ErrNotExist) { // Its run may have just ended.
 			return nil, err
 		}
-		if load != (loading.ID{}) {
+		if inDoubt {
 			loads = append(loads, load)
 		}
 	}
 	return loads, nil
 }
 
-// doubtIn returns the load that a ledger has in doubt, or none.
-func doubtIn(path string) (none loading.ID, _ error) {
+// doubtIn returns the load that a ledger has in doubt, if it has any.
+func doubtIn(path string) (none loading.ID, inDoubt bool, _ error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return none, err
+		return none, false, err
 	}
 	defer file.Close()
 	if isLocked(file, syscall.LOCK_SH) {
-		return none, errRunning
+		return none, false, errRunning
 	}
 	info, err := file.Stat()
 	if err != nil || time.Since(info.ModTime()) > doubtLife {
-		return none, err
+		return none, false, err
 	}
 	text, err := io.ReadAll(file)
-	if l := parseLedger(text); l.inDoubt {
-		return l.load, err
-	}
-	return none, err
+	l := parseLedger(text)
+	return l.load, l.inDoubt, err
 }
 
 // chooseLedger returns the path of a run's ledger. Earlier releases named theirs after a token, and so have another
-// path in each epoch. A resumed run takes up the first of all that is in doubt, and any other run replaces them.
+// path in each epoch. A resumed run takes up the first of all that is in doubt, and any other run sets them aside.
 func chooseLedger(own string, others []string, resume bool) (string, error) {
 	for _, path := range slices.Concat([]string{own}, others) {
 		text, err := os.ReadFile(path)
@@ -105,7 +104,9 @@ func chooseLedger(own string, others []string, resume bool) (string, error) {
 			return path, nil
 		}
 		if inDoubt && path != own {
-			err = os.Remove(path)
+			if err = (&ledger{path: own, inDoubt: true}).setDoubtAside(); err == nil {
+				err = os.Remove(path)
+			}
 		}
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return "", err

@@ -85,6 +85,12 @@ func TestTheNoteOfAReleasedProgramIsFoundInAnyEpoch(t *testing.T) {
 			f.Resume = false
 			f.mustLoad(viewersOf(fmt.Sprint("afresh", laterEpochs), 2))
 			f.Resume = true
+			if _, err := f.load(viewersOf(fmt.Sprint("first", laterEpochs), 2)); !errors.Is(err, errUnknownRows) {
+				f.Errorf("%d epochs and another run later, the run gave %v", laterEpochs, err)
+			}
+			for _, note := range must.Get(filepath.Glob(filepath.Join(f.LedgerDir, "*"))) {
+				must.Do(os.Chtimes(note, time.Time{}, time.Now().Add(-doubtLife-time.Minute)))
+			}
 			f.mustLoad(viewersOf(fmt.Sprint("next", laterEpochs), 2))
 		}
 	})

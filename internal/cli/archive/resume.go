@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -50,7 +51,7 @@ func (r *run) nameLoad(ctx context.Context, p *pass) (loading.ID, error) {
 		err = fmt.Errorf("%w: the cluster imported the same rows at %s, and no note here says whether that was this run. "+
 			"If it was, the import is done. To import them again, leave --resume out", errCannotResume, token)
 	}
-	if err == nil && r.ledger.inDoubt {
+	if err == nil && (r.ledger.inDoubt || slices.Contains(r.ledger.doubted, loading.ID{})) {
 		err = errUnknownRows
 	}
 	if err != nil {

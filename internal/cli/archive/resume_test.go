@@ -243,7 +243,7 @@ func TestAReleasedRunThatWasItselfResumedIsToldOfItsCommit(t *testing.T) {
 }
 
 // resumeReleasedRun commits two rows as 0d57b4c would have, and revokes one. It then resumes with the rows in another order.
-func resumeReleasedRun(t *testing.T, keepNote bool) {
+func resumeReleasedRun(t *testing.T, keepNote bool, otherRuns ...[]string) {
 	const nonce, kept, revoked = "NONCE", "doc:plan#viewer@user:ana", "doc:plan#viewer@user:eve"
 	f := start(t, testSchema)
 	f.Overwrite = true
@@ -259,6 +259,9 @@ func resumeReleasedRun(t *testing.T, keepNote bool) {
 	load := loading.LoadID((&chunk{rows: []row{{text: kept}, {text: revoked}}}).settle(true), nonce)
 	must.Get(loading.Client{Conn: f.client.Conn}.Commit(t.Context(), loading.Commit{Load: load, Small: must.Get(proto.Marshal(small))}))
 	f.client.MustWrite(testcluster.Delete(revoked))
+	for _, rows := range otherRuns {
+		f.mustLoad(rows)
+	}
 	f.Resume = true
 	if _, err := f.load([]string{revoked, kept}); !errors.Is(err, errCannotResume) || f.client.MustAllow(wire.Latest(), revoked) {
 		t.Errorf("the run was committed again, with the error %v", err)
@@ -267,6 +270,10 @@ func resumeReleasedRun(t *testing.T, keepNote bool) {
 
 func TestAReleasedRunInDoubtIsNotCommittedAgainInAnotherOrder(t *testing.T) {
 	resumeReleasedRun(t, true)
+}
+
+func TestAReleasedRunStaysInDoubtAfterOthersWithItsFileNames(t *testing.T) {
+	resumeReleasedRun(t, true, viewersOf("menu", 2), viewersOf("memo", 2))
 }
 
 func TestAReleasedRunWithoutItsNoteIsNotCommittedAgainInAnotherOrder(t *testing.T) {
