@@ -168,14 +168,19 @@ func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*del
 	return round, nil
 }
 
+// justBefore returns the snapshot after a deletion's last round, or nil if a record comes too late to be its next.
+func (u *Undo) justBefore(ctx context.Context, r *change.Record, last *deletion) (*replica.Snapshot, error) {
+	if r.Time.UTC().Sub(last.time.UTC()) > maxRoundGap {
+		return nil, nil
+	}
+	return u.Replica.At(ctx, last.revision)
+}
+
 // continues reports whether a record is a deletion's next round: it soon removes something that the last round left.
 // Any other with the same request is a new decision, such as an offboarding that is meant this time.
 func (u *Undo) continues(ctx context.Context, r *change.Record, last *deletion) (bool, error) {
-	if r.Time.UTC().Sub(last.time.UTC()) > maxRoundGap {
-		return false, nil
-	}
-	then, err := u.Replica.At(ctx, last.revision)
-	if err != nil {
+	then, err := u.justBefore(ctx, r, last)
+	if then == nil || err != nil {
 		return false, err
 	}
 	for page := range slices.Chunk(r.Updates, getRows) {

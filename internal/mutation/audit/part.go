@@ -85,7 +85,7 @@ func (u *Undo) divisionOf(ctx context.Context, r *change.Record, deletions map[t
 	d, selected := deletions[*r.Filter]
 	continues := false
 	if d != nil && u.selection.picks(r) {
-		continues, err = u.continues(ctx, r, &d.deletion)
+		continues, err = u.mayContinue(ctx, r, &d.deletion)
 	}
 	if !continues {
 		d = new(division)
@@ -95,6 +95,17 @@ func (u *Undo) divisionOf(ctx context.Context, r *change.Record, deletions map[t
 	}
 	d.revision, d.time = r.Revision, r.Time
 	return d, err
+}
+
+// mayContinue reports whether a record soon follows a round that left any match. It need not remove that match:
+// it may take only rows that were written since, and leave the older ones to a later round.
+func (u *Undo) mayContinue(ctx context.Context, r *change.Record, last *deletion) (bool, error) {
+	then, err := u.justBefore(ctx, r, last)
+	if then == nil || err != nil {
+		return false, err
+	}
+	left, _, err := u.Replica.Scan(ctx, then, *r.Filter, "", 1)
+	return len(left) > 0, err
 }
 
 // divide adds a record to its change.

@@ -62,6 +62,25 @@ func TestTheRoundsOfAPartialDeletionAreUndoneTogether(t *testing.T) {
 	})
 }
 
+func TestARoundOfOnlyNewRowsDoesNotHideTheRoundsBeforeIt(t *testing.T) {
+	const ban, grant = "doc:plan#banned@user:ana", "doc:plan#viewer@user:ana"
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		plan := &v1.RelationshipFilter{ResourceType: "doc", OptionalResourceId: "plan"}
+		has := func(row string) bool { return c.MustAllow(wire.Latest(), row) }
+		c.MustWrite(testcluster.Touch(ban, grant))
+		deleteBy(t, c, plan, 1)
+		c.MustWrite(testcluster.Touch("doc:plan#banned@user:bob"))
+		request := trail.Request{First: deleteBy(t, c, plan, 1), Apply: true}
+		if has(ban) || !has(grant) {
+			t.Fatal("the rounds did not take the bans first")
+		}
+		request.Last = deleteBy(t, c, plan, 1)
+		if _, err := callTrail(t, c, trail.UndoMethod, request); status.Code(err) != codes.FailedPrecondition || has("doc:plan#view@user:ana") {
+			t.Errorf("the undo of the last two rounds gave %v", err)
+		}
+	})
+}
+
 func TestOneDocumentOrOneUserComesBackFromADeletion(t *testing.T) {
 	const bobsBan, anasMenu = "doc:plan#banned@user:bob", "doc:menu#viewer@user:ana"
 	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
