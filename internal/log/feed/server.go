@@ -139,13 +139,17 @@ func (s *Server) confirmOnce(ctx context.Context) error {
 }
 
 // pump moves committed records into the window: at once when the log is idle, and in batches when it is busy.
+// It skips a backlog that the window could not hold, such as a voter has once it has caught up, or new records
+// would wait behind it. A node that needs what was skipped reads it.
 func (s *Server) pump() {
 	var applied time.Time
+	backlogBytes := 0
 	for s.ctx.Err() == nil {
 		after := s.window.head()
 		if after == 0 {
 			after = s.skipToHead()
 		}
+		head := s.log.Checkpoint().Revision // Taken first, so that a good read shows that it is not being withheld.
 		records, last, err := s.log.Read(s.ctx, after, batchBytes)
 		switch {
 		case errors.Is(err, change.ErrTrimmed):
@@ -157,6 +161,10 @@ func (s *Server) pump() {
 			s.window.near.Store(s.alone())
 			applied = appliedBy(applied, len(records))
 			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
+			if backlogBytes += len(records); last >= head || backlogBytes > windowBytes {
+				backlogBytes = 0
+				s.window.add(batch{after: head, last: head})
+			}
 			s.gap.follow(s.log.Checkpoint())
 			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
 			if len(records) < batchBytes/2 && !s.alone() {
