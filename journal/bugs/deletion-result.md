@@ -1,6 +1,6 @@
 # A deletion's result was not true at its own revision
 
-State: fixed, but for the count of a repeat that comes after the history. X8.
+State: fixed, but for a keyed deletion's count during an upgrade. X8.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -8,12 +8,20 @@ Found by earlier tests and a reading of the journal and documents.
 
 **Cause.** The result was made at the snapshot that was read, and the proposal claimed nothing about expiry, or about the match that it left.
 
-**Fix.** A partial deletion rests on the first match that it leaves, as a precondition does. A deletion with rows that expire within two minutes is counted again at its record's time, from the log and the history, so that a repeat is answered alike.
-That takes a flag in the stored result, and so format 3. For rows that expire later, the log rejects the attempt if one has.
-Rejecting in every case was not tried: a deletion whose rows expire all the time would never commit.
+**Fix.** A partial deletion rests on the first match that it leaves, as a precondition does.
+A keyed proposal lists the expiries that fall within two minutes, and the leader takes those that its record's time has reached from the count before it stores that with the key. The first reply and every repeat are made from that one number.
+Without a key the log keeps no count, and the node subtracts them itself, by the record's time. For rows that expire later, the log rejects the attempt if one has.
+A partial deletion is also rejected if any write has changed a row whose expiry it lists, since that row may now last.
 
-**Cost.** Such a deletion reads its rows twice. If the second read fails, it returns UNAVAILABLE and says that it was saved. A repeat that comes after the history has gone gets the count as first read, and so does any deletion until format 3 is in force.
+**Tried.** The first fix counted again after the commit, from the history. A repeat that came after the history had gone got the count as first read: on real processes with a history of 2 s, 747 and then 975.
 
-**Tests.** `TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision` and `TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit` fail with the fix taken out. There was no script.
-`TestARepeatAfterTheHistoryHasTheFirstCount` is expected to fail. The true count is known only after the commit, so the log could keep it only with a second record, which was not tried.
+**Considered.** A second record with the true count would be missing whenever the node died between the two. Rejecting an attempt at every expiry would never commit a deletion whose rows expire all the time.
+
+**What is left.** A leader of an earlier release stores the count as it was sent, and its nodes give that to a repeat. So until format 3 is in force a keyed deletion has the count as first read, in every reply alike.
+The node cannot send the true count instead, since that depends on a time which the leader chooses afterwards.
+
+**Cost.** A new version of the proposal, under format 3, with 8 bytes for each such row. Without a key, such a deletion reads its record back. If that fails, it returns UNAVAILABLE and says that it was saved.
+
+**Tests.** `TestADeletionCountsWhatIsLiveAtItsCommit`, `TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision`, `TestARepeatAfterTheHistoryHasTheFirstCount` and `TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit` fail with the fix taken out.
+`TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade` is expected to fail. The run on real processes now gets equal replies, during an upgrade from 0d57b4c and after it.
 The simulation required the count to be the number of the record's updates, which was this bug. It now requires that number less the expired.

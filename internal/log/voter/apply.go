@@ -8,9 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // applied is what the committed entries add up to.
@@ -110,8 +108,8 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), sitting)
 	if len(c.pending) > 0 {
 		for i, id := range batch.IDs {
-			if p := c.pending[id]; p != nil {
-				c.settle(id, result{Receipt: change.Receipt{Revision: batch.After + 1 + tuple.Revision(i), Result: p.request.result}})
+			if c.pending[id] != nil {
+				c.settle(id, result{Receipt: batch.Receipt(i)})
 			}
 		}
 		for _, verdict := range batch.Verdicts {

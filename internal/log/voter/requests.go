@@ -29,9 +29,7 @@ type request struct {
 	Trim     *trim  `cbor:"2,keyasint,omitempty"`
 
 	prepared *sequence.Prepared
-	// result is the proposal's Result, on the voter that it was made at.
-	result uint32
-	// isWrite and author are set there too. No other kind is refused for the nodes' limit.
+	// isWrite and author are set on the voter that the proposal was made at. No other kind is refused for the nodes' limit.
 	isWrite bool
 	author  string
 	// weightBytes is set once the proposal has been decoded.

@@ -186,7 +186,7 @@ func (v *Voter) propose(ctx context.Context, p *change.Proposal, encoded []byte)
 	if err := v.checkRoom(p); err != nil {
 		return change.Receipt{}, err
 	}
-	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, result: p.Result, weightBytes: WeightBytes(p)}
+	id, level, keyed, r := p.ID, p.Format(), p.Keyed(), request{Proposal: encoded, weightBytes: WeightBytes(p)}
 	r.isWrite, r.author = p.Kind == change.Write, p.Author
 	if v.status.Load().Leader == v.config.Name {
 		r.prepareFrom(p)

@@ -80,7 +80,21 @@ type Proposal struct {
 	// Idempotency, if it has a key, makes the log remember Result for whoever repeats the request.
 	Idempotency
 	Result uint32
+	// Expiries holds those of relationships that Result counts, and that may expire before the commit. Like Result,
+	// they are sent only with a key. They need format.Level3.
+	Expiries []tuple.Time
 	Body
+}
+
+// ResultAt returns the Result of a proposal whose record has the given time, by which it counts nothing that has expired.
+func (p *Proposal) ResultAt(now tuple.Time) uint32 {
+	result := p.Result
+	for _, expiry := range p.Expiries {
+		if expiry <= now {
+			result--
+		}
+	}
+	return result
 }
 
 // Absent claims that no relationship matches a filter.

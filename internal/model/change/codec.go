@@ -13,11 +13,13 @@ import (
 // The first byte of every encoded record and proposal is version, or keyedVersion for a proposal with a key.
 // A proposal of a placement above format.Level1 has gatedVersion, so that no voter which would not check it takes it.
 // A record with an Author has authoredVersion, and a proposal with any field of format.Level2 has fullVersion.
+// One that sends Expiries has expiringVersion.
 const (
 	version         = 1
 	keyedVersion    = 2
 	gatedVersion    = 3
 	fullVersion     = 4
+	expiringVersion = 5
 	authoredVersion = 2
 )
 
@@ -83,7 +85,7 @@ func DecodeRecords(b []byte) ([]Record, error) {
 // SizeBytes returns about what the proposal takes once it is encoded, and seldom less.
 func (p *Proposal) SizeBytes() int {
 	const fixedBytes, framingBytes, filterBytes = 128, 24, 128
-	size := fixedBytes + len(p.Author) + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*len(p.Creates) + filterBytes*(len(p.Reads)+len(p.Absent))
+	size := fixedBytes + len(p.Author) + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*(len(p.Creates)+len(p.Expiries)) + filterBytes*(len(p.Reads)+len(p.Absent))
 	for i := range p.Updates {
 		u := &p.Updates[i]
 		size += framingBytes + u.SizeBytes() + len(u.Caveat) + len(u.Context)
@@ -98,11 +100,10 @@ func (p *Proposal) SizeBytes() int {
 func AppendProposal(b []byte, p *Proposal) []byte {
 	b = slices.Grow(b, p.SizeBytes())
 	switch {
+	case p.Keyed() && len(p.Expiries) > 0:
+		b = appendFull(appendList(append(b, expiringVersion), p.Expiries, appendTime), p)
 	case p.Author != "" || p.Ticket != 0 || p.OldKey != IdempotencyKey{}:
-		b = binary.AppendUvarint(appendAuthor(append(b, fullVersion), &p.Body), p.Ticket)
-		if b = appendOptionalKey(appendOptionalKey(b, p.OldKey), p.Key); p.Keyed() {
-			b = binary.AppendUvarint(append(b, p.Digest[:]...), uint64(p.Result))
-		}
+		b = appendFull(append(b, fullVersion), p)
 	case p.Keyed():
 		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
 		b = binary.AppendUvarint(b, uint64(p.Result))
@@ -121,15 +122,29 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 	return appendBody(b, &p.Body)
 }
 
+// appendFull appends the fields that follow fullVersion.
+func appendFull(b []byte, p *Proposal) []byte {
+	b = binary.AppendUvarint(appendAuthor(b, &p.Body), p.Ticket)
+	if b = appendOptionalKey(appendOptionalKey(b, p.OldKey), p.Key); p.Keyed() {
+		b = binary.AppendUvarint(append(b, p.Digest[:]...), uint64(p.Result))
+	}
+	return b
+}
+
+func appendTime(b []byte, t tuple.Time) []byte { return binary.BigEndian.AppendUint64(b, uint64(t)) }
+
 // DecodeProposal reads a proposal that fills b.
 func DecodeProposal(b []byte) (Proposal, error) {
 	var p Proposal
 	d := decoder{Decoder: tuple.NewDecoder(string(b))}
-	v, err := d.version(fullVersion)
+	v, err := d.version(expiringVersion)
 	if err != nil {
 		return p, err
 	}
 	switch v {
+	case expiringVersion:
+		p.Expiries = readList(d.Count(), func() tuple.Time { return tuple.Time(d.Uint64()) })
+		fallthrough
 	case fullVersion:
 		d.author(&p.Body)
 		p.Ticket = d.Uvarint()

@@ -22,6 +22,7 @@ func bodies() []Body {
 		{Kind: Write, Updates: updates, Metadata: []byte("why")},
 		{Kind: Write, Updates: updates[:1]},
 		{Kind: Write, Updates: updates, Metadata: []byte("why"), Author: "billing", Filter: &tuple.Filter{ResourceType: "doc"}},
+		{Kind: Write, Updates: updates, Metadata: []byte("why"), Author: "sessions", Filter: &tuple.Filter{ResourceType: "doc"}},
 		{Kind: Schema, Author: "deploy"},
 		{Kind: Schema, Text: "definition user {}"},
 		{Kind: Placement, Data: []byte{1}},
@@ -48,6 +49,9 @@ func proposal(body Body) *Proposal {
 	}
 	if body.Author == "billing" {
 		p.Ticket, p.OldKey = 1<<63, IdempotencyKey{3}
+	}
+	if body.Author == "sessions" {
+		p.Expiries = []tuple.Time{1 << 50, 12}
 	}
 	return p
 }

@@ -24,7 +24,7 @@ const (
 	//   - the dismissal of a voter whose greeting claims no generation.
 	//   - epochs, in placements and in tokens.
 	//   - the refusal of a node whose greeting proves neither its name nor its history.
-	//   - a flag in a deletion's result which says that it must be counted again.
+	//   - expiries in a deletion's proposal, by which the leader corrects its count.
 	//   - schemas with a block comment in a caveat, or a line break after `#...`.
 	//   - an order of LookupResources that goes level by level, in cursors.
 	//   - a mode in cursors for a token that SpiceDB issued.

@@ -46,12 +46,8 @@ type Deleted struct {
 	Partial bool
 }
 
-// Flags join the count in the result that the log keeps of a deletion.
-const (
-	partialFlag = 1 << 31
-	// recountFlag says that some of the relationships may have expired between the read and the commit.
-	recountFlag = 1 << 30
-)
+// partialFlag joins the count in the result that the log keeps of a deletion.
+const partialFlag = 1 << 31
 
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
@@ -62,6 +58,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	if d.After != 0 {
 		m.after = w.endOf(ctx, d.After, d.Filter)
 	}
+	last := new(change.Proposal) // that was prepared
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
 			return err
@@ -87,40 +84,24 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 				return err
 			}
 			a.restOn(left)
-			for _, t := range m.found {
-				a.proposal.Present = append(a.proposal.Present, t.Key)
-			}
+			a.proposal.Result = partialFlag
 		}
 		updates := make([]tuple.Update, len(m.found))
 		for i, t := range m.found {
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true}
+			a.countMatch(t, m.more)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		a.proposal.Result = uint32(len(m.found))
-		if m.more {
-			a.proposal.Result |= partialFlag
-		}
-		a.allowForExpiry(m.found)
+		last = &a.proposal
 		return nil
 	})
+	if err == nil && !last.Keyed() && len(last.Expiries) > 0 {
+		receipt.Result, err = w.resultAt(ctx, last, receipt.Revision)
+	}
 	if err != nil {
 		return Deleted{}, err
 	}
-	return w.outcomeOf(ctx, receipt)
-}
-
-func (w *Writer) outcomeOf(ctx context.Context, receipt change.Receipt) (Deleted, error) {
-	deleted := Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ (partialFlag | recountFlag)), Partial: receipt.Result&partialFlag != 0}
-	if receipt.Result&recountFlag == 0 {
-		return deleted, nil
-	}
-	switch count, err := w.recount(ctx, receipt.Revision); {
-	case err == nil:
-		deleted.Count = count
-	case fault.From(err).Code != codes.OutOfRange: // A repeat may outlast the history, and then has only the count as it was read.
-		return Deleted{}, fault.Unavailable("the deletion was saved, but what it removed could not be counted: %v", err)
-	}
-	return deleted, nil
+	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 
 // endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.

@@ -174,7 +174,7 @@ func (n *node) Commit(_ context.Context, p change.Proposal) (change.Receipt, err
 	if len(batch.Verdicts) > 0 {
 		return batch.Verdicts[0].Receipt, batch.Verdicts[0].Err()
 	}
-	return change.Receipt{Revision: batch.Last(), Result: p.Result}, n.failure
+	return batch.Receipt(len(batch.IDs) - 1), n.failure
 }
 
 func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]change.Record) error) error {

@@ -14,9 +14,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -237,6 +239,61 @@ func TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit(t *testing.T) {
 			t.Errorf("with the rest %s, got %+v", name, got)
 		}
 	}
+}
+
+func TestADeletionCountsWhatIsLiveAtItsCommit(t *testing.T) {
+	const later = "[expiration:1970-01-01T00:00:02Z]"
+	for name, c := range map[string]struct {
+		meanwhile []string
+		want      int
+	}{
+		"as they were":  {want: 2},
+		"made to last":  {[]string{ana + "1"}, 3},
+		"renewed":       {[]string{ana + "1" + later}, 3},
+		"made to lapse": {[]string{ana + "3" + expires}, 1},
+	} {
+		for _, key := range []string{"", "job"} {
+			for _, partial := range []bool{false, true} {
+				w := newWorld(t, testSchema, ana+"1"+expires, ana+"2"+later, ana+"3")
+				deletion := Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: key}}
+				if partial {
+					w.write(ana+"4", ana+"5", ana+"6")
+					deletion.Limit, deletion.AllowPartial = 3, true
+				}
+				w.head.Format = format.Level3
+				n := w.node()
+				n.meanwhile = sync.OnceFunc(func() {
+					if c.meanwhile != nil {
+						w.write(c.meanwhile...)
+					}
+					w.now = 1_000_000
+				})
+				got := must.Get(n.writer.Delete(t.Context(), deletion))
+				live := func(revision tuple.Revision) int { return len(w.history.Tuples(revision, w.now)) }
+				if removed := live(got.Revision-1) - live(got.Revision); got.Count != removed || got.Partial != partial || !partial && removed != c.want {
+					t.Errorf("with rows %s and the key %q, got %+v, and %d were removed", name, key, got, removed)
+				}
+				if key == "" {
+					continue
+				}
+				if again := must.Get(w.node().writer.Delete(t.Context(), deletion)); again != got {
+					t.Errorf("with rows %s, got %+v, and then %+v", name, got, again)
+				}
+			}
+		}
+	}
+}
+
+func TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade(t *testing.T) {
+	knownbug.Expect(t, "deletion-result", "it counted a row that had expired", func(t *testing.T) {
+		w := newWorld(t, testSchema, ana+expires)
+		w.head.Format = format.Level2
+		n := w.node()
+		n.meanwhile = func() { w.now = 1_000_000 }
+		if must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: "job"}})).Count != 0 {
+			t.Error("it counted a row that had expired")
+		}
+	})
 }
 
 // Sessions with ids that grow, and one lifetime, expire in the order in which they are read.

@@ -8,7 +8,6 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/metadata"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/server/node"
@@ -20,10 +19,8 @@ func TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision(t *testing.T) {
 }
 
 func TestARepeatAfterTheHistoryHasTheFirstCount(t *testing.T) {
-	knownbug.Expect(t, "deletion-result", "its repeat counted", func(t *testing.T) {
-		brief := func(c *node.Config) { c.History = time.Second }
-		deleteAndRepeat(t, testcluster.Options{Configure: brief}, 7*time.Minute)
-	})
+	brief := func(c *node.Config) { c.History = time.Second }
+	deleteAndRepeat(t, testcluster.Options{Configure: brief}, 7*time.Minute)
 }
 
 func deleteAndRepeat(t *testing.T, options testcluster.Options, gap time.Duration) {

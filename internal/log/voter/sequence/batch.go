@@ -7,8 +7,10 @@
 package sequence
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -75,6 +77,15 @@ func (v Verdict) Err() error {
 
 // Last returns the revision of the batch's last record, or After if it has none.
 func (b *Batch) Last() tuple.Revision { return b.After + tuple.Revision(len(b.IDs)) }
+
+// Receipt returns that of the batch's record at an index, which is what a repeat of its request gets too.
+func (b *Batch) Receipt(index int) change.Receipt {
+	revision := b.After + 1 + tuple.Revision(index)
+	if at, keyed := slices.BinarySearchFunc(b.Keys, revision, func(k Keyed, want tuple.Revision) int { return cmp.Compare(k.Revision, want) }); keyed {
+		return b.Keys[at].Receipt
+	}
+	return change.Receipt{Revision: revision}
+}
 
 // Encode returns the batch as a Raft entry holds it.
 func (b *Batch) Encode() []byte {

@@ -198,7 +198,7 @@ func (s *Sequencer) add(p *Prepared) {
 	s.resolver.add(r.Revision, p)
 	s.unapplied[p.ID], s.order = r.Revision, append(s.order, p.ID)
 	if p.Keyed() {
-		keyed := Keyed{p.Idempotency, change.Receipt{Revision: r.Revision, Result: p.Result}}
+		keyed := Keyed{p.Idempotency, change.Receipt{Revision: r.Revision, Result: p.ResultAt(r.Time)}}
 		s.unappliedKeys[p.Key], s.keyOrder, s.batch.Keys = keyed, append(s.keyOrder, keyed), append(s.batch.Keys, keyed)
 		s.state.Uptime = max(s.state.Uptime, 1)
 	}
