@@ -30,6 +30,7 @@ const (
 	//   - a mode in cursors for a token that SpiceDB issued.
 	//   - tickets on imports.
 	//   - a call that asks the owners of objects for their sizes.
+	//   - a call that asks another node who the voters are.
 	Level3
 
 	// Newest is the highest level that this program reads.

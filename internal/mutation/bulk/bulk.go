@@ -59,7 +59,7 @@ const (
 type Replica interface {
 	write.Graph
 	Cluster() *ident.Cluster
-	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
+	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	AwaitDisk(context.Context, tuple.Revision) error
 	Routes() *replica.Routes
 	Vouch(context.Context, tuple.Revision) (ident.SlotSet, error)

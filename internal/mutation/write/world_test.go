@@ -120,12 +120,6 @@ func (n *node) count(counter *int) {
 
 func (n *node) Head() *replica.Snapshot { return n.stale }
 
-func (n *node) At(_ context.Context, revision tuple.Revision) (*replica.Snapshot, error) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return &replica.Snapshot{Revision: revision, Time: n.records[revision-1].Time}, nil
-}
-
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
 func (n *node) CheckRoom(*change.Proposal) error { return nil }

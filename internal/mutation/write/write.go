@@ -48,7 +48,6 @@ type Graph interface {
 	Head() *replica.Snapshot
 	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Sync(context.Context) (*replica.Snapshot, error)
-	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
 	Probe(context.Context, *replica.Snapshot, []tuple.Key) ([]replica.Found, error)
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
