@@ -56,10 +56,22 @@ func newVoterAddCommand() *cobra.Command {
 		if replace == args[0] {
 			return "", errors.New("a voter that keeps its name only needs to be started, even with an empty disk")
 		}
-		return args[0] + " is a member of the log.", admin.Reseat(ctx, voter.Reseat{Add: &listed[i], Remove: replace})
+		return addVoter(ctx, admin, listed[i], replace)
 	})
 	cmd.Flags().StringVar(&replace, "replace", "", "`NAME` of the voter that is to leave")
 	return cmd
+}
+
+// addVoter succeeds without a voter to replace, as the repeat of a swap must. The name may as well be misspelt, so it says so.
+func addVoter(ctx context.Context, admin voter.Admin, add voter.Member, replace string) (string, error) {
+	outcome := add.Name + " is a member of the log."
+	listsOld := func(s voter.Status) bool {
+		return slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == replace })
+	}
+	if replace != "" && !slices.ContainsFunc(admin.Survey(ctx), listsOld) {
+		outcome += fmt.Sprintf(" The log had no voter named %s, so none has left now: check `pemba status` before you stop one.", replace)
+	}
+	return outcome, admin.Reseat(ctx, voter.Reseat{Add: &add, Remove: replace})
 }
 
 func newVoterRemoveCommand() *cobra.Command {
