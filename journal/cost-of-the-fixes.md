@@ -1,7 +1,26 @@
 # What the fixes cost
 
-0d57b4c against 96fefc8, alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each is `scripts/measure/one-node.sh` on 20 million relationships of `quillhouse`, with four cores for the node and the later commit's generator.
-The first three loads ran one after another, and the last beside them on other cores. Figures are in the order of the runs.
+0d57b4c against the fixed code, alternately, three times each, on an otherwise idle 32-core AMD EPYC virtual machine. Each is `scripts/measure/one-node.sh` on 20 million relationships of `quillhouse`, with four cores for the node and the later commit's generator.
+The first three loads ran one after another, and the last beside them on other cores. Figures are in the order of the runs. No cluster was timed. What the fixes cost in availability is in each bug's file, and in the changelog.
+
+## Near the end of the round
+
+| Load | | 0d57b4c | 61296b1 |
+|---|---|---|---|
+| `--rate 200000 --duration 30s` | p99, ms | 6.3, 3.3, 4.0 | 3.4, 7.2, 3.4 |
+| | Writes' p99 | 8.1, 7.0, 7.5 | 7.5, 8.3, 7.5 |
+| | Checks a CPU-second | 62,000, 62,000, 62,100 | 60,300, 62,500, 60,800 |
+| `--rate 300000 --bulk 50 --duration 20s` | p99 | 21, 13, 6.1 | 7.3, 35, 21 |
+| | Checks a CPU-second | 99,800, 102,000, 104,500 | 94,600, 97,800, 98,100 |
+| `--scenario cold --rate 100000 --duration 10s` | p99 | 88, 69, 55 | 46, 59, 34 |
+| `CAP=memory`, `--scenario heavy-writes --rate 120000 --duration 75s` | p99 | 24, 15, 9.4 | 14, 22, 13 |
+| | Writes' p99 | 33, 26, 19 | 25, 34, 24 |
+| | Checks a CPU-second | 34,700, 35,200, 36,100 | 34,700, 34,700, 34,500 |
+
+Bulk checks cost 4% more CPU, and that is the only row whose ranges do not overlap. The median of checks a CPU-second fell by 2% for single checks, and by 1% beside heavy writes.
+No check or write failed in any run. Each load verified about 150,000 answers, and none was wrong. The fixes after 61296b1 were not timed, and none of them is on the path of a check.
+
+## After the first fixes
 
 | Load | | 0d57b4c | 96fefc8 |
 |---|---|---|---|
@@ -21,5 +40,3 @@ The median of checks a CPU-second fell by 2% for single checks, 6% in bulk and 4
 The first three loads verified about 150,000 answers in each run, and none was wrong.
 
 One run of heavy writes failed over 1% of its writes, which none of 0d57b4c did. We did not keep the errors. [The door on writes](bugs/write-flood.md) refuses a burst that used to wait, and is the likely cause.
-
-No cluster was timed. What the fixes cost in availability is in each bug's file, and in the changelog.
