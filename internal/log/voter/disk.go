@@ -37,10 +37,10 @@ func (c *core) store(m *raftpb.Message) {
 	w := diskWrite{Write: raftlog.Write{Entries: m.GetEntries()}}
 	for _, r := range m.GetResponses() {
 		// A pre-vote promises nothing. Held behind a slow sync, those for all the voters in line would leave together, and split the vote.
-		if r.GetType() == raftpb.MsgPreVoteResp && !r.GetReject() && r.GetTo() != c.id {
-			c.sendRaft(r)
-		} else {
+		if r.GetType() != raftpb.MsgPreVoteResp || r.GetReject() || r.GetTo() == c.id {
 			w.responses = append(w.responses, r)
+		} else if !c.abstains() {
+			c.sendRaft(r)
 		}
 	}
 	if m.Term != nil {

@@ -48,10 +48,14 @@ func (c *core) majoritysSyncTime() (time.Duration, bool) {
 }
 
 // outpaced reports whether this voter's disk has stalled, and a majority would do much better without it.
-func (c *core) outpaced() bool {
-	if !c.stalled() {
-		return false
-	}
+func (c *core) outpaced() bool { return c.stalled() && c.dispensable() }
+
+// abstains reports whether this voter withholds its pre-votes, since its vote may never reach its disk. Otherwise a
+// candidate that needs that vote could begin term after term, and the one that can win without it would never get its turn.
+func (c *core) abstains() bool { return c.busyTime() > slowElectionSync && c.dispensable() }
+
+// dispensable reports whether a majority syncs in under half the time for which this voter's disk has been busy.
+func (c *core) dispensable() bool {
 	others, known := c.majoritysSyncTime()
 	return known && 2*others < c.busyTime()
 }

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -143,6 +144,29 @@ func TestAVoterWhoseDiskHasJustHungKeepsNoLeadThatItWins(t *testing.T) {
 					t.Errorf("%d checks were refused", refused)
 				}
 				wantWrite(t, cluster.Nodes[0], time.Second, testcluster.Touch("doc:plan#viewer@user:ben"))
+			})
+		})
+	}
+}
+
+// Of the three voters that can vote, only the one with the longest log can win, and it is the last in line.
+func TestAVoterWhoseDiskHangsBacksNoCandidateThatCannotWin(t *testing.T) {
+	for i, name := range []string{"first", "second", "third"} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{Regions: 5, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+				grantFor(cluster, time.Hour)
+				voters := leaderFirst(t, cluster)
+				for _, behind := range voters[1:4] {
+					cluster.Network.Cut(voters[0].Name, behind.Name)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+				defer cancel()
+				if _, err := voters[0].Voter.Log.Propose(ctx, change.Proposal{ReadAt: voters[0].Voter.Log.Checkpoint().Revision, Body: change.Body{Kind: change.Tick}}); ctx.Err() == nil {
+					t.Fatalf("two voters of five answered a proposal: %v", err)
+				}
+				voters[0].Crash()
+				voters[1+i].SyncDelay.Store(int64(storefault.Hang))
+				wantWrite(t, cluster.Nodes[0], 4*time.Second, testcluster.Touch("doc:plan#viewer@user:ben"))
 			})
 		})
 	}
