@@ -38,6 +38,8 @@ type core struct {
 	// elections counts the terms that have begun since there was a leader.
 	elections int
 	resigned  bool
+	// neededForKeysAt is the last tick at which new idempotency keys could not be left to the others.
+	neededForKeysAt int
 
 	applied
 	peering
@@ -117,6 +119,7 @@ func (c *core) tick() {
 	c.tickPeers()
 	c.tickLimit()
 	c.tickRoom()
+	c.tickKeys()
 	c.survey()
 	if c.raft != nil {
 		c.checkRoster()

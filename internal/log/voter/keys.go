@@ -22,7 +22,8 @@ import (
 // than the moment at which it forgot one. So the voter that takes a proposal need only look in its index as of that
 // snapshot, and between them they miss no key. That is done outside the core, and spread over the voters.
 //
-// A voter that is refilled from a snapshot copies the index of another, and has that one look meanwhile.
+// A voter that is refilled from a snapshot copies the index of another, and has that one look meanwhile. So does one
+// that has left new keys to the others while its disk was short of space.
 
 const (
 	keysFolder    = "keys"
@@ -35,7 +36,11 @@ const (
 	keySurveyTimeout = 2 * time.Second
 	// keyPatience is how long a silent voter is waited for, before keys that only it may have are given up.
 	keyPatience = 15 * time.Second
+	// leaveKeysTicks is long enough for the others to report a shortage that has struck them too.
+	leaveKeysTicks = int(5 * time.Second / tickInterval)
 )
+
+var errKeysLost = errors.New("the voter that had every key has lost some meanwhile")
 
 // keyQuestion is put to another voter's index, which must have reached a revision of the same history.
 type keyQuestion struct {
@@ -63,7 +68,9 @@ func (v *Voter) keysDir() string { return v.config.FS.PathJoin(v.config.Dir, key
 
 // openKeys discards a corrupt index, if there are others to copy from.
 func (v *Voter) openKeys() (err error) {
-	config := keyindex.Config{FS: v.config.FS, Dir: v.keysDir(), MemoryBytes: v.config.bufferBytes() / 2, Logger: v.config.Logger}
+	config := keyindex.Config{
+		FS: v.config.FS, Dir: v.keysDir(), MemoryBytes: v.config.bufferBytes() / 2, Logger: v.config.Logger, LeaveToOthers: v.leavesKeys.Load,
+	}
 	v.keys, err = keyindex.Open(config)
 	if v.refillable(err) {
 		if err = v.discardKeys(err); err == nil {
@@ -177,7 +184,24 @@ func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyA
 	return mesh.Call[keyQuestion, keyAnswer](ctx, v.config.Endpoint, addr, findKeyMethod, q)
 }
 
-// completeKeys copies the keys that this voter never applied, whenever there are any.
+// tickKeys keeps the index from filling a disk that is short of space. If most disks are, writes are refused, which
+// does that. If not they go on, so this voter leaves their keys to a majority that has room and has all the others.
+func (c *core) tickKeys() {
+	keepers := 0
+	if c.shortOfRoom() {
+		for _, p := range c.healthyVoters() {
+			if p.report.Least == change.Adding && !p.report.LacksKeys && c.inTouch(p) {
+				keepers++
+			}
+		}
+	}
+	if keepers == 0 || keepers < c.roster.quorum() {
+		c.neededForKeysAt = c.ticks
+	}
+	c.leavesKeys.Store(c.ticks-c.neededForKeysAt > leaveKeysTicks)
+}
+
+// completeKeys copies the keys that this voter never stored, whenever there are any.
 func (v *Voter) completeKeys() {
 	var since time.Time // Of the first try, or the last at which a voter had them all.
 	for v.keys.AwaitIncomplete(v.running) {
@@ -266,6 +290,9 @@ func comparePeers(a, b Peer) int {
 
 func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) error {
 	for q := (pageQuestion{AsOf: through}); ; {
+		if err := v.awaitRoomForKeys(addr, through, whole); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithTimeout(v.running, keyTimeout)
 		q.Lineage = v.Lineage()
 		a, err := mesh.Call[pageQuestion, keyAnswer](ctx, v.config.Endpoint, addr, keyPageMethod, q)
@@ -274,11 +301,28 @@ func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) er
 			return err
 		}
 		if whole && a.Incomplete {
-			return fmt.Errorf("the voter at %s has lost its keys meanwhile", addr)
+			return errKeysLost
 		}
 		if err := v.keys.Merge(v.running, a.Rows); err != nil || len(a.Next) == 0 {
 			return err
 		}
 		q.From = a.Next
 	}
+}
+
+// awaitRoomForKeys fails if the source does, since findKey relies on that one meanwhile.
+func (v *Voter) awaitRoomForKeys(addr string, through tuple.Revision, whole bool) error {
+	for v.shortOfRoom() {
+		if !pause.For(v.running, keyPause) {
+			return errStopped
+		}
+		a, err := v.askForKey(v.running, addr, keyQuestion{AsOf: through})
+		if err != nil {
+			return err
+		}
+		if whole && a.Incomplete {
+			return errKeysLost
+		}
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // crowdedMemory holds fewer keys than crowd.
@@ -243,4 +245,87 @@ func TestKeysAreNotGivenUpWhileAVoterIsBrieflySilent(t *testing.T) {
 		g.awaitServing(g.hosts...)
 		wantKept(g.hosts...)
 	})
+}
+
+// fillable is a large disk, of which another program may take all but a little.
+type fillable struct {
+	vfs.FS
+	filled *atomic.Bool
+}
+
+func (d fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.filled.Load() {
+		return vfs.DiskUsage{TotalBytes: 50 << 20, AvailBytes: 512 << 10}, nil // Only revocations fit.
+	}
+	return vfs.DiskUsage{TotalBytes: 50 << 20, AvailBytes: 40 << 20}, nil
+}
+
+// refit restarts voters on disks that are filled together.
+func (g *group) refit(hosts ...*host) *atomic.Bool {
+	filled := new(atomic.Bool)
+	g.kill(hosts...)
+	for _, h := range hosts {
+		h.wrap = func(fs vfs.FS) vfs.FS { return fillable{fs, filled} }
+	}
+	g.start(hosts...)
+	g.awaitServing(g.hosts...)
+	time.Sleep(2 * time.Second)
+	return filled
+}
+
+func keyedRevocation(h *host, key byte) change.Proposal {
+	p := touch(h, "gone")
+	p.ID, p.Key[len(p.Key)-1] = change.RequestID{}, key
+	p.Updates[0].Delete, p.Present = true, []tuple.Key{p.Updates[0].Key}
+	return p
+}
+
+func TestAVoterThatIsShortOfSpaceLeavesNewKeysToOthersAndForgetsNone(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		short, roomy := g.hosts[0], g.hosts[1]
+		filled := g.refit(short)
+		filled.Store(true)
+		time.Sleep(10 * time.Second)
+		p := keyedRevocation(roomy, 1)
+		first, err := roomy.Propose(g.within(time.Minute), p)
+		g.must(err)
+		time.Sleep(2 * time.Minute)
+		if stored, err := short.keys.Find(g.Context(), p.Idempotency); err != nil || stored.Revision != 0 {
+			g.Errorf("a disk that is short of space took a key: %+v, %v", stored, err)
+		}
+		if found, err := short.findKey(g.within(time.Second), &p); err != nil || found != first {
+			g.Errorf("during the shortage the key gave %+v (%v), want %+v", found, err, first)
+		}
+		_, err = short.Propose(g.within(time.Second), keyedRevocation(short, 2))
+		g.must(err)
+
+		filled.Store(false)
+		g.eventually("the keys to be copied", func() bool { return short.keys.Incomplete() == 0 })
+		if stored, err := short.keys.Find(g.Context(), p.Idempotency); err != nil || stored != first {
+			g.Errorf("after the shortage the key gave %+v (%v), want %+v", stored, err, first)
+		}
+		wantKept(g.hosts...)
+	})
+}
+
+func TestVotersThatAreMostlyShortOfSpaceStoreTheKeysOfRevocations(t *testing.T) {
+	for _, size := range []struct{ voters, short int }{{1, 1}, {3, 2}} {
+		withForgottenKey(t, size.voters, func(g *group, wantKept func(...*host)) {
+			filled, h := g.refit(g.hosts[:size.short]...), g.hosts[0]
+			filled.Store(true)
+			time.Sleep(10 * time.Second)
+			p := keyedRevocation(h, 1)
+			first, err := h.Propose(g.within(time.Minute), p)
+			g.must(err)
+			time.Sleep(2 * time.Minute)
+			for _, h := range g.hosts {
+				if stored, err := h.keys.Find(g.Context(), p.Idempotency); err != nil || stored != first {
+					g.Errorf("%s has %+v (%v) for the key, want %+v", h.member.Name, stored, err, first)
+				}
+			}
+			filled.Store(false)
+			time.Sleep(time.Second)
+			wantKept(g.hosts...)
+		})
+	}
 }

@@ -22,9 +22,11 @@ func (v *Voter) watchRoom() {
 	}
 }
 
+func (v *Voter) shortOfRoom() bool { return v.room.Least() != change.Adding }
+
 func (v *Voter) reclaimRoom() {
 	for pause.For(v.running, reclaimInterval) {
-		if v.room.Least() == change.Adding {
+		if !v.shortOfRoom() {
 			continue
 		}
 		v.config.Logger.Warn("the disk is short of space, so writes are refused until the log has been trimmed; shorten log_tail, or give the voter a larger disk")

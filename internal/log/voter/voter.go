@@ -76,6 +76,8 @@ type Voter struct {
 	room        disk.Gauge
 	// majorityLeast is a change.Need. See tickRoom.
 	majorityLeast atomic.Uint32
+	// leavesKeys is set while new idempotency keys are not stored. See tickKeys.
+	leavesKeys atomic.Bool
 	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.
 	diskBytes int64
 

@@ -4,7 +4,7 @@
 // the leader's memory has the last minutes, and a restart applies them again.
 //
 // Invariant: unless it is Incomplete, Find sees every key that is between a minute and a day old, as of the last
-// batch given to Add. Only a disk that is too small shortens the day.
+// batch given to Add. Only a disk that is too small shortens the day. How much of it is free never does.
 //
 // Rows are written to the current generation. The one before is still read, and is dropped whole when the next
 // begins, so forgetting a key costs no write.
@@ -37,7 +37,7 @@ const (
 	// and beyond maxRows Add does.
 	writeAge, maxAge   = 10 * time.Second, time.Minute
 	writeRows, maxRows = 1 << 17, 1 << 19
-	// diskShare is the part of the space open to the index, its own and what is free, that one generation may take.
+	// diskShare is the part of the whole disk that one generation may take.
 	diskShare = 10
 )
 
@@ -48,6 +48,9 @@ type Config struct {
 	// MemoryBytes is about what it may hold.
 	MemoryBytes int
 	Logger      *slog.Logger
+	// LeaveToOthers, if set, reports whether new keys should not be stored, because the disk is short of space and other
+	// voters have them. The index is then Incomplete.
+	LeaveToOthers func() bool
 }
 
 // Index is one voter's keys. One goroutine calls Add, and any may call the rest.
@@ -150,7 +153,12 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 		x.added.Missed = b.After
 		pause.Wake(x.missed)
 	}
-	for _, k := range b.Keys {
+	keys := b.Keys
+	if len(keys) > 0 && b.Format >= format.Level3 && x.config.LeaveToOthers != nil && x.config.LeaveToOthers() {
+		keys, x.added.Missed = nil, after.Revision
+		pause.Wake(x.missed)
+	}
+	for _, k := range keys {
 		x.unwritten = append(x.unwritten, Row{
 			Key: saltedKey(k.Key, log.cluster), Digest: k.Digest, Stamp: log.epochs.Stamp(k.Revision), Result: k.Result, Uptime: after.Uptime,
 		})
@@ -159,7 +167,7 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 	if string(x.added.Epochs) != string(log.epochs) {
 		x.added.Epochs = []byte(log.epochs)
 	}
-	if len(x.unwritten) >= writeRows || x.unwrittenAge() >= writeAge || x.added.Missed != x.written.Missed {
+	if len(x.unwritten) >= writeRows || x.unwrittenAge() >= writeAge || x.added.Missed != 0 && x.written.Missed == 0 {
 		pause.Wake(x.wake)
 	}
 	return len(x.unwritten)
@@ -219,11 +227,11 @@ func (x *Index) write(ctx context.Context, others ...Row) error {
 
 // roomBytes has no limit on a disk that cannot be measured.
 func (x *Index) roomBytes() uint64 {
-	usage, err := x.config.FS.GetDiskUsage(x.config.Dir)
-	if err != nil {
+	space := disk.Measure(x.config.FS, x.config.Dir)
+	if space.TotalBytes == 0 {
 		return math.MaxUint64
 	}
-	return (x.tables.totalSize() + usage.AvailBytes) / diskShare
+	return uint64(space.TotalBytes) / diskShare
 }
 
 // Reached returns the last revision given to Add.
@@ -233,7 +241,7 @@ func (x *Index) Reached() tuple.Revision {
 	return x.log.revision
 }
 
-// Incomplete returns the last revision whose key may be lacking, because the voter never applied it, or zero.
+// Incomplete returns the last revision whose key may be lacking, because the voter never applied or stored it, or zero.
 func (x *Index) Incomplete() tuple.Revision {
 	x.mu.Lock()
 	defer x.mu.Unlock()
@@ -317,8 +325,24 @@ func (x *Index) Page(ctx context.Context, from []byte) (rows []Row, next []byte,
 	return rows, next, x.check(err)
 }
 
-// Merge adds a Page of another voter's.
-func (x *Index) Merge(ctx context.Context, rows []Row) error { return x.write(ctx, rows...) }
+// Merge adds what it lacks of a Page of another voter's. Second copies would fill a generation before its day is over.
+func (x *Index) Merge(ctx context.Context, rows []Row) error {
+	_, written, err := x.settle(ctx, maxAge)
+	if err != nil {
+		return err
+	}
+	var lacking []Row
+	for _, row := range rows {
+		held, err := x.tables.find(row.Key, written.Generation, func(r *Row) bool { return r.Stamp == row.Stamp })
+		if err != nil {
+			return x.check(err)
+		}
+		if held == nil {
+			lacking = append(lacking, row)
+		}
+	}
+	return x.write(ctx, lacking...)
+}
 
 // Complete notes that every key through a revision has been merged.
 func (x *Index) Complete(through tuple.Revision) {

@@ -125,13 +125,43 @@ func TestPagesCompleteAnIndexThatMissedRecords(t *testing.T) {
 	}
 }
 
+func TestACopyDoesNotStoreAKeyTwice(t *testing.T) {
+	f := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
+	for n, hours := range []time.Duration{20, 10} { // The second begins a generation.
+		f.commit(hours*time.Hour, uint64(n), 1)
+		f.find(0)
+	}
+	rows, _, err := f.Page(t.Context(), nil)
+	if err != nil || len(rows) != 2 || f.written.Generation != 1 || f.Merge(t.Context(), rows) != nil {
+		t.Fatal(err, rows, f.written, f.Err())
+	}
+	if rows, _, err = f.Page(t.Context(), nil); err != nil || len(rows) != 2 {
+		t.Errorf("%d rows are stored: %v", len(rows), err)
+	}
+}
+
 // full is a disk with no room to spare.
-type full struct{ vfs.FS }
+type full struct {
+	vfs.FS
+	totalBytes uint64
+}
 
-func (full) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, nil }
+func (d full) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: d.totalBytes}, nil
+}
 
-func TestOnAFullDiskTheOldestKeysGo(t *testing.T) {
-	f := &fed{TB: t, Index: open(t, full{vfs.NewMem()}, "keys")}
+func TestALargeDiskThatIsFullLosesNoKey(t *testing.T) {
+	f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), 1 << 30}, "keys")}
+	for n := range uint64(4) {
+		f.commit(time.Hour, n, 1)
+		if f.find(0) == 0 || f.find(n) == 0 || f.tables.db.Flush() != nil {
+			t.Fatalf("in hour %d a key is not found", n)
+		}
+	}
+}
+
+func TestOnADiskThatIsTooSmallTheOldestKeysGo(t *testing.T) {
+	f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), 1}, "keys")}
 	for n := range uint64(4) {
 		f.commit(time.Hour, n, 1)
 		if f.find(n) == 0 || f.tables.db.Flush() != nil {
@@ -160,6 +190,6 @@ func BenchmarkIndex(b *testing.B) {
 		}
 		finding += time.Since(began)
 	}
-	b.ReportMetric(float64(f.tables.totalSize())/float64(n), "B/key")
+	b.ReportMetric(float64(f.tables.size(f.written.Generation))/float64(n), "B/key")
 	b.ReportMetric(float64(finding.Microseconds())/float64(n/5), "µs/find")
 }

@@ -223,15 +223,9 @@ func (t *tables) page(from []byte, counts func(*Row) bool) (rows []Row, next []b
 }
 
 // size estimates the space that a generation takes.
-func (t *tables) size(generation uint64) uint64 {
-	return t.estimate(generationKey(generation), generationKey(generation+1))
-}
-
-func (t *tables) totalSize() uint64 { return t.estimate(generationKey(0), progressKey) }
-
-func (t *tables) estimate(from, to []byte) (size uint64) {
+func (t *tables) size(generation uint64) (size uint64) {
 	_ = t.use(func(db *pebble.DB) (err error) { // A failure reaches the guard by the next write.
-		size, err = db.EstimateDiskUsage(from, to)
+		size, err = db.EstimateDiskUsage(generationKey(generation), generationKey(generation+1))
 		return err
 	})
 	return size
