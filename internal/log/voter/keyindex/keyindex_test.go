@@ -127,8 +127,8 @@ func TestPagesCompleteAnIndexThatMissedRecords(t *testing.T) {
 
 func TestACopyDoesNotStoreAKeyTwice(t *testing.T) {
 	f := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
-	for n, hours := range []time.Duration{20, 10} { // The second begins a generation.
-		f.commit(hours*time.Hour, uint64(n), 1)
+	for n, elapsed := range []time.Duration{20 * time.Hour, 10 * time.Hour} { // The second begins a generation.
+		f.commit(elapsed, uint64(n), 1)
 		f.find(0)
 	}
 	rows, _, err := f.Page(t.Context(), nil)
