@@ -637,3 +637,13 @@ In all 15 commits that it faulted, the undo had skipped rows that the old rule r
 In seed 5230 of `TestSeeds`, a write of the schema took 3.3 s after the leader was killed, where 3 s are allowed. An import committed meanwhile, but a later trace cleared it. The cause was that [each retry took two trips](bugs/retry-takes-two-trips.md), which is fixed.
 
 Reading the code behind a promise again found far more than random faults did. Most finds were in `--accept-loss` and in changes of the voters, and each of the first three testers of those found a way round the fixes before. The fourth, with 20 minutes, found none.
+
+## 2027-01-07: the simulation, with its timed writes as strict as at first
+
+| Test | Product | Result |
+|---|---|---|
+| 150 seeds of `TestCostSeeds`, from 7000 | With [retries of one trip](bugs/retry-takes-two-trips.md) | Seed 7040 found that [a hung disk could stop elections](bugs/hung-disk-stops-elections.md), which is fixed |
+| 61 seeds of `TestSeeds`, from 7000 and from 7200, each in both variants | The same | Seed 7230 found [a check that waits after an import](bugs/check-waits-for-owner-after-import.md), which is open |
+| 115 seeds of `TestCostSeeds` and 190 of `TestVoterSeeds`, from 8000 | With the fix to elections too | All passed |
+
+Both failures also show on a2c26f8. No timed write failed but those of seed 7040.
