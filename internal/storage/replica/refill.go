@@ -30,7 +30,7 @@ const (
 	maintenancePause = 5 * time.Second
 )
 
-// maintain makes the slots on disk match the placement, and collects garbage when they do. It is the only
+// maintain makes the slots on disk match the placement, and collects garbage when they do, or when no more can be copied. It is the only
 // loop that copies or removes rows, so those never overlap.
 func (r *Replica) maintain(ctx context.Context) error {
 	var placed *placement.Placement
@@ -95,13 +95,17 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	if whole, lacking, err = r.disk.holds(ctx); err != nil {
 		return err
 	}
+	var fillErr error
 	if missing := wanted.Minus(whole).Minus(lacking); !missing.Empty() {
-		return errors.Join(mendErr, r.fill(ctx, routes, missing))
+		if fillErr = r.fill(ctx, routes, missing); fillErr == nil {
+			return mendErr
+		}
 	}
 	if mendErr != nil {
-		return mendErr
+		return errors.Join(mendErr, fillErr)
 	}
-	return errors.Join(timelineErr, r.collect(ctx, routes))
+	// A fill that has failed has left no slot half copied, and may have lacked the room that a sweep frees.
+	return errors.Join(fillErr, timelineErr, r.collect(ctx, routes))
 }
 
 // fill copies slots from the nearest nodes that serve them. It returns early if the placement changes.

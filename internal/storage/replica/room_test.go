@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -155,5 +156,30 @@ func TestAFloodOfDeletionsLeavesRoomForARevocationAndItsSpaceComesBack(t *testin
 		if client.MustWrite(testcluster.Touch(row)); overfull.Load() {
 			t.Error("the disk was full")
 		}
+	})
+}
+
+func TestANodeWithNoRoomForItsNewSlotsStillSweeps(t *testing.T) {
+	var freeMiB atomic.Uint64
+	options := withGaugedDisk(testcluster.Options{Nodes: 2, Cells: 1}, &freeMiB)
+	gauge := options.Configure
+	options.Configure = func(c *node.Config) {
+		gauge(c)
+		c.History = time.Minute
+	}
+	simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		leaver, survivor := c.Nodes[0], c.Nodes[1]
+		ledger, r := testcluster.NewLedger(leaver), survivor.Node.Replica
+		ledger.Import(largeImport)
+		old := ledger.Write(10)
+		freeMiB.Store(1)
+		place(t, leaver, must.Get(r.Routes().Placement.Leave(leaver.Name)))
+		time.Sleep(3 * time.Minute)
+		if r.Routes().Served() == ident.AllSlots() || r.Store().Oldest() < old {
+			t.Errorf("it serves %d slots, and keeps history from revision %d, though %d has expired", r.Routes().Served().Len(), r.Store().Oldest(), old)
+		}
+		freeMiB.Store(90)
+		c.Await("the move", func() bool { return r.Routes().Served() == ident.AllSlots() })
+		ledger.VerifyAt(survivor, ledger.Write(1))
 	})
 }
