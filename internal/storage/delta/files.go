@@ -85,13 +85,11 @@ func (f *file) release() {
 //
 // Calls must not overlap, except for Span and those of readers. After an error it may only be closed.
 type Files struct {
-	fs  vfs.FS
-	dir string
-	// Another file is begun once the last has fileBytes.
-	fileBytes int64
-	first     atomic.Pointer[file]
-	last      *file
-	end       atomic.Int64
+	fs    vfs.FS
+	dir   string
+	first atomic.Pointer[file]
+	last  *file
+	end   atomic.Int64
 	// out writes to the last file, and unsynced is set if it has since the last Sync.
 	out      vfs.File
 	unsynced bool
@@ -100,8 +98,8 @@ type Files struct {
 
 // Open reads the files of a directory, and removes any that the extents do not name. It returns their rows, less
 // most of those up to the revision that merged gives for their slot. It keeps fingerprints up to printBytes.
-func Open(fs vfs.FS, dir string, fileBytes, printBytes int, extents []Extent, merged func(ident.Slot) tuple.Revision) (*Files, *Rows, error) {
-	f := &Files{fs: fs, dir: dir, fileBytes: int64(fileBytes)}
+func Open(fs vfs.FS, dir string, printBytes int, extents []Extent, merged func(ident.Slot) tuple.Revision) (*Files, *Rows, error) {
+	f := &Files{fs: fs, dir: dir}
 	scans := make([]scan, len(extents))
 	var room atomic.Int64
 	room.Store(int64(printBytes / 8))
@@ -274,14 +272,15 @@ func (f *Files) writeBuffer(rows *Rows, cuts []cut) (err error) {
 }
 
 // Sync makes all that has been written durable. It returns the extents that hold it, from an offset on.
-func (f *Files) Sync(from int64) (extents []Extent, _ error) {
+// It begins another file if the last has fileBytes.
+func (f *Files) Sync(from int64, fileBytes int) (extents []Extent, _ error) {
 	if f.unsynced {
 		if err := f.out.SyncData(); err != nil {
 			return nil, err
 		}
 		f.unsynced = false
 	}
-	if last := f.last; last.End-last.Start >= f.fileBytes || last.End > last.Start && last.End <= from {
+	if last := f.last; last.End-last.Start >= int64(fileBytes) || last.End > last.Start && last.End <= from {
 		f.chain(Extent{Start: last.End, End: last.End})
 	}
 	for each := f.first.Load(); each != nil; each = each.next.Load() {

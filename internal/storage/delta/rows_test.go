@@ -43,7 +43,7 @@ func (r *rig) check(err error) {
 
 func (r *rig) open() (err error) {
 	const printBytes = 4 << 10 // Some pieces have fingerprints, and some none.
-	r.files, r.rows, err = Open(r.fs, "delta", testFileBytes, printBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
+	r.files, r.rows, err = Open(r.fs, "delta", printBytes, r.extents, func(slot ident.Slot) tuple.Revision { return r.merged[slot] })
 	return err
 }
 
@@ -61,7 +61,7 @@ func (r *rig) sync(through tuple.Revision) {
 	r.check(r.files.Write(r.rows, through, func() {}))
 	from := r.rows.Size(ident.AllSlots()).Offset
 	var err error
-	r.extents, err = r.files.Sync(from)
+	r.extents, err = r.files.Sync(from, testFileBytes)
 	r.check(cmp.Or(err, r.files.Remove(from)))
 }
 

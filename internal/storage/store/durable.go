@@ -59,7 +59,11 @@ func (s *Store) save(head *change.Checkpoint, from int64, durability *pebble.Wri
 	if err := s.writeRows(head.Revision); err != nil {
 		return err
 	}
-	extents, err := s.files.Sync(from)
+	fileBytes := s.deltaFileBytes()
+	if s.wasCramped() { // The last file is never removed, and a trickle of revocations would keep it the last.
+		fileBytes = min(fileBytes, crampedDeltaBytes)
+	}
+	extents, err := s.files.Sync(from, fileBytes)
 	if err != nil {
 		return s.failure.Check(err)
 	}
@@ -104,7 +108,7 @@ func (s *Store) openDelta() error {
 		return err
 	}
 	v := s.layers.Load()
-	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaFileBytes(), s.deltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
+	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
 	return err
 }
 

@@ -71,9 +71,18 @@ func (a *archiver) flush() error {
 	return a.history(a.rows)
 }
 
-// addHistory need not sync: the manifest that depends on these rows follows them in Pebble's log.
-func (s *Store) addHistory(rows []byte) error {
-	return s.write(pebble.NoSync, func(b *batch) { b.setAll(rows) })
+// historyWriter returns a function that adds rows to the history while there is room for a use.
+// It need not sync: the manifest that depends on the rows follows them in Pebble's log.
+func (s *Store) historyWriter(purpose use) func(rows []byte) error {
+	return func(rows []byte) error {
+		if len(rows) == 0 {
+			return nil // A merge that leaves nothing needs no room, and frees some.
+		}
+		if err := s.checkRoom(purpose, len(rows)); err != nil {
+			return err
+		}
+		return s.write(pebble.NoSync, func(b *batch) { b.setAll(rows) })
+	}
 }
 
 // setAll sets the keys and values that appendRow has joined.

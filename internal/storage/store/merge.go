@@ -96,7 +96,7 @@ func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) 
 
 // mergeRows writes all that a cursor reads to a segment and the history, and closes it.
 func (s *Store) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, a archiver, base bool, pace func()) (*layer, error) {
-	a.history, a.oldest = s.addHistory, s.Oldest()
+	a.history, a.oldest = s.historyWriter(forUpkeep), s.Oldest()
 	merged, err := s.writeSegment(slots, base, forUpkeep, func(w *segment.Writer) error { return c.divide(ctx, w, a, pace) })
 	if closeErr := c.close(); err == nil && closeErr != nil {
 		return nil, errors.Join(closeErr, s.discard(merged))

@@ -102,7 +102,7 @@ func (s *Store) migrateShard(shard int, tags map[tuple.Revision]tuple.Revision) 
 	}
 	if done.Intersect(slots).Empty() {
 		base, err := s.writeSegment(slots, true, forMigration, func(w *segment.Writer) error {
-			rows := versionGrouper{archiver: archiver{out: w, history: s.addHistory, oldest: s.Oldest()}}
+			rows := versionGrouper{archiver: archiver{out: w, history: s.historyWriter(forMigration), oldest: s.Oldest()}}
 			var rowErr error
 			for _, r := range ranges {
 				err := s.iterate(within(r[0], r[1]), func(it *pebble.Iterator) {

@@ -116,7 +116,7 @@ func (s *Store) IngestGap(ctx context.Context, gap Gap, recv func() ([]byte, err
 	}
 	defer s.gate.leave()
 	filler, err := s.writeSegment(gap.Slots, false, forUpkeep, func(w *segment.Writer) error {
-		rows := versionGrouper{archiver: archiver{out: w, history: s.addHistory}}
+		rows := versionGrouper{archiver: archiver{out: w, history: s.historyWriter(forUpkeep)}}
 		_, err := receive(ctx, recv, io.Discard, func(key, value []byte) error {
 			if !isVersioned(key) {
 				return errBadTransfer

@@ -31,12 +31,13 @@ type room struct {
 	gauge         disk.Gauge
 }
 
-// checkRoom returns disk.ErrNoRoom if the disk is too full for a use.
-func (s *Store) checkRoom(wanted use) error {
+// checkRoom returns disk.ErrNoRoom if the disk is too full for a use, or would be after so many bytes more.
+func (s *Store) checkRoom(wanted use, moreBytes int) error {
 	if wanted == forMigration {
 		return nil
 	}
 	space := disk.Measure(s.fs, s.dir)
+	space.FreeBytes -= int64(moreBytes)
 	if wanted == forUpkeep {
 		return space.Leaves(space.UpkeepFloor())
 	}
@@ -82,6 +83,9 @@ func (s *Store) Admit(p *change.Proposal) error {
 // Cramped reports whether writes are being refused for lack of space, so that all which can be freed should be.
 func (s *Store) Cramped() bool { return s.gauge().Least() > change.Adding }
 
+// wasCramped is Cramped as of the last look. A look taken just before the log is replayed would admit too much after it.
+func (s *Store) wasCramped() bool { return s.room.gauge.Least() > change.Adding }
+
 // checkRoomForShare bounds the open files of shares, which last for a day if their client goes away.
 func (s *Store) checkRoomForShare() error {
 	if limit := config.MaxOpenFiles() / 4; s.Staged() >= limit {
@@ -100,7 +104,7 @@ type meteredFile struct {
 
 func (f *meteredFile) Write(p []byte) (int, error) {
 	if f.writtenBytes+int64(len(p)) > f.checkedBytes {
-		if err := f.store.checkRoom(f.use); err != nil {
+		if err := f.store.checkRoom(f.use, 0); err != nil {
 			return 0, err
 		}
 		f.checkedBytes = f.writtenBytes + disk.LookBytes

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"errors"
+	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -8,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
 )
 
 // crampedFS has too little free for any write but a revocation.
@@ -59,5 +63,59 @@ func TestAnAbandonedShareGoesAtOnceUnlessACommitMayCountOnIt(t *testing.T) {
 	}
 	if s.Staged() != 1 || must.Get(s.Keep(ids[1], unchanged)) != allSlots {
 		t.Errorf("%d shares are left, or not the one that was counted", s.Staged())
+	}
+}
+
+func TestAMergeStopsAtTheFloorThoughAllThatItWritesIsHistory(t *testing.T) {
+	s := groupsStore(t)
+	for i := range 40 {
+		writeRange(s, viewer, 0, 1000, i%2 == 1)
+	}
+	must.Get(s.Sync())
+	must.Do(s.db.Flush())
+	logged := func() int64 { return int64(s.db.Metrics().WAL.BytesIn) }
+	const spareBytes = 200 << 10
+	before := logged()
+	s.fs = shrinkingFS{s.fs, func() int64 { return 64<<20 + spareBytes - (logged() - before) }}
+	for range 3 {
+		if err := s.mergeBase(t.Context(), allSlots, func() {}); !errors.Is(err, disk.ErrNoRoom) || logged()-before > spareBytes+4<<10 {
+			t.Fatalf("with %d bytes to spare, a merge wrote %d and ended with %v", spareBytes, logged()-before, err)
+		}
+	}
+	s.fs = s.fs.(shrinkingFS).FS
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	for back, want := range []int{0, 1000, 0, 1000} {
+		if got := listViewers(t, s, s.Applied()-tuple.Revision(back)); got != want {
+			t.Errorf("%d revisions back there are %d viewers", back, got)
+		}
+	}
+}
+
+// shrinkingFS asks a function what is free.
+type shrinkingFS struct {
+	vfs.FS
+	freeBytes func() int64
+}
+
+func (fs shrinkingFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: uint64(fs.freeBytes())}, nil
+}
+
+func TestACrampedStoreFreesItsDeltaThoughRevocationsGoOn(t *testing.T) {
+	s := groupsStore(t)
+	s.mergeRowsAtLeast = DefaultMergeRows
+	writeRange(s, "doc:"+strings.Repeat("x", 500)+"#viewer@user:0", 0, 2*crampedDeltaBytes/500, false)
+	must.Get(s.Sync())
+	s.fs = shrinkingFS{s.fs, func() int64 { return 100 << 20 }}
+	s.room.gauge.Note(disk.Measure(s.fs, s.dir), 0)
+	_, _, full := s.files.Span()
+	for round := range 4 * shards {
+		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", round), 0, 1, true)
+		must.Get(s.mergeOnce(t.Context(), true))
+		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", round), 1, 2, true)
+		must.Get(s.Sync())
+	}
+	if start, _, end := s.files.Span(); full < crampedDeltaBytes || end-start > crampedDeltaBytes {
+		t.Errorf("the delta's files had %d bytes, and have %d", full, end-start)
 	}
 }

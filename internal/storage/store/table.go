@@ -25,7 +25,7 @@ type tableWriter struct {
 func (w *tableWriter) add(key, value []byte) error {
 	w.roomBytes -= len(key) + len(value)
 	if w.roomBytes < 0 {
-		if err := w.store.checkRoom(forImports); err != nil {
+		if err := w.store.checkRoom(forImports, 0); err != nil {
 			return err
 		}
 		w.roomBytes = disk.LookBytes

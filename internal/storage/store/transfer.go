@@ -68,16 +68,17 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	defer s.gate.leave()
 	base, err := s.writeFile(slots, forUpkeep, func(out io.Writer) (err error) {
 		var history []byte
+		addHistory := s.historyWriter(forUpkeep)
 		span, err = receive(ctx, recv, out, func(key, value []byte) (err error) {
 			if !isSoundHistory(key, value, &slots) {
 				return errBadTransfer
 			}
 			if history = appendRow(history, key, value); len(history) >= historyBatchBytes {
-				history, err = history[:0], s.addHistory(history)
+				history, err = history[:0], addHistory(history)
 			}
 			return err
 		})
-		return cmp.Or(err, s.addHistory(history))
+		return cmp.Or(err, addHistory(history))
 	})
 	if err != nil {
 		return Span{}, err
