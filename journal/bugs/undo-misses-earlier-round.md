@@ -11,6 +11,6 @@ State: fixed. It was a hole in [an earlier fix](undo-part-of-a-change-drops-ban.
 **Fix.** In the search for the rest of a change, a record continues a deletion if the last round left any match at all.
 The narrower test stays where it decides whether a round contests the rows of an earlier one, since there it is the cautious mistake to take one deletion for two.
 
-**Cost.** One read of the filter, for one row, at each selected round.
+**Cost.** A scan for one match, at each selected round that removes only newer rows. At first [every round made one](undo-of-many-rounds-squares.md).
 
 **Test.** `TestARoundOfOnlyNewRowsDoesNotHideTheRoundsBeforeIt` fails without the fix. The tester's script passes.

@@ -100,6 +100,9 @@ func (u *Undo) divisionOf(ctx context.Context, r *change.Record, deletions map[t
 // mayContinue reports whether a record soon follows a round that left any match. It need not remove that match:
 // it may take only rows that were written since, and leave the older ones to a later round.
 func (u *Undo) mayContinue(ctx context.Context, r *change.Record, last *deletion) (bool, error) {
+	if continues, err := u.continues(ctx, r, last); continues || err != nil {
+		return continues, err // A scan for every round would pass over all that the earlier ones removed.
+	}
 	then, err := u.justBefore(ctx, r, last)
 	if then == nil || err != nil {
 		return false, err

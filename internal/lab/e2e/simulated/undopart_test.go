@@ -1,6 +1,8 @@
 package simulated
 
 import (
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -77,6 +79,33 @@ func TestARoundOfOnlyNewRowsDoesNotHideTheRoundsBeforeIt(t *testing.T) {
 		request.Last = deleteBy(t, c, plan, 1)
 		if _, err := callTrail(t, c, trail.UndoMethod, request); status.Code(err) != codes.FailedPrecondition || has("doc:plan#view@user:ana") {
 			t.Errorf("the undo of the last two rounds gave %v", err)
+		}
+	})
+}
+
+// A scan by type asks both nodes, and a read of the document's rows only its owner. So simulated time counts the scans.
+func TestTheUndoOfADeletionScansNothingForEachRound(t *testing.T) {
+	const rounds, delay = 40, 10 * time.Millisecond
+	withFolders(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		request := trail.Request{}
+		for i := range rounds {
+			c.MustWrite(testcluster.Touch(fmt.Sprint("doc:plan#viewer@user:", i)))
+		}
+		for range rounds {
+			request.Last = deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 1)
+			request.First = cmp.Or(request.First, request.Last)
+		}
+		cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Nodes[1].Name, delay)
+		quickest := time.Hour
+		for _, p := range cluster.Nodes {
+			began := time.Now()
+			if lines, err := callTrail(t, p.Client(), trail.UndoMethod, request); err != nil || len(lines) != rounds {
+				t.Fatalf("the preview gave %d rows and %v", len(lines), err)
+			}
+			quickest = min(quickest, time.Since(began))
+		}
+		if quickest > rounds/2*delay {
+			t.Errorf("the document's owner made %d trips", quickest/delay)
 		}
 	})
 }
