@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -49,6 +50,10 @@ type Deleted struct {
 // partialFlag joins the count in the result that the log keeps of a deletion.
 const partialFlag = 1 << 31
 
+// narrowAttempts is how often a partial deletion claims only its own rows. Its reservation then guards only those, and
+// each attempt may take in newer ones. After that it claims its filter, so that all writes to that wait for it.
+const narrowAttempts = 3
+
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	m := matches{filter: d.Filter, limit: d.Limit, held: budget.Part{Grant: budget.FromContext(ctx)}}
@@ -58,7 +63,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	if d.After != 0 {
 		m.after = w.endOf(ctx, d.After, d.Filter)
 	}
-	last := new(change.Proposal) // that was prepared
+	last, attempts := new(change.Proposal), 0 // that were prepared
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
 			return err
@@ -85,6 +90,9 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			}
 			a.restOn(left)
 			a.proposal.Result = partialFlag
+			if attempts >= narrowAttempts && a.snap.Format >= format.Level2 { // Earlier logs reserve nothing.
+				a.proposal.Reads = append(a.proposal.Reads, d.Filter)
+			}
 		}
 		updates := make([]tuple.Update, len(m.found))
 		for i, t := range m.found {
@@ -92,7 +100,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			a.countMatch(t, m.more)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		last = &a.proposal
+		last, attempts = &a.proposal, attempts+1
 		return nil
 	})
 	if err == nil && !last.Keyed() && len(last.Expiries) > 0 {

@@ -76,6 +76,31 @@ func TestABusyUserIsDeletedThroughANodeThatLags(t *testing.T) {
 	}, offboardWithin(20*time.Second))
 }
 
+func TestRowsThatComeAndGoStarveNoPartialDeletion(t *testing.T) {
+	whileRivalsWrite(t, 100*time.Millisecond, 2, func(ctx context.Context, c *testcluster.Client, name string) {
+		go func() { // Each is a new user, whom no reservation of another's row stops.
+			row := "doc:plan#viewer@user:a" + name
+			_, _ = c.Write(ctx, testcluster.Touch(row)) // Rivals may fail.
+			pause.For(ctx, 300*time.Millisecond)
+			_, _ = c.Write(ctx, testcluster.Delete(row))
+		}()
+	}, func(t *testing.T, c *testcluster.Client) {
+		rows := make([]string, 1000)
+		for i := range rows {
+			rows[i] = fmt.Sprint("doc:plan#viewer@user:z", i)
+		}
+		c.MustWrite(testcluster.Touch(rows...))
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
+		defer cancel()
+		deleted, err := c.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{
+			RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc", OptionalResourceId: "plan"}, OptionalLimit: 900, OptionalAllowPartialDeletions: true,
+		})
+		if deleted.GetRelationshipsDeletedCount() != 900 || deleted.GetDeletionProgress() != v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL {
+			t.Errorf("the deletion gave %v and %v", deleted, err)
+		}
+	})
+}
+
 func TestManyWorkersMayDeleteByOneFilter(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const workers = 56
