@@ -21,7 +21,7 @@ State: fixed. W9, W12.
 **Cost.** A voter that has left keys to the others fails `/healthz` until it has room and has copied them, and no other voter that is up leaves the log meanwhile. Those keys have one copy fewer until then, though a majority has them.
 A copy now looks up each key before it stores it, which we have not timed. On a disk that other files keep mostly full, keys may now bring it to the floor at which writes are refused, and their space comes back only after a day or two.
 
-**Left as it is.** A disk whose whole size is under 30 MB for each keyed write a second still shortens the day, as the README says. Without that bound, a flood of keyed writes would stop all writes for a day.
+**Later.** The bound of a tenth of the whole disk [went too](small-disk-forgets-keys.md).
 
-**Tests.** `TestALargeDiskThatIsFullLosesNoKey`, `TestACopyDoesNotStoreAKeyTwice`, `TestAVoterThatIsShortOfSpaceLeavesNewKeysToOthersAndForgetsNone` and `TestVotersThatAreMostlyShortOfSpaceStoreTheKeysOfRevocations` each fail without their part of the fix.
-`TestOnAFullDiskTheOldestKeysGo` expected the bug. It keeps its assertions, on a disk that is too small, as `TestOnADiskThatIsTooSmallTheOldestKeysGo`.
+**Tests.** `TestNoLackOfSpaceShortensTheLifeOfAKey`, `TestACopyDoesNotStoreAKeyTwice`, `TestAVoterThatIsShortOfSpaceLeavesNewKeysToOthersAndForgetsNone` and `TestVotersThatAreMostlyShortOfSpaceStoreTheKeysOfRevocations` each fail without their part of the fix.
+`TestOnAFullDiskTheOldestKeysGo` expected the bug, and is gone.

@@ -29,7 +29,7 @@ func (v *Voter) reclaimRoom() {
 		if !v.shortOfRoom() {
 			continue
 		}
-		v.config.Logger.Warn("the disk is short of space, so writes are refused until the log has been trimmed; shorten log_tail, or give the voter a larger disk")
+		v.config.Logger.Warn("the disk is short of space, so writes are refused until the log has been trimmed or old idempotency keys have gone; shorten log_tail, or give the voter a larger disk")
 		if err := v.log.Reclaim(v.running); err != nil {
 			v.stop(err)
 		}

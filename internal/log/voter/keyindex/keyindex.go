@@ -4,7 +4,7 @@
 // the leader's memory has the last minutes, and a restart applies them again.
 //
 // Invariant: unless it is Incomplete, Find sees every key that is between a minute and a day old, as of the last
-// batch given to Add. Only a disk that is too small shortens the day. How much of it is free never does.
+// batch given to Add. No lack of space shortens the day: the voters refuse writes instead.
 //
 // Rows are written to the current generation. The one before is still read, and is dropped whole when the next
 // begins, so forgetting a key costs no write.
@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +36,6 @@ const (
 	// and beyond maxRows Add does.
 	writeAge, maxAge   = 10 * time.Second, time.Minute
 	writeRows, maxRows = 1 << 17, 1 << 19
-	// diskShare is the part of the whole disk that one generation may take.
-	diskShare = 10
 )
 
 // Config says where an index is kept.
@@ -206,12 +203,7 @@ func (x *Index) write(ctx context.Context, others ...Row) error {
 	x.unwritten = nil
 	x.mu.Unlock()
 
-	age := next.Uptime - next.Began
-	cramped := x.tables.size(next.Generation) > x.roomBytes()
-	if cramped && age < sequence.KeyAge {
-		x.config.Logger.Warn("the disk is too small to keep idempotency keys for a day at this rate of writes", "kept", age.Round(time.Minute))
-	}
-	if cramped || age >= sequence.KeyAge {
+	if next.Uptime-next.Began >= sequence.KeyAge {
 		next.Generation, next.Began = next.Generation+1, next.Uptime
 	}
 	// A key that is used again after its day comes later, and so stays.
@@ -223,15 +215,6 @@ func (x *Index) write(ctx context.Context, others ...Row) error {
 	defer x.mu.Unlock()
 	x.written = next
 	return nil
-}
-
-// roomBytes has no limit on a disk that cannot be measured.
-func (x *Index) roomBytes() uint64 {
-	space := disk.Measure(x.config.FS, x.config.Dir)
-	if space.TotalBytes == 0 {
-		return math.MaxUint64
-	}
-	return uint64(space.TotalBytes) / diskShare
 }
 
 // Reached returns the last revision given to Add.

@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -140,37 +143,57 @@ func TestACopyDoesNotStoreAKeyTwice(t *testing.T) {
 	}
 }
 
-// full is a disk with no room to spare.
+// full is a disk with too little free for writes.
 type full struct {
 	vfs.FS
-	totalBytes uint64
+	totalBytes, freeBytes uint64
 }
 
 func (d full) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{TotalBytes: d.totalBytes}, nil
+	return vfs.DiskUsage{TotalBytes: d.totalBytes, AvailBytes: d.freeBytes}, nil
 }
 
-func TestALargeDiskThatIsFullLosesNoKey(t *testing.T) {
-	f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), 1 << 30}, "keys")}
-	for n := range uint64(4) {
-		f.commit(time.Hour, n, 1)
-		if f.find(0) == 0 || f.find(n) == 0 || f.tables.db.Flush() != nil {
-			t.Fatalf("in hour %d a key is not found", n)
+func TestNoLackOfSpaceShortensTheLifeOfAKey(t *testing.T) {
+	for _, totalBytes := range []uint64{1, 1 << 30} {
+		f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), totalBytes, 0}, "keys")}
+		for n := range uint64(4) {
+			f.commit(time.Hour, n, 1)
+			if f.find(0) == 0 || f.find(n) == 0 || f.tables.db.Flush() != nil {
+				t.Fatalf("on a disk of %d bytes, in hour %d, a key is not found", totalBytes, n)
+			}
 		}
 	}
 }
 
-func TestOnADiskThatIsTooSmallTheOldestKeysGo(t *testing.T) {
-	f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), 1}, "keys")}
-	for n := range uint64(4) {
-		f.commit(time.Hour, n, 1)
-		if f.find(n) == 0 || f.tables.db.Flush() != nil {
-			t.Fatalf("key %d is not found", n)
+// Keys that have filled a disk stop nearly all writes, so their space must come back without any.
+func TestAFullDiskGetsTheSpaceOfOldKeysBackThoughNothingIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		f := &fed{TB: t, Index: open(t, full{disk, 1 << 30, 30 << 20}, "keys")}
+		tableBytes := func() (size int64) {
+			for _, name := range must.Get(disk.List("keys")) {
+				if info, err := disk.Stat("keys/" + name); err == nil && strings.HasSuffix(name, ".sst") {
+					size += info.Size()
+				}
+			}
+			return size
 		}
-	}
-	if f.find(0) != 0 || f.find(2) == 0 {
-		t.Errorf("an old key has revision %d, and a recent one %d", f.find(0), f.find(2))
-	}
+		const count = 30_000
+		for hour := range uint64(3) {
+			f.commit(time.Hour, hour*count, count)
+			f.find(0)
+		}
+		time.Sleep(time.Minute)
+		had := tableBytes()
+		for range 2 {
+			f.commit(sequence.KeyAge, 0, 0)
+			f.find(0)
+		}
+		time.Sleep(time.Minute)
+		if left := tableBytes(); had < 33*count || left > had/4 {
+			t.Errorf("the keys took %d bytes, and two days later %d", had, left)
+		}
+	})
 }
 
 // BenchmarkIndex adds keys at 20,000 a second of the log's time, and looks for a fifth as many, as one voter of five does.
@@ -190,6 +213,6 @@ func BenchmarkIndex(b *testing.B) {
 		}
 		finding += time.Since(began)
 	}
-	b.ReportMetric(float64(f.tables.size(f.written.Generation))/float64(n), "B/key")
+	b.ReportMetric(float64(f.tables.db.Metrics().Total().TablesSize)/float64(n), "B/key")
 	b.ReportMetric(float64(finding.Microseconds())/float64(n/5), "µs/find")
 }

@@ -88,6 +88,8 @@ func (t *tables) open(config Config, guard *disk.Guard) error {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       uint64(max(config.MemoryBytes/8, 1<<20)),
 		CacheSize:          int64(config.MemoryBytes),
+		// A generation that is dropped frees its space only after a flush, and a full disk takes no writes that would cause one.
+		FlushDelayDeleteRange: time.Second,
 	}
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy, options.TargetFileSizes[i] = bloom.FilterPolicy(10), tableBytes
@@ -220,13 +222,4 @@ func (t *tables) page(from []byte, counts func(*Row) bool) (rows []Row, next []b
 		return it.Close()
 	})
 	return rows, next, err
-}
-
-// size estimates the space that a generation takes.
-func (t *tables) size(generation uint64) (size uint64) {
-	_ = t.use(func(db *pebble.DB) (err error) { // A failure reaches the guard by the next write.
-		size, err = db.EstimateDiskUsage(generationKey(generation), generationKey(generation+1))
-		return err
-	})
-	return size
 }
