@@ -26,8 +26,9 @@ const (
 )
 
 const (
-	adminTimeout = 2 * time.Second
-	adminPause   = 250 * time.Millisecond
+	adminTimeout  = 2 * time.Second
+	adminPause    = 250 * time.Millisecond
+	adminPatience = 15 * time.Second
 )
 
 // FetchStatus returns the Status of the voter at a mesh address.
@@ -161,7 +162,22 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 			return leader, err
 		}
 	}
-	return a.awaitLeader(ctx)
+	if leader, err = a.awaitLeader(ctx); err == nil && acceptLoss {
+		a.awaitTerm(ctx, leader)
+	}
+	return leader, err
+}
+
+// awaitTerm waits a while for the members that answer to apply a leader's first batch, which renames the history after a loss.
+// Nodes are restarted next, and one of an earlier release keeps the first name that it hears.
+func (a Admin) awaitTerm(ctx context.Context, leader Status) {
+	behind := func(s Status) bool {
+		member := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == s.Name })
+		return member && s.Format >= format.Level3 && s.BatchTerm < leader.Testimony.Term
+	}
+	for began := time.Now(); time.Since(began) < adminPatience && slices.ContainsFunc(a.Survey(ctx), behind); {
+		time.Sleep(adminPause)
+	}
 }
 
 // checkInTouch fails if an override would pass over a voter with data, which either the command or an empty voter cannot reach.
@@ -181,7 +197,6 @@ func checkInTouch(voters []Status, acceptLoss bool) error {
 }
 
 func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
-	const patience = 15 * time.Second
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(adminPause) {
 		voters := a.Survey(ctx)
 		if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader == s.Name }); i >= 0 {
@@ -190,7 +205,7 @@ func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
 		if len(voters) == 0 && ctx.Err() == nil {
 			return Status{}, a.errNoVoter()
 		}
-		if len(voters) > 0 && time.Since(began) > patience {
+		if len(voters) > 0 && time.Since(began) > adminPatience {
 			return Status{}, fmt.Errorf("the log has no leader that answers: %s", voters[0].Problem)
 		}
 	}

@@ -277,3 +277,25 @@ func TestAVoterThatAcceptedALossInVainBreaksNoLaterHistory(t *testing.T) {
 		}
 	})
 }
+
+// Nodes are restarted as soon as it returns, and one of an earlier release keeps the first name that it hears.
+func TestAnOverrideReturnsOnceEveryVoterHasTheNewName(t *testing.T) {
+	for pause := time.Duration(0); pause < adminPause; pause += adminPause / 5 {
+		withGroup(t, 3, func(g *group) {
+			time.Sleep(6 * time.Second)
+			name := g.hosts[0].Lineage()
+			g.kill(g.hosts[1:]...)
+			wipe(g.hosts[1])
+			wipe(g.hosts[2])
+			g.start(g.hosts[1:]...)
+			time.Sleep(5*time.Second + pause)
+			_, err := g.admin().Override(g.within(time.Minute), true)
+			g.must(err)
+			for _, h := range g.hosts {
+				if now := h.Lineage(); now == name || now != g.hosts[0].Lineage() {
+					g.Errorf("%s calls the history %x, which was %x", h.member.Name, now, name)
+				}
+			}
+		})
+	}
+}

@@ -42,6 +42,8 @@ type Status struct {
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// BatchTerm is the term of the last batch that it has applied. Earlier releases do not say.
+	BatchTerm uint64
 	// Time is the log's time for Revision.
 	Time tuple.Time
 	// Offset is known only to the leader.
@@ -93,7 +95,7 @@ func (c *core) publishStatus() {
 		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
-		SeatedAt: c.roster.Index,
+		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm,
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
