@@ -15,7 +15,7 @@ None but the last was built, so the others' costs are reasoning, not measurement
 | **Leave trimmed entries on the voters' disks** | Kept. Raft's log starts where it did, so catching up is unchanged. A write pays for its key's name and two bytes |
 
 The voter already found records on disk by a binary search that takes a missing entry for an early one, so reading the archive needed only a flag. A refilled voter has no archive, and
-the reader turns to another. Replacing every voter's disk within a day loses the trail, and `pemba audit` then says where it begins.
+the reader turns to another. Replacing every voter's disk within a day lost the trail, until [voters came to copy it](bugs/voter-swaps-drop-audit-trail.md).
 
 There is no index. `pemba serve` searched 600,000 `quillhouse` writes in 0.9 s, so a day at 100 writes/s should take 13 s, and a day at the peak 40 minutes, if the disk held it.
 `--since` is a binary search, so a narrow period is cheap at any rate.

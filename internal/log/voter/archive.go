@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -13,7 +14,7 @@ import (
 
 // The archive is the entries that stay on a voter's disk after the log has been cut past them. It is the audit trail,
 // and costs a write nothing. Raft and the nodes do not see it, so whoever is that far behind is refilled as usual.
-// A voter that is refilled has none from before then, and readers turn to another.
+// A voter that is refilled has none from before then, and copies that part from another. See trail.go.
 
 const (
 	// archiveShare is the part of the space open to the log, its own and what is free, that the archive may take.
@@ -45,7 +46,11 @@ func (v *Voter) archiveBytes() uint64 {
 
 // ReadArchive is Read, for any record that is still on this voter's disk.
 func (v *Voter) ReadArchive(ctx context.Context, after tuple.Revision, maxBytes int) ([]byte, tuple.Revision, error) {
-	return v.read(ctx, after, maxBytes, true)
+	records, last, err := v.read(ctx, after, maxBytes, true)
+	if errors.Is(err, change.ErrTrimmed) {
+		return v.readCopied(after, maxBytes)
+	}
+	return records, last, err
 }
 
 // Since returns a revision after which ReadArchive has every record, and whether those include all from a time on.
@@ -67,5 +72,8 @@ func (v *Voter) Since(t tuple.Time) (after tuple.Revision, whole bool, err error
 	if err != nil {
 		return 0, false, errors.Join(fault.Unavailable("the voter's log is being cut or refilled"), err)
 	}
-	return after, start > first || after == 0, nil
+	if start > first || after == 0 {
+		return after, true, nil
+	}
+	return v.sinceCopied(t, after)
 }

@@ -212,6 +212,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 		Format: c.config.Format.Reads(), Limits: c.nodesLimits(), Cold: !c.warm, LossAccepted: c.lossAccepted, NotLeading: c.leader != c.id, Awaits: c.awaited(), LacksKeys: c.lacksKeys() || !c.warm, Least: c.room.Least(),
+		LacksTrail: c.lacksTrail(),
 	}
 }
 

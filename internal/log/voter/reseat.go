@@ -36,7 +36,9 @@ func (c *core) reseat(r Reseat) error {
 	if !leaver.Learner && left <= (c.members.voters()-1)/2 {
 		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.voters()-1)
 	}
-	c.unseat(r.Remove)
+	if !c.isUp(r.Remove) || !c.othersLackTrail(r.Remove) {
+		c.unseat(r.Remove)
+	}
 	return nil
 }
 
@@ -63,7 +65,8 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 }
 
 // completeSwap takes the next step of a change of members: a learner that has caught up and has the keys votes, and then the
-// member that it replaces leaves. Each step changes one seat, so that any two quorums overlap. One swap ends before the
+// member that it replaces leaves. While that member is up, the learner first copies the audit trail too.
+// Each step changes one seat, so that any two quorums overlap. One swap ends before the
 // next votes, since two regions of five would be a quorum if each had two voters.
 func (c *core) completeSwap() {
 	if c.ticks%pingTicks != 0 {
@@ -78,6 +81,9 @@ func (c *core) completeSwap() {
 	for i, s := range c.members.Seats {
 		p := c.peers[s.id()]
 		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && !p.report.LacksKeys && c.keepsUp(p.id) {
+			if p.report.LacksTrail && c.isUp(s.Replaces) {
+				continue
+			}
 			seats := slices.Clone(c.members.Seats)
 			seats[i].Learner = false
 			c.proposeSeats(seats)

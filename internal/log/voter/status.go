@@ -30,6 +30,8 @@ type Status struct {
 	Recovering bool
 	// CopyingKeys is set until it has copied the idempotency keys of another voter, which must keep its disk until then.
 	CopyingKeys bool
+	// CopyingTrail is set while it copies the audit trail of another voter, which must likewise keep its disk.
+	CopyingTrail bool
 	// Outpaced is set while its disk has stalled, and a majority would do much better without it.
 	Outpaced bool
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
@@ -73,7 +75,7 @@ type Peer struct {
 // Ready reports whether the voter votes and holds all that the others do, so that the next may be restarted or emptied.
 func (s Status) Ready() bool {
 	votes := slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.Name == s.Name && !p.Learner })
-	return s.Serving && !s.Recovering && !s.CopyingKeys && votes
+	return s.Serving && !s.Recovering && !s.CopyingKeys && !s.CopyingTrail && votes
 }
 
 // Status returns the voter's view of the log. It is cheap.
@@ -95,7 +97,7 @@ func (c *core) publishStatus() {
 		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
-		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm,
+		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm, CopyingTrail: c.trail.copying.Load(),
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,7 +18,7 @@ import (
 
 // tail is what the core shows to readers.
 type tail struct {
-	// mu guards every field.
+	// mu guards every field but resets.
 	mu    sync.Mutex
 	state sequence.State
 	// index is a committed Raft entry at which the log had reached state.
@@ -28,6 +29,8 @@ type tail struct {
 	// released is set while the last batch is a sitting leader's. A leader's first may rename the history, and the records
 	// that it inherited must not reach a node under the old name: the node may hold others with the same revisions.
 	released bool
+	// resets counts the times that the log has been opened or replaced.
+	resets atomic.Uint64
 	// grown is closed, and replaced, when state changes.
 	grown chan struct{}
 }
@@ -72,6 +75,7 @@ func (t *tail) reset(state sequence.State, index uint64) {
 	defer t.mu.Unlock()
 	t.runs, t.bytes = nil, 0
 	t.show(state, index)
+	t.resets.Add(1)
 }
 
 // append keeps up to maxBytes of the newest records.

@@ -73,6 +73,7 @@ type Voter struct {
 	limitsHere atomic.Pointer[[]int]
 	// archiveFrom is the first entry that the archive wants.
 	archiveFrom atomic.Uint64
+	trail       trail
 	room        disk.Gauge
 	// majorityLeast is a change.Need. See tickRoom.
 	majorityLeast atomic.Uint32
@@ -112,6 +113,7 @@ func Open(config Config) (*Voter, error) {
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
 	v.startKeys()
+	v.startTrail()
 	if v.diskBytes != 0 {
 		v.workers.Go(v.watchRoom)
 		v.workers.Go(v.reclaimRoom)

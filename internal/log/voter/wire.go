@@ -101,6 +101,8 @@ type report struct {
 	Awaits []string
 	// LacksKeys is set until it has copied the idempotency keys that it never applied, and while it is too cold to know.
 	LacksKeys bool
+	// LacksTrail is set until it has copied what it can of the audit trail. See trail.go.
+	LacksTrail bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need
 

@@ -31,6 +31,7 @@ const (
 	//   - tickets on imports.
 	//   - a call that asks the owners of objects for their sizes.
 	//   - a call that asks another node who the voters are.
+	//   - a call by which a voter copies the audit trail of another.
 	Level3
 
 	// Newest is the highest level that this program reads.

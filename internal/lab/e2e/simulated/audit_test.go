@@ -71,6 +71,25 @@ func deleteBy(t *testing.T, c *testcluster.Client, filter *v1.RelationshipFilter
 	return deleted.GetDeletedAt().GetToken()
 }
 
+func refill(v *testcluster.Process, disk *vfs.MemFS) {
+	v.Stop()
+	v.Disk = disk
+	v.Start()
+	time.Sleep(20 * time.Second)
+}
+
+// diskThatTakesNoTrail has a file where a voter would make the folder for its copy of the trail.
+func diskThatTakesNoTrail(t *testing.T) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	if err := disk.MkdirAll(testcluster.Dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := must(disk.Create(disk.PathJoin(testcluster.Dir, "trail"), "")).Close(); err != nil {
+		t.Fatal(err)
+	}
+	return disk
+}
+
 func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 	options := testcluster.Options{Regions: 3, Configure: func(c *node.Config) { c.LogTail = 10 * time.Second }}
 	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
@@ -83,11 +102,11 @@ func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 		deletion := deleteBy(t, c, rowsOf("ana"), 0)
 		time.Sleep(2 * time.Minute)
 		cluster.AwaitTrimmed(testcluster.Revision(&v1.ZedToken{Token: deletion}))
+		for _, v := range cluster.Voters {
+			refill(v, vfs.NewCrashableMem())
+		}
 		near := cluster.Voters[0]
-		near.Stop()
-		near.Disk = vfs.NewCrashableMem()
-		near.Start()
-		time.Sleep(20 * time.Second)
+		refill(near, diskThatTakesNoTrail(t))
 		if _, whole, err := near.Voter.Log.Since(tuple.TimeOf(between)); whole || err != nil {
 			t.Fatalf("the refilled voter should lack the trail (%v)", err)
 		}
@@ -102,10 +121,7 @@ func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: between, Apply: true}, "undo +"+sharedPlan)
 
 		for _, v := range cluster.Voters[1:] {
-			v.Stop()
-			v.Disk = vfs.NewCrashableMem()
-			v.Start()
-			time.Sleep(20 * time.Second)
+			refill(v, diskThatTakesNoTrail(t))
 		}
 		expectTrail(t, c, trail.ListMethod, trail.Request{Subject: "user:ana"}, "gap", "default write +"+sharedPlan)
 		for _, request := range []trail.Request{{Since: between}, {First: deletion}} {

@@ -1,0 +1,299 @@
+package voter
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/log/voter/trailcopy"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// A voter whose log begins within the history copies the earlier records from the others, newest first, into files of
+// their own. It asks for each page by the checksum of the record that follows it, and reads the pages only while its own
+// log has the record that follows the newest. So they are always of the log's history, whatever has happened to the log.
+//
+// Raft and recovery know nothing of them, and no failure here stops the voter. A change of members waits for the copy
+// only while the voter that leaves is up.
+
+const (
+	trailFolder     = "trail"
+	trailPageMethod = "voter.trailPage"
+	trailPageBytes  = 2 << 20
+	// trailPause separates two looks at whether the log has been replaced, and trailInterval two tries when it has not.
+	trailPause    = 100 * time.Millisecond
+	trailInterval = 15 * time.Second
+	// trailTimeout bounds a call for a page.
+	trailTimeout = 30 * time.Second
+	// trailPatience is how long a copy that makes no progress may hold up a change of members.
+	trailPatience = 15 * time.Second
+)
+
+type trail struct {
+	folder trailcopy.Folder
+	// settled is the tail's count of resets when this voter last had all that it could get.
+	settled atomic.Uint64
+	// copying is set from the first page that is copied until then.
+	copying atomic.Bool
+}
+
+// trailQuestion asks for the records just before one. The answer has none if the voter has none.
+type trailQuestion struct{ Before trailcopy.Link }
+
+// ExpectsBulk implements mesh.BulkyReply.
+func (trailQuestion) ExpectsBulk() {}
+
+type trailAnswer struct{ Records []byte }
+
+func (v *Voter) keepsTrail() bool { return v.config.History != 0 && v.config.Endpoint != nil }
+
+func (v *Voter) startTrail() {
+	v.trail.folder.FS, v.trail.folder.Dir = v.config.FS, v.config.FS.PathJoin(v.config.Dir, trailFolder)
+	if v.keepsTrail() {
+		v.workers.Go(v.completeTrail)
+	}
+	if v.config.Endpoint != nil {
+		mesh.Handle(v.config.Endpoint, trailPageMethod, func(ctx context.Context, q trailQuestion) (trailAnswer, error) {
+			records, err := v.recordsBefore(ctx, q.Before)
+			if errors.Is(err, change.ErrTrimmed) {
+				err = nil
+			}
+			return trailAnswer{records}, err
+		})
+	}
+}
+
+// lacksTrail reports whether this voter may yet copy some of the trail, or has yet to look.
+func (v *Voter) lacksTrail() bool {
+	return v.keepsTrail() && (v.trail.settled.Load() != v.tail.resets.Load() || v.trail.copying.Load())
+}
+
+// isUp reports whether a member is this voter, or has reported lately.
+func (c *core) isUp(name string) bool {
+	id := Member{Name: name}.id()
+	return name != "" && (id == c.id || c.peers[id] != nil && c.healthy(c.peers[id]))
+}
+
+func (c *core) othersLackTrail(leaver string) bool {
+	return slices.ContainsFunc(c.members.Seats, func(s seat) bool {
+		if s.Name == leaver || !c.isUp(s.Name) {
+			return false
+		}
+		if p := c.peers[s.id()]; p != nil {
+			return p.report.LacksTrail && p.report.Standing == recovery.Sound
+		}
+		return c.lacksTrail()
+	})
+}
+
+func (v *Voter) completeTrail() {
+	var (
+		resets          uint64
+		advanced, tried time.Time
+	)
+	for pause.For(v.running, trailPause) {
+		if now := v.tail.resets.Load(); now != resets || v.status.Load().Recovering {
+			resets, advanced = now, time.Now()
+		}
+		if v.status.Load().Recovering || !v.lacksTrail() && time.Since(tried) < trailInterval {
+			continue
+		}
+		copied, err := v.copyTrailPage()
+		for ; copied; copied, err = v.copyTrailPage() {
+			advanced = time.Now()
+			v.trail.copying.Store(true)
+		}
+		if tried = time.Now(); err != nil && time.Since(advanced) < trailPatience {
+			continue
+		}
+		if err != nil && v.lacksTrail() && v.running.Err() == nil {
+			v.config.Logger.Warn("a part of the audit trail may not have been copied from the other voters; this one will keep trying", "cause", err)
+		}
+		v.trail.settled.Store(resets)
+		v.trail.copying.Store(false)
+	}
+}
+
+// copyTrailPage drops the pages that are no longer wanted, and adds one if it can. It fails if a later try might.
+func (v *Voter) copyTrailPage() (copied bool, _ error) {
+	folder := &v.trail.folder
+	if err := folder.Load(); err != nil {
+		return false, err
+	}
+	_, state, index, _ := v.tail.read(math.MaxUint64, 0)
+	var first run
+	err := v.scanRuns(v.search(index, func(uint64, run) bool { return true }), index, func(r run) bool {
+		first = r
+		return r.last == r.after
+	})
+	if err != nil || first.last == first.after {
+		return false, errors.Join(errors.New("the voter's log has no record yet"), err)
+	}
+	next, began := trailcopy.LinkTo(first.after+1, first.records), first.time
+	oldest, room := state.Time-tuple.Time(v.config.History.Microseconds()), v.copiedRoom()
+	if pages := folder.Pages(); len(pages) > 0 && pages[len(pages)-1].Next != next {
+		err = folder.Trim(oldest, 0) // The log has been cut or replaced.
+	}
+	if err = errors.Join(err, folder.Trim(oldest, room)); err != nil {
+		return false, err
+	}
+	if len(folder.Pages()) > 0 {
+		if next, began, err = folder.First(); err != nil || folder.SizeBytes()+trailPageBytes > room {
+			return false, err
+		}
+	}
+	if next.Revision == 1 || began < oldest || room == 0 {
+		return false, nil
+	}
+	records, err := v.askForTrail(next)
+	if len(records) == 0 {
+		return false, err
+	}
+	page, err := trailcopy.PageOf(records, next)
+	if err != nil || page.Time < oldest || folder.SizeBytes()+page.SizeBytes > room {
+		return false, err
+	}
+	err = folder.Prepend(page, records)
+	return err == nil, err
+}
+
+// copiedRoom is what the log's own entries leave of the archive's share.
+func (v *Voter) copiedRoom() uint64 {
+	own, err := v.log.SizeFrom(0)
+	if err != nil || v.room.Least() != change.Adding {
+		return 0
+	}
+	share := min(v.archiveBytes(), math.MaxInt64) + v.trail.folder.SizeBytes()/archiveShare
+	return share - min(own, share)
+}
+
+// askForTrail returns a page from the nearest voter that has it. It fails if one that might have it gave no answer.
+func (v *Voter) askForTrail(next trailcopy.Link) (_ []byte, failure error) {
+	peers := slices.Clone(v.Status().Peers)
+	slices.SortStableFunc(peers, comparePeers)
+	for _, p := range peers {
+		if p.Name == v.config.Name || p.Learner {
+			continue
+		}
+		if !p.Healthy {
+			failure = errors.Join(failure, fault.Unavailable("voter %s is down", p.Name))
+			continue
+		}
+		ctx, cancel := context.WithTimeout(v.running, trailTimeout)
+		a, err := mesh.Call[trailQuestion, trailAnswer](ctx, v.config.Endpoint, p.Addr, trailPageMethod, trailQuestion{next})
+		cancel()
+		if err == nil && len(a.Records) > 0 {
+			return a.Records, nil
+		}
+		failure = errors.Join(failure, err)
+	}
+	if checkpoint := v.Checkpoint(); checkpoint.Format() < format.Level3 {
+		return nil, nil // Earlier releases do not know the call.
+	}
+	return nil, failure
+}
+
+// recordsBefore returns about a page of the records before one, if this voter has that same one.
+func (v *Voter) recordsBefore(ctx context.Context, next trailcopy.Link) ([]byte, error) {
+	record, _, err := v.ReadArchive(ctx, next.Revision-1, 1)
+	if err != nil {
+		return nil, err
+	}
+	if trailcopy.LinkTo(next.Revision, record) != next {
+		return nil, fault.Unavailable("voter %s has another history than the one that asks it for the audit trail", v.config.Name)
+	}
+	last := next.Revision - 1
+	_, _, index, _ := v.tail.read(math.MaxUint64, 0)
+	var (
+		parts [][]byte
+		size  int
+	)
+	take := func(r run) bool {
+		if r.after < last && last <= r.last {
+			part := r.records[:len(r.records)-len(change.SkipRecords(r.records, int(last-r.after)))]
+			parts, size, last = append(parts, part), size+len(part), r.after
+		}
+		return false
+	}
+	// An entry that cannot be read ends the page.
+	for i := v.search(index, func(_ uint64, r run) bool { return r.last >= last }); i > 0 && size < trailPageBytes && ctx.Err() == nil; i-- {
+		if err = v.scanRuns(i, i, take); err != nil {
+			break
+		}
+	}
+	if len(parts) == 0 {
+		r, err := v.copiedRun(last - 1)
+		if err != nil {
+			return nil, cmp.Or(ctx.Err(), err)
+		}
+		take(r)
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...), nil
+}
+
+// copiedPages returns the pages if they lead up to this voter's own log.
+func (v *Voter) copiedPages() []trailcopy.Page {
+	pages := v.trail.folder.Pages()
+	if len(pages) == 0 {
+		return nil
+	}
+	next := pages[len(pages)-1].Next
+	_, _, index, _ := v.tail.read(math.MaxUint64, 0)
+	if record, _, err := v.readDisk(next.Revision-1, index, 1); err != nil || trailcopy.LinkTo(next.Revision, record) != next {
+		return nil
+	}
+	return pages
+}
+
+// copiedRun returns the page with the record that follows a revision, or change.ErrTrimmed.
+func (v *Voter) copiedRun(after tuple.Revision) (run, error) {
+	pages := v.copiedPages()
+	i := sort.Search(len(pages), func(i int) bool { return pages[i].Next.Revision-1 > after })
+	if i == len(pages) || pages[i].After > after {
+		return run{}, change.ErrTrimmed
+	}
+	records, err := v.trail.folder.Read(pages[i])
+	return run{after: pages[i].After, last: pages[i].Next.Revision - 1, records: records}, err
+}
+
+func (v *Voter) readCopied(after tuple.Revision, maxBytes int) ([]byte, tuple.Revision, error) {
+	r, err := v.copiedRun(after)
+	if err != nil {
+		return nil, 0, err
+	}
+	found := run{after: after, last: after}
+	found.extend(r, maxBytes)
+	return found.records, found.last, nil
+}
+
+// sinceCopied is Since, for a time before the log's own records, which follow a revision.
+func (v *Voter) sinceCopied(t tuple.Time, own tuple.Revision) (after tuple.Revision, whole bool, _ error) {
+	pages := v.copiedPages()
+	i := sort.Search(len(pages), func(i int) bool { return pages[i].Time >= t })
+	if i == len(pages) {
+		return own, i > 0, nil
+	}
+	encoded, err := v.trail.folder.Read(pages[i])
+	if errors.Is(err, change.ErrTrimmed) {
+		return pages[i].Next.Revision - 1, false, nil
+	}
+	records, decodeErr := change.DecodeRecords(encoded)
+	if err := errors.Join(err, decodeErr); err != nil {
+		return 0, false, err
+	}
+	earlier := sort.Search(len(records), func(j int) bool { return records[j].Time >= t })
+	after = pages[i].After + tuple.Revision(earlier)
+	return after, i > 0 || earlier > 0 || after == 0, nil
+}

@@ -1,0 +1,221 @@
+package voter
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/log/voter/trailcopy"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const trailHistory = 10 * time.Minute
+
+// oldTrail is several pages of records that the log has been cut past.
+type oldTrail struct {
+	*group
+	// records are all from the first, and the write at a revision is the first that was made from a time on.
+	records  []byte
+	last     tuple.Revision
+	time     tuple.Time
+	revision tuple.Revision
+	placed   tuple.Revision
+}
+
+func withOldTrail(t *testing.T, n int, test func(*oldTrail)) {
+	withHosts(t, n, func(g *group) {
+		for _, h := range g.hosts {
+			h.history = trailHistory
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		o, h := &oldTrail{group: g}, g.hosts[0]
+		time.Sleep(time.Second)
+		placed, err := h.Propose(g.within(time.Minute), change.Proposal{
+			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}},
+		})
+		g.must(err)
+		o.placed = placed.Revision
+		for i := range 6 {
+			p := touch(h, fmt.Sprint("old", i))
+			p.Metadata = make([]byte, trailPageBytes/2)
+			rand.Read(p.Metadata)
+			receipt, err := h.Propose(g.Context(), p)
+			if g.must(err); i == 3 {
+				r := g.records(h, receipt.Revision-1)[0]
+				o.time, o.revision = r.Time, r.Revision
+			}
+			time.Sleep(time.Second)
+		}
+		o.last = h.Checkpoint().Revision
+		o.records, err = o.read(h, 0)
+		g.must(err)
+		o.cutLog(h)
+		test(o)
+	})
+}
+
+func (o *oldTrail) cutLog(h *host) {
+	for range 3 {
+		o.must(h.Trim(o.Context(), h.Checkpoint().Revision, o.placed))
+		time.Sleep(time.Minute)
+	}
+}
+
+func (o *oldTrail) read(h *host, after tuple.Revision) (all []byte, _ error) {
+	for from := after; ; {
+		records, last, err := h.ReadArchive(o.within(time.Second), after, 100<<10)
+		if err != nil {
+			return nil, err
+		}
+		if all, after = append(all, records...), last; last >= o.last {
+			return all[:len(all)-len(change.SkipRecords(all, int(o.last-from)))], nil
+		}
+	}
+}
+
+func (o *oldTrail) mustHaveTrail(h *host) {
+	o.Helper()
+	if records, err := o.read(h, 0); err != nil || !bytes.Equal(records, o.records) {
+		o.Fatalf("%s has %d bytes of the trail's %d (%v)", h.member.Name, len(records), len(o.records), err)
+	}
+	if after, whole, err := h.Since(o.time); err != nil || !whole || after != o.revision-1 {
+		o.Fatalf("%s finds revision %d after %d (%v, %v)", h.member.Name, o.revision, after, whole, err)
+	}
+}
+
+func (o *oldTrail) startFresh(name, region string) *host {
+	fresh := o.addHost(name, region)
+	fresh.history, o.members = trailHistory, append(o.members, fresh.member)
+	o.start(fresh)
+	return fresh
+}
+
+func (o *oldTrail) swap(old *host, region string) *host {
+	fresh := o.startFresh("new-"+old.member.Name, region)
+	o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+	o.kill(old)
+	o.members = slices.DeleteFunc(o.members, func(m Member) bool { return m == old.member })
+	return fresh
+}
+
+func TestTheTrailOutlivesEveryVoter(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		for _, old := range slices.Clone(o.hosts) {
+			o.mustHaveTrail(o.swap(old, old.member.Region))
+		}
+		o.mustHaveTrail(o.swap(o.hosts[3], o.hosts[3].member.Region))
+	})
+}
+
+// The copy is slow here, so that the old voter would leave first if nothing waited for it.
+func TestALoneVoterHandsOnItsTrailWhichThenAges(t *testing.T) {
+	for _, how := range []string{"replace", "add and remove"} {
+		t.Run(how, func(t *testing.T) {
+			withOldTrail(t, 1, func(o *oldTrail) {
+				old, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
+				fresh.history, fresh.wrap, o.members = trailHistory, slowTrail, append(o.members, fresh.member)
+				o.start(fresh)
+				swap := Reseat{Add: &fresh.member, Remove: old.member.Name}
+				if how != "replace" {
+					o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: swap.Add}))
+					o.eventually("it says that it copies", func() bool { return fresh.Status().CopyingTrail && !fresh.Status().Ready() })
+					swap.Add = nil
+				}
+				o.must(o.admin().Reseat(o.within(2*time.Minute), swap))
+				o.kill(old)
+				o.mustHaveTrail(fresh)
+
+				o.kill(fresh)
+				o.members = o.members[1:]
+				o.start(fresh)
+				o.awaitServing(fresh)
+				time.Sleep(2 * archiveInterval)
+				o.mustHaveTrail(fresh)
+
+				time.Sleep(trailHistory)
+				if names, err := fresh.disk.List(fresh.trail.folder.Dir); err != nil || len(names) > 0 {
+					o.Errorf("after the history there are the pages %v (%v)", names, err)
+				}
+			})
+		})
+	}
+}
+
+func TestADeadVotersReplacementDoesNotWaitForTheTrail(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		old := o.hosts[2]
+		o.kill(old)
+		time.Sleep(6 * time.Second)
+		fresh := o.addHost("fresh", old.member.Region)
+		fresh.history, fresh.wrap, o.members[2] = trailHistory, slowTrail, fresh.member
+		o.start(fresh)
+		o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		if !fresh.lacksTrail() {
+			o.Error("the swap waited for the copy")
+		}
+		time.Sleep(time.Minute)
+		o.mustHaveTrail(fresh)
+	})
+}
+
+func TestACopiedTrailIsMendedAndBelongsToItsLog(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		h, other := o.hosts[2], o.hosts[0]
+		o.kill(h)
+		wipe(h)
+		o.start(h)
+		time.Sleep(20 * time.Second)
+		o.mustHaveTrail(h)
+
+		names, err := h.disk.List(h.trail.folder.Dir)
+		o.must(err)
+		for _, name := range names[1:] {
+			file, err := h.disk.Create(h.disk.PathJoin(h.trail.folder.Dir, name), "")
+			o.must(err)
+			o.must(file.Close())
+		}
+		if _, err := o.read(h, 0); !errors.Is(err, change.ErrTrimmed) {
+			o.Fatalf("damaged pages gave %v", err)
+		}
+		time.Sleep(2 * trailInterval)
+		o.mustHaveTrail(h)
+
+		// Its log is replaced, and the pages that it has no longer lead up to it.
+		o.kill(h)
+		o.cutLog(other)
+		o.start(h)
+		time.Sleep(20 * time.Second)
+		o.mustHaveTrail(h)
+		o.last = h.Checkpoint().Revision
+		mine, err := o.read(h, 0)
+		o.must(err)
+		if theirs, err := o.read(other, 0); err != nil || !bytes.Equal(mine, theirs) {
+			o.Errorf("the trails differ (%v)", err)
+		}
+
+		if records, err := other.recordsBefore(o.Context(), trailcopy.Link{Revision: o.revision}); err == nil {
+			o.Errorf("a record of another history was given %d bytes to follow", len(records))
+		}
+	})
+}
+
+// slowFolder takes ten seconds to begin each page of the trail.
+type slowFolder struct{ vfs.FS }
+
+func slowTrail(fs vfs.FS) vfs.FS { return slowFolder{fs} }
+
+func (s slowFolder) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if s.PathBase(s.PathDir(name)) == trailFolder {
+		time.Sleep(10 * time.Second)
+	}
+	return s.FS.Create(name, category)
+}
