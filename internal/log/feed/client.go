@@ -74,7 +74,6 @@ func Connect(config Config) *Client {
 	c.subscriptions = newSubscriptions(c)
 	c.probes.ctx, c.probes.send = c.ctx, c.probeNow
 	c.endpoint.HandleStream(recordsService, c.relay)
-	mesh.Handle(c.endpoint, membersMethod, c.members)
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.keepProving)
 	c.running.Go(c.keepStandby)

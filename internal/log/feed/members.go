@@ -2,20 +2,15 @@ package feed
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// peerInterval separates the questions that a node with no healthy voter puts to other nodes.
-const peerInterval = time.Second
-
-// membersRequest asks a voter or a node who the voters are now, for a node that may have been away while all that it
-// knows were replaced. Those who answer need not have the asker's history, since that may have gone on to another epoch.
+// membersRequest asks a voter who the voters are now, for a node that may have been away while all that it knows
+// were replaced. The voter need not have the asker's history, since that may have gone on to another epoch.
+// Other nodes are never asked: one may follow a copy of the log, which would pass for such an epoch.
 //
 // The answer is only a lead. It must be from the asker's cluster, and of a later change of members than the asker has
 // heard of, so it does not lead back to voters that have left. The node then takes the members only from a voter that
@@ -27,15 +22,11 @@ type membersRequest struct {
 	SeatedAt uint64
 }
 
-func (r membersRequest) olderThan(cluster [8]byte, seatedAt uint64) bool {
-	return r.Cluster == cluster && r.SeatedAt < seatedAt
-}
-
 // members answers even while the voter waits to recover, which one that has left and restarted may do for ever.
 // A node with no cluster yet could be led to any, so it is told only by a voter that has recovered, and has left.
 func (s *Server) members(_ context.Context, req membersRequest) ([]string, error) {
 	status := s.log.Status()
-	tell := req.olderThan(status.Cluster, status.SeatedAt)
+	tell := req.Cluster == status.Cluster && req.SeatedAt < status.SeatedAt
 	if req.Cluster == [8]byte{} {
 		tell = !status.Recovering && !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name })
 	}
@@ -49,20 +40,13 @@ func (s *Server) members(_ context.Context, req membersRequest) ([]string, error
 	return addrs, nil
 }
 
-func (c *Client) members(_ context.Context, req membersRequest) ([]string, error) {
-	if own := c.knownMembers(); req.SeatedAt == 0 || !req.olderThan(own.Cluster, own.SeatedAt) {
-		return nil, nil
-	}
-	return c.Voters(), nil
-}
-
 func (c *Client) knownMembers() membersRequest {
 	c.voters.mu.Lock()
 	defer c.voters.mu.Unlock()
 	return membersRequest{Cluster: c.following.current.Load().cluster, SeatedAt: c.voters.seatedAt}
 }
 
-// askForMembers probes those of the voters that a process names which this node does not know.
+// askForMembers probes those of the voters that one names which this node does not know.
 func (c *Client) askForMembers(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
@@ -73,19 +57,4 @@ func (c *Client) askForMembers(addr string) {
 			c.running.Go(func() { c.prove(lead) })
 		}
 	}
-}
-
-// AskPeers has the node ask the other nodes for the voters, one at a time, whenever none that it knows is healthy.
-// It is called once, before Close. The function returns their addresses.
-func (c *Client) AskPeers(peers func() []string) {
-	c.running.Go(func() {
-		for pause.For(c.ctx, peerInterval) {
-			if _, searching := c.voters.toProbe(); !searching {
-				continue
-			}
-			if addrs := peers(); len(addrs) > 0 {
-				c.running.Go(func() { c.askForMembers(addrs[rand.N(len(addrs))]) })
-			}
-		}
-	})
 }

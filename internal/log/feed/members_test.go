@@ -18,12 +18,10 @@ func TestOnlyALaterChangeOfTheAskersOwnVotersIsTold(t *testing.T) {
 		if own.SeatedAt == 0 {
 			c.Fatal("the node does not know how recent its voters are")
 		}
-		for _, addr := range []string{"us-east", c.nodes[1].name} {
-			for _, req := range []membersRequest{own, {own.Cluster, own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
-				named, err := mesh.Call[membersRequest, []string](c.Context(), asker.endpoint, addr, membersMethod, req)
-				if err != nil || len(named) != 0 {
-					c.Errorf("%s answers %+v with %v, %v", addr, req, named, err)
-				}
+		for _, req := range []membersRequest{own, {own.Cluster, own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
+			named, err := mesh.Call[membersRequest, []string](c.Context(), asker.endpoint, "us-east", membersMethod, req)
+			if err != nil || len(named) != 0 {
+				c.Errorf("%+v is answered with %v, %v", req, named, err)
 			}
 		}
 	})
@@ -41,11 +39,10 @@ func TestALeadToAnotherClusterNeitherMovesNorStopsANode(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.expectFresh(time.Second, n)
 
-		peer := c.listen("peer", own)
-		defer peer.Close()
-		mesh.Handle(peer, membersMethod, func(context.Context, membersRequest) ([]string, error) { return []string{foreign}, nil })
-		n.AskPeers(func() []string { return []string{"peer"} })
 		c.kill[own]()
+		stray := c.listen(own, own)
+		defer stray.Close()
+		mesh.Handle(stray, membersMethod, func(context.Context, membersRequest) ([]string, error) { return []string{foreign}, nil })
 		time.Sleep(20 * time.Second)
 		if n.Err() != nil || n.fresh() || !slices.Equal(n.Voters(), []string{own}) {
 			t.Errorf("the node has the voters %v, is fresh: %t, and has stopped with %v", n.Voters(), n.fresh(), n.Err())

@@ -30,7 +30,6 @@ const (
 	//   - a mode in cursors for a token that SpiceDB issued.
 	//   - tickets on imports.
 	//   - a call that asks the owners of objects for their sizes.
-	//   - a call that asks another node who the voters are.
 	//   - a call by which a voter copies the audit trail of another.
 	Level3
 

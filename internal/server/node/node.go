@@ -121,7 +121,6 @@ func (n *Node) assemble(c Config) error {
 	endpoint.RequireProof(func() bool { return n.Replica.Head().Format >= format.Level3 })
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)
-	n.Feed.AskPeers(n.peers)
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
@@ -155,20 +154,6 @@ func (n *Node) assemble(c Config) error {
 	n.parts.Go(func() { n.tend(c.Logger) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
-}
-
-// peers returns the addresses of the other nodes, once there are epochs to tell the log from a copy that one may follow.
-func (n *Node) peers() (addrs []string) {
-	routes := n.Replica.Routes()
-	if routes.Placement == nil || routes.Placement.Format() < format.Level3 {
-		return nil
-	}
-	for _, m := range routes.Placement.Members() {
-		if m != routes.Self {
-			addrs = append(addrs, m.Addr)
-		}
-	}
-	return addrs
 }
 
 // divideMemory returns the store's sizes, and what its lists and the engine's copies share.

@@ -11,27 +11,43 @@ import (
 
 // missedSwap is what else happens while the first node is cut off, and the only voter is swapped.
 type missedSwap struct {
-	nodes                                         int
-	restartBefore, restartAfter, stop, restartNew bool
+	nodes                             int
+	restartBefore, restartAfter, stop bool
 }
 
 func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) {
 	for name, swap := range map[string]missedSwap{
-		"from the old one":                         {nodes: 1},
-		"from the old one, restarted before":       {nodes: 1, restartBefore: true},
-		"from the old one, restarted after":        {nodes: 1, restartAfter: true},
-		"from another node":                        {nodes: 2, stop: true},
-		"from another node that has a later epoch": {nodes: 2, stop: true, restartNew: true},
+		"from the old one":                   {nodes: 1},
+		"from the old one, restarted before": {nodes: 1, restartBefore: true},
+		"from the old one, restarted after":  {nodes: 1, restartAfter: true},
 	} {
 		t.Run(name, swap.run)
 	}
 }
 
-func TestTheOnlyNodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
+func TestANodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
 	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", missedSwap{nodes: 1, stop: true}.run)
 }
 
+// What the other node has followed may as well be a copy of the voter's disk, which was started and swapped elsewhere.
+func TestANodeTakesNoOtherNodesWordForItsVoters(t *testing.T) {
+	missedSwap{nodes: 2, restartBefore: true, stop: true}.then(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[1].Client().MustWrite(testcluster.Touch(sharedPlan))
+		time.Sleep(20 * time.Second)
+		if away := cluster.Nodes[0].Node; away.API.Serving() || away.Err() != nil {
+			t.Errorf("the node follows %v, or has stopped with %v", away.Feed.Voters(), away.Err())
+		}
+	})
+}
+
 func (s missedSwap) run(t *testing.T) {
+	s.then(t, func(_ *testing.T, cluster *testcluster.Cluster) {
+		cluster.Await("the node to serve", cluster.Nodes[0].Node.API.Serving)
+		cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))
+	})
+}
+
+func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: s.nodes, Cells: s.nodes, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
 		away, old := cluster.Nodes[0], cluster.Voters[0]
 		restartIf := func(wanted bool, p *testcluster.Process) {
@@ -52,12 +68,10 @@ func (s missedSwap) run(t *testing.T) {
 		}
 		time.Sleep(10 * time.Second)
 		restartIf(s.restartAfter, old)
-		restartIf(s.restartNew, fresh)
 		if s.stop {
 			old.Stop()
 		}
 		heal()
-		cluster.Await("the node to serve", away.Node.API.Serving)
-		away.Client().MustWrite(testcluster.Touch(sharedPlan))
+		test(t, cluster)
 	})
 }
