@@ -10,7 +10,7 @@ State: fixed. It came with this round's merges on a disk that is short of space.
 
 **Fix.** Each batch of history now asks for room as its segment does, in merges, copies of slots and missed imports. What an abandoned merge has written is harmless, as after a crash, and a retry writes nothing below the floor.
 
-**Cost.** One look at the disk for each 32 KiB of history. Pebble's flush of what was written still takes a part of the floor, as it is meant to: the script fell from 15 MiB to 6.3, where the floor is 10.
+**Cost.** One look at the disk for each 32 KiB of history. This first fix [overlooked Pebble's flushes](merge-outruns-flush.md).
 Such a node does not finish that merge until its history expires or the disk is freed.
 
 **Test.** `TestAMergeStopsAtTheFloorThoughAllThatItWritesIsHistory` fails without the fix. The tester's script passes.

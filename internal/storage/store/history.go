@@ -78,7 +78,7 @@ func (s *Store) historyWriter(purpose use) func(rows []byte) error {
 		if len(rows) == 0 {
 			return nil // A merge that leaves nothing needs no room, and frees some.
 		}
-		if err := s.checkRoom(purpose, len(rows)); err != nil {
+		if err := s.checkRoomInPebble(purpose, len(rows)); err != nil {
 			return err
 		}
 		return s.write(pebble.NoSync, func(b *batch) { b.setAll(rows) })

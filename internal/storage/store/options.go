@@ -17,9 +17,12 @@ const (
 	tableBytes   = 32 << 20
 )
 
+// These bound what Pebble has yet to flush.
+const maxMemTables, maxMemTableBytes = 4, 64 << 20
+
 func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions) *pebble.Options {
 	memory := int64(cmp.Or(config.CacheBytes, defaultBytes))
-	memTable := min(max(memory/8, 256<<10), 64<<20)
+	memTable := min(max(memory/8, 256<<10), maxMemTableBytes)
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
 	comparer.Compare, comparer.Equal = bytes.Compare, bytes.Equal
@@ -29,7 +32,7 @@ func pebbleOptions(config Config, failure *disk.Guard, compactions *compactions)
 		// Pebble takes its write buffers out of the cache's budget.
 		CacheSize:                   memory,
 		MemTableSize:                uint64(memTable),
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: maxMemTables,
 		// Level 0 is merged when it is twenty layers deep. Each of its tables spans the keys, so each merge rewrites
 		// the whole of the next level, and the history is written far more often than it is read.
 		L0CompactionThreshold:      40,

@@ -44,6 +44,32 @@ func (s *Store) checkRoom(wanted use, moreBytes int) error {
 	return space.Leaves(space.ReserveBytes() + s.mergeBytes() + 2*(s.importedBytes()+s.room.arrivingBytes.Load()))
 }
 
+// checkRoomInPebble is checkRoom for a batch. That is written twice, to the journal and by a flush, and no flush can be
+// refused, so there must be room for all that has yet to be flushed too.
+func (s *Store) checkRoomInPebble(wanted use, batchBytes int) error {
+	fitsBeside := func(unflushedBytes int) error { return s.checkRoom(wanted, 2*batchBytes+unflushedBytes) }
+	if fitsBeside(maxMemTables*maxMemTableBytes) == nil {
+		return nil
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.gate.leave()
+	if err := fitsBeside(0); err != nil || fitsBeside(int(s.db.Metrics().WAL.Size)) == nil {
+		return err
+	}
+	flushed, err := s.db.AsyncFlush() // It may take far less than the journal.
+	if err != nil {
+		return s.failure.Check(err)
+	}
+	select {
+	case <-flushed:
+		return fitsBeside(0)
+	case <-s.Failed():
+		return s.Err()
+	}
+}
+
 // mergeBytes is the room that merges need. A file is removed only once all its shards have been merged, so that is room
 // for the delta's rows, and for the largest base or twice an average shard.
 func (s *Store) mergeBytes() int64 {

@@ -73,13 +73,17 @@ func TestAMergeStopsAtTheFloorThoughAllThatItWritesIsHistory(t *testing.T) {
 	}
 	must.Get(s.Sync())
 	must.Do(s.db.Flush())
-	logged := func() int64 { return int64(s.db.Metrics().WAL.BytesIn) }
-	const spareBytes = 200 << 10
-	before := logged()
-	s.fs = shrinkingFS{s.fs, func() int64 { return 64<<20 + spareBytes - (logged() - before) }}
+	written := func() int64 {
+		m := s.db.Metrics()
+		return int64(m.WAL.BytesIn + m.Levels[0].TableBytesFlushed)
+	}
+	const spareBytes = 230 << 10
+	before := written()
+	s.fs = shrinkingFS{s.fs, func() int64 { return 64<<20 + spareBytes - (written() - before) }}
 	for range 3 {
-		if err := s.mergeBase(t.Context(), allSlots, func() {}); !errors.Is(err, disk.ErrNoRoom) || logged()-before > spareBytes+4<<10 {
-			t.Fatalf("with %d bytes to spare, a merge wrote %d and ended with %v", spareBytes, logged()-before, err)
+		err := s.mergeBase(t.Context(), allSlots, func() {})
+		if must.Do(s.db.Flush()); !errors.Is(err, disk.ErrNoRoom) || written()-before > spareBytes+8<<10 {
+			t.Fatalf("with %d bytes to spare, a merge wrote %d and ended with %v", spareBytes, written()-before, err)
 		}
 	}
 	s.fs = s.fs.(shrinkingFS).FS
