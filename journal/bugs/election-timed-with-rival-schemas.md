@@ -12,6 +12,7 @@ After an election that took too long only because [each retry took two trips](re
 **Fix.** The node's retries were mended, and every fault but the flood has its first test again, unchanged.
 In the flood, the node reports each attempt of the timed write. The 3 s begin again only at a rejection that came within them, and only if the log has a schema between that attempt's snapshot and the rejection.
 No schema counts twice. As under the old deadline, an attempt must leave the node within 2 s. The load and the seeds are the same.
+A second reader (a model) found this equal to the first test where no schema rejects the write, and looser where one does, which W4 allows. At its suggestion only the first three rejections count.
 
 **Tried.**
 

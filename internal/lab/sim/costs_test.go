@@ -86,9 +86,10 @@ func (w *world) expectWrite(client *testcluster.Client, limit time.Duration) {
 
 // expectWriteInFlood is expectWrite for a log in which each attempt queues for about a second, and so do the clients' schemas.
 // The limit begins again only when the node has been told that this very write was rejected, and the log shows a schema
-// that came after the attempt's snapshot and before the rejection. No schema counts twice.
+// that came after the attempt's snapshot and before the rejection. No schema counts twice, and only so many count at all.
 func (w *world) expectWriteInFlood(client *testcluster.Client, limit time.Duration) {
 	const tripTime = time.Second // A node gives up on a write that is still at its door so long before the deadline.
+	const maxRejections = 3
 	updates, attempts := testcluster.Delete("receipt:never#owner@user:0"), make(chan feed.Attempt, 100)
 	w.Nodes[slices.Index(w.clients, client)].Node.Feed.Observe(func(a feed.Attempt) {
 		if a.Author != flooder && len(a.Updates) == 1 && a.Updates[0].Delete && a.Updates[0].Key == updates[0].Key {
@@ -102,13 +103,13 @@ func (w *world) expectWriteInFlood(client *testcluster.Client, limit time.Durati
 	done := time.Now()
 	time.Sleep(60 * time.Millisecond) // The record of the log is at most one retry behind.
 	var counted tuple.Revision
-	for len(attempts) > 0 {
+	for rejections := 0; len(attempts) > 0; rejections++ {
 		a := <-attempts
 		if waited := a.Sent.Sub(began); waited > limit-tripTime {
 			w.Errorf("%s kept a write waiting for %v", client.Conn.Target(), waited)
 		}
 		conflict, _ := errors.AsType[change.ConflictError](a.Err)
-		if a.Answered.Sub(began) <= limit && w.log.hasSchema(max(a.ReadAt, counted), conflict.Revision) {
+		if rejections < maxRejections && a.Answered.Sub(began) <= limit && w.log.hasSchema(max(a.ReadAt, counted), conflict.Revision) {
 			began, counted = a.Answered, conflict.Revision
 		}
 	}
