@@ -20,6 +20,8 @@ A partial deletion is also rejected if any write has changed a row whose expiry 
 **What is left.** A leader of an earlier release stores the count as it was sent, and its nodes give that to a repeat. So until format 3 is in force a keyed deletion has the count as first read, in every reply alike.
 The node cannot send the true count instead, since that depends on a time which the leader chooses afterwards.
 
+A key that was stored by a commit between the two fixes has the first one's flag in its count. No release did that, so nothing reads the flag.
+
 **Cost.** A new version of the proposal, under format 3, with 8 bytes for each such row. Without a key, such a deletion reads its record back. If that fails, it returns UNAVAILABLE and says that it was saved.
 
 **Tests.** `TestADeletionCountsWhatIsLiveAtItsCommit`, `TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision`, `TestARepeatAfterTheHistoryHasTheFirstCount` and `TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit` fail with the fix taken out.
