@@ -33,8 +33,8 @@ func (w *window) mark() []byte {
 	return markOf(b.last, change.SkipRecords(b.records, int(b.last-b.after-1)))
 }
 
-// disowned stands in place of a reply's numbers.
-var disowned = encodeNumbers(0, 0, 0, 0, 1)
+// disowned stands in place of a reply's numbers, and has one more than any reply.
+var disowned = encodeNumbers(0, 0, 0, 0, 0, 1)
 
 func (r reply) disowns() bool { return bytes.Equal(r.Encoded, disowned) }
 
