@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -153,7 +154,17 @@ func (s *Store) Drop(slots ident.SlotSet) error {
 	if err != nil || len(histories) == 0 {
 		return err
 	}
+	s.room.droppedHistory.Store(true)
 	return s.flush()
+}
+
+// FreeDropped takes back the space of the history that Drop has removed, if the disk is short of it.
+// A copy that has failed for want of room would otherwise keep the room that its next try needs.
+func (s *Store) FreeDropped(ctx context.Context) error {
+	if !s.room.droppedHistory.Swap(false) {
+		return nil
+	}
+	return s.compactIfCramped(ctx)
 }
 
 // keyRange is the keys from the first to before the second.

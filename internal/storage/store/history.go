@@ -133,8 +133,15 @@ func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error 
 		}
 		from, err = s.sweep(from, cramped)
 	}
-	if err != nil || !s.Cramped() {
+	if err != nil {
 		return err
+	}
+	return s.compactIfCramped(ctx)
+}
+
+func (s *Store) compactIfCramped(ctx context.Context) error {
+	if !s.Cramped() {
+		return nil
 	}
 	if err := s.enter(); err != nil {
 		return err

@@ -29,6 +29,8 @@ type room struct {
 	// arrivingBytes is the size of the shares that are being written.
 	arrivingBytes atomic.Int64
 	gauge         disk.Gauge
+	// droppedHistory is set from a Drop of any history until FreeDropped.
+	droppedHistory atomic.Bool
 }
 
 // checkRoom returns disk.ErrNoRoom if the disk is too full for a use, or would be after so many bytes more.

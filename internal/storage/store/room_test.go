@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
 )
@@ -121,5 +122,22 @@ func TestACrampedStoreFreesItsDeltaThoughRevocationsGoOn(t *testing.T) {
 	}
 	if start, _, end := s.files.Span(); full < crampedDeltaBytes || end-start > crampedDeltaBytes {
 		t.Errorf("the delta's files had %d bytes, and have %d", full, end-start)
+	}
+}
+
+func TestACrampedStoreGetsBackTheSpaceOfDroppedSlots(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, viewer, 0, 20_000, false)
+	writeRange(s, viewer, 0, 20_000, true)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.db.Flush())
+	had := s.db.Metrics().Total().TablesSize
+	s.fs = shrinkingFS{s.fs, func() int64 { return 65 << 20 }}
+	s.room.gauge.Note(disk.Measure(s.fs, s.dir), 0)
+	s.Hold(ident.SlotSet{}, ident.SlotSet{})
+	must.Do(s.Drop(allSlots))
+	must.Do(s.FreeDropped(t.Context()))
+	if left := s.db.Metrics().Total().TablesSize; left > had/10 {
+		t.Errorf("of a history of %d bytes, %d are left", had, left)
 	}
 }

@@ -1,0 +1,17 @@
+# A copy that failed for want of room kept the room that it had taken
+
+State: fixed. It came with [the floor for history](merge-history-fills-disk.md).
+
+**Found by** an independent tester (a model), trying to break that fix.
+
+**How it showed.** An emptied node with 70 MiB free stopped its copy at the floor, and dropped the slots. Given 30 MiB more, it failed again, though 100 MiB were enough at a first try.
+
+**Cause.** The dropped history stayed in Pebble's tables until a compaction, and only a sweep asked for one.
+
+**Fix.** A node that is short of space compacts after it has dropped any history, before it copies again.
+
+**Not changed.** A merge that is abandoned again and again also leaves second copies of its history, down to the floor, until the next sweep.
+
+**Cost.** The next copy waits for the compaction, for up to a minute.
+
+**Test.** `TestACrampedStoreGetsBackTheSpaceOfDroppedSlots` fails without the fix. The tester's script passed 3 runs of 3.
