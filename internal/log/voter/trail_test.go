@@ -22,7 +22,7 @@ const trailHistory = 10 * time.Minute
 // oldTrail is several pages of records that the log has been cut past.
 type oldTrail struct {
 	*group
-	// records are all from the first, and the write at a revision is the first that was made from a time on.
+	// records are all from the first, and the one at a revision is the first that was made from a time on.
 	records  []byte
 	last     tuple.Revision
 	time     tuple.Time
@@ -50,14 +50,17 @@ func withOldTrail(t *testing.T, n int, test func(*oldTrail)) {
 			rand.Read(p.Metadata)
 			receipt, err := h.Propose(g.Context(), p)
 			if g.must(err); i == 3 {
-				r := g.records(h, receipt.Revision-1)[0]
-				o.time, o.revision = r.Time, r.Revision
+				o.time = g.records(h, receipt.Revision-1)[0].Time
 			}
 			time.Sleep(time.Second)
 		}
 		o.last = h.Checkpoint().Revision
 		o.records, err = o.read(h, 0)
 		g.must(err)
+		records, err := change.DecodeRecords(o.records)
+		g.must(err)
+		// On the simulated clock a tick may have the time of the write that follows it.
+		o.revision = records[slices.IndexFunc(records, func(r change.Record) bool { return r.Time >= o.time })].Revision
 		o.cutLog(h)
 		test(o)
 	})
