@@ -12,6 +12,8 @@ State: fixed.
 
 **Not changed.** A node that cannot fetch an import that it missed still does not sweep, since we have not shown that the import can be placed in a history that was cut meanwhile. No test has had that fill a disk.
 
+A second tester (a model) saw such a node finish only five minutes after a restart, perhaps because a slot that did fit cancelled the first sweep. Its control did not pass, so that is only a lead.
+
 **Cost.** The next try of the copy waits for the sweep.
 
 **Test.** `TestANodeWithNoRoomForItsNewSlotsStillSweeps` fails without the fix. The tester's script passes.
