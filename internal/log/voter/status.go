@@ -97,7 +97,7 @@ func (c *core) publishStatus() {
 		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
-		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm, CopyingTrail: c.trail.copying.Load(),
+		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(),
 	}
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

@@ -44,6 +44,10 @@ type trail struct {
 	folder trailcopy.Folder
 	// settled is the tail's count of resets when this voter last had all that it could get.
 	settled atomic.Uint64
+	// refilled is that count when the log was last replaced by a snapshot.
+	refilled atomic.Uint64
+	// sourceDown is set while this voter is a learner, and the one that it replaces does not answer.
+	sourceDown atomic.Bool
 	// copying is set from the first page that is copied until then.
 	copying atomic.Bool
 }
@@ -79,6 +83,19 @@ func (v *Voter) lacksTrail() bool {
 	return v.keepsTrail() && (v.trail.settled.Load() != v.tail.resets.Load() || v.trail.copying.Load())
 }
 
+// copiesTrail reports whether this voter has been refilled and may yet copy some of the trail, or has begun to.
+func (v *Voter) copiesTrail() bool {
+	return v.keepsTrail() && (v.trail.refilled.Load() > v.trail.settled.Load() || v.trail.copying.Load())
+}
+
+// watchTrailSource keeps an outage from using up the patience of a swap. The leader does not wait for a voter that
+// stays down, and one that returns must not leave before it has been copied from.
+func (c *core) watchTrailSource() {
+	c.trail.sourceDown.Store(slices.ContainsFunc(c.roster.Seats, func(s seat) bool {
+		return s.id() == c.id && s.Learner && s.Replaces != "" && !c.isUp(s.Replaces)
+	}))
+}
+
 // isUp reports whether a member is this voter, or has reported lately.
 func (c *core) isUp(name string) bool {
 	id := Member{Name: name}.id()
@@ -103,7 +120,7 @@ func (v *Voter) completeTrail() {
 		advanced, tried time.Time
 	)
 	for pause.For(v.running, trailPause) {
-		if now := v.tail.resets.Load(); now != resets || v.status.Load().Recovering {
+		if now := v.tail.resets.Load(); now != resets || v.status.Load().Recovering || v.trail.sourceDown.Load() {
 			resets, advanced = now, time.Now()
 		}
 		if v.status.Load().Recovering || !v.lacksTrail() && time.Since(tried) < trailInterval {

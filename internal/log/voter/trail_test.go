@@ -153,6 +153,37 @@ func TestALoneVoterHandsOnItsTrailWhichThenAges(t *testing.T) {
 	}
 }
 
+func TestASwapThatMeetsAnOutageStillHandsOnTheTrail(t *testing.T) {
+	withOldTrail(t, 1, func(o *oldTrail) {
+		old, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
+		fresh.history, fresh.wrap, o.members = trailHistory, slowTrail, append(o.members, fresh.member)
+		o.start(fresh)
+		swapped, admin, ctx := make(chan error, 1), o.admin(), o.within(5*time.Minute)
+		go func() { swapped <- admin.Reseat(ctx, Reseat{Add: &fresh.member, Remove: old.member.Name}) }()
+		o.eventually("a page is copied", func() bool { return len(fresh.trail.folder.Pages()) > 0 })
+		heal := o.cut([]*host{old}, []*host{fresh})
+		time.Sleep(3*trailPatience + time.Second)
+		heal()
+		o.must(<-swapped)
+		o.kill(old)
+		o.mustHaveTrail(fresh)
+	})
+}
+
+func TestAnEmptiedVoterIsNotReadyBeforeItHasTheTrail(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		h := o.hosts[2]
+		o.kill(h)
+		wipe(h)
+		h.wrap = slowTrail
+		o.start(h)
+		for ctx := o.within(2 * time.Minute); !h.Status().Ready(); time.Sleep(10 * time.Millisecond) {
+			o.must(ctx.Err())
+		}
+		o.mustHaveTrail(h)
+	})
+}
+
 func TestADeadVotersReplacementDoesNotWaitForTheTrail(t *testing.T) {
 	withOldTrail(t, 3, func(o *oldTrail) {
 		old := o.hosts[2]
