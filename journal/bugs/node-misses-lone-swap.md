@@ -1,6 +1,6 @@
 # A node that was away during a lone voter's swap never found the new voter
 
-State: fixed while the old voter runs, restarted or not. Open if it has stopped: a fix was tried, and undone.
+State: fixed while the old voter has run since it left. Open if it has stopped or restarted since: a fix for each was tried, and undone.
 
 **Found by** an independent tester (a model), working on the log. A second showed the restarts.
 
@@ -9,17 +9,17 @@ State: fixed while the old voter runs, restarted or not. Open if it has stopped:
 **Cause.** A node learned the voters only from the answers to its probes, and a voter that has left answers none.
 
 **What failed.** The first fix had such a voter name the members when it was pinged. After a restart it refused the ping, as from another epoch or because it had not recovered, and once it had stopped nobody was left to ask.
-The second also asked the other nodes. That [could lose writes](peer-leads-node-to-staging-copy.md), and was taken out.
+The second also asked the other nodes. That [could lose writes](peer-leads-node-to-staging-copy.md), and was taken out. So was its answer from a voter that has yet to recover, which [could too](staging-copy-reaches-real-voters.md).
 
-**Fix.** A node with no healthy voter asks those that it knows who the voters are now. They answer whatever their epoch, and whether or not they have recovered. The answer is only a lead:
+**Fix.** A node with no healthy voter asks those that it knows who the voters are now. Those that have recovered answer, whatever their epoch. The answer is only a lead:
 
 - It is given only within one cluster, and only if its change of members is later than the last that the asker has heard of. So an ordinary outage gives no leads, and a stranded node cannot send another back to a voter that has left, whose disk might be an old copy.
 - The node probes the new addresses, and takes the members only from a voter that confirms its history. One that confirms another history neither moves the node nor stops it.
 - A node that has not yet reached the log has no cluster's name to give, so it is told only by a voter that has recovered and left, as before.
 
-**What is left.** If the old voters have stopped, no process that the node can trust has the new address. Only the config file could say, which is read once, at the start, and need not change before the next one.
+**What is left.** If the old voters have stopped, or restarted after they left, no process that the node can trust has the new address. Only the config file could say, which is read once, at the start, and need not change before the next one.
 Reading it again, or having voters call nodes, was not tried. A restart of the node with the new file ends it, and nothing is lost.
 
 **Cost.** The answer to a standing probe has one more number, which earlier releases skip. While a node has no healthy voter, it makes one more small call to each voter four times a second. Earlier releases refuse those calls.
 
-**Tests.** Two cases of `TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne` fail with only the first fix. `TestOnlyALaterChangeOfTheAskersOwnVotersIsTold` and `TestALeadToAnotherClusterNeitherMovesNorStopsANode` fail without their guards. `TestANodeFindsTheNewVoterAfterTheOldHasStopped` is expected to fail.
+**Tests.** One case of `TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne` fails with only the first fix. `TestOnlyALaterChangeOfTheAskersOwnVotersIsTold` and `TestALeadToAnotherClusterNeitherMovesNorStopsANode` fail without their guards. `TestANodeFindsTheNewVoterAfterTheOldHasStopped` and `TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted` are expected to fail.

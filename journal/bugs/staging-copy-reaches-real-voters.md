@@ -1,6 +1,6 @@
 # A copy of the cluster that has its credentials can stop a real voter, or take its nodes
 
-State: open. It can lose acknowledged writes. No fix was tried, and none has been shown to be impossible.
+State: the loss of writes that was shown is fixed. That a real voter stops is open: no fix was tried for it, and none has been shown to be impossible.
 
 **Found by** an independent tester (a model), working on changes of the voters. The loss was shown afterwards, with a variant of its script.
 
@@ -17,19 +17,21 @@ State: open. It can lose acknowledged writes. No fix was tried, and none has bee
 But a new voter's file lists it *in place of* the old one, so it calls the old one at the stored address, which is the real voter's. That accepts it, since the credentials and the cluster's name are its own.
 
 - The new voter passes on the copy's claim to the old one's name, which is later. A real voter that is taking part in Raft then stops (`hearClaim`).
-- One that is still waiting to recover claims the name again, and adopts the copy's list of members, which is newer. Nodes that have no healthy voter ask it who the voters are (`Server.members` in `feed`), and are led to the copy. The copy's epoch began after all that they have heard, so it passes for the log's next.
+- One that is still waiting to recover claims the name again, and adopts the copy's list of members, which is newer. Nodes that had no healthy voter asked it who the voters are (`Server.members` in `feed`), and were led to the copy. The copy's epoch began after all that they have heard, so it passes for the log's next.
 
-**Why it remains.** In the case that loses writes, the copy is a majority of the voters, with their own disks and credentials, at new addresses. That is also what a move of the voters' folders to new machines looks like, followed by a swap.
+**Fix of the loss.** The second route came with [a fix for a missed swap](node-misses-lone-swap.md), and was in no release: the script passes on a2c26f8. That part is undone, so a voter that has yet to recover tells nodes nothing. The script then passed 2 runs of 2.
+The cost is that a node stays stranded if it missed a swap and the old voter has restarted since.
+
+**Why the rest remains.** The copy is a majority of the voters, with their own disks and credentials, at new addresses. That is also what a move of the voters' folders to new machines looks like, followed by a swap.
 After such a move, the nodes are right to follow them, and an old machine that comes back must yield, or [two leaders acknowledge writes](replaced-voter-split-brain.md). Nothing on the disks or in the messages says which the operator meant, so a complete fix needs the operator to say so, as separate credentials do.
 
 **Left untried.** These would change the rules by which voters find and believe each other, and there was no time to test that.
 
 - Store a voter's new address in the log when it moves, so that a copy soon forgets the real ones. This looks the most promising, and would close this route, but not one through a config file that keeps a real address.
 - Never call an address that only the log names. But voters rely on such addresses after a change that their files do not yet show, and old disks are found out through them, so this does more than refuse.
-- Keep a voter running while all the real ones still answer. That changes the rule that prevents two leaders, and does not help in the case that loses writes.
+- Keep a voter running while all the real ones still answer. That changes the rule that prevents two leaders.
 - Bind the disks to their addresses, and require a command that either moves a cluster or gives a copy a new name.
 
 **To avoid it,** run `pemba credentials` on a new directory for the copy, before it first starts.
 
-**Tests.** Both are expected to fail. `TestASwapInACopyOfTheClusterStopsNoRealVoter` shows the stopped voter, and `TestANodeDoesNotWriteToACopyOfItsLog` the write that goes to the copy.
-With only the link from the new voter to the stored address cut, that write was not acknowledged in 20 runs of 20.
+**Tests.** `TestASwapInACopyOfTheClusterStopsNoRealVoter` is expected to fail. `TestANodeDoesNotWriteToACopyOfItsLog` fails without the fix.

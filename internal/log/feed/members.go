@@ -22,15 +22,15 @@ type membersRequest struct {
 	SeatedAt uint64
 }
 
-// members answers even while the voter waits to recover, which one that has left and restarted may do for ever.
-// A node with no cluster yet could be led to any, so it is told only by a voter that has recovered, and has left.
+// members tells nothing while the voter waits to recover: it may then have taken its members from a copy of the log.
+// A node with no cluster yet could be led to any, so it is told only by a voter that has left.
 func (s *Server) members(_ context.Context, req membersRequest) ([]string, error) {
 	status := s.log.Status()
 	tell := req.Cluster == status.Cluster && req.SeatedAt < status.SeatedAt
 	if req.Cluster == [8]byte{} {
-		tell = !status.Recovering && !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name })
+		tell = !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name })
 	}
-	if !tell || status.Cluster == [8]byte{} {
+	if !tell || status.Recovering || status.Cluster == [8]byte{} {
 		return nil, nil
 	}
 	addrs := make([]string, len(status.Peers))

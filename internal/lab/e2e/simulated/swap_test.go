@@ -19,10 +19,13 @@ func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) {
 	for name, swap := range map[string]missedSwap{
 		"from the old one":                   {nodes: 1},
 		"from the old one, restarted before": {nodes: 1, restartBefore: true},
-		"from the old one, restarted after":  {nodes: 1, restartAfter: true},
 	} {
 		t.Run(name, swap.run)
 	}
+}
+
+func TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted(t *testing.T) {
+	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", missedSwap{nodes: 1, restartAfter: true}.run)
 }
 
 func TestANodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
