@@ -158,7 +158,11 @@ func (v *Voter) copyTrailPage() (copied bool, _ error) {
 		return false, errors.Join(errors.New("the voter's log has no record yet"), err)
 	}
 	next, began := trailcopy.LinkTo(first.after+1, first.records), first.time
-	oldest, room := state.Time-tuple.Time(v.config.History.Microseconds()), v.copiedRoom()
+	oldest := state.Time - tuple.Time(v.config.History.Microseconds())
+	room, err := v.copiedRoom()
+	if err != nil {
+		return false, err
+	}
 	if pages := folder.Pages(); len(pages) > 0 && pages[len(pages)-1].Next != next {
 		err = folder.Trim(oldest, 0) // The log has been cut or replaced.
 	}
@@ -170,7 +174,7 @@ func (v *Voter) copyTrailPage() (copied bool, _ error) {
 			return false, err
 		}
 	}
-	if next.Revision == 1 || began < oldest || room == 0 {
+	if next.Revision == 1 || began < oldest || room == 0 || v.shortOfRoom() {
 		return false, nil
 	}
 	records, err := v.askForTrail(next)
@@ -186,13 +190,10 @@ func (v *Voter) copyTrailPage() (copied bool, _ error) {
 }
 
 // copiedRoom is what the log's own entries leave of the archive's share.
-func (v *Voter) copiedRoom() uint64 {
+func (v *Voter) copiedRoom() (uint64, error) {
 	own, err := v.log.SizeFrom(0)
-	if err != nil || v.room.Least() != change.Adding {
-		return 0
-	}
 	share := min(v.archiveBytes(), math.MaxInt64) + v.trail.folder.SizeBytes()/archiveShare
-	return share - min(own, share)
+	return share - min(own, share), err
 }
 
 // askForTrail returns a page from the nearest voter that has it. It fails if one that might have it gave no answer.

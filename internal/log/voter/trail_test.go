@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -182,6 +183,34 @@ func TestAnEmptiedVoterIsNotReadyBeforeItHasTheTrail(t *testing.T) {
 		}
 		o.mustHaveTrail(h)
 	})
+}
+
+func TestAShortageOfSpaceKeepsACopiedTrailThatIsWithinItsShare(t *testing.T) {
+	withOldTrail(t, 1, func(o *oldTrail) {
+		old, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
+		var freeBytes atomic.Uint64
+		freeBytes.Store(50 << 30)
+		fresh.wrap = func(fs vfs.FS) vfs.FS { return gauged{fs, &freeBytes} }
+		fresh.history, o.members = trailHistory, append(o.members, fresh.member)
+		o.start(fresh)
+		o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		o.kill(old)
+		freeBytes.Store(200 << 20)
+		if time.Sleep(3 * trailInterval); !fresh.shortOfRoom() {
+			o.Fatal("the disk is not short of space")
+		}
+		o.mustHaveTrail(fresh)
+	})
+}
+
+// gauged is a large disk, with as much free as it is told to report.
+type gauged struct {
+	vfs.FS
+	freeBytes *atomic.Uint64
+}
+
+func (g gauged) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: g.freeBytes.Load()}, nil
 }
 
 func TestADeadVotersReplacementDoesNotWaitForTheTrail(t *testing.T) {
