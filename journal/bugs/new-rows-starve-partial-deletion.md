@@ -9,7 +9,7 @@ State: fixed.
 
 **Cause.** A partial deletion claimed only its own rows, so its reservation guarded only those of the attempt that had failed. The next attempt took in newer rows, which nothing guarded.
 
-**Fix.** From its fourth attempt it claims its whole filter, as a complete deletion does.
+**Fix.** After three losses it claims its whole filter, as a complete deletion does. Losses to rival rounds [do not count](deletion-workers-hold-up-revocations.md).
 
 **Cost.** Writes to that filter then wait for it. The tester's rounds take 0.8 s.
 

@@ -50,9 +50,10 @@ type Deleted struct {
 // partialFlag joins the count in the result that the log keeps of a deletion.
 const partialFlag = 1 << 31
 
-// narrowAttempts is how often a partial deletion claims only its own rows. Its reservation then guards only those, and
-// each attempt may take in newer ones. After that it claims its filter, so that all writes to that wait for it.
-const narrowAttempts = 3
+// narrowLosses is how often a partial deletion may lose while it claims only its own rows. Its reservation then guards only
+// those, and each attempt may take in newer ones. After that it claims its filter, so that all writes to that wait for it.
+// A loss to a rival round does not count: many workers would each hold those writes back in turn.
+const narrowLosses = 3
 
 // Delete makes a deletion atomically.
 func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
@@ -63,7 +64,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	if d.After != 0 {
 		m.after = w.endOf(ctx, d.After, d.Filter)
 	}
-	last, attempts := new(change.Proposal), 0 // that were prepared
+	last, losses := new(change.Proposal), 0
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
 		if err := a.snap.Schema.CheckFilter(d.Filter); err != nil {
 			return err
@@ -90,7 +91,10 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			}
 			a.restOn(left)
 			a.proposal.Result = partialFlag
-			if attempts >= narrowAttempts && a.snap.Format >= format.Level2 { // Earlier logs reserve nothing.
+			if m.hasMostOf(last.Updates) {
+				losses++
+			}
+			if losses >= narrowLosses && a.snap.Format >= format.Level2 { // Earlier logs reserve nothing.
 				a.proposal.Reads = append(a.proposal.Reads, d.Filter)
 			}
 		}
@@ -100,7 +104,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			a.countMatch(t, m.more)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		last, attempts = &a.proposal, attempts+1
+		last = &a.proposal
 		return nil
 	})
 	if err == nil && !last.Keyed() && len(last.Expiries) > 0 {
@@ -159,6 +163,18 @@ func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) e
 		m.allAt = snap
 	}
 	return err
+}
+
+// hasMostOf reports whether over half of an earlier attempt's rows are still among the matches.
+func (m *matches) hasMostOf(earlier []tuple.Update) bool {
+	gone := make(map[tuple.Key]bool, len(earlier))
+	for _, u := range earlier {
+		gone[u.Key] = true
+	}
+	for _, t := range m.found {
+		delete(gone, t.Key)
+	}
+	return 2*len(gone) < len(earlier)
 }
 
 func (m *matches) reset() { m.found, m.sizeBytes, m.more, m.allAt = nil, 0, false, nil }

@@ -101,6 +101,36 @@ func TestRowsThatComeAndGoStarveNoPartialDeletion(t *testing.T) {
 	})
 }
 
+func TestWorkersThatDrainOneFilterHoldUpNoRevocationInIt(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(testcluster.LedgerSchema)
+		rows := make([]string, 1000)
+		for i := range rows {
+			rows[i] = fmt.Sprintf("doc:plan#viewer@user:%03d", i)
+		}
+		c.MustWrite(testcluster.Touch(rows...))
+		ctx, stop := context.WithCancel(t.Context())
+		var working sync.WaitGroup
+		defer working.Wait()
+		defer stop()
+		for range 32 {
+			working.Go(func() {
+				for pause.For(ctx, time.Millisecond) {
+					_, _ = c.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{ // Rivals may fail.
+						RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc", OptionalResourceId: "plan"}, OptionalLimit: 4, OptionalAllowPartialDeletions: true,
+					})
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		began := time.Now()
+		if c.MustWrite(testcluster.Delete(sharedPlan)); time.Since(began) > time.Second {
+			t.Errorf("the revocation took %v of simulated time", time.Since(began))
+		}
+	})
+}
+
 func TestManyWorkersMayDeleteByOneFilter(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const workers = 56
