@@ -647,3 +647,25 @@ Reading the code behind a promise again found far more than random faults did. M
 | 115 seeds of `TestCostSeeds` and 190 of `TestVoterSeeds`, from 8000 | With the fix to elections too | All passed |
 
 Both failures also show on a2c26f8. No timed write failed but those of seed 7040.
+
+## 2027-01-07: the last check of the round
+
+| Test | Commit | Result |
+|---|---|---|
+| All 101 of the earlier testers' scripts | a2c26f8 | 99 passed. `zed-resume` gives flags that the manual no longer does, and `largest-integer-refused` expects a number to pass that would be rounded |
+| 26 of them, for the parts that had changed | 25661ae | All passed |
+| The judge, with its model of undo written again from the manual, and with restores and faults in the key file: about 25 runs | a2c26f8 | No lost write or wrong check. It found [a missed round](bugs/undo-misses-earlier-round.md) and [a key that outlived its removal](bugs/busy-key-file-keeps-removed-key.md) |
+| The judge in all nine of its modes | c7b7145 | All passed, and it caught every planted lie |
+| The judge: changes of members, two upgrades from 0d57b4c, and two runs with damaged disks | d20bf96 | No promise was broken. But in one record it missed a planted lie of 29, about an undo, and we did not find out why |
+| `pemba chaos --for 60m --seed 3`, on eight cores | 1dc97ba | No promise was broken in 286 faults, with 1.3 million checks compared. That commit lacks the copying of the trail and the later fixes |
+| `pemba chaos --for 15m --seed 4`, with 15 kinds of fault that mostly strike voters | 25661ae | No promise was broken in 96 faults |
+| About 185 seeds each of four simulations, and 92 of the other two | 13fb35f and 1dc97ba | Seed 9162 of `TestSeeds` failed: a check missed its deadline beside an import, which looks like [an open bug](bugs/check-waits-for-owner-after-import.md) and was not traced |
+| The README's two commands, from a fresh clone on two cores | 1dc97ba for the tests, 23c2240 for the demo | Both passed. The tests took 9 minutes |
+
+`.ci/run` on ten cores of a busy machine failed at 25661ae, in `TestChaosOnSegments` under the race detector. Two nodes fell behind the log and stayed behind for two minutes.
+The witness's own Watch also fell behind the trimmed log, after which it judged by a log that it lacked, and reported wrong answers and lost writes.
+On four cores, ea43b47 and a2c26f8 both fail in that way, in the same fault, and on one core both fail before any fault. In the run whose logs we kept, each answer that it printed was from after the Watch's end.
+So we take it for a lack of processors, and left the test as it is. A witness that has lost the log should say only that.
+
+About ten of the bugs that testers found in this check had come with the fixes just before them. The worst were two attempts to spare a stranded node its restart: each let nodes write to a copy of the log, and both were undone.
+The last fixes, from 909c873 on, have had their own tests and the finders' scripts, but no further tester.
