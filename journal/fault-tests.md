@@ -669,3 +669,4 @@ So we take it for a lack of processors, and left the test as it is. A witness th
 
 About ten of the bugs that testers found in this check had come with the fixes just before them. The worst were two attempts to spare a stranded node its restart: each let nodes write to a copy of the log, and both were undone.
 The last fixes, from 909c873 on, have had their own tests and the finders' scripts, but no further tester.
+One lead was left: after a flood of keyed writes had filled a lone voter's small disk, no space came back in 400 s, and clients that kept retrying took 2.7 KB more each second.

@@ -1,6 +1,6 @@
 # A copy that failed for want of room kept the room that it had taken
 
-State: fixed. It came with [the floor for history](merge-history-fills-disk.md).
+State: fixed once the disk has some more room. It came with [the floor for history](merge-history-fills-disk.md).
 
 **Found by** an independent tester (a model), trying to break that fix.
 
@@ -14,4 +14,5 @@ State: fixed. It came with [the floor for history](merge-history-fills-disk.md).
 
 **Cost.** The next copy waits for the compaction, for up to a minute.
 
-**Test.** `TestACrampedStoreGetsBackTheSpaceOfDroppedSlots` fails without the fix. The tester's script passed 3 runs of 3.
+**Test.** `TestACrampedStoreGetsBackTheSpaceOfDroppedSlots` fails without the fix. Given 30 MiB more, the copy ended in 4 s, in 6 runs of 6.
+Without more room, a second tester (a model) saw none come back in 20 s, in 4 runs of 4, and the script as it then stood failed for that. By reading, the compaction has no room at the floor.

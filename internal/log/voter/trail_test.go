@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/voter/trailcopy"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -169,6 +170,35 @@ func TestASwapThatMeetsAnOutageStillHandsOnTheTrail(t *testing.T) {
 		o.kill(old)
 		o.mustHaveTrail(fresh)
 	})
+}
+
+func TestASwapWhoseCopyStallsStillHandsOnTheTrail(t *testing.T) {
+	knownbug.Expect(t, "stalled-copy-drops-trail", "bytes of the trail's", func(t *testing.T) {
+		withOldTrail(t, 1, func(o *oldTrail) {
+			old, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
+			mendedAt := time.Now().Add(time.Minute)
+			fresh.wrap = func(fs vfs.FS) vfs.FS { return failingFolder{fs, mendedAt} }
+			fresh.history, o.members = trailHistory, append(o.members, fresh.member)
+			o.start(fresh)
+			o.must(o.admin().Reseat(o.within(2*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+			o.kill(old)
+			time.Sleep(time.Until(mendedAt) + 2*trailInterval)
+			o.mustHaveTrail(fresh)
+		})
+	})
+}
+
+// failingFolder takes no page of the trail until a time.
+type failingFolder struct {
+	vfs.FS
+	until time.Time
+}
+
+func (f failingFolder) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.PathBase(f.PathDir(name)) == trailFolder && time.Now().Before(f.until) {
+		return nil, errors.New("too many open files")
+	}
+	return f.FS.Create(name, category)
 }
 
 func TestAnEmptiedVoterIsNotReadyBeforeItHasTheTrail(t *testing.T) {
