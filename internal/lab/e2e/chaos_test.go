@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -27,6 +28,9 @@ func TestChaosWithSlowParts(t *testing.T) {
 }
 
 func runChaos(t *testing.T, faults string) {
+	if runtime.NumCPU() >= 16 { // With fewer cores, each of these clusters needs the machine to itself.
+		t.Parallel()
+	}
 	dir := t.TempDir()
 	path := filepath.Join(dir, "report.json")
 	output, code := start(t, "chaos", "--seed", "1", "--for", "20s", "--fault", faults, "--safety-only",

@@ -10,8 +10,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/cryptotest"
-	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -38,10 +36,7 @@ const (
 // loses all its disks. Every import that was acknowledged must be read back whole, and every node must serve again.
 func TestMoveSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			synctest.Test(t, (&moving{world: &world{seed: seed}}).simulate)
-		})
+		runSeed(t, fmt.Sprint(seed), seed, (&moving{world: &world{seed: seed}}).simulate)
 	}
 }
 

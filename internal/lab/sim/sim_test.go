@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/cryptotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,16 +51,6 @@ func TestStorageSeeds(t *testing.T) {
 func TestSkeletonSeeds(t *testing.T) {
 	for seed := *firstSeed + *firstSeed%2; seed < *firstSeed+*seedCount; seed += 2 {
 		run(t, fmt.Sprint(seed), &world{seed: seed, mesh: new(meshRun)})
-	}
-}
-
-func run(t *testing.T, name string, w *world) {
-	passed := t.Run(name, func(t *testing.T) {
-		cryptotest.SetGlobalRandom(t, w.seed) // This rules out t.Parallel.
-		synctest.Test(t, w.simulate)
-	})
-	if !passed {
-		t.Errorf("seed %s failed; to run it again: go test ./internal/lab/sim -first %d -seeds 1 -run '%s/^%s$' -v", name, w.seed, t.Name(), name)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -30,12 +29,9 @@ import (
 // Every token that was ever given out must then either name its own write, or be refused as lost.
 func TestTermSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			cryptotest.SetGlobalRandom(t, seed)
-			synctest.Test(t, func(t *testing.T) {
-				r := &rollbacks{world: &world{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now()}}
-				r.run()
-			})
+		runSeed(t, fmt.Sprint(seed), seed, func(t *testing.T) {
+			r := &rollbacks{world: &world{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now()}}
+			r.run()
 		})
 	}
 }
