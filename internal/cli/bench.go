@@ -286,6 +286,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
+		Measuring: func(begun bool) { signalProfiles(f.profiled, begun) },
 	}
 	if c.Connections == 0 {
 		c.Connections = c.UsualConnections()

@@ -58,6 +58,8 @@ type benchFlags struct {
 	target  *target.Target
 	servers []driver.Process
 	netem   string
+	// profiled holds the processes that are profiled during the measured seconds.
+	profiled []int
 }
 
 func (f *benchFlags) registerTarget(cmd *cobra.Command) {
@@ -217,6 +219,15 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 			}
 		}
 		f.servers = append(f.servers, driver.Process{Name: p.Name, Role: role, PID: p.PID})
+	}
+	if manifest.PID != 0 {
+		f.servers = append(f.servers, driver.Process{Name: "links", Role: report.RoleLinks, PID: manifest.PID})
+	}
+	if os.Getenv(profilesVariable) != "" {
+		f.profiled = []int{os.Getpid()}
+		for _, p := range f.servers {
+			f.profiled = append(f.profiled, p.PID)
+		}
 	}
 	return nodes, nil
 }

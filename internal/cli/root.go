@@ -55,6 +55,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	if command, _, err := root.Find(args); err == nil {
+		profileOnSignal(ctx, command.Name())
+	}
 	if err := root.ExecuteContext(ctx); err != nil {
 		if _, json := slog.Default().Handler().(*slog.JSONHandler); json {
 			slog.Error("exiting", "error", err)

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Five regions of eight nodes. All checks go to us-east, whose nodes have 16 cores between them.
 # With SPREAD=1, checks go to every region and all servers share SERVER_CORES.
+# The delayed links run on LINK_CORES, or else beside the servers. THREADS replaces each server's share of threads.
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
 # With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
@@ -18,10 +19,13 @@ else
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
 if [[ -n ${SPREAD:-} ]] || ((REGIONS > 1)); then pins+=(--pin "all=$OTHER_CORES"); fi
+if [[ -n ${THREADS:-} ]]; then pins+=(--threads "$THREADS"); fi
 if [[ -n ${CAP:-} ]]; then
 	cap us-east-1 $((TUPLES * CELLS / NODES))
 	pins+=(--memory "$memory")
 	echo "each node's memory is capped at $cap_mb MB"
+elif [[ -n ${MEMORY:-} ]]; then
+	cluster+=(--memory "$MEMORY")
 fi
 
 start() {
@@ -56,7 +60,7 @@ if ! loaded; then
 fi
 for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
-		start taskset -c "$OTHER_CORES" "${cluster[@]}" "${pins[@]}"
+		start taskset -c "${LINK_CORES:-$OTHER_CORES}" "${cluster[@]}" "${pins[@]}"
 		if [[ -n ${CAP:-} ]]; then confine_nodes; fi
 		echo "serving after $((SECONDS - since)) s"
 	fi

@@ -96,7 +96,7 @@ func Start(ctx context.Context, o Options) (*Cluster, error) {
 		return nil, fmt.Errorf("another cluster seems to be running in %s: %w", o.Dir, err)
 	}
 	c := &Cluster{
-		Manifest: Manifest{Nodes: processes, Netem: file.Proxy}, Key: file.Clients.Key,
+		Manifest: Manifest{Nodes: processes, Netem: file.Proxy, PID: os.Getpid()}, Key: file.Clients.Key,
 		dir: o.Dir, logger: o.Logger, lock: lock, machines: newMachines(o), stopProxy: func() {},
 	}
 	if err := c.launch(ctx, o, file); err != nil {

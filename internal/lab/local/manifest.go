@@ -20,6 +20,8 @@ type Manifest struct {
 	Nodes []Process `json:"nodes"`
 	// Netem is the address for a netem.Control.
 	Netem string `json:"netem"`
+	// PID is the process that started the others, and carries their delayed links.
+	PID int `json:"pid"`
 }
 
 // Process is one voter or node.

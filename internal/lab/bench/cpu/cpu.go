@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -16,43 +17,57 @@ import (
 // tick is the unit of the times in /proc, on every architecture that Go supports.
 const tick = 10 * time.Millisecond
 
+// Time is a process's CPU time, in its own code and in the kernel.
+type Time struct{ User, System time.Duration }
+
+// Total returns both parts together.
+func (t Time) Total() time.Duration { return t.User + t.System }
+
+// Since returns the time used since an earlier reading. That is none if the process has ended.
+func (t Time) Since(earlier Time) Time {
+	return Time{max(0, t.User-earlier.User), max(0, t.System-earlier.System)}
+}
+
 // Self returns this process's CPU time.
-func Self() time.Duration {
+func Self() Time {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return Time{time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())}
 }
 
 // Trees returns the CPU time of each process together with its descendants, as a database needs.
-// A process that does not exist has none.
-func Trees(pids []int) []time.Duration {
+// A descendant that is listed itself is counted only there. A process that does not exist has no time.
+func Trees(pids []int) []Time {
 	if len(pids) == 0 {
 		return nil // Reading all of /proc would make a generator late.
 	}
-	own, children := map[int]time.Duration{}, map[int][]int{}
+	own, children := map[int]Time{}, map[int][]int{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/stat") // The pattern is well formed.
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			continue // The process has just ended.
 		}
-		// The fields after the command's name: state, parent, ..., then four times at 11 to 14.
+		// The fields after the command's name: state, parent, ..., then user and system time, and those of ended children.
 		fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
 		if len(fields) < 15 {
 			continue
 		}
 		pid, parent := number(filepath.Base(filepath.Dir(path))), number(fields[1])
-		own[pid], children[parent] = ticks(fields[11:15]...), append(children[parent], pid)
+		own[pid], children[parent] = Time{ticks(fields[11], fields[13]), ticks(fields[12], fields[14])}, append(children[parent], pid)
 	}
-	var tree func(pid int) time.Duration
-	tree = func(pid int) time.Duration {
+	var tree func(pid int) Time
+	tree = func(pid int) Time {
 		total := own[pid]
 		for _, child := range children[pid] {
-			total += tree(child)
+			if !slices.Contains(pids, child) {
+				below := tree(child)
+				total = Time{total.User + below.User, total.System + below.System}
+			}
 		}
 		return total
 	}
-	times := make([]time.Duration, len(pids))
+	times := make([]Time, len(pids))
 	for i, pid := range pids {
 		times[i] = tree(pid)
 	}

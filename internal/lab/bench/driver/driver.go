@@ -43,6 +43,8 @@ type Config struct {
 	TrafficSeed uint64
 	// Servers are the local processes whose CPU time counts as the service's.
 	Servers []Process
+	// Measuring, if set, is told when the measured seconds begin and when they end.
+	Measuring func(begun bool)
 	// Beside, if set, runs from the run's time zero, beside the traffic. Nothing is read back until it returns.
 	Beside func(ctx context.Context, origin time.Time)
 	// Changes, if set, stands in for the target's, for a run that outlasts the log's tail.
@@ -52,7 +54,7 @@ type Config struct {
 // Process is a server process on this machine.
 type Process struct {
 	Name string
-	// Role is report.RoleNode or report.RoleOther.
+	// Role is report.RoleNode, report.RoleOther or report.RoleLinks.
 	Role string
 	PID  int
 }

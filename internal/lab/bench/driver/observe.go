@@ -33,7 +33,7 @@ func (r *run) awaitWarm(ctx context.Context) {
 // observation is the state of the servers at one moment.
 type observation struct {
 	// times has the generator's CPU time after the servers'.
-	times   []time.Duration
+	times   []cpu.Time
 	metrics []target.Metrics
 }
 
@@ -43,6 +43,9 @@ func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
 		pids = append(pids, p.PID)
 	}
 	r.sleepUntil(ctx, at)
+	if r.Measuring != nil {
+		r.Measuring(at < r.length)
+	}
 	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(r.checked))}
 	var reading sync.WaitGroup
 	for i, n := range r.checked {
@@ -57,7 +60,8 @@ func (r *run) observe(ctx context.Context) (usage []report.Usage, nodes map[stri
 	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second), r.observeAt(ctx, r.length)
 	host, _ := os.Hostname() // A generator's name is only a label.
 	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
-		usage = append(usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: max(0, after.times[i]-before.times[i]).Seconds()})
+		used := after.times[i].Since(before.times[i])
+		usage = append(usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: used.Total().Seconds(), SystemSeconds: used.System.Seconds()})
 	}
 	nodes = map[string]report.Node{}
 	for i, m := range after.metrics {

@@ -68,6 +68,8 @@ type Usage struct {
 	Name    string  `json:"name"`
 	Role    string  `json:"role"`
 	Seconds float64 `json:"cpu_seconds"`
+	// SystemSeconds is the part of a process's Seconds that it spent in the kernel.
+	SystemSeconds float64 `json:"system_seconds"`
 }
 
 // The roles in a Usage.
@@ -76,6 +78,8 @@ const (
 	RoleNode      = "node"
 	RoleOther     = "other"
 	RoleGenerator = "generator"
+	// RoleLinks stands in for the network between a local cluster's regions, and is no part of the service.
+	RoleLinks = "links"
 )
 
 // Node is what a Pemba node said of itself.

@@ -82,6 +82,7 @@ type CPU struct {
 	// NodeCores is the part of ServerCores that the nodes which got checks took.
 	NodeCores       float64 `json:"node_cores"`
 	GeneratorCores  float64 `json:"generator_cores"`
+	LinkCores       float64 `json:"link_cores"`
 	ChecksPerSecond float64 `json:"checks_per_server_cpu_second"`
 	// Busiest is the busiest node's CPU time over the median node's.
 	Busiest float64 `json:"busiest_node_over_median"`
@@ -224,9 +225,12 @@ func (m *Measurement) cpu(checksPerSecond float64) CPU {
 	var nodes []float64
 	for _, u := range m.Usage {
 		cores := u.Seconds / float64(m.Settings.Seconds)
-		if u.Role == RoleGenerator {
+		switch u.Role {
+		case RoleGenerator:
 			cpu.GeneratorCores += cores
-		} else {
+		case RoleLinks:
+			cpu.LinkCores += cores
+		default:
 			cpu.ServerCores += cores
 		}
 		if u.Role == RoleNode && cores > 0 {
