@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
@@ -45,7 +46,7 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	}
 	mesh.Handle(e, statusMethod, func(context.Context, struct{}) (Status, error) { return v.Status(), nil })
 	mesh.Handle(e, moveMethod, func(ctx context.Context, former []string) (struct{}, error) {
-		return run(ctx, func(c *core) error { return c.declareMove(former) })
+		return run(ctx, func(c *core) error { return c.ask(life.Move{Former: former}) })
 	})
 	mesh.Handle(e, skipCopyMethod, func(context.Context, struct{}) (string, error) { return v.skipCopy() })
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
@@ -53,7 +54,7 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 		return run(ctx, func(c *core) error { return c.reseat(r) })
 	})
 	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
-		return run(ctx, func(c *core) error { return c.override(acceptLoss) })
+		return run(ctx, func(c *core) error { return c.ask(life.Override{AcceptLoss: acceptLoss}) })
 	})
 }
 
@@ -281,7 +282,11 @@ func (a Admin) errNoVoter() error {
 func refused(err error) bool { return err != nil && fault.From(err).Code == codes.FailedPrecondition }
 
 func adminCall[Reply, Request any](ctx context.Context, a Admin, addr, method string, request Request) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+	return callWithin[Reply](ctx, adminTimeout, a.Endpoint, addr, method, request)
+}
+
+func callWithin[Reply, Request any](ctx context.Context, limit time.Duration, e *mesh.Endpoint, addr, method string, request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return mesh.Call[Request, Reply](ctx, a.Endpoint, addr, method, request)
+	return mesh.Call[Request, Reply](ctx, e, addr, method, request)
 }

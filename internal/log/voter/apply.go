@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/format"
@@ -19,8 +20,8 @@ type applied struct {
 	appliedIndex, appliedTerm uint64
 	// batchTerm is the term of the last batch. A leader's first batch brings the log's time up to date.
 	batchTerm uint64
-	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
-	warm bool
+	// unapplied holds the changes of members in the log on disk, from about the last that was applied.
+	unapplied []roster
 	// markedIndex is the last entry for which a mark has been written.
 	markedIndex uint64
 }
@@ -99,11 +100,12 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	}
 	c.batchTerm = e.GetTerm()
 	sitting := c.leader != raft.None && c.batchTerm == c.term
-	c.warm = c.warm || sitting
+	if c.raft != nil {
+		c.tell(life.Applied{Term: c.batchTerm, Break: batch.Break})
+	}
 	if c.sequencer == nil && len(batch.IDs) > 0 {
 		c.followLogTime(batch.Time)
 	}
-	c.lossAccepted = c.lossAccepted && !sitting && (!batch.Break || e.GetTerm() <= c.acceptedInTerm)
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), sitting)
 	c.settleBatch(batch)
@@ -126,7 +128,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 	c.members = next
 	if c.raft != nil {
 		c.reconfigure(previous, next)
-		c.adoptRoster(next)
+		c.tell(life.ViewChanged{})
 		c.writeNote() // This syncs the commit, so that a restart does not wait for a voter that has left.
 	}
 	return nil

@@ -69,7 +69,7 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	}
 	now = median
 	// Until it is warm, a voter cannot tell a step from the time for which it was down.
-	if steady := c.steadyTime(); c.warm && c.roster.voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
+	if steady := c.steadyTime(); c.life.Warm() && c.life.Roster().Voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
 		now = steady
 	}
 	return now, Offset(max(now, c.machine.Time) - median), true
@@ -117,7 +117,7 @@ func (c *core) medianClock() (tuple.Time, bool) {
 			clocks = append(clocks, clock)
 		}
 	}
-	if len(clocks) < c.roster.quorum() {
+	if len(clocks) < c.life.Roster().Quorum() {
 		return 0, false
 	}
 	slices.Sort(clocks)
@@ -141,10 +141,10 @@ func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
 
 // giveLogTime notes the time of a batch that is being made.
 func (c *core) giveLogTime(now tuple.Time) {
-	if standsStill := now < c.machine.Time; standsStill && c.warm && c.roster.voters() == 1 {
+	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() && c.life.Roster().Voters() == 1 {
 		now = max(now, c.steadyTime()) // The clock has been set back, and to undo that is no step ahead.
 	}
-	if steady := c.steadyTime(); c.warm && now-steady > micros(maxOffset) {
+	if steady := c.steadyTime(); c.life.Warm() && now-steady > micros(maxOffset) {
 		c.config.Logger.Warn("the log's time has followed the voters' clocks ahead, and can never go back", "from", steady.UTC(), "to", now.UTC())
 	}
 	c.logAtStart = now - micros(c.uptime())

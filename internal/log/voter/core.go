@@ -1,11 +1,13 @@
 package voter
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 )
@@ -22,14 +24,13 @@ const (
 // core is the state that the voter's one loop owns.
 type core struct {
 	*Voter
-	self Member
-	id   uint64
-	// incarnation tells this run of the voter from every other. It is random, since a disk cannot be trusted to count.
-	incarnation uint64
-	started     time.Time
-	ticks       int
-	cadence     cadence
+	self    Member
+	id      uint64
+	started time.Time
+	ticks   int
+	cadence cadence
 
+	life life.Machine
 	// raft is nil until the others have vouched for this voter.
 	raft *raft.RawNode
 	// term and leader are as of the last round.
@@ -47,9 +48,7 @@ type core struct {
 
 	applied
 	peering
-	identifying
 	noting
-	recovering
 	proposing
 	leading
 	reading
@@ -60,7 +59,7 @@ type core struct {
 
 func newCore(v *Voter, self Member) *core {
 	return &core{
-		Voter: v, self: self, id: self.id(), started: time.Now(),
+		Voter: v, self: self, id: self.ID(), started: time.Now(),
 		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
 		peering:   peering{peers: map[uint64]*peer{}},
 		proposing: proposing{pending: map[change.RequestID]*pending{}, limit: NoLimit},
@@ -71,12 +70,9 @@ func newCore(v *Voter, self Member) *core {
 // start does what need not wait for the loop, so that a lone voter is ready when Open returns.
 func (c *core) start() {
 	c.readClock()
-	c.suspect()
-	c.adoptRoster(rosterOf(c.config.Members))
-	for _, m := range c.config.Members {
-		c.meet(m)
-	}
-	c.survey()
+	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
+	c.tell(life.Started{Config: config, Note: c.recall(), Clock: c.config.Clock(), Seed: rand.Uint64()})
+	c.tickLife()
 	c.publishStatus()
 }
 
@@ -126,10 +122,8 @@ func (c *core) tick() {
 	c.cadence.tick(c.machine.Revision)
 	c.tickRoom()
 	c.tickKeys()
-	c.survey()
+	c.tickLife()
 	if c.raft != nil {
-		c.checkRoster()
-		c.finishMove()
 		c.tickFitness()
 		c.tickElection()
 		c.tickRequests()
@@ -160,8 +154,6 @@ func (c *core) round() (wait time.Duration) {
 	if appended && c.readyBytes() > 0 {
 		wait = time.Nanosecond
 	}
-	c.settleHearsay()
-	c.useDisk()
 	c.flushDisk()
 	c.flushCallers()
 	c.flushPeers(c.sequencer != nil && wait > 0 && wait <= shortestCadence)
@@ -219,9 +211,10 @@ func (c *core) changeLeader(term, leader uint64) {
 	}
 	if leader != raft.None {
 		c.elections = 0
-		c.config.Logger.Info("the log has a leader", "leader", c.nameOf(leader), "term", term)
+		c.config.Logger.Info("the log has a leader", "leader", c.life.NameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
+	c.tell(life.ViewChanged{})
 	c.redirectRequests()
 	c.resendReads()
 	c.publishStatus()

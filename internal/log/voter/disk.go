@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 )
 
@@ -113,11 +114,11 @@ func (c *core) written(group []diskWrite) {
 			c.restore(*w.Mark, w.snapshot)
 			c.trail.refilled.Store(c.tail.resets.Load())
 			c.markedIndex = w.Mark.Index
-			c.adoptRoster(c.members)
+			c.tell(life.ViewChanged{})
 		}
 		for _, response := range w.responses {
 			c.route(response)
 		}
 	}
-	c.checkCaughtUp()
+	c.tell(life.Synced{})
 }

@@ -135,7 +135,7 @@ func (c *core) electionTicks() int {
 }
 
 func (c *core) campaign() {
-	if c.standing == recovery.Sound && c.roster.votes(c.id) && !c.stalled() && c.ticks >= c.yieldsUntil {
+	if c.life.MayStand() && !c.stalled() && c.ticks >= c.yieldsUntil {
 		_ = c.raft.Campaign() // It cannot fail.
 	}
 }
@@ -143,7 +143,7 @@ func (c *core) campaign() {
 // heeds is shown each message before Raft is, and reports whether Raft should have it. A failed election costs over
 // a second, so it heads off the two ways in which one fails when the old leader or the line is in doubt.
 func (c *core) heeds(m *raftpb.Message) bool {
-	if c.raft == nil || !c.roster.votes(m.GetFrom()) || m.GetTerm() <= c.term {
+	if c.raft == nil || !c.life.Roster().Votes(m.GetFrom()) || m.GetTerm() <= c.term {
 		return true
 	}
 	switch m.GetType() {
@@ -208,11 +208,11 @@ func (c *core) cost() time.Duration {
 		trips = append(trips, p.distance.get())
 	}
 	slices.Sort(trips)
-	missing := max(c.roster.voters()-len(trips), 0)
+	missing := max(c.life.Roster().Voters()-len(trips), 0)
 	if c.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation() {
-		missing = c.roster.voters()
+		missing = c.life.Roster().Voters()
 	}
-	cost := trips[len(trips)-1] + trips[min(c.roster.quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
+	cost := trips[len(trips)-1] + trips[min(c.life.Roster().Quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
 	return cost.Round(yieldMargin / 2)
 }
 
@@ -238,7 +238,7 @@ func (c *core) unelectable(last recovery.Position) bool {
 			count(p.id, p.report.Last)
 		}
 	}
-	return followers > 0 && c.roster.voters()-followers-1 < c.roster.quorum()
+	return followers > 0 && c.life.Roster().Voters()-followers-1 < c.life.Roster().Quorum()
 }
 
 // inTouch reports whether a healthy voter has been heard from as lately as a leader must be.
@@ -250,11 +250,11 @@ func (c *core) inTouch(p *peer) bool {
 func (c *core) hearsMajority() bool {
 	heard := 1
 	for id, p := range c.peers {
-		if c.roster.votes(id) && c.uptime()-p.activeAt < campaignTicks*tickInterval {
+		if c.life.Roster().Votes(id) && c.uptime()-p.activeAt < campaignTicks*tickInterval {
 			heard++
 		}
 	}
-	return heard >= c.roster.quorum()
+	return heard >= c.life.Roster().Quorum()
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
@@ -263,7 +263,7 @@ func (c *core) successor() (best *peer) {
 		return nil
 	}
 	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound && c.keepsUp(p.id) && !c.members.replacing(p.id) && (best == nil || c.costOf(p) < c.costOf(best)) {
+		if p.report.Standing == recovery.Sound && c.keepsUp(p.id) && !c.members.Replacing(p.id) && (best == nil || c.costOf(p) < c.costOf(best)) {
 			best = p
 		}
 	}
@@ -273,7 +273,7 @@ func (c *core) successor() (best *peer) {
 // yieldLeadership hands over to a clearly better voter, or to any if this one is about to be replaced.
 func (c *core) yieldLeadership() {
 	best := c.successor()
-	leaving := c.members.replacing(c.id)
+	leaving := c.members.Replacing(c.id)
 	margin := yieldMargin
 	if syncTime, _ := c.majoritysSyncTime(); syncTime > slowElectionSync {
 		margin = unreachableCost / 2

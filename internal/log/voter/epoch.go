@@ -3,9 +3,8 @@ package voter
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"slices"
 
-	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 )
@@ -33,39 +32,13 @@ func InEpoch(name [8]byte, id token.EpochID) [8]byte {
 	return name
 }
 
-// mayHaveLostRecords is asked before a leader's first batch. Recovery makes up for any minority of old disks, and a voter that
-// has followed a leader since it started has none. So the log is whole unless most voters are not known to have.
-func (c *core) mayHaveLostRecords() bool {
-	warm := 0
-	if c.warm {
-		warm++
-	}
-	for _, p := range c.healthyVoters() {
-		if !p.report.Cold {
-			warm++
-		}
-	}
-	return c.lossAccepted || 2*warm < c.roster.voters()
-}
-
-// leaderIsAlone reports whether a voter still takes itself for the leader, though most have restarted. It may have been frozen
-// while they went on and were put back. Only a leader's first batch begins an epoch, so its term must end.
-func (c *core) leaderIsAlone(s recovery.Survey) bool {
-	leads := func(p *peer) bool { return !p.report.NotLeading }
-	return s.Witnesses(recovery.Sound) < s.Needed() && slices.ContainsFunc(c.healthyVoters(), leads)
-}
-
-// doubtedRecords counts those that nobody knew to be committed when a loss was accepted. They are kept, since they may
-// have been acknowledged. But the lost voters may as well have replaced them, and given out tokens for their revisions.
-func (c *core) doubtedRecords() uint32 {
-	if !c.lossAccepted {
-		return 0
-	}
-	return uint32(c.machine.Revision - min(c.sureThrough, c.machine.Revision)) // A leader has far fewer in flight.
-}
-
 func newEpochID() token.EpochID {
 	var random [4]byte
 	rand.Read(random[:])
 	return max(token.EpochID(binary.BigEndian.Uint32(random[:])), 1)
+}
+
+func (c *core) history() life.History {
+	epochs := c.machine.Epochs()
+	return life.History{Cluster: c.machine.Cluster.Name, Epochs: epochs, Last: epochs.Stamp(c.machine.Revision)}
 }

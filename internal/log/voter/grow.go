@@ -11,11 +11,6 @@ import (
 //
 // A swap does not wait for that, since it is how a dead voter is replaced.
 
-// growsWith reports whether a learner's vote would be an added one, and not that of a voter which it replaces.
-func (r roster) growsWith(learner seat) bool {
-	return learner.Replaces == "" || !r.votes(Member{Name: learner.Replaces}.id())
-}
-
 // storedMembers reports, on the leader, whether a peer would start with the present members after a power cut.
 func (c *core) storedMembers(p *peer) bool {
 	if !c.healthy(p) {
@@ -29,10 +24,10 @@ func (c *core) storedMembers(p *peer) bool {
 func (c *core) votersFailing(test func(*peer) bool) string {
 	var names []string
 	for _, s := range c.members.Seats {
-		if s.Learner || s.id() == c.id {
+		if s.Learner || s.ID() == c.id {
 			continue
 		}
-		if p := c.peers[s.id()]; p == nil || !test(p) {
+		if p := c.peers[s.ID()]; p == nil || !test(p) {
 			names = append(names, s.Name)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -276,12 +277,12 @@ func TestAVoterThatKnowsOnlyALongerListIsNoWitness(t *testing.T) {
 		for listed, want := range map[int]int{3: 2, 4: 1} {
 			members := append(slices.Clone(g.members), Member{Name: "added"})[:listed]
 			present, err := g.hosts[0].await(g.Context(), func(c *core, w waiter) {
-				p := c.peers[g.hosts[1].member.id()]
-				p.report = &report{Roster: rosterOf(members), Cold: true, Report: recovery.Report{Standing: recovery.Sound}}
-				if c.gather().Witnesses(recovery.Sound) > 1 {
+				said := life.Testimony{Roster: life.RosterOf(members), Cold: true, Report: recovery.Report{Standing: recovery.Sound}}
+				c.tell(life.Answered{From: g.hosts[1].member.ID(), Testimony: said})
+				if c.life.Survey().Witnesses(recovery.Sound) > 1 {
 					g.Error("a voter that has not heard of the roster counts as sound")
 				}
-				w.answer(tuple.Revision(len(c.gather().Others)), nil)
+				w.answer(tuple.Revision(len(c.life.Survey().Others)), nil)
 			})
 			if g.must(err); int(present.Revision) != want {
 				g.Errorf("with %d voters listed, %d others count", listed, present.Revision)
@@ -421,8 +422,8 @@ func TestADiskIsKnownToBeUsedOnceItHasAcknowledged(t *testing.T) {
 		g.start(replaced)
 		for counted := false; !counted; time.Sleep(time.Millisecond) {
 			inLeader(func(c *core) {
-				counted = c.progressOf(replaced.member.id()).Match >= head
-				if held := c.claims.of(replaced.member.id()); counted && held.Used != held.Disk {
+				counted = c.progressOf(replaced.member.ID()).Match >= head
+				if held := c.life.Note().Claims.Of(replaced.member.ID()); counted && held.Used != held.Disk {
 					g.Error("the leader counts on a disk that it does not know to be used")
 				}
 			})

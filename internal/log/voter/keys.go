@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,9 +28,8 @@ const (
 	keysFolder    = "keys"
 	findKeyMethod = "voter.findKey"
 	keyPageMethod = "voter.keyPage"
-	// keyPause separates two looks for a voter to copy keys from, and keyTimeout bounds one call to it.
-	keyPause   = 250 * time.Millisecond
-	keyTimeout = 30 * time.Second
+	// keyPause separates two looks for a voter to copy keys from.
+	keyPause = 250 * time.Millisecond
 	// keySurveyTimeout is how long the voters have to say what their indexes hold.
 	keySurveyTimeout = 2 * time.Second
 	// leaveKeysTicks is long enough for the others to report a shortage that has struck them too.
@@ -181,10 +179,8 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 }
 
 func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyAnswer, error) {
-	ctx, cancel := context.WithTimeout(ctx, keySurveyTimeout)
-	defer cancel()
 	q.Lineage = v.Lineage()
-	return mesh.Call[keyQuestion, keyAnswer](ctx, v.config.Endpoint, addr, findKeyMethod, q)
+	return callWithin[keyAnswer](ctx, keySurveyTimeout, v.config.Endpoint, addr, findKeyMethod, q)
 }
 
 // tickKeys keeps the index from filling a disk that is short of space. If most disks are, writes are refused, which
@@ -198,7 +194,7 @@ func (c *core) tickKeys() {
 			}
 		}
 	}
-	if keepers == 0 || keepers < c.roster.quorum() {
+	if keepers == 0 || keepers < c.life.Roster().Quorum() {
 		c.neededForKeysAt = c.ticks
 	}
 	c.leavesKeys.Store(c.ticks-c.neededForKeysAt > leaveKeysTicks)
@@ -206,17 +202,18 @@ func (c *core) tickKeys() {
 
 // completeKeys copies the keys that this voter never stored, whenever there are any.
 func (v *Voter) completeKeys() {
-	for v.keys.AwaitIncomplete(v.running) {
+	due := func(time.Duration) bool { return v.keys.AwaitIncomplete(v.running) }
+	v.keysCopy.run(v.running, keyPause, due, func() error {
 		missed := v.keys.Incomplete()
-		err := v.copyKeys(missed)
+		down, failed := v.copyKeys(missed)
 		v.keySource.Store(nil)
-		if err != nil {
+		if err := errors.Join(down, failed); err != nil {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
-			pause.For(v.running, keyPause)
 		} else {
 			v.keys.Complete(missed)
 		}
-	}
+		return down
+	})
 }
 
 // lacksKeys reports whether the index has yet to be copied, or to learn that it must be.
@@ -226,59 +223,39 @@ func (c *core) lacksKeys() bool {
 
 // copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,
 // it takes what each has. One that is down may have them all, so it is waited for until the operator says otherwise.
-func (v *Voter) copyKeys(through tuple.Revision) error {
-	peers := slices.DeleteFunc(slices.Clone(v.Status().Peers), func(p Peer) bool { return p.Learner })
-	mayGiveUp := slices.ContainsFunc(peers, func(p Peer) bool { return p.Name == v.config.Name })
-	slices.SortStableFunc(peers, comparePeers)
+func (v *Voter) copyKeys(through tuple.Revision) (down, failed error) {
+	votes := slices.ContainsFunc(v.Status().Peers, func(p Peer) bool { return p.Name == v.config.Name && !p.Learner })
 	var (
+		whole   string
 		partial []string
-		down    error
 	)
-	for _, p := range peers {
-		if p.Name == v.config.Name {
-			continue
-		}
-		switch a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through}); {
-		case err != nil && p.Healthy:
-			mayGiveUp = false
-		case err != nil:
-			down = errors.Join(down, errDown(p))
-		case a.Incomplete:
+	down, failed = v.askInTurn(func(p Peer) (bool, error) {
+		a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through})
+		if err == nil && a.Incomplete {
 			partial = append(partial, p.Addr)
-		default:
-			v.keysFailure.note(nil)
-			v.keySource.Store(&p.Addr)
-			return v.copyKeysFrom(p.Addr, through, true)
+		} else if err == nil {
+			whole = p.Addr
 		}
+		return whole != "", err
+	})
+	switch {
+	case whole != "":
+		v.keysCopy.note(nil)
+		v.keySource.Store(&whole)
+		return nil, v.copyKeysFrom(whole, through, true)
+	case failed != nil || !votes:
+		return nil, errors.New("no voter that has them all answers")
+	case down != nil && uint64(through) != v.keysCopy.skipped.Load():
+		return down, nil
 	}
-	if !mayGiveUp {
-		v.keysFailure.note(nil)
-		return errors.New("no voter that has them all answers")
-	}
-	if uint64(through) == v.skippedKeys.Load() {
-		down = nil
-	}
-	if v.keysFailure.note(down); down != nil {
-		return down
-	}
+	v.keysCopy.note(nil)
 	for _, addr := range partial {
 		if err := v.copyKeysFrom(addr, through, false); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	v.config.Logger.Warn("no voter within reach has every idempotency key of the last day, so some may be forgotten")
-	return nil
-}
-
-// comparePeers puts the healthy first, and of those the nearest.
-func comparePeers(a, b Peer) int {
-	if a.Healthy == b.Healthy {
-		return cmp.Compare(a.RoundTrip, b.RoundTrip)
-	}
-	if a.Healthy {
-		return -1
-	}
-	return 1
+	return nil, nil
 }
 
 func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) error {
@@ -286,10 +263,8 @@ func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) er
 		if err := v.awaitRoomForKeys(addr, through, whole); err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(v.running, keyTimeout)
 		q.Lineage = v.Lineage()
-		a, err := mesh.Call[pageQuestion, keyAnswer](ctx, v.config.Endpoint, addr, keyPageMethod, q)
-		cancel()
+		a, err := callWithin[keyAnswer](v.running, pageTimeout, v.config.Endpoint, addr, keyPageMethod, q)
 		if err != nil {
 			return err
 		}

@@ -133,12 +133,12 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 	if before == 0 {
 		s.Genesis(newCluster())
 	}
-	if c.lossAccepted && c.recordedAt.IsZero() {
+	if c.life.OwesBreak() && c.recordedAt.IsZero() {
 		s.Break()
 	}
 	// Below Level3 nothing records that an epoch is owed, so any leader may have inherited that debt.
-	if first && before != 0 && (c.machine.Format() < format.Level3 || c.mayHaveLostRecords()) {
-		s.BeginEpoch(newEpochID(), c.doubtedRecords())
+	if first && before != 0 && (c.machine.Format() < format.Level3 || c.life.OwesEpoch()) {
+		s.BeginEpoch(newEpochID(), c.life.DoubtedRecords())
 	}
 	if first {
 		s.BeginTerm(uint32(c.term))

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -38,7 +39,7 @@ func (l *link) send(e *envelope) bool {
 }
 
 // keepOpen carries the link's envelopes until the context ends. Each new stream is announced to the core.
-func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hello, opened func(*core)) {
+func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting life.Hello, opened func(*core)) {
 	for ok := true; ok; ok = pause.For(ctx, redialInterval) {
 		greeting.Cluster = v.Checkpoint().Cluster.Name
 		stream, err := v.dial(ctx, addr, greeting)
@@ -48,15 +49,15 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting hel
 			err = l.carry(ctx, stream)
 			l.up.Store(false)
 		}
-		var refused *refusal
+		var refused *life.Refusal
 		if errors.As(err, &refused) {
-			v.post(ctx, func(c *core) { c.hearRefusal(refused) })
+			v.post(ctx, func(c *core) { c.tell(refused) })
 		}
 		v.config.Logger.Debug("no link to a voter", "voter", greeting.To, "cause", err)
 	}
 }
 
-func (v *Voter) dial(ctx context.Context, addr string, greeting hello) (*mesh.Stream, error) {
+func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*mesh.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	stream, err := v.config.Endpoint.OpenStream(ctx, addr, raftService)
@@ -69,7 +70,7 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting hello) (*mesh.St
 	}
 	answer, err := stream.Recv()
 	if err == nil && len(answer) > 0 {
-		refused := new(refusal)
+		refused := new(life.Refusal)
 		err = errors.Join(refused, decode(answer, refused))
 	}
 	if err != nil {
@@ -84,7 +85,7 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 	defer context.AfterFunc(ctx, stream.Close)()
 	var packed mesh.Packed
 	var encoder envelopeEncoder
-	var told *identity
+	var told *life.Identity
 	for {
 		select {
 		case e := <-l.queue:
@@ -124,13 +125,13 @@ type inbound struct {
 func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	defer stream.Close()
 	defer context.AfterFunc(v.running, stream.Close)()
-	var greeting hello
+	var greeting life.Hello
 	if frame, err := stream.Recv(); err != nil || decode(frame, &greeting) != nil {
 		return
 	}
 	in := &inbound{stream: stream, incarnation: greeting.Incarnation, cluster: greeting.Cluster}
 	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
-	var refused *refusal
+	var refused *life.Refusal
 	if errors.As(err, &refused) && stream.Send(encode(refused)) == nil {
 		stream.Finish()
 	}

@@ -1,65 +1,32 @@
 package voter
 
 import (
-	"cmp"
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
-)
 
-// maxPastRuns bounds the incarnations that are remembered of each peer.
-const maxPastRuns = 64
+	"quillhouse.example/pemba/internal/log/voter/life"
+)
 
 // maxGuessBytes bounds the entries that a follower is sent before it is known to need them.
 const maxGuessBytes = 64 << 10
 
 // greet accepts a stream from another voter.
-func (c *core) greet(h hello, in *inbound) error {
-	if refused := c.judge(h); refused != nil {
+func (c *core) greet(h life.Hello, in *inbound) error {
+	if refused := c.ask(h); refused != nil {
 		if c.ticks >= c.quietUntil {
 			c.quietUntil = c.ticks + complainTicks
 			c.config.Logger.Error("refused a voter", "cause", refused)
 		}
 		return refused
 	}
-	in.peer = c.connect(h.From)
-	c.hearClaim(h.Cluster, h.claim())
-	c.hearOf(in.peer, h.Incarnation)
+	if c.running.Err() != nil {
+		return errStopped
+	}
+	in.peer = c.peers[h.From.ID()]
 	in.epoch = in.peer.epoch
 	return nil
-}
-
-// hearOf notes an incarnation of a peer. If it is new, nothing that the peer promised before counts any longer.
-//
-// This closes the gap that package recovery leaves. Say a voter acknowledges an entry, loses its disk, and is
-// vouched for by three others that do not have the entry yet. If one of them then acknowledged it too, the
-// leader would commit with a quorum of which only two hold it. But that witness has heard of the restart, and
-// every envelope says so, so the leader discounts the first acknowledgement before it counts the second.
-func (c *core) hearOf(p *peer, run uint64) {
-	if slices.Contains(p.pastRuns, run) {
-		return
-	}
-	if len(p.pastRuns) == 0 {
-		c.setRun(p, run)
-	}
-	p.pastRuns = append(p.pastRuns[max(len(p.pastRuns)+1-maxPastRuns, 0):], run)
-	c.forgetRun(p)
-}
-
-// forgetRun ends the streams from a peer, and withdraws what it has said on them.
-func (c *core) forgetRun(p *peer) {
-	p.epoch++
-	p.report = nil
-	c.discount(p.id)
-}
-
-func (c *core) setRun(p *peer, run uint64) {
-	if current := (incarnation{Voter: p.id, Run: run}); !slices.Contains(c.runs, current) {
-		c.runs = append(slices.DeleteFunc(slices.Clone(c.runs), func(i incarnation) bool { return i.Voter == p.id }), current)
-	}
 }
 
 // open acts on an envelope from a peer.
@@ -68,22 +35,13 @@ func (c *core) open(in *inbound, e *envelope) {
 	if e.Identity != nil {
 		in.cluster = e.Identity.Cluster
 	}
-	if in.epoch != p.epoch || c.foreign(in.cluster) {
+	if in.epoch != p.epoch || c.life.Foreign(in.cluster) {
 		in.stream.Close()
 		return
 	}
-	if e.Identity != nil {
-		c.hearIdentity(e.Identity)
-	}
 	p.activeAt = c.uptime()
-	p.belongsTo(in.cluster)
-	c.setRun(p, in.incarnation)
-	for _, i := range e.Runs {
-		if other := c.peers[i.Voter]; other != nil {
-			c.hearOf(other, i.Run)
-		}
-	}
-	if p.diverged() {
+	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.Runs})
+	if c.life.Diverged(p.id) {
 		e.messages = nil
 	}
 	for _, m := range e.messages {
@@ -99,8 +57,7 @@ func (c *core) open(in *inbound, e *envelope) {
 		c.enqueue(r)
 	}
 	if e.Report != nil {
-		e.Report.cluster, e.Report.Roster.Cluster = in.cluster, cmp.Or(e.Report.Roster.Cluster, in.cluster)
-		c.hearReport(p, e.Report)
+		c.hearReport(p, in.cluster, e.Report)
 	}
 	if e.Ping != nil {
 		c.answerPing(p, *e.Ping)
@@ -164,7 +121,8 @@ func (c *core) flushLink(p *peer, l *link) {
 	if e == nil {
 		return
 	}
-	l.filling, e.Runs, e.Identity = nil, c.runs, c.identity()
+	l.filling = nil
+	e.Identity, e.Runs = c.life.Preamble()
 	if !l.send(e) && l == p.bulk && c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}

@@ -4,29 +4,20 @@ import (
 	"bytes"
 	"fmt"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
-
-// note is what a voter must still know after a restart, besides its log.
-type note struct {
-	// Lossy is set until a voter that has lost entries has caught up, since a log that is part refilled looks whole.
-	Lossy   bool
-	Claims  claims
-	Hearsay hearsay `cbor:",omitempty"`
-	Binding binding
-}
 
 // noting tracks the note on its way to the disk.
 type noting struct {
 	// noted is the last note given to the disk.
 	noted []byte
 	// synced are claims that are known to be on the disk.
-	synced claims
+	synced life.Claims
 }
 
 // recall returns the note on disk, which is empty if there is none.
-func (c *core) recall() (n note) {
+func (c *core) recall() (n life.Note) {
 	c.noted = c.log.Note()
 	if c.noted == nil {
 		return n
@@ -39,25 +30,22 @@ func (c *core) recall() (n note) {
 
 // takeNote writes the note if it has changed. It reaches the disk before any entry that comes later.
 func (c *core) takeNote() {
-	if !bytes.Equal(c.encodeNote(), c.noted) {
+	if !bytes.Equal(encode(c.life.Note()), c.noted) {
 		c.writeNote()
 	}
 }
 
 func (c *core) writeNote() {
-	c.noted = c.encodeNote()
+	c.noted = encode(c.life.Note())
 	c.write(raftlog.Write{Note: c.noted, Sync: true})
-}
-
-func (c *core) encodeNote() []byte {
-	return encode(note{Lossy: c.standing == recovery.Lossy, Claims: c.claims, Hearsay: c.hearsay, Binding: c.binding})
 }
 
 // claimIsSynced reports whether this voter would still know of the latest claim to a name after a crash.
 func (c *core) claimIsSynced(voter uint64) bool {
+	n := c.life.Note()
 	if bytes.Equal(c.log.Note(), c.noted) {
-		c.synced = c.claims
+		c.synced = n.Claims
 		return true
 	}
-	return len(c.hearsay) == 0 && c.synced.of(voter) == c.claims.of(voter)
+	return len(n.Hearsay) == 0 && c.synced.Of(voter) == n.Claims.Of(voter)
 }

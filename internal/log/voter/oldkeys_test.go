@@ -137,7 +137,7 @@ func (g *group) mustStay(judge, leaver *host, prepare func(*core)) {
 	var needed bool
 	_, err := judge.await(g.Context(), func(c *core, w waiter) {
 		prepare(c)
-		needed = c.mayNeedKeysOf(leaver.member.id())
+		needed = c.mayNeedKeysOf(leaver.member.ID())
 		w.answer(0, nil)
 	})
 	if g.must(err); !needed {
@@ -153,7 +153,7 @@ func TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent(t *testing.T) {
 		emptied.wrap = slowKeys
 		g.start(emptied)
 		g.eventually("the copy begins", func() bool { return emptied.keys.Incomplete() != 0 })
-		g.mustStay(emptied, whole, func(c *core) { c.peers[whole.member.id()].report = nil })
+		g.mustStay(emptied, whole, func(c *core) { c.peers[whole.member.ID()].report = nil })
 		time.Sleep(time.Second) // Until they have heard from each other again.
 		g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Remove: whole.member.Name}))
 		g.kill(whole)

@@ -38,7 +38,7 @@ func (c Config) complete() (Config, Member, error) {
 		c.Members = []Member{{Name: c.Name}}
 	}
 	for i, m := range c.Members {
-		if slices.ContainsFunc(c.Members[:i], func(other Member) bool { return other.id() == m.id() }) {
+		if slices.ContainsFunc(c.Members[:i], func(other Member) bool { return other.ID() == m.ID() }) {
 			return c, m, fmt.Errorf("two voters are named %q", m.Name)
 		}
 	}

@@ -130,7 +130,7 @@ func (c *core) sendReads() {
 	c.probeCount++
 	c.probedAt = c.ticks
 	p := &probe{waiters: c.unsentReads, sentAt: c.ticks, askedAt: c.uptime()}
-	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.incarnation), c.probeCount)
+	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.life.Claim().Run), c.probeCount)
 	c.probes, c.unsentReads = append(c.probes, p), nil
 	question := slices.Concat(p.name, make([]byte, timingBytes))
 	c.tellTiming(question)
@@ -186,9 +186,9 @@ func (c *core) answerReads() {
 
 // doubtReads makes a leader distrust the probes that are out, which a voter may have confirmed after it was replaced.
 // Raft cannot drop one confirmation, but it confirms in order, so a later probe proves them all.
-func (c *core) doubtReads(replacement claim) {
+func (c *core) doubtReads(replacement uint64) {
 	if c.raft != nil && c.leads() {
-		c.barrier = binary.BigEndian.AppendUint64(nil, replacement.Run)
+		c.barrier = binary.BigEndian.AppendUint64(nil, replacement)
 		c.raft.ReadIndex(c.barrier)
 	}
 }

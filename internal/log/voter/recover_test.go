@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -227,7 +230,7 @@ func TestASurvivorThatWasNotToldOfALossIsNotElected(t *testing.T) {
 			g.Errorf("an override that could not reach the survivor gave %v", err)
 		}
 		for _, h := range emptied { // As if it had come into their reach only now.
-			h.post(g.Context(), func(c *core) { _ = c.override(true) })
+			h.post(g.Context(), func(c *core) { _ = c.ask(life.Override{AcceptLoss: true}) })
 		}
 		g.mustStayDown(g.hosts...)
 		g.network.Heal("operator", survivor.machine())
@@ -261,13 +264,27 @@ func TestAnOverrideFoundsNoClusterBesideAVoterWithData(t *testing.T) {
 	})
 }
 
+// acceptLossInVain has a voter accept a loss in a moment at which it has no leader, and the others seem to be empty.
+func (g *group) acceptLossInVain(c *core) {
+	defer func(leader uint64) { c.leader = leader }(c.leader)
+	c.leader = raft.None
+	for id, p := range c.peers {
+		said := p.report.Testimony
+		said.Standing = recovery.Lossy
+		c.tell(life.Answered{From: id, Testimony: said})
+	}
+	if err := c.ask(life.Override{AcceptLoss: true}); err != nil || !c.life.OwesBreak() {
+		g.Errorf("the loss was not accepted: %v", err)
+	}
+}
+
 // So it is if the command is repeated while the first empty voter is refilled, or fails before the lost disks turn up.
 func TestAVoterThatAcceptedALossInVainBreaksNoLaterHistory(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		time.Sleep(6 * time.Second)
 		leader, others := g.split()
 		for _, h := range others {
-			h.post(g.Context(), func(c *core) { c.acceptLoss(c.gather()) })
+			h.post(g.Context(), g.acceptLossInVain)
 		}
 		time.Sleep(2 * time.Second)
 		name := leader.Lineage()

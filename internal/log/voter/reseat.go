@@ -24,7 +24,7 @@ func (c *core) reseat(r Reseat) error {
 	if c.sequencer == nil || !c.leads() {
 		return fault.Unavailable("voter %s is not the leader", c.self.Name)
 	}
-	leaver, leaving := c.members.seat(Member{Name: r.Remove}.id())
+	leaver, leaving := c.members.Seat(Member{Name: r.Remove}.ID())
 	switch {
 	case r.Add != nil:
 		return c.seatLearner(*r.Add, r.Remove, leaving)
@@ -32,11 +32,11 @@ func (c *core) reseat(r Reseat) error {
 		return nil
 	}
 	left := len(c.healthyVoters()) + 1
-	if p := c.peers[leaver.id()]; p == nil || c.healthy(p) {
+	if p := c.peers[leaver.ID()]; p == nil || c.healthy(p) {
 		left--
 	}
-	if !leaver.Learner && left <= (c.members.voters()-1)/2 {
-		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.voters()-1)
+	if !leaver.Learner && left <= (c.members.Voters()-1)/2 {
+		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.Voters()-1)
 	}
 	if obstacle := c.removalObstacle(r.Remove); obstacle != "" {
 		return fault.New(codes.Aborted, "", "%s", obstacle)
@@ -49,7 +49,7 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 	refuse := func(format string, args ...any) error {
 		return fault.New(codes.FailedPrecondition, "", format, args...)
 	}
-	if s, seated := c.members.seat(m.id()); seated {
+	if s, seated := c.members.Seat(m.ID()); seated {
 		if replacesMember && s.Replaces != replaces {
 			return refuse("voter %s is a member already; a voter that keeps its name only needs to be started, even with an empty disk", m.Name)
 		}
@@ -64,7 +64,7 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 		}
 	}
 	learner := seat{Member: m, Learner: true, Replaces: replaces}
-	if down := c.votersFailing(c.healthy); c.members.growsWith(learner) && down != "" {
+	if down := c.votersFailing(c.healthy); c.members.GrowsWith(learner) && down != "" {
 		return refuse("the log grows only while all of its voters are up, and it does not hear from %s: "+
 			"start, replace or remove each voter that is down, and run this again", down)
 	}
@@ -80,14 +80,14 @@ func (c *core) completeSwap() {
 	if c.ticks%pingTicks != 0 {
 		return
 	}
-	if i := slices.IndexFunc(c.members.Seats, func(s seat) bool { return c.members.replacing(s.id()) }); i >= 0 {
-		if old := c.members.Seats[i]; old.id() != c.id { // A leader hands over first.
+	if i := slices.IndexFunc(c.members.Seats, func(s seat) bool { return c.members.Replacing(s.ID()) }); i >= 0 {
+		if old := c.members.Seats[i]; old.ID() != c.id { // A leader hands over first.
 			c.unseat(old.Name)
 		}
 		return
 	}
 	for i, s := range c.members.Seats {
-		p := c.peers[s.id()]
+		p := c.peers[s.ID()]
 		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && !p.report.LacksKeys && c.keepsUp(p.id) {
 			if c.promotionObstacle(s) != "" {
 				continue
@@ -102,11 +102,11 @@ func (c *core) completeSwap() {
 
 // promotionObstacle says what keeps a learner from voting even once it has caught up, or returns "".
 func (c *core) promotionObstacle(learner seat) string {
-	if unaware := c.votersFailing(c.storedMembers); c.members.growsWith(learner) && unaware != "" {
+	if unaware := c.votersFailing(c.storedMembers); c.members.GrowsWith(learner) && unaware != "" {
 		return fmt.Sprintf("voter %s gets no vote until its name is on the disk of %s. Start, replace or remove any voter that is down",
 			learner.Name, unaware)
 	}
-	if p := c.peers[learner.id()]; p != nil && c.healthy(p) && p.report.LacksTrail && c.isUp(learner.Replaces) {
+	if p := c.peers[learner.ID()]; p != nil && c.healthy(p) && p.report.LacksTrail && c.isUp(learner.Replaces) {
 		return fmt.Sprintf("voter %s gets no vote until it has copied the audit trail", learner.Name)
 	}
 	return ""
@@ -114,7 +114,7 @@ func (c *core) promotionObstacle(learner seat) string {
 
 // isUp reports whether a member is this voter, or has reported lately.
 func (c *core) isUp(name string) bool {
-	id := Member{Name: name}.id()
+	id := Member{Name: name}.ID()
 	if p := c.peers[id]; p != nil {
 		return c.healthy(p)
 	}
@@ -123,7 +123,7 @@ func (c *core) isUp(name string) bool {
 
 // removalObstacle says what keeps a member from leaving, or returns "".
 func (c *core) removalObstacle(name string) string {
-	switch id := (Member{Name: name}).id(); {
+	switch id := (Member{Name: name}).ID(); {
 	case c.mayNeedKeysOf(id):
 		return fmt.Sprintf("voter %s stays until the others are known to have the idempotency keys", name)
 	case c.mayNeedTrailOf(id):
@@ -137,7 +137,7 @@ func (c *core) reseatObstacle() (obstacle string) {
 	for _, s := range c.members.Seats {
 		if s.Learner {
 			obstacle = cmp.Or(obstacle, c.promotionObstacle(s))
-		} else if c.members.replacing(s.id()) {
+		} else if c.members.Replacing(s.ID()) {
 			obstacle = cmp.Or(obstacle, c.removalObstacle(s.Name))
 		}
 	}

@@ -28,7 +28,7 @@ type judging struct {
 func judges(reads format.Level) bool { return reads >= format.Level4 }
 
 func (c *core) tickFitness() {
-	if !judges(c.config.Format.Reads()) || c.standing != recovery.Sound || !c.roster.votes(c.id) {
+	if !judges(c.config.Format.Reads()) || !c.life.MayStand() {
 		return
 	}
 	act := c.fitness.Step(c.fitnessView())
@@ -43,9 +43,9 @@ func (c *core) tickFitness() {
 }
 
 func (c *core) fitnessView() fitness.View {
-	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.roster.voters(), SyncTime: c.syncTime()}
-	for _, s := range c.roster.Seats {
-		p := c.peers[s.id()]
+	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.life.Roster().Voters(), SyncTime: c.syncTime()}
+	for _, s := range c.life.Roster().Seats {
+		p := c.peers[s.ID()]
 		if p == nil || s.Learner || p.doubted || p.report == nil || p.report.Standing != recovery.Sound {
 			continue
 		}
@@ -81,24 +81,24 @@ func (c *core) sendTrial(t *fitness.Trial) {
 	for _, id := range t.Peers {
 		p := c.peers[id]
 		e := c.envelopeFor(p, p.bulk, len(padding))
-		e.Ping, e.Padding, e.urgent = &ping{Incarnation: c.incarnation + t.Number, Applied: c.lastApplied()}, padding, true
+		e.Ping, e.Padding, e.urgent = &ping{Incarnation: c.life.Claim().Run + t.Number, Applied: c.history().Last}, padding, true
 	}
 }
 
 func (c *core) hearTrial(answered ping) {
-	c.fitness.Answered(answered.Incarnation-c.incarnation, c.uptime())
+	c.fitness.Answered(answered.Incarnation-c.life.Claim().Run, c.uptime())
 }
 
 // dismissLeader moves every voter to the next term, with the message by which Raft tells a stale leader of a later one.
 // They then take no more of the leader's entries. A plain campaign would fail: voters that hear a leader back nobody,
 // and their logs outgrow the candidate's while its request travels.
 func (c *core) dismissLeader() {
-	c.config.Logger.Warn("ending the leader's term, as its commits are late and a majority would do better", "leader", c.nameOf(c.leader))
+	c.config.Logger.Warn("ending the leader's term, as its commits are late and a majority would do better", "leader", c.life.NameOf(c.leader))
 	dismissal := func(from, to uint64) *raftpb.Message {
 		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, To: &to, Term: new(c.term + 1), Context: dismissalContext}
 	}
-	for _, s := range c.roster.Seats {
-		c.sendRaft(dismissal(c.id, s.id()))
+	for _, s := range c.life.Roster().Seats {
+		c.sendRaft(dismissal(c.id, s.ID()))
 	}
 	own := dismissal(c.leader, c.id)
 	c.noteDismissal(own)
@@ -126,7 +126,7 @@ func (c *core) noteLostLead() {
 // costOf is a peer's cost as a successor. One that is slow may not know it, or its word of that may be late.
 func (c *core) costOf(p *peer) time.Duration {
 	if c.fitness.PassesOver(p.id, c.uptime()) || c.fitness.Sluggish(p.id) {
-		return p.report.Cost + time.Duration(c.roster.voters())*unreachableCost
+		return p.report.Cost + time.Duration(c.life.Roster().Voters())*unreachableCost
 	}
 	return p.report.Cost
 }

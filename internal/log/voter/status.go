@@ -102,18 +102,17 @@ func (v *Voter) Status() Status {
 }
 
 func (c *core) publishStatus() {
-	stranded := c.stranded()
-	_, unvouched := c.unvouchedBy()
-	_, longest := c.gather().Floor()
+	own, survey := c.life.Status(), c.life.Survey()
+	_, longest := survey.Floor()
 	s := &Status{
-		Member: c.self, Leader: c.nameOf(c.leader), Problem: c.problem(), Recovering: c.standing != recovery.Sound,
+		Member: c.self, Leader: c.life.NameOf(c.leader), Problem: c.life.Problem(), Recovering: !c.life.Sound(),
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
-		Unvouched: stranded, Awaiting: len(c.unheard()) > 0 || stranded && unvouched, Testimony: c.ownReport(), CopyingKeys: c.lacksKeys(),
+		Unvouched: own.Unvouched, Awaiting: own.Awaiting, Testimony: survey.Self, CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
-		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.roster.Index > recovery.Founding.Index,
-		SeatedAt: c.roster.Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(),
+		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.life.Roster().Index > recovery.Founding.Index,
+		SeatedAt: c.life.Roster().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(),
 	}
-	s.Displaced, s.FormerAddrs = c.displaced(), c.formerAddrs()
+	s.Displaced, s.FormerAddrs = own.Displaced, own.FormerAddrs
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
@@ -124,9 +123,9 @@ func (c *core) publishStatus() {
 		_, s.Offset, _ = c.logTime()
 		s.ReseatObstacle = c.reseatObstacle()
 	}
-	for _, seat := range c.roster.Seats {
+	for _, seat := range c.life.Roster().Seats {
 		peer := Peer{Member: c.self, Learner: seat.Learner, Healthy: !s.Recovering}
-		if p := c.peers[seat.id()]; p != nil {
+		if p := c.peers[seat.ID()]; p != nil {
 			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
 			peer.Sluggish = c.fitness.Sluggish(p.id)
 			peer.Healthy = c.healthy(p) && p.report.Standing == recovery.Sound

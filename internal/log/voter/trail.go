@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // A voter whose log begins within the history copies the earlier records from the others, newest first, into files of
@@ -23,7 +22,7 @@ import (
 // log has the record that follows the newest. So they are always of the log's history, whatever has happened to the log.
 //
 // Raft and recovery know nothing of them, and no failure here stops the voter. A change of members waits for the copy.
-// See handon.go.
+// See copier.go.
 
 const (
 	trailFolder     = "trail"
@@ -32,20 +31,15 @@ const (
 	// trailPause separates two looks at whether the log has been replaced, and trailInterval two tries when it has not.
 	trailPause    = 100 * time.Millisecond
 	trailInterval = 15 * time.Second
-	// trailTimeout bounds a call for a page.
-	trailTimeout = 30 * time.Second
 )
 
 type trail struct {
+	copier
 	folder trailcopy.Folder
 	// settled is the tail's count of resets when this voter last had all that it could get.
 	settled atomic.Uint64
 	// refilled is that count when the log was last replaced by a snapshot.
 	refilled atomic.Uint64
-	// skipped is that count when the operator last said not to wait for the copy.
-	skipped atomic.Uint64
-	// failure is why the copy makes no progress.
-	failure lastingFailure
 	// copying is set from the first page that arrives until the voter has all that it can get.
 	copying atomic.Bool
 }
@@ -101,26 +95,25 @@ func (v *Voter) copiesTrail() bool {
 }
 
 func (v *Voter) completeTrail() {
-	var tried time.Time
-	for pause.For(v.running, trailPause) {
+	due := func(sinceLastTry time.Duration) bool {
 		interval := trailInterval
 		if v.lacksTrail() { // Each try may fetch a page, so they grow rarer while they fail.
-			interval = min(v.trail.failure.age()/8, trailInterval)
+			interval = min(v.trail.age()/8, trailInterval)
 		}
-		if v.status.Load().Recovering || time.Since(tried) < interval {
-			continue
-		}
+		return !v.status.Load().Recovering && sinceLastTry >= interval
+	}
+	v.trail.run(v.running, trailPause, due, func() error {
 		resets := v.tail.resets.Load()
 		copied, err := v.copyTrailPage()
 		for ; copied; copied, err = v.copyTrailPage() {
-			v.trail.failure.note(nil)
+			v.trail.note(nil)
 		}
-		v.trail.failure.note(err)
-		if tried = time.Now(); err == nil {
+		if err == nil {
 			v.trail.settled.Store(resets)
 			v.trail.copying.Store(false)
 		}
-	}
+		return err
+	})
 }
 
 // copyTrailPage drops the pages that are no longer wanted, and adds one if it can. It fails if a later try might.
@@ -189,26 +182,16 @@ func (v *Voter) copiedRoom() (uint64, error) {
 }
 
 // askForTrail returns a page from the nearest voter that has it. It fails if one that might have it gave no answer.
-func (v *Voter) askForTrail(next trailcopy.Link) (_ []byte, failure error) {
-	peers := slices.Clone(v.Status().Peers)
-	slices.SortStableFunc(peers, comparePeers)
-	for _, p := range peers {
-		if p.Name == v.config.Name || p.Learner {
-			continue
-		}
+func (v *Voter) askForTrail(next trailcopy.Link) ([]byte, error) {
+	var a trailAnswer
+	down, failed := v.askInTurn(func(p Peer) (_ bool, err error) {
 		if !p.Healthy {
-			failure = errors.Join(failure, errDown(p))
-			continue
+			return false, errors.New("it was not asked")
 		}
-		ctx, cancel := context.WithTimeout(v.running, trailTimeout)
-		a, err := mesh.Call[trailQuestion, trailAnswer](ctx, v.config.Endpoint, p.Addr, trailPageMethod, trailQuestion{next})
-		cancel()
-		if err == nil && len(a.Records) > 0 {
-			return a.Records, nil
-		}
-		failure = errors.Join(failure, err)
-	}
-	return nil, failure
+		a, err = callWithin[trailAnswer](v.running, pageTimeout, v.config.Endpoint, p.Addr, trailPageMethod, trailQuestion{next})
+		return len(a.Records) > 0, err
+	})
+	return a.Records, errors.Join(down, failed)
 }
 
 // recordsBefore returns about a page of the records before one, if this voter has that same one.

@@ -76,10 +76,8 @@ type Voter struct {
 	room        disk.Gauge
 	// majorityLeast is a change.Need. See tickRoom.
 	majorityLeast atomic.Uint32
-	// keysFailure names the silent voters that may alone have keys which this one lacks.
-	keysFailure lastingFailure
-	// skippedKeys is the tuple.Revision through which the operator has given such keys up.
-	skippedKeys atomic.Uint64
+	// keysCopy fails only for silent voters that may alone have keys which this one lacks.
+	keysCopy copier
 	// leavesKeys is set while new idempotency keys are not stored. See tickKeys.
 	leavesKeys atomic.Bool
 	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.

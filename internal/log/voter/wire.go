@@ -8,31 +8,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // raftService names the streams between voters. Its version is that of everything in this file.
 const raftService = "raft/1"
-
-// hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
-// them were sent after the receiver heard the hello. Any other frame is a refusal.
-type hello struct {
-	From        Member
-	To          string
-	Incarnation uint64
-	// Disk and Generation are those of the sender's claim.
-	Disk, Generation uint64
-	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
-	Cluster [8]byte
-}
-
-func (h hello) claim() claim {
-	return claim{Voter: h.From.id(), Disk: h.Disk, Generation: h.Generation, Run: h.Incarnation}
-}
 
 // envelope is one frame from a voter to another.
 type envelope struct {
@@ -43,7 +26,7 @@ type envelope struct {
 	Ping     *ping         `cbor:"4,keyasint,omitempty"`
 	Report   *report       `cbor:"5,keyasint,omitempty"`
 	// Identity is sent only if it has changed since the stream's last envelope.
-	Identity *identity `cbor:"6,keyasint,omitempty"`
+	Identity *life.Identity `cbor:"6,keyasint,omitempty"`
 	// Padding only takes time to carry. See sendTrial.
 	Padding []byte `cbor:"7,keyasint,omitempty"`
 
@@ -54,11 +37,7 @@ type envelope struct {
 	urgent bool
 }
 
-// incarnation is one run of a voter.
-type incarnation struct {
-	_          struct{} `cbor:",toarray"`
-	Voter, Run uint64
-}
+type incarnation = life.Incarnation
 
 // ping asks for a report.
 type ping struct {
@@ -71,19 +50,9 @@ type ping struct {
 // report answers a ping.
 type report struct {
 	Ping ping
-	recovery.Report
-	// Displaced is set while its disk belongs at another address. See binding.go.
-	Displaced bool `cbor:",omitempty"`
-	// Saw is how far the asker's log reached when it was last seen to be sound.
-	Saw recovery.Position
-	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
-	Applied  token.Stamp
-	Diverged bool
-	Roster   roster
-	// Unapplied are the later rosters in its log. See unapplied.go.
-	Unapplied []roster `cbor:",omitempty"`
-	Clock     tuple.Time
-	Cost      time.Duration
+	life.Testimony
+	Clock tuple.Time
+	Cost  time.Duration
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
 	// Pace and Objection are those of its fitness.Judge. Releases before format.Level4 do not say.
@@ -97,25 +66,12 @@ type report struct {
 	Limits []int
 	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
 	Hauling bool
-	// Format is the highest level that the voter reads.
-	Format format.Level
-	// Cold is set until it has applied a sitting leader's batch in this run. See epoch.go.
-	Cold bool
-	// LossAccepted is set while it would write a break if it led.
-	LossAccepted bool `cbor:",omitempty"`
-	// NotLeading is set unless it is the leader.
-	NotLeading bool
-	// Awaits names those outside the roster that its cold start waits for.
-	Awaits []string
 	// LacksKeys is set until it has copied the idempotency keys that it never applied, and while it is too cold to know.
 	LacksKeys bool
 	// LacksTrail is set until it has copied what it can of the audit trail. See trail.go.
 	LacksTrail bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need
-
-	// cluster is the sender's as of the envelope, or zero if it knew none.
-	cluster [8]byte
 }
 
 // envelopeEncoder reuses its memory, so each frame lasts until the next.

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 )
 
@@ -16,10 +17,10 @@ func FuzzFrames(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	members := rosterOf([]Member{{Name: "a", Region: "east", Addr: "a:1"}})
+	members := life.RosterOf([]Member{{Name: "a", Region: "east", Addr: "a:1"}})
 	f.Add(encode(envelope{
 		Runs: []incarnation{{Voter: 1, Run: 2}}, Raft: [][]byte{heartbeat}, Requests: []request{{Trim: &trim{Through: 7}}},
-		Ping: &ping{Incarnation: 2}, Report: &report{Roster: members},
+		Ping: &ping{Incarnation: 2}, Report: &report{Testimony: life.Testimony{Roster: members}},
 	}))
 	f.Add(encode(snapshot{Version: format.Newest, Members: members}))
 	f.Fuzz(func(t *testing.T, frame []byte) {

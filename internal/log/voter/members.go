@@ -6,12 +6,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
-// A change of members that a voter holds and has not applied may be committed all the same. Quorums of the new members
-// may then have acknowledged writes, and after a removal they can be smaller. So a suspect needs witnesses by both rosters.
+// Member names a voter and says where it is.
+type Member = life.Member
+
+type (
+	roster = life.Roster
+	seat   = life.Seat
+)
 
 func decodeRoster(e *raftpb.Entry) (roster, error) {
 	var confChange raftpb.ConfChange
@@ -58,28 +63,48 @@ func (c *core) noteUnapplied(w raftlog.Write) error {
 	return nil
 }
 
-// unvouchedBy returns a roster that may be in force, by which this voter has too few witnesses.
-func (c *core) unvouchedBy() (_ roster, found bool) {
-	possible := slices.Clone(c.unapplied)
-	for _, p := range c.healthyVoters() {
-		if c.believes(p) {
-			possible = append(possible, p.report.Unapplied...)
+// confState returns the group as Raft sees it on one voter. Raft takes no snapshot in which it does not
+// appear, so a voter that has not yet joined, or has left, sees itself as a learner.
+func confState(r roster, self uint64) *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, s := range r.Seats {
+		if s.Learner {
+			state.Learners = append(state.Learners, s.ID())
+		} else {
+			state.Voters = append(state.Voters, s.ID())
 		}
 	}
-	for _, r := range possible {
-		if r.Index > c.roster.Index && r.votes(c.id) && c.gatherBy(r).Verdict() == recovery.Wait {
-			return r, true
-		}
+	if !r.Has(self) && len(r.Seats) > 0 {
+		state.Learners = append(state.Learners, self)
 	}
-	return roster{}, false
+	return raftpb.EnsureConfState(state)
 }
 
-// missingFrom names a roster's other voters that do not answer.
-func (c *core) missingFrom(r roster) (names []string) {
-	for _, s := range r.Seats {
-		if p := c.peers[s.id()]; !s.Learner && s.id() != c.id && (p == nil || !c.healthy(p)) {
-			names = append(names, s.Name)
+// reconfigure tells Raft of a committed change of members.
+func (c *core) reconfigure(previous, next roster) {
+	for _, s := range next.Seats {
+		c.seatInRaft(s)
+	}
+	for _, s := range previous.Seats {
+		if next.Has(s.ID()) {
+			continue
+		}
+		if s.ID() == c.id {
+			c.changeRaft(raftpb.ConfChangeAddLearnerNode, c.id)
+		} else {
+			c.changeRaft(raftpb.ConfChangeRemoveNode, s.ID())
 		}
 	}
-	return names
+}
+
+func (c *core) seatInRaft(s seat) {
+	if s.Learner {
+		c.changeRaft(raftpb.ConfChangeAddLearnerNode, s.ID())
+	} else {
+		c.changeRaft(raftpb.ConfChangeAddNode, s.ID())
+	}
+}
+
+func (c *core) changeRaft(kind raftpb.ConfChangeType, id uint64) {
+	c.raft.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
 }

@@ -1,0 +1,103 @@
+package life
+
+import (
+	"fmt"
+	"math"
+
+	"quillhouse.example/pemba/internal/model/token"
+)
+
+// Cluster is a cluster's name. It is zero if the voter does not know one yet.
+type Cluster = [8]byte
+
+var noCluster Cluster
+
+// History names the records that a voter has applied. Of another voter's, only some fields may be known.
+type History struct {
+	Cluster Cluster
+	Epochs  token.Epochs
+	Last    token.Stamp
+}
+
+// Relation is what one history shows of another.
+type Relation uint8
+
+// The relations.
+const (
+	// Compatible histories may be the same, or one may continue the other.
+	Compatible Relation = iota
+	// Foreign histories are of different clusters.
+	Foreign
+	// Diverged histories have different records at one revision.
+	Diverged
+)
+
+// Compare says what h shows of another history, whose Epochs it does not need. Only the longer of two can show a divergence.
+func (h History) Compare(other History) Relation {
+	switch {
+	case h.Cluster != other.Cluster && h.Cluster != noCluster && other.Cluster != noCluster:
+		return Foreign
+	case other.Last.Revision <= h.Last.Revision && !h.Epochs.Has(other.Last):
+		return Diverged
+	}
+	return Compatible
+}
+
+// ErrDiverged is why a voter stops if the log has another history than its disk.
+func ErrDiverged(name string) error {
+	return fmt.Errorf("voter %s has committed records that the log does not have: keep its disk if you need those, and start it with an empty one", name)
+}
+
+// named reports whether this voter knows its cluster's name.
+func (m *Machine) named() bool { return m.view.History.Cluster != noCluster }
+
+// Foreign reports whether a cluster is known not to be this voter's.
+func (m *Machine) Foreign(cluster Cluster) bool {
+	return m.view.History.Compare(History{Cluster: cluster}) == Foreign
+}
+
+// lacks reports whether another voter's last record is known not to be in this history.
+func (h History) lacks(last token.Stamp) bool { return h.Compare(History{Last: last}) == Diverged }
+
+// abandoned reports whether a roster that this voter has not applied is of a history which most of its own voters have
+// left, as when all were put back from a copy. With fewer gone, that history may still run, and must be heard of.
+func (m *Machine) abandoned(r Roster) bool {
+	if r.Index <= m.view.Members.Index {
+		return false
+	}
+	theirs, gone := History{Epochs: token.Epochs(r.Epochs), Last: token.Stamp{Revision: math.MaxUint64}}, 0
+	if r.Votes(m.id) && theirs.lacks(m.view.History.Last) {
+		gone++
+	}
+	for _, p := range m.peers {
+		if r.Votes(p.id) && p.said != nil && theirs.lacks(p.said.Applied) {
+			gone++
+		}
+	}
+	return gone >= r.Quorum()
+}
+
+// checkHistory stops this voter if a majority has another history. Terms may not show that, since both may have used one.
+func (m *Machine) checkHistory() {
+	if m.countWitnesses(func(t *Testimony) bool { return t.Diverged }) >= m.roster.Quorum() {
+		m.stop("%w", ErrDiverged(m.config.Self.Name))
+	}
+}
+
+func (e Applied) happen(m *Machine) {
+	sitting := m.view.Leader != 0 && e.Term == m.view.Term
+	m.warm = m.warm || sitting
+	if marksLoss := m.loss != nil && e.Break && e.Term > m.loss.term; sitting || marksLoss {
+		m.loss = nil
+	}
+}
+
+// OwesEpoch is asked before a leader's first batch. Recovery makes up for any minority of old disks, and a voter that
+// has followed a leader since it started has none. So the log is whole unless most voters are not known to have.
+func (m *Machine) OwesEpoch() bool {
+	warm := m.countWitnesses(func(t *Testimony) bool { return !t.Cold })
+	if m.warm {
+		warm++
+	}
+	return m.loss != nil || 2*warm < m.roster.Voters()
+}

@@ -1,0 +1,233 @@
+package life
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
+)
+
+const (
+	// HealthyTime is how long a peer's answer stays good.
+	HealthyTime = 2 * time.Second
+	// unseatedTime is how long a voter outside the roster is remembered after it falls silent.
+	unseatedTime = 10 * time.Second
+	// maxPastRuns bounds the runs that are remembered of each peer.
+	maxPastRuns = 64
+)
+
+// Incarnation is one run of a voter. Run is random, since a disk cannot be trusted to count.
+type Incarnation struct {
+	_          struct{} `cbor:",toarray"`
+	Voter, Run uint64
+}
+
+// Testimony is what a voter says of its life in answer to a ping.
+type Testimony struct {
+	recovery.Report
+	// Displaced is set while its disk belongs at another address.
+	Displaced bool `cbor:",omitempty"`
+	// Saw is how far the asker's log reached when it was last seen to be sound.
+	Saw recovery.Position
+	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
+	Applied  token.Stamp
+	Diverged bool
+	Roster   Roster
+	// Unapplied are the later rosters in its log.
+	Unapplied []Roster `cbor:",omitempty"`
+	// Format is the highest level that the voter reads.
+	Format format.Level
+	// Cold is set until it has applied a sitting leader's batch in this run.
+	Cold bool
+	// LossAccepted is set while it would write a break if it led.
+	LossAccepted bool `cbor:",omitempty"`
+	// NotLeading is set unless it is the leader.
+	NotLeading bool
+	// Awaits names those outside the roster that its cold start waits for.
+	Awaits []string
+
+	// cluster is the sender's as of the envelope.
+	cluster Cluster
+}
+
+type peer struct {
+	Member
+	id       uint64
+	pastRuns []uint64
+	// activeAt is when the peer last sent anything, and heardAt when it sent said, which may be nil and is immutable.
+	activeAt, heardAt time.Duration
+	said              *Testimony
+	// soundAt is the end of the peer's log when it last called itself sound, in the last cluster that it has named.
+	soundAt recovery.Position
+	cluster Cluster
+}
+
+func (m *Machine) peer(id uint64) *peer {
+	if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return m.peers[i]
+	}
+	return nil
+}
+
+func (m *Machine) healthy(p *peer) bool {
+	return p != nil && p.said != nil && m.view.Now-p.heardAt < HealthyTime
+}
+
+// witnesses returns a roster's other voters that have answered lately.
+func (m *Machine) witnesses(r Roster) (voters []*peer) {
+	for _, s := range r.Seats {
+		if p := m.peer(s.ID()); !s.Learner && m.healthy(p) {
+			voters = append(voters, p)
+		}
+	}
+	return voters
+}
+
+func (m *Machine) countWitnesses(test func(*Testimony) bool) int {
+	return len(slices.DeleteFunc(m.witnesses(m.roster), func(p *peer) bool { return !test(p.said) }))
+}
+
+// adoptRoster takes a roster if it is newer, and connects to its members. An address in the configuration
+// is preferred to the roster's, and the one that a voter gives itself to both. A member may have none: see binding.
+func (m *Machine) adoptRoster(r Roster) {
+	if r.Index <= m.roster.Index && len(m.roster.Seats) > 0 {
+		return
+	}
+	m.roster = r
+	for _, s := range m.note.Binding.usable(m.config.Self, r).Seats {
+		m.meet(cmp.Or(m.listing(s.Name), s.Member))
+	}
+}
+
+// listing returns a voter as the config has it, or else the zero Member.
+func (m *Machine) listing(name string) Member {
+	if i := slices.IndexFunc(m.config.Listed, func(listed Member) bool { return listed.Name == name }); i >= 0 {
+		return m.config.Listed[i]
+	}
+	return Member{}
+}
+
+func (m *Machine) lists(name string) bool { return m.listing(name) != Member{} }
+
+// meet connects to another voter, unless it is known already.
+func (m *Machine) meet(other Member) {
+	if other.ID() != m.id && m.peer(other.ID()) == nil {
+		m.connect(other)
+	}
+}
+
+func (m *Machine) connect(to Member) *peer {
+	p := m.peer(to.ID())
+	if p == nil {
+		p = &peer{id: to.ID(), activeAt: m.view.Now}
+		m.peers = append(m.peers, p)
+	} else if p.Addr == to.Addr {
+		return p
+	}
+	p.Member = to
+	m.do(Connect{to})
+	return p
+}
+
+// dropUnseated forgets the voters outside the roster that have fallen silent.
+func (m *Machine) dropUnseated() {
+	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool {
+		if m.view.Now-p.activeAt <= unseatedTime || m.roster.Has(p.id) {
+			return false
+		}
+		m.runs = m.runsWithout(p.id)
+		m.do(Disconnect{p.id})
+		return true
+	})
+}
+
+func (e Received) happen(m *Machine) {
+	if e.Identity != nil {
+		m.hearIdentity(e.Identity)
+	}
+	p := m.peer(e.From.Voter)
+	if (History{Cluster: p.cluster}).Compare(History{Cluster: e.Cluster}) == Foreign {
+		p.soundAt = recovery.Position{}
+	}
+	p.activeAt, p.cluster = m.view.Now, cmp.Or(e.Cluster, p.cluster)
+	m.setRun(e.From)
+	for _, i := range e.Runs {
+		if other := m.peer(i.Voter); other != nil {
+			m.hearOf(other, i.Run)
+		}
+	}
+}
+
+// hearOf notes a run of a peer. If it is new, nothing that the peer promised before counts any longer.
+//
+// This closes the gap that package recovery leaves. Say a voter acknowledges an entry, loses its disk, and is
+// vouched for by three others that do not have the entry yet. If one of them then acknowledged it too, the
+// leader would commit with a quorum of which only two hold it. But that witness has heard of the restart, and
+// every envelope says so, so the leader discounts the first acknowledgement before it counts the second.
+func (m *Machine) hearOf(p *peer, run uint64) {
+	if slices.Contains(p.pastRuns, run) {
+		return
+	}
+	if len(p.pastRuns) == 0 {
+		m.setRun(Incarnation{Voter: p.id, Run: run})
+	}
+	p.pastRuns = append(slices.Clip(p.pastRuns[max(len(p.pastRuns)+1-maxPastRuns, 0):]), run)
+	m.forgetRun(p)
+}
+
+func (m *Machine) forgetRun(p *peer) {
+	p.said = nil
+	m.do(Discount{p.id})
+}
+
+func (m *Machine) setRun(current Incarnation) {
+	if !slices.Contains(m.runs, current) {
+		m.runs = append(m.runsWithout(current.Voter), current)
+	}
+}
+
+func (m *Machine) runsWithout(voter uint64) []Incarnation {
+	return slices.DeleteFunc(slices.Clone(m.runs), func(i Incarnation) bool { return i.Voter == voter })
+}
+
+// Testify answers the ping of a peer that has applied a record. It may be sent only once the peer's claim is on disk.
+func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level) Testimony {
+	told := m.note.Binding.usable(m.config.Self, m.roster)
+	if told.Index == m.view.Members.Index {
+		told.Epochs = []byte(m.view.History.Epochs)
+	}
+	return Testimony{
+		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads,
+		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Roster: told, Unapplied: slices.Clone(m.view.Unapplied),
+		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(),
+	}
+}
+
+func (e Answered) happen(m *Machine) {
+	p, t := m.peer(e.From), &e.Testimony
+	t.cluster, t.Roster.Cluster = e.Cluster, cmp.Or(t.Roster.Cluster, e.Cluster)
+	t.Diverged = t.Diverged || m.view.History.lacks(t.Applied)
+	p.said, p.heardAt = t, m.view.Now
+	if t.Standing == recovery.Sound {
+		p.soundAt = t.Last
+	}
+	if m.standing() == recovery.Suspect && m.view.Last.Before(t.Saw) {
+		m.setLossy(true)
+		m.say(slog.LevelWarn, "this voter's disk is older than another voter last saw it", "witness", p.Name)
+	}
+	m.followRosters()
+	m.learnAddresses(t.Roster)
+	if t.Diverged {
+		m.checkHistory()
+	}
+}
+
+// Diverged reports whether a peer is known to have another history, so that nothing it says in Raft may count.
+func (m *Machine) Diverged(voter uint64) bool {
+	said := m.peer(voter).said
+	return said != nil && said.Diverged
+}

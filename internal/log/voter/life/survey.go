@@ -1,0 +1,155 @@
+package life
+
+import (
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+)
+
+// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
+const greetingTime = time.Second
+
+// findings are a survey, and the highest term and position in it.
+type findings struct {
+	recovery.Survey
+	term  uint64
+	floor recovery.Position
+}
+
+func (m *Machine) standing() recovery.Standing {
+	switch {
+	case m.Sound():
+		return recovery.Sound
+	case m.note.Lossy:
+		return recovery.Lossy
+	}
+	return recovery.Suspect
+}
+
+func (m *Machine) ownReport() recovery.Report {
+	r := recovery.Report{Term: m.view.Term, Last: m.view.Last, Standing: m.standing()}
+	if m.displaced() {
+		r.Standing = recovery.Lossy
+	}
+	return r
+}
+
+// believes reports whether a peer that has answered is of this voter's cluster and history, as far as is known.
+func (m *Machine) believes(p *peer) bool { return !p.said.Diverged && !m.disbelieves(p.said.cluster) }
+
+// gather collects what a roster's voters have said lately.
+func (m *Machine) gather(r Roster) findings {
+	s := recovery.Survey{Self: m.ownReport(), Voters: r.Voters(), IsVoter: r.Votes(m.id)}
+	for _, p := range m.witnesses(r) {
+		known := p.said.Roster
+		if m.disbelieves(known.Cluster) {
+			known.Index = 0 // It is worth no more than a config's list.
+		}
+		// One that has yet to hear of this roster cannot say whether it is sound by it, or whom else it waits for.
+		unaware := p.said.Cold && known.Index < m.roster.Index
+		// Voters that were configured with different lists must not found a group between them.
+		unfounded := known.Index == 0 && m.roster.Index == 0
+		otherGroup := (unaware || unfounded) && !known.sameNames(m.roster)
+		witness := p.said.Report
+		if unaware {
+			witness.Standing = min(witness.Standing, recovery.Suspect)
+		}
+		if !otherGroup && m.believes(p) {
+			s.Others = append(s.Others, witness)
+		}
+	}
+	term, floor := s.Floor()
+	return findings{s, term, floor}
+}
+
+// Survey returns what this voter and the others of its Roster say of themselves.
+func (m *Machine) Survey() recovery.Survey { return m.gather(m.roster).Survey }
+
+// conclude reports whether this voter can go by the floor that it finds. It uses up any override.
+func (m *Machine) conclude() (_ findings, vouched bool) {
+	s := m.gather(m.roster)
+	permitted := m.loss != nil || !s.risksLoss()
+	overridden := m.overridden && s.Present() >= s.Quorum() && permitted
+	m.overridden = false
+	if overridden {
+		return s, true
+	}
+	return s, m.vouched(s) && !m.listening()
+}
+
+func (m *Machine) vouched(s findings) bool {
+	_, unvouched := m.unvouchedBy()
+	return s.Verdict() != recovery.Wait && len(m.unheard()) == 0 && !unvouched
+}
+
+// unvouchedBy returns a roster that may be in force, by which this voter has too few witnesses.
+//
+// A change of members that a voter holds and has not applied may be committed all the same. Quorums of the new members
+// may then have acknowledged writes, and after a removal they can be smaller.
+func (m *Machine) unvouchedBy() (_ Roster, found bool) {
+	possible := slices.Clone(m.view.Unapplied)
+	for _, p := range m.witnesses(m.roster) {
+		if m.believes(p) {
+			possible = append(possible, p.said.Unapplied...)
+		}
+	}
+	for _, r := range possible {
+		if r.Index > m.roster.Index && r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
+			return r, true
+		}
+	}
+	return Roster{}, false
+}
+
+// startsCold reports whether this voter is starting, and hears from no leader that could show that the roster is current.
+// It may have changed since: each of the others may have an old disk, or have been out of reach meanwhile.
+func (m *Machine) startsCold() bool {
+	if m.phase.InRaft() || !m.roster.Votes(m.id) {
+		return false
+	}
+	// A leader that has been frozen believes in itself for a while, so its word needs that of enough voters that stayed up.
+	// One of those was in any quorum that changed the members. A suspect's term may be that of an election that nobody heard of.
+	s := m.gather(m.roster)
+	var term uint64
+	for _, r := range s.Others {
+		if r.Standing == recovery.Sound {
+			term = max(term, r.Term)
+		}
+	}
+	leaders := m.countWitnesses(func(t *Testimony) bool { return !t.NotLeading && t.Term == term })
+	return s.Witnesses(recovery.Sound) < s.Needed() || leaders == 0
+}
+
+// unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it
+// has changed. Another voter may have a newer list of them than this one.
+func (m *Machine) unheard() []string {
+	if !m.startsCold() {
+		return nil
+	}
+	names := m.awaited()
+	for _, p := range m.witnesses(m.roster) {
+		names = append(names, p.said.Awaits...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// awaited is this voter's own part of unheard: those that its config lists, that were being added, or that have called lately.
+func (m *Machine) awaited() (names []string) {
+	if !m.startsCold() {
+		return nil
+	}
+	for _, p := range m.peers {
+		mayVoteNow := m.lists(p.Name) || m.roster.Has(p.id) || m.view.Now-p.activeAt < unseatedTime
+		if p.said == nil && !m.roster.Votes(p.id) && mayVoteNow {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
+
+// listening reports whether a cold start is still giving others the time to call.
+func (m *Machine) listening() bool {
+	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Now < greetingTime && m.startsCold()
+}
