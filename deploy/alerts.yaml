@@ -76,6 +76,15 @@ groups:
         annotations:
           summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
 
+      - alert: PembaBackupBehind
+        expr: >
+          min(pemba_backup_age_seconds) > 60
+          or absent(pemba_backup_age_seconds) and on () count(last_over_time(pemba_backup_age_seconds[1d]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The continuous backup has stopped or fallen behind, so a restore would lose the newest writes.
+
       - alert: PembaBadKeyFile
         expr: pemba_key_file_errors > 0
         labels: {severity: warning}

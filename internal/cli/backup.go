@@ -10,18 +10,24 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/archive"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
 func newBackupCommand() *cobra.Command {
 	var f nodesFlags
 	var asOfText string
+	keep := config.Duration(24 * time.Hour)
+	var follow bool
+	var log logFlags
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
-		Short: "Save the schema and relationships of one snapshot",
+		Short: "Save the schema and relationships, once or continuously",
 		Long: "Save the newest snapshot to a new directory, while writes go on. A read-only key is enough.\n" +
-			"With --as-of it saves an earlier one from the cluster's history, such as the last before a bad deletion.",
-		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z",
+			"With --as-of it saves an earlier one from the cluster's history, such as the last before a bad deletion.\n\n" +
+			"With --follow it goes on saving every change until it is stopped, so that a restore loses about a second.\n" +
+			"Run it again on the same directory to go on from where it stopped.",
+		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z\n  pemba backup backups/live --follow --endpoint east-1:50051,east-2:50051",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cmd.Flags().Changed("as-of") && asOfText == "" {
@@ -31,7 +37,16 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--as-of: %w", err)
 			}
+			if time.Duration(keep) < time.Second {
+				return errors.New("--keep takes a duration of at least a second, such as 12h or 7d")
+			}
+			if !follow && cmd.Flags().Changed("keep") {
+				return errors.New("--keep needs --follow")
+			}
 			return f.with(func(nodes []grpc.ClientConnInterface) error {
+				if follow {
+					return (&archive.Follower{Nodes: nodes, Dir: args[0], Keep: time.Duration(keep), Logger: log.logger(cmd)}).Run(cmd.Context())
+				}
 				bar := newRowsBar(cmd.ErrOrStderr(), "backing up", -1)
 				manifest, err := archive.Backup(cmd.Context(), nodes, args[0], asOf, func(rows int) { _ = bar.Set(rows) })
 				if _ = bar.Finish(); err != nil {
@@ -44,6 +59,10 @@ func newBackupCommand() *cobra.Command {
 	}
 	f.register(cmd)
 	cmd.Flags().StringVar(&asOfText, "as-of", "", "save the snapshot of this `TIME`, which has a zone, or of so long ago, such as 20m")
+	cmd.Flags().BoolVar(&follow, "follow", false, "keep the backup current until stopped")
+	cmd.Flags().TextVar(&keep, "keep", keep, "with --follow, the `DURATION` for which earlier moments can be restored, such as 7d")
+	cmd.MarkFlagsMutuallyExclusive("follow", "as-of")
+	log.register(cmd)
 	return cmd
 }
 
@@ -70,23 +89,55 @@ func parseAge(text string) (_ time.Duration, ok bool) {
 
 func newRestoreCommand() *cobra.Command {
 	var f importFlags
+	var untilText string
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Load a backup into a new cluster",
 		Long: "Check a backup, then load it into a cluster that has no schema yet. The cluster refuses every other call until\n" +
-			"all of it is there. Tokens up to the backup's snapshot go on working with at_least_as_fresh.",
-		Example: "  pemba restore backups/monday --key secret",
+			"all of it is there. Tokens up to the backup's snapshot go on working with at_least_as_fresh.\n" +
+			"Of a backup that was taken with --follow it restores the last moment, or the one that --until names.",
+		Example: "  pemba restore backups/monday --key secret\n  pemba restore backups/live --until 2030-01-07T09:30:00Z",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			manifest, err := archive.VerifyBackup(args[0])
+			until, err := parseUntil(untilText, cmd.Flags().Changed("until"))
+			if err != nil {
+				return fmt.Errorf("--until takes a token, a time or an age: %w", err)
+			}
+			moment, err := archive.Open(args[0], until)
 			if err != nil {
 				return err
 			}
-			return f.run(cmd, manifest.Relationships, func(im *archive.Importer) (archive.Totals, error) {
-				return im.Restore(cmd.Context(), args[0], manifest)
-			})
+			f.report = func(t archive.Totals, took time.Duration) string { return restoreReport(moment, t, took) }
+			return f.run(cmd, moment.Rows, func(im *archive.Importer) (archive.Totals, error) { return im.Restore(cmd.Context(), moment) })
 		},
 	}
 	f.register(cmd)
+	cmd.Flags().StringVar(&untilText, "until", "", "restore the moment of this `TOKEN`, of this time, which has a zone, or of so long ago, such as 20m")
 	return cmd
+}
+
+func parseUntil(text string, given bool) (until archive.Until, err error) {
+	switch {
+	case given && text == "":
+		return until, errors.New("it is empty")
+	case token.RevisionOf(token.Newest(text)) != 0:
+		return archive.Until{Token: strings.TrimSpace(token.Newest(text))}, nil
+	}
+	until.Time, err = parseMoment(text)
+	return until, err
+}
+
+func restoreReport(moment *archive.Moment, t archive.Totals, took time.Duration) (report string) {
+	switch {
+	case moment.Rows >= 0:
+		report = importReport(t, took)
+	case t.Repeated:
+		report = "An earlier run restored this backup, so nothing was changed.\n"
+	default:
+		report = fmt.Sprintf("Restored the backup in %v.\n", took)
+	}
+	if moment.Time.IsZero() || t.Repeated {
+		return report
+	}
+	return report + fmt.Sprintf("The data is as it was at %s. Make any later writes again, and above all any revocations.\n", moment.Time.Format(trailTime))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -92,13 +93,20 @@ func (f *clientFlags) dial(more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return grpc.NewClient(f.endpoint, slices.Concat(options, more, []grpc.DialOption{leaveFrozenNodes()})...)
+	return grpc.NewClient(f.endpoint, slices.Concat(options, more, []grpc.DialOption{leaveFrozenNodes(), reconnectSoon()})...)
 }
 
 // leaveFrozenNodes fails a connection's calls with UNAVAILABLE once its node has stopped answering pings.
 // A node that is only busy, as with the commit of a large import, still answers them.
 func leaveFrozenNodes() grpc.DialOption {
 	return grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 20 * time.Second})
+}
+
+// reconnectSoon keeps a command that runs for long, such as a continuous backup, from waiting gRPC's two minutes after an outage.
+func reconnectSoon() grpc.DialOption {
+	pauses := backoff.DefaultConfig
+	pauses.MaxDelay = 2 * time.Second
+	return grpc.WithConnectParams(grpc.ConnectParams{Backoff: pauses, MinConnectTimeout: 20 * time.Second})
 }
 
 // dialOptions returns the transport security and the credentials for one endpoint.

@@ -125,10 +125,13 @@ func (f *nodesFlags) with(job func([]grpc.ClientConnInterface) error) error {
 type importFlags struct {
 	nodesFlags
 	importer archive.Importer
+	// report words the outcome.
+	report func(_ archive.Totals, took time.Duration) string
 }
 
 func (f *importFlags) register(cmd *cobra.Command) {
 	f.nodesFlags.register(cmd)
+	f.report = importReport
 	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to send at once")
 	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "take up an earlier run of this command, and change nothing if that has finished")
 }
@@ -144,19 +147,24 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
 		f.importer.Report = func(t archive.Totals) error {
 			_ = bar.Finish()
-			report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, time.Since(start).Round(100*time.Millisecond))
-			if t.Repeated {
-				report = fmt.Sprintf("An earlier run imported these %d relationships, so nothing was changed.\n", t.Rows)
-			} else if t.Resumed > 0 {
-				report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
-			}
-			_, err := io.WriteString(cmd.OutOrStdout(), report)
+			_, err := io.WriteString(cmd.OutOrStdout(), f.report(t, time.Since(start).Round(100*time.Millisecond)))
 			return err
 		}
 		_, err := do(&f.importer)
 		_ = bar.Finish()
 		return err
 	})
+}
+
+func importReport(t archive.Totals, took time.Duration) string {
+	if t.Repeated {
+		return fmt.Sprintf("An earlier run imported these %d relationships, so nothing was changed.\n", t.Rows)
+	}
+	report := fmt.Sprintf("Imported %d relationships in %v.\n", t.Rows, took)
+	if t.Resumed > 0 {
+		report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
+	}
+	return report
 }
 
 // notesDir is where imports note their progress. A user with no home, as in the image, has only the working directory.

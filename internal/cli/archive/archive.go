@@ -2,6 +2,7 @@
 //
 // A file holds relationships in zed's text form, CSV or JSON Lines. The files of an import are cut into chunks, which are staged
 // several at a time and then committed together (see package loading). A backup is a file in the text form, with the schema of the same snapshot.
+// A continuous backup is several of those, and the changes since the first.
 package archive
 
 import (
@@ -104,6 +105,8 @@ type run struct {
 	ledger *ledger
 	// backup is set if the run is a restore.
 	backup token.Lineage
+	// replay is set if it restores a continuous backup.
+	replay *replay
 	// outOfRoom is set once the cluster has had no room for a part.
 	outOfRoom atomic.Bool
 }

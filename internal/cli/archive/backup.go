@@ -57,8 +57,12 @@ func (m Manifest) checksum() string {
 
 // Backup writes the schema and relationships of the last snapshot as of a time, or of the newest if that is zero, to a
 // new directory. It calls progress with the number written so far.
-func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (_ Manifest, err error) {
-	snapshot, err := chooseSnapshot(ctx, nodes, asOf)
+func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (Manifest, error) {
+	return backUp(ctx, nodes, dir, loading.Backup{AsOf: asOf}, progress)
+}
+
+func backUp(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, request loading.Backup, progress func(int)) (_ Manifest, err error) {
+	snapshot, err := chooseSnapshot(ctx, nodes, request)
 	if err != nil {
 		return Manifest{}, explain(err, nil)
 	}
@@ -98,10 +102,10 @@ func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, a
 	return m, cmp.Or(err, syncDir(dir), syncDir(filepath.Dir(dir)))
 }
 
-func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, asOf time.Time) (snapshot loading.Snapshot, _ error) {
+func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, request loading.Backup) (snapshot loading.Snapshot, _ error) {
 	err := anyReady(nodes, func(node grpc.ClientConnInterface) (err error) {
-		snapshot, err = loading.Client{Conn: node}.Backup(ctx, loading.Backup{AsOf: asOf})
-		if status.Code(err) != codes.Unimplemented || !asOf.IsZero() {
+		snapshot, err = loading.Client{Conn: node}.Backup(ctx, request)
+		if status.Code(err) != codes.Unimplemented || request != (loading.Backup{}) {
 			return err
 		}
 		// An earlier release, as for the backup before an upgrade.
@@ -171,8 +175,7 @@ func syncDir(path string) error {
 	return cmp.Or(dir.Sync(), dir.Close())
 }
 
-// VerifyBackup returns the manifest of a backup whose files are whole.
-func VerifyBackup(dir string) (m Manifest, _ error) {
+func readManifest(dir string) (m Manifest, _ error) {
 	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestFile)
@@ -185,6 +188,15 @@ func VerifyBackup(dir string) (m Manifest, _ error) {
 	}
 	if m.Checksum != "" && m.Checksum != m.checksum() {
 		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", manifestFile)
+	}
+	return m, nil
+}
+
+// VerifyBackup returns the manifest of a backup whose files are whole.
+func VerifyBackup(dir string) (Manifest, error) {
+	m, err := readManifest(dir)
+	if err != nil {
+		return m, err
 	}
 	for _, name := range []string{schemaFile, relationshipsFile} {
 		file, err := os.Open(filepath.Join(dir, name))

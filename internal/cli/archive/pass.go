@@ -32,7 +32,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 	// A failure lets the streams under way finish, for a resumed run to use.
 	var streams errgroup.Group
 	streams.SetLimit(r.Streams)
-	err := readChunks(r.rows(r.files), cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
+	err := readChunks(r.allRows(), cmp.Or(r.ChunkRows, defaultChunkRows), func(c *chunk) bool {
 		// Small commits exclude each other only by a row that they share, and two of one name need share none.
 		if !r.isNamed() && c.last && c.number == 0 && len(c.rows) <= loading.SmallRelationships && c.sizeBytes <= loading.SmallBytes {
 			p.totals.Rows, p.sum = len(c.rows), sumOf(c.rows)

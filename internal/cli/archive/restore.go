@@ -4,27 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
-// Restore loads a verified backup into a cluster that has no schema, or an unfinished restore. The cluster refuses
+// Restore loads a moment of a backup into a cluster that has no schema, or an unfinished restore. The cluster refuses
 // every other call from now until one commit makes the schema and all the rows appear.
-func (im *Importer) Restore(ctx context.Context, dir string, m Manifest) (Totals, error) {
-	backup, err := m.Lineage.Then(m.Snapshot)
-	if err != nil {
-		return Totals{}, fmt.Errorf("the snapshot in the backup's %s: %w", manifestFile, err)
-	}
-	text, err := os.ReadFile(filepath.Join(dir, schemaFile))
-	if err != nil {
-		return Totals{}, err
-	}
-	file, err := os.Open(filepath.Join(dir, relationshipsFile))
+func (im *Importer) Restore(ctx context.Context, m *Moment) (Totals, error) {
+	file, err := os.Open(filepath.Join(m.base.dir, relationshipsFile))
 	if err != nil {
 		return Totals{}, err
 	}
@@ -32,16 +28,24 @@ func (im *Importer) Restore(ctx context.Context, dir string, m Manifest) (Totals
 	overwriting := *im
 	overwriting.Overwrite = true // As the cluster will, having nothing else.
 	overwriting.Backslashes = Literal
-	r := &run{Importer: &overwriting, files: []File{{Name: file.Name(), Reader: file}}, backup: backup}
-	if r.schema, err = schema.Load(string(text)); err != nil {
+	r := &run{Importer: &overwriting, files: []File{{Name: file.Name(), Reader: file}}, backup: m.lineage}
+	if r.schema, err = schema.Load(m.schema); err != nil {
 		return Totals{}, fmt.Errorf("the backup's schema: %w", err)
+	}
+	if len(m.files.changes) > 0 {
+		if r.replay, err = newReplay(m, r.schema, r.rows(r.files)); err != nil {
+			return Totals{}, err
+		}
+		if _, err := file.Seek(0, io.SeekStart); err != nil {
+			return Totals{}, err
+		}
 	}
 	var begun loading.Begun
 	err = retry(ctx, im.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		begun, err = loading.Client{Conn: node}.BeginRestore(ctx, loading.BeginRestore{Backup: r.backup, Schema: text})
+		begun, err = loading.Client{Conn: node}.BeginRestore(ctx, loading.BeginRestore{Backup: r.backup, Schema: []byte(m.schema)})
 		return err
 	})
-	switch totals := (Totals{Rows: m.Relationships, Repeated: true}); {
+	switch totals := (Totals{Rows: m.Rows, Repeated: true}); {
 	case err != nil:
 		return Totals{}, explain(err, nil)
 	case begun.Finished && !im.Resume:
@@ -49,5 +53,64 @@ func (im *Importer) Restore(ctx context.Context, dir string, m Manifest) (Totals
 	case begun.Finished:
 		return totals, im.report(totals)
 	}
+	if err := m.sendTrail(ctx, im.Nodes); err != nil {
+		return Totals{}, &UnfinishedError{Cause: explain(err, nil), Restore: true}
+	}
 	return r.finish(ctx, begun.Cluster)
+}
+
+const (
+	// inheritBytes is about the size of one call's changes.
+	inheritBytes = 1 << 20
+	// keyLife is how long a cluster remembers an idempotency key.
+	keyLife = 24 * time.Hour
+)
+
+// sendTrail gives a cluster that is being restored the audit trail up to the moment, and its idempotency keys.
+func (m *Moment) sendTrail(ctx context.Context, nodes []grpc.ClientConnInterface) error {
+	if len(m.files.changes) == 0 {
+		return nil
+	}
+	var chunk trail.Chunk
+	sizeBytes := 0
+	flush := func() error {
+		if len(chunk.Changes) == 0 {
+			return nil
+		}
+		request := loading.Inherit{Backup: m.lineage, Chunk: chunk.Encode()}
+		chunk.Changes, sizeBytes = chunk.Changes[:0], 0
+		return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
+	}
+	err := m.each(m.files.changes[min(m.trailFrom, m.keysFrom):], func(c *trail.Change) error {
+		part := m.inheritedOf(*c)
+		if part.Kind == change.Tick && part.Key == nil {
+			return nil
+		}
+		chunk.Changes, sizeBytes = append(chunk.Changes, part), sizeBytes+part.SizeBytes()
+		if sizeBytes < inheritBytes {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+// inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key.
+func (m *Moment) inheritedOf(c trail.Change) trail.Change {
+	revision := c.Revision()
+	if revision <= m.files.changes[m.keysFrom].after || m.Time.Sub(c.Time.UTC()) > keyLife {
+		c.Key = nil
+	}
+	partOfImport := c.Kind == change.Import && c.More
+	if partOfImport || revision <= m.files.changes[m.trailFrom].after {
+		return trail.Change{Kind: change.Tick, Key: c.Key}
+	}
+	if c.Kind == change.Import {
+		c.Updates = nil
+	}
+	c.Schema, c.Lineage = "", nil
+	return c
 }

@@ -36,12 +36,14 @@ func (f fixture) backup() string {
 	return dir
 }
 
-func (f fixture) restore(dir string) (Totals, error) {
-	manifest, err := VerifyBackup(dir)
+func (f fixture) restore(dir string) (Totals, error) { return f.restoreUntil(dir, Until{}) }
+
+func (f fixture) restoreUntil(dir string, until Until) (Totals, error) {
+	moment, err := Open(dir, until)
 	if err != nil {
 		return Totals{}, err
 	}
-	return f.Restore(f.Context(), dir, manifest)
+	return f.Restore(f.Context(), moment)
 }
 
 func (f fixture) mustRestore(dir string) fixture {

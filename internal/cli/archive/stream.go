@@ -135,7 +135,7 @@ func (r *run) rowsOf(p *pass) iter.Seq[row] {
 		if p.small != nil {
 			slices.Values(p.small)(yield)
 		} else if r.rewind() {
-			for row, err := range r.rows(r.files) {
+			for row, err := range r.allRows() {
 				if err != nil || !yield(row) { // They only explain another error.
 					return
 				}

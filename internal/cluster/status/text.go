@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
+	"time"
 )
 
 // Print writes the report as a table, followed by the voters that can be stopped and by its problems.
@@ -41,6 +43,9 @@ func (r *Report) Print(out io.Writer) error {
 	for _, sentence := range r.Stops {
 		fmt.Fprint(out, "\n", sentence)
 	}
+	if ages := r.backupAges(); len(ages) > 0 {
+		fmt.Fprintf(out, "\nThe continuous backup is %v behind.", slices.Min(ages).Round(100*time.Millisecond))
+	}
 	if r.Upgrade != "" {
 		fmt.Fprint(out, "\n", r.Upgrade)
 	}
@@ -54,4 +59,16 @@ func (r *Report) Print(out io.Writer) error {
 		fmt.Fprintln(out, "  -", problem)
 	}
 	return nil
+}
+
+// backupAges has one for each node that a continuous backup has called. The one that it called last has the least.
+func (r *Report) backupAges() (ages []time.Duration) {
+	for _, region := range r.Regions {
+		for _, n := range region.Nodes {
+			if n.BackupAgeSeconds > 0 {
+				ages = append(ages, time.Duration(n.BackupAgeSeconds*float64(time.Second)))
+			}
+		}
+	}
+	return ages
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -63,6 +64,41 @@ func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deli
 		after, next, failure = r.Revision, 0, nil
 	}
 	return nil
+}
+
+// Keys returns the idempotency keys of some committed records, in order, or change.ErrTrimmed. It needs format.Level4.
+func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys []sequence.Keyed, failure error) {
+	for _, addr := range c.archives() {
+		r, err := c.askArchive(ctx, addr, keysMethod, request{Revision: after, Number: uint64(through)})
+		if err == nil {
+			return decodeKeys(r.Encoded)
+		}
+		if err = change.Restore(err); failure == nil || !errors.Is(err, change.ErrTrimmed) {
+			failure = err
+		}
+	}
+	return nil, failure
+}
+
+func (s *Server) archivedKeys(_ context.Context, req request) (r reply, _ error) {
+	keys, err := s.log.ArchivedKeys(req.Revision, tuple.Revision(req.Number))
+	for _, k := range keys {
+		r.Encoded = append(append(r.Encoded, k.Key[:]...), k.Digest[:]...)
+		r.Encoded = binary.AppendUvarint(binary.AppendUvarint(r.Encoded, uint64(k.Revision)), uint64(k.Result))
+	}
+	return r, err
+}
+
+func decodeKeys(encoded []byte) (keys []sequence.Keyed, _ error) {
+	d := tuple.NewDecoder(string(encoded))
+	for d.Len() > 0 && d.Err() == nil {
+		var k sequence.Keyed
+		copy(k.Key[:], d.Fixed(uint64(len(k.Key))))
+		copy(k.Digest[:], d.Fixed(uint64(len(k.Digest))))
+		k.Revision, k.Result = tuple.Revision(d.Uvarint()), uint32(d.Uvarint())
+		keys = append(keys, k)
+	}
+	return keys, d.Finish()
 }
 
 // archives lists the voters, with the one in use first.

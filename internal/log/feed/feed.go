@@ -33,6 +33,7 @@ const (
 	readMethod       = "feed.read"
 	archiveMethod    = "feed.archive"
 	sinceMethod      = "feed.since"
+	keysMethod       = "feed.keys"
 	checkpointMethod = "feed.checkpoint"
 	trimMethod       = "feed.trim"
 	shunnedMethod    = "feed.shunned"

@@ -57,6 +57,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.handle(readMethod, s.read)
 	s.handle(archiveMethod, s.readArchive)
 	s.handle(sinceMethod, s.since)
+	s.handle(keysMethod, s.archivedKeys)
 	s.handle(checkpointMethod, s.checkpoint)
 	s.handle(trimMethod, s.trim)
 	mesh.Handle(endpoint, membersMethod, s.members)

@@ -6,6 +6,9 @@ import (
 	"math"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
+	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -51,6 +54,32 @@ func (v *Voter) ReadArchive(ctx context.Context, after tuple.Revision, maxBytes 
 		return v.readCopied(after, maxBytes)
 	}
 	return records, last, err
+}
+
+// ArchivedKeys returns the idempotency keys of the records after one revision and through another, in order.
+// The part of the trail that was copied from another voter has none, and gives change.ErrTrimmed.
+func (v *Voter) ArchivedKeys(after, through tuple.Revision) (keys []sequence.Keyed, _ error) {
+	_, state, index, _ := v.tail.read(math.MaxUint64, 0)
+	if state.Revision < through {
+		return nil, fault.Unavailable("the voter has not reached revision %d", through)
+	}
+	reached := after
+	err := v.scanBatches(v.search(index, func(_ uint64, r run) bool { return r.last > after }), index, func(b *sequence.Batch) bool {
+		if b.After > reached {
+			return false
+		}
+		for _, keyed := range b.Keys {
+			if keyed.Revision > after && keyed.Revision <= through {
+				keys = append(keys, keyed)
+			}
+		}
+		reached = b.Last()
+		return reached < through
+	})
+	if reached < through && (err == nil || errors.Is(err, raft.ErrCompacted)) {
+		return nil, change.ErrTrimmed
+	}
+	return keys, err
 }
 
 // Since returns a revision after which ReadArchive has every record, and whether those include all from a time on.

@@ -203,6 +203,10 @@ func (v *Voter) search(lastIndex uint64, late func(index uint64, next run) bool)
 }
 
 func (v *Voter) scanRuns(from, through uint64, visit func(run) bool) error {
+	return v.scanBatches(from, through, func(b *sequence.Batch) bool { return visit(runOf(b)) })
+}
+
+func (v *Voter) scanBatches(from, through uint64, visit func(*sequence.Batch) bool) error {
 	var decodeErr error
 	err := v.log.Scan(from, through+1, func(e *raftpb.Entry) bool {
 		if !isBatch(e) {
@@ -210,7 +214,7 @@ func (v *Voter) scanRuns(from, through uint64, visit func(run) bool) error {
 		}
 		var b *sequence.Batch
 		b, decodeErr = sequence.DecodeBatch(e.GetData())
-		return decodeErr == nil && visit(runOf(b))
+		return decodeErr == nil && visit(b)
 	})
 	return errors.Join(err, decodeErr)
 }

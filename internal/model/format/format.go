@@ -34,6 +34,7 @@ const (
 	//   - calls by which the operator has a voter skip a copy that it cannot finish, or accept a step of its clock.
 	//   - the voters' objections to a slow leader, and the trials of their links. A voter that reads it makes them at once,
 	//     since one of the fourth release answers a trial as a ping, and a dismissal as news of a later term.
+	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.
 	//   - segments without lists, in copies of slots.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.

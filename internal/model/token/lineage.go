@@ -3,7 +3,9 @@ package token
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -55,6 +57,36 @@ func (l Lineage) With(c *ident.Cluster, terms Terms, backup tuple.Revision) Line
 	return Lineage(all)
 }
 
+// Through returns the lineage of a backup of the same cluster at another revision. If that is later than the last
+// snapshot, it must be of the same term.
+func (l Lineage) Through(revision tuple.Revision) Lineage {
+	// term has the entries of the earliest term that reaches the revision: one, or two if it is merged.
+	earlier, term := l.cutTerm()
+	for earlier != "" && earlier.offset() >= revision {
+		earlier, term = earlier.cutTerm()
+	}
+	moved := []byte(term)
+	for entry := range slices.Chunk(moved, ancestorBytes) {
+		binary.BigEndian.PutUint64(entry, uint64(revision))
+	}
+	return earlier + Lineage(moved)
+}
+
+// cutTerm splits off the entries of the last term.
+func (l Lineage) cutTerm() (earlier, term Lineage) {
+	earlier = l.withoutLast()
+	if l.endsMerged() {
+		earlier = earlier.withoutLast()
+	}
+	return earlier, l[len(earlier):]
+}
+
+// Holds reports whether a cluster that is restored with this lineage has the writes of a token.
+func (l Lineage) Holds(text string) bool {
+	raw, err := unverified(text)
+	return err == nil && errors.Is(l.refusalOf(raw), ErrBeforeRestore)
+}
+
 // MarshalText returns the lineage in hexadecimal, as backups and the log store it.
 func (l Lineage) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(l)), nil }
 
@@ -90,10 +122,15 @@ func (l Lineage) withoutLast() Lineage { return l[:len(l)-ancestorBytes] }
 
 func (l Lineage) offset() tuple.Revision { return l.last().revision }
 
+func (l Lineage) endsMerged() bool {
+	last, before := l.last(), l.withoutLast().last()
+	return len(l) > ancestorBytes && before.revision == last.revision && before.cluster == last.cluster
+}
+
 // endsWith reports whether the last entry is that of a term, or of a merged one that stands for it.
 func (l Lineage) endsWith(term uint32) bool {
 	last, before := l.last(), l.withoutLast().last()
-	if merged := before.revision == last.revision && before.cluster == last.cluster; merged {
+	if l.endsMerged() {
 		return term^before.term <= last.term^before.term // Each side is a Term's Number.
 	}
 	return term == last.term
@@ -106,7 +143,8 @@ func (l Lineage) issuer(c *ident.Cluster) ident.Cluster {
 	return issuer
 }
 
-var errBeforeRestore error = fault.New(codes.OutOfRange, "",
+// ErrBeforeRestore reports a token whose writes the cluster has from a backup.
+var ErrBeforeRestore error = fault.New(codes.OutOfRange, "",
 	"the token is from before this cluster was restored, and a backup holds no history; use it with at_least_as_fresh, or get a new token")
 
 // refusalOf says why a token names no snapshot here, if it is from before a restore. A backup holds no keys, so the
@@ -122,7 +160,7 @@ func (l Lineage) refusalOf(raw []byte) error {
 		case !l.endsWith(claim.term):
 			ofAnotherTerm = ErrLost
 		case claim.revision <= last.revision:
-			return errBeforeRestore
+			return ErrBeforeRestore
 		default:
 			return fault.New(codes.InvalidArgument, "", "invalid token: it names writes that were lost, since it is of revision %d and "+
 				"this cluster was restored from a backup that reaches revision %d; make those writes again, and replace the token", claim.revision, last.revision)

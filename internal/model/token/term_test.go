@@ -150,3 +150,22 @@ func BenchmarkTermsHas(b *testing.B) {
 		})
 	}
 }
+
+func TestALineageMovedToARevisionIsThatOfABackupThere(t *testing.T) {
+	for seed := range uint64(10) {
+		log, _ := rollBackOften(rand.New(rand.NewPCG(seed, 0)))
+		before, _ := Lineage("").Then(unrestored.Encode(ours, Stamp{Revision: 1000}))
+		backupAt := func(revision tuple.Revision) Lineage {
+			l, _ := before.With(theirs, log.terms, revision).Then(before.Encode(theirs, log.terms.Stamp(revision)))
+			return l
+		}
+		for revision := tuple.Revision(1); revision <= log.head(); revision++ {
+			startOfTerm := max(log.terms.Through(revision).Last().First, 1)
+			for _, from := range []tuple.Revision{log.head(), startOfTerm} {
+				if backupAt(from).Through(before.offset()+revision) != backupAt(revision) {
+					t.Fatalf("seed %d: the lineage of revision %d was moved wrongly to %d", seed, from, revision)
+				}
+			}
+		}
+	}
+}

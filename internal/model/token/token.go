@@ -77,6 +77,12 @@ func Issuer(text string) ([]byte, error) {
 	return raw[nameAt:headerBytes], nil
 }
 
+// RevisionOf returns the revision that a token claims, or zero if the text is no token.
+func RevisionOf(text string) tuple.Revision {
+	claim, _ := Read(text)
+	return tuple.Revision(claim.Revision)
+}
+
 func unverified(text string) ([]byte, error) {
 	raw, err := encoding.DecodeString(text)
 	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
@@ -117,7 +123,7 @@ func (l Lineage) Decode(c *ident.Cluster, text string) (Stamp, error) {
 // AtLeast is Decode for at_least_as_fresh. Any snapshot will do for a token that a backup holds.
 func (l Lineage) AtLeast(c *ident.Cluster, text string) (Stamp, error) {
 	at, err := l.Decode(c, text)
-	if errors.Is(err, errBeforeRestore) {
+	if errors.Is(err, ErrBeforeRestore) {
 		return Stamp{}, nil
 	}
 	return at, err

@@ -1,4 +1,4 @@
-// Package audit lists past changes, and undoes them.
+// Package audit lists past changes, undoes them, and carries them into a backup and out of it.
 //
 // The trail is the log itself, which voters keep on disk for as long as the history. There is no index, so a
 // write pays only for its author's name, and a search reads every record in its range.
@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -27,6 +28,8 @@ const replayBytes = 6 << 20
 type Log interface {
 	Since(context.Context, tuple.Time) (after tuple.Revision, whole bool, _ error)
 	Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error
+	Keys(ctx context.Context, after, through tuple.Revision) ([]sequence.Keyed, error)
+	Commit(context.Context, change.Proposal) (change.Receipt, error)
 }
 
 // Trail reads and undoes the changes of one cluster.
@@ -38,10 +41,12 @@ type Trail struct {
 
 // Selection picks records, and updates within them. A zero field picks all, and each range includes its ends.
 type Selection struct {
-	First, Last  tuple.Revision
-	Since, Until tuple.Time
-	Author       string
-	Filter       tuple.Filter
+	First, Last tuple.Revision
+	// FirstInherited and LastInherited stand for them if they are from before a restore. They count as tokens do.
+	FirstInherited, LastInherited tuple.Revision
+	Since, Until                  tuple.Time
+	Author                        string
+	Filter                        tuple.Filter
 }
 
 func (s *Selection) picks(r *change.Record) bool {
@@ -83,6 +88,8 @@ type Change struct {
 	change.Record
 	// Gap marks the oldest record that is kept, if the selection begins before it, the start of a restore, or an import whose rows are gone.
 	Gap bool
+	// InheritedAt is the token of a change from before a restore. The record's revision is then not this log's.
+	InheritedAt string
 }
 
 var errDone = errors.New("the selection ends here")
@@ -92,6 +99,13 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 	after, whole, err := t.start(ctx, s)
 	if err != nil {
 		return err
+	}
+	lastInherited, err := t.listInherited(ctx, after, head, &s, visit)
+	if err != nil || s.LastInherited != 0 {
+		return err
+	}
+	if lastInherited != 0 {
+		after, whole = lastInherited, true
 	}
 	filtered := s.Filter != tuple.Filter{}
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {

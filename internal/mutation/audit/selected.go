@@ -24,6 +24,8 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		u.outdate(r.Updates)
 		picked := u.selection.picks(r)
 		switch {
+		case isInherited(r):
+			return errInherited()
 		case r.Kind == change.Schema && picked:
 			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
 			return nil

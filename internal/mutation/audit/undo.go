@@ -117,6 +117,9 @@ func (r *row) leftBy(revision tuple.Revision, round *deletion) bool {
 // Prepare reads the selected writes, what they replaced, and what has happened up to a snapshot.
 // The metadata must be the same whenever the selection is.
 func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection, metadata []byte) (*Undo, error) {
+	if s.namesInherited() {
+		return nil, errInherited()
+	}
 	after, whole, err := t.start(ctx, s)
 	if err == nil && !whole {
 		err = errForgotten()

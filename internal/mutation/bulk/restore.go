@@ -30,6 +30,8 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		switch {
 		case err != nil:
 			return err
+		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == schemaText:
+			return nil
 		case snap.Restoring:
 		case snap.SchemaRevision != 0: // One that was emptied would still honour the tokens and keys of the writes that it lost.
 			if finished = snap.Lineage == backup && snap.HasSchema(); finished {

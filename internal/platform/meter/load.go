@@ -15,6 +15,8 @@ type Load struct {
 	RefusalsPerSecond float64 `json:"refusals_per_second"`
 	// P99Millis is of calls that check, as timed inside the node. It is rounded down, by a fifth at most.
 	P99Millis float64 `json:"p99_ms"`
+	// BackupAgeSeconds is the meter's BackupAge, or zero if that is unknown.
+	BackupAgeSeconds float64 `json:"backup_age_seconds,omitempty"`
 }
 
 // Load returns the load between the last two samples, or zero before there are two.
@@ -29,7 +31,10 @@ func (m *Meter) Load() Load {
 func (m *Meter) Sample() {
 	totals, now := m.Totals(), time.Now()
 	if !m.sampledAt.IsZero() {
-		m.load.Store(new(loadBetween(m.sampled, totals, now.Sub(m.sampledAt))))
+		load := loadBetween(m.sampled, totals, now.Sub(m.sampledAt))
+		age, _ := m.BackupAge()
+		load.BackupAgeSeconds = age.Seconds()
+		m.load.Store(&load)
 	}
 	m.sampled, m.sampledAt = totals, now
 }

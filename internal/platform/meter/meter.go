@@ -38,6 +38,8 @@ func lowerBound(bucket int) time.Duration {
 type Meter struct {
 	byRounds [ManyRounds + 1]atomic.Uint64
 	load     atomic.Pointer[Load]
+	// backedUpTo is the moment, by this node's clock, that a continuous backup had reached at its last call.
+	backedUpTo atomic.Pointer[time.Time]
 	// Only Sample uses these.
 	sampled   Totals
 	sampledAt time.Time

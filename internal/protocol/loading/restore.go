@@ -13,6 +13,8 @@ const (
 	BackupMethod = "/" + Service + "/Backup"
 	// BeginRestoreMethod takes a BeginRestore, and replies with Begun. The cluster then refuses all but this service.
 	BeginRestoreMethod = "/" + Service + "/BeginRestore"
+	// InheritMethod takes an Inherit, and replies with an empty object. The calls must come in order, before the restore is finished.
+	InheritMethod = "/" + Service + "/Inherit"
 	// FinishRestoreMethod takes a FinishRestore, and replies with an Outcome. The schema and the rows appear together.
 	FinishRestoreMethod = "/" + Service + "/FinishRestore"
 )
@@ -20,6 +22,9 @@ const (
 // Backup asks for the last snapshot at or before a time or, if that is zero, for the newest.
 type Backup struct {
 	AsOf time.Time `json:"as_of,omitzero"`
+	// After, if set, is a token that must be of the cluster's history. Exactly asks for that token's own snapshot.
+	After   string `json:"after,omitempty"`
+	Exactly bool   `json:"exactly,omitempty"`
 }
 
 // Snapshot is all that a backup holds besides the relationships.
@@ -44,6 +49,13 @@ type Begun struct {
 	Finished bool   `json:"finished,omitempty"`
 }
 
+// Inherit gives the cluster that is being restored some of the audit trail and the idempotency keys of a continuous backup.
+type Inherit struct {
+	Backup token.Lineage `json:"backup"`
+	// Chunk is an encoded trail.Chunk. A Tick in it only bears a key.
+	Chunk []byte `json:"chunk"`
+}
+
 // FinishRestore commits the staged rows of the backup that was begun last. There is at least one part, which may be empty.
 type FinishRestore struct {
 	Backup token.Lineage `json:"backup"`
@@ -58,6 +70,12 @@ func (c Client) Backup(ctx context.Context, request Backup) (Snapshot, error) {
 // BeginRestore calls BeginRestoreMethod.
 func (c Client) BeginRestore(ctx context.Context, request BeginRestore) (Begun, error) {
 	return call[Begun](ctx, c, BeginRestoreMethod, request)
+}
+
+// Inherit calls InheritMethod.
+func (c Client) Inherit(ctx context.Context, request Inherit) error {
+	_, err := call[struct{}](ctx, c, InheritMethod, request)
+	return err
 }
 
 // FinishRestore calls FinishRestoreMethod.

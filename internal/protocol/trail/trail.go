@@ -1,4 +1,4 @@
-// Package trail is the protocol by which pemba audit lists past changes, and pemba undo reverses them.
+// Package trail is the protocol by which pemba audit lists past changes, pemba undo reverses them, and a backup follows them.
 //
 // Like package loading, it is a gRPC service whose messages are JSON in a google.protobuf.BytesValue.
 package trail

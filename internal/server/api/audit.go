@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"path"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -38,7 +40,12 @@ func auditService() *grpc.ServiceDesc {
 	return &grpc.ServiceDesc{
 		ServiceName: trail.Service,
 		HandlerType: (*any)(nil),
-		Streams:     []grpc.StreamDesc{method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo)},
+		Streams: []grpc.StreamDesc{
+			method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo),
+			{StreamName: path.Base(trail.FollowMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
+				return impl.(*Server).sendChanges(stream)
+			}},
+		},
 	}
 }
 
@@ -71,15 +78,30 @@ func (c *auditCall) open() (err error) {
 	if c.head.Format < format.Level2 {
 		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
 	}
-	for revision, text := range map[*tuple.Revision]string{&s.First: r.First, &s.Last: r.Last} {
-		if text != "" && err == nil {
-			*revision, err = c.revisionOf(c.ctx, &v1.ZedToken{Token: text})
-		}
+	if s.First, s.FirstInherited, err = c.place(r.First); err != nil {
+		return err
 	}
-	if err == nil && (s.Last != 0 && s.Last < s.First || s.Until != 0 && s.Until < s.Since) {
+	if s.Last, s.LastInherited, err = c.place(r.Last); err != nil {
+		return err
+	}
+	tokensReversed := r.Last != "" && token.RevisionOf(token.Newest(r.Last)) < token.RevisionOf(token.Newest(r.First))
+	timesReversed := s.Until != 0 && s.Until < s.Since
+	if tokensReversed || timesReversed {
 		return invalidf("the range ends before it begins")
 	}
-	return err
+	return nil
+}
+
+// place returns the revision of a token, if there is one: in this cluster's log, or else in what it has inherited.
+func (c *auditCall) place(text string) (own, inherited tuple.Revision, _ error) {
+	if text == "" {
+		return 0, 0, nil
+	}
+	own, err := c.revisionOf(c.ctx, &v1.ZedToken{Token: text})
+	if errors.Is(err, token.ErrBeforeRestore) {
+		return 0, token.RevisionOf(token.Newest(text)), nil
+	}
+	return own, 0, err
 }
 
 func timeOf(t time.Time) tuple.Time {
@@ -114,6 +136,7 @@ func (c *auditCall) list() error {
 	matched := false
 	err := c.trail.List(c.ctx, c.head, c.selection, func(found audit.Change) error {
 		entry, err := c.entryOf(&found.Record)
+		entry.Token = cmp.Or(found.InheritedAt, entry.Token)
 		if found.Gap {
 			entry.Kind = trail.Gap
 		} else {
@@ -160,7 +183,7 @@ func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
 }
 
 func (c *auditCall) undo() error {
-	if c.selection.First == 0 && c.selection.Since == 0 {
+	if c.request.First == "" && c.selection.Since == 0 {
 		return invalidf("an undo needs the token of a write, or a time to begin at")
 	}
 	metadata, err := undoMetadata(c.request)

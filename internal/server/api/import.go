@@ -80,6 +80,7 @@ func loadingService() *grpc.ServiceDesc {
 			loadingMethod(loading.CommitMethod, (*Server).commitLoad),
 			loadingMethod(loading.BackupMethod, (*Server).chooseBackup),
 			loadingMethod(loading.BeginRestoreMethod, (*Server).beginRestore),
+			loadingMethod(loading.InheritMethod, (*Server).inherit),
 			loadingMethod(loading.FinishRestoreMethod, (*Server).finishRestore),
 		},
 		Streams: []grpc.StreamDesc{{

@@ -48,7 +48,7 @@ func classify(method string) (kind budget.Kind, public bool) {
 		v1.SchemaService_WriteSchema_FullMethodName:
 		return budget.Writes, false
 	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.FinishRestoreMethod:
+		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
 		return budget.Imports, false
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
 		v1.PermissionsService_ExpandPermissionTree_FullMethodName:

@@ -5,12 +5,16 @@ import (
 	"strings"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // unlessRestoring refuses the calls of applications while a restore is unfinished. A node that has no schema to
@@ -28,12 +32,7 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	if request.AsOf.After(time.Now()) {
 		return loading.Snapshot{}, invalidf("%s is in the future", request.AsOf.UTC().Format(time.RFC3339))
 	}
-	snap, err := s.latest(ctx)
-	if err == nil && !request.AsOf.IsZero() {
-		snap, err = s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
-	} else if err == nil {
-		err = s.checkTime(snap)
-	}
+	snap, err := s.snapshotToBackUp(ctx, request)
 	if err != nil {
 		return loading.Snapshot{}, err
 	}
@@ -47,13 +46,71 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	}, nil
 }
 
+func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (*replica.Snapshot, error) {
+	if request.After != "" {
+		revision, err := s.revisionOf(ctx, &v1.ZedToken{Token: request.After})
+		if err != nil {
+			return nil, err
+		}
+		if request.Exactly {
+			return s.exactly(ctx, revision)
+		}
+	}
+	snap, err := s.latest(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case !request.AsOf.IsZero():
+		return s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
+	}
+	return snap, s.checkTime(snap)
+}
+
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
 func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore) (loading.Begun, error) {
 	if request.Backup == "" {
 		return loading.Begun{}, invalidf("a restore needs the snapshot of its backup")
 	}
+	if err := s.checkRestorable(ctx, request.Backup); err != nil {
+		return loading.Begun{}, err
+	}
 	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup)
+	if err == nil { // A restore that this one has replaced may have got further meanwhile.
+		err = s.checkRestorable(ctx, request.Backup)
+	}
 	return loading.Begun{Cluster: s.Replica.Cluster().Name[:], Finished: finished}, err
+}
+
+// checkRestorable refuses a backup if the log has the idempotency keys of another.
+func (s *Server) checkRestorable(ctx context.Context, backup token.Lineage) error {
+	snap, err := s.latestEvenIfRestoring(ctx)
+	switch {
+	case err != nil || !snap.Restoring:
+		return err
+	case snap.Lineage == backup:
+		return s.trail.CheckNothingInherited(ctx, snap.SchemaRevision)
+	}
+	return s.trail.CheckNothingInherited(ctx, snap.Revision)
+}
+
+func (s *Server) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, error) {
+	snap, err := s.latest(ctx)
+	if snap != nil && snap.Restoring {
+		return snap, nil
+	}
+	return snap, err
+}
+
+func (s *Server) inherit(ctx context.Context, request loading.Inherit) (struct{}, error) {
+	chunk, err := trail.DecodeChunk(request.Chunk)
+	if err != nil || request.Backup == "" {
+		return struct{}{}, invalidf("a restore needs the snapshot of its backup, and a sound chunk of changes")
+	}
+	snap, err := s.latestEvenIfRestoring(ctx)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.trail.Inherit(ctx, snap, request.Backup, chunk)
 }
 
 func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestore) (loading.Outcome, error) {

@@ -76,7 +76,7 @@ func Needs(method string) Calls {
 		return Export
 	case v1.WatchService_Watch_FullMethodName:
 		return Watch
-	case trail.ListMethod, trail.UndoMethod:
+	case trail.ListMethod, trail.UndoMethod, trail.FollowMethod:
 		return Audit
 	case v1.SchemaService_ReadSchema_FullMethodName, loading.BackupMethod,
 		v1.SchemaService_ReflectSchema_FullMethodName, v1.ExperimentalService_ExperimentalReflectSchema_FullMethodName,

@@ -56,6 +56,9 @@ func (c collector) collectNode(out samples) {
 		prometheus.Labels{"name": routes.Self.Name, "region": routes.Self.Region, "version": c.Version})
 	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
 	out.gauge("key_file_errors", "Bad lines in the key file, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
+	if age, known := c.Meter.BackupAge(); known {
+		out.gauge("backup_age_seconds", "How far behind a continuous backup is, if it has not called another node since this one.", age.Seconds())
+	}
 	out.gauge("head_revision", "The newest revision that the node has applied.", float64(head.Revision))
 	out.gauge("disk_revision", "The newest revision that the node has written to its disk.", float64(c.Replica.DiskRevision()))
 	out.gauge("slots", "Slots that the node serves.", float64(routes.Served().Len()))

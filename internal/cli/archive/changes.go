@@ -1,0 +1,216 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/flate"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/protocol/trail"
+)
+
+// A file of changes is a run of frames:
+//
+//	payload's length (4 bytes) | payload's CRC (4) | CRC of those (4) | payload
+//
+// A payload is a trail.Chunk, deflated. The first holds only a Tick, which says where the file begins.
+const (
+	frameHeaderBytes = 12
+	// maxChunkMessage is more than the largest schema needs.
+	maxChunkMessage = 64 << 20
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func frameOf(payload []byte) []byte {
+	frame := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
+	frame = binary.BigEndian.AppendUint32(frame, crc32.Checksum(payload, castagnoli))
+	return append(binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, castagnoli)), payload...)
+}
+
+// fileEnd is how a file of changes ends.
+type fileEnd struct {
+	// last is its last whole change, which ends at wholeBytes.
+	last       *trail.Change
+	wholeBytes int64
+	// flaw is set if a frame after that could not be read. A crash leaves one only past what the backup had reached.
+	flaw error
+}
+
+// readChanges visits a file's chunks up to any flaw, including those of a last change that is not whole.
+func readChanges(path string, visit func(*trail.Chunk) error) (end fileEnd, _ error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return end, err
+	}
+	defer file.Close()
+	frames, offset := bufio.NewReader(file), int64(0)
+	for {
+		payload, err := readFrame(frames)
+		switch {
+		case errors.Is(err, io.EOF):
+			return end, nil
+		case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, errChecksum):
+			end.flaw = fmt.Errorf("%s is damaged at byte %d: %w", path, offset, err)
+			return end, nil
+		case err != nil:
+			return end, err
+		}
+		chunk, err := inflate(payload)
+		if err != nil {
+			return end, fmt.Errorf("%s cannot be decoded at byte %d: %w", path, offset, err)
+		}
+		if err := visit(chunk); err != nil {
+			return end, err
+		}
+		offset += frameHeaderBytes + int64(len(payload))
+		if !chunk.Last().More {
+			end.last, end.wholeBytes = chunk.Last(), offset
+		}
+	}
+}
+
+var errChecksum = errors.New("a checksum is wrong")
+
+// readFrame returns the next payload, or io.EOF if there is no byte left.
+func readFrame(r io.Reader) ([]byte, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(header[:])
+	if crc32.Checksum(header[:8], castagnoli) != binary.BigEndian.Uint32(header[8:]) || length > maxChunkMessage {
+		return nil, errChecksum
+	}
+	payload := make([]byte, length)
+	switch _, err := io.ReadFull(r, payload); {
+	case errors.Is(err, io.EOF):
+		return nil, io.ErrUnexpectedEOF
+	case err != nil:
+		return nil, err
+	case crc32.Checksum(payload, castagnoli) != binary.BigEndian.Uint32(header[4:]):
+		return nil, errChecksum
+	}
+	return payload, nil
+}
+
+func inflate(payload []byte) (*trail.Chunk, error) {
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(payload)), maxChunkMessage))
+	if err != nil {
+		return nil, err
+	}
+	return trail.DecodeChunk(encoded)
+}
+
+// changesWriter appends to a backup's last file of changes.
+type changesWriter struct {
+	dir      string
+	file     *os.File
+	deflater *flate.Writer
+	deflated bytes.Buffer
+	// The file begins after first. Its last whole change is last, which ends at wholeBytes.
+	first, last           trail.Change
+	wholeBytes, sizeBytes int64
+}
+
+func newChangesWriter(dir string) *changesWriter {
+	deflater, _ := flate.NewWriter(nil, flate.BestSpeed) // The level is a valid one.
+	return &changesWriter{dir: dir, deflater: deflater}
+}
+
+// open goes on after a file's last whole change, which must be no earlier than what the backup had reached.
+func (w *changesWriter) open(path string, reached progress) error {
+	var first *trail.Change
+	end, err := readChanges(path, func(c *trail.Chunk) error {
+		first = cmp.Or(first, &c.Changes[0])
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case end.last == nil:
+		return cmp.Or(end.flaw, fmt.Errorf("%s is damaged: it is empty", path))
+	case end.last.Revision() < reached.revision():
+		return fmt.Errorf("%w; keep the directory, and follow into a new one", reached.shortfall(end.last, end.flaw))
+	}
+	if w.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
+		return err
+	}
+	w.first, w.last, w.wholeBytes = *first, *end.last, end.wholeBytes
+	return w.commit()
+}
+
+// begin starts a file for the changes after one. The file before must have been synced.
+func (w *changesWriter) begin(after trail.Change) error {
+	start := trail.Chunk{After: after.Token, Changes: []trail.Change{{Token: after.Token, Time: after.Time, Kind: change.Tick}}}
+	path := filepath.Join(w.dir, changesName(after.Revision()))
+	if err := replaceFile(path, w.frame(start.Encode())); err != nil {
+		return err
+	}
+	w.close()
+	return w.open(path, progress{})
+}
+
+// close loses nothing that has been committed.
+func (w *changesWriter) close() { _ = w.file.Close() }
+
+func (w *changesWriter) frame(encoded []byte) []byte {
+	w.deflated.Reset()
+	w.deflater.Reset(&w.deflated)
+	_, _ = w.deflater.Write(encoded) // A buffer never fails.
+	_ = w.deflater.Close()
+	return frameOf(w.deflated.Bytes())
+}
+
+// append adds an encoded chunk.
+func (w *changesWriter) append(encoded []byte) error {
+	chunk, err := trail.DecodeChunk(encoded)
+	if err != nil {
+		return err
+	}
+	if chunk.After != w.last.Token {
+		return fmt.Errorf("the node sent the changes after %s, and not after %s", chunk.After, w.last.Token)
+	}
+	n, err := w.file.Write(w.frame(encoded))
+	w.sizeBytes += int64(n)
+	if err != nil {
+		return err
+	}
+	if !chunk.Last().More {
+		w.last, w.wholeBytes = *chunk.Last(), w.sizeBytes
+	}
+	return nil
+}
+
+// commit removes what follows the last whole change, makes the rest durable, and only then notes how far that is.
+func (w *changesWriter) commit() error {
+	w.sizeBytes = w.wholeBytes
+	if err := cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync()); err != nil {
+		return err
+	}
+	return progress{Token: w.last.Token, Time: w.last.Time.UTC()}.save(w.dir)
+}
+
+// replaceFile durably gives a file its whole content, or leaves it as it was.
+func replaceFile(path string, content []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.RemoveAll(filepath.Join(dir, unfinishedFile)); err != nil {
+		return err
+	}
+	_, err := writeFile(dir, unfinishedFile, func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(filepath.Join(dir, unfinishedFile), path), syncDir(dir))
+}

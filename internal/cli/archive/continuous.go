@@ -1,0 +1,132 @@
+package archive
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/trail"
+)
+
+// A continuous backup is a directory of bases, each an ordinary backup, and of files of changes. Each is named for the
+// revision that it has, or begins after. One file's changes go on from the last one's, or else from a base.
+const (
+	continuousFormat = 1
+	continuousFile   = "continuous.json"
+	lockFile         = "lock"
+	basePattern      = "base-%020d"
+	changesPattern   = "changes-%020d"
+	// These are renamed when they are whole.
+	unfinishedBase = "unfinished-base"
+	unfinishedFile = "unfinished"
+)
+
+func changesName(after tuple.Revision) string { return fmt.Sprintf(changesPattern, after) }
+
+// continuous is what such a directory holds, oldest first.
+type continuous struct {
+	bases   []base
+	changes []changesFile
+	reached progress
+}
+
+type base struct {
+	Manifest
+	dir      string
+	revision tuple.Revision
+}
+
+// position returns the base's snapshot as a change, for others to follow.
+func (b base) position() trail.Change {
+	return trail.Change{Token: b.Snapshot, Time: tuple.TimeOf(b.Time), Kind: change.Tick}
+}
+
+type changesFile struct {
+	path      string
+	after     tuple.Revision
+	sizeBytes int64
+}
+
+// progress is the content of continuousFile. It names a change that is on the disk, with all before it, or none until
+// the first base is whole. So files that end earlier are damaged, and a flaw after it is what a crash has left.
+type progress struct {
+	Format int       `json:"format"`
+	Token  string    `json:"token,omitempty"`
+	Time   time.Time `json:"time,omitzero"`
+}
+
+func (p progress) revision() tuple.Revision { return token.RevisionOf(p.Token) }
+
+func (p progress) save(dir string) error {
+	p.Format = continuousFormat
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(dir, continuousFile), append(text, '\n'))
+}
+
+// shortfall reports files that end with an earlier change. The flaw that ends them may be nil.
+func (p progress) shortfall(last *trail.Change, flaw error) error {
+	return fmt.Errorf("the backup had reached %s, but its changes end at %s: %w", p.Time.Format(time.RFC3339Nano), timeText(last),
+		cmp.Or(flaw, errors.New("the last file is missing or cut short")))
+}
+
+func timeText(c *trail.Change) string { return c.Time.UTC().Format(time.RFC3339Nano) }
+
+// listContinuous fails with fs.ErrNotExist if the directory is no continuous backup.
+func listContinuous(dir string) (c continuous, _ error) {
+	text, err := os.ReadFile(filepath.Join(dir, continuousFile))
+	if err = cmp.Or(err, json.Unmarshal(text, &c.reached)); err != nil {
+		return c, fmt.Errorf("read the backup's %s: %w", continuousFile, err)
+	}
+	if c.reached.Format != continuousFormat {
+		return c, fmt.Errorf("the backup has format %d, and this release reads only %d; use a newer one", c.reached.Format, continuousFormat)
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return c, err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if revision, ok := revisionIn(entry.Name(), basePattern); ok {
+			manifest, err := readManifest(path)
+			if err != nil {
+				return c, err
+			}
+			if token.RevisionOf(manifest.Snapshot) != revision {
+				return c, fmt.Errorf("%s holds another snapshot than its name says; give it back its name", path)
+			}
+			c.bases = append(c.bases, base{Manifest: manifest, dir: path, revision: revision})
+		} else if after, ok := revisionIn(entry.Name(), changesPattern); ok {
+			info, err := entry.Info()
+			if err != nil {
+				return c, err
+			}
+			c.changes = append(c.changes, changesFile{path: path, after: after, sizeBytes: info.Size()})
+		}
+	}
+	return c, nil
+}
+
+func revisionIn(name, pattern string) (revision tuple.Revision, ok bool) {
+	_, err := fmt.Sscanf(name, pattern, &revision)
+	return revision, err == nil && name == fmt.Sprintf(pattern, revision)
+}
+
+// changesFrom returns the files that may hold changes after a revision.
+func (c continuous) changesFrom(revision tuple.Revision) []changesFile {
+	later := slices.IndexFunc(c.changes, func(f changesFile) bool { return f.after > revision })
+	if later < 0 {
+		later = len(c.changes)
+	}
+	return c.changes[max(later-1, 0):]
+}

@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/trail"
+)
+
+// Until chooses a moment of a continuous backup, by its token or its time. The zero value is the last.
+type Until struct {
+	Token string
+	Time  time.Time
+}
+
+// excludes reports whether a change comes after the moment.
+func (u Until) excludes(c *trail.Change) bool {
+	if u.Token != "" {
+		return c.Revision() > token.RevisionOf(u.Token)
+	}
+	return !u.Time.IsZero() && c.Time.UTC().After(u.Time)
+}
+
+// Moment is what a restore brings back: a base, and any changes to it. All of it has been checked.
+type Moment struct {
+	// Rows is the number of relationships, or -1 if that is not known.
+	Rows int
+	// Time is zero for a backup of an early release.
+	Time time.Time
+
+	base    base
+	lineage token.Lineage
+	schema  string
+	// The moment holds the changes through end, from the files.
+	end   tuple.Revision
+	files continuous
+	// The restored cluster inherits the trail and the idempotency keys of the files from these indexes on.
+	trailFrom, keysFrom int
+	// schemaChanged is set if the base's schema is not the moment's.
+	schemaChanged bool
+}
+
+// Open checks a backup of either kind, and finds a moment in it.
+func Open(dir string, until Until) (*Moment, error) {
+	if _, err := os.Stat(filepath.Join(dir, continuousFile)); errors.Is(err, fs.ErrNotExist) {
+		m, err := momentOf(base{dir: dir})
+		if err == nil && until != (Until{}) {
+			return nil, fmt.Errorf("%s holds only one snapshot; --until needs a backup that was taken with --follow", dir)
+		}
+		return m, err
+	}
+	c, err := listContinuous(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.bases) == 0 {
+		return nil, fmt.Errorf("%s is not a finished backup: it has no base", dir)
+	}
+	if len(c.changes) == 0 {
+		return nil, fmt.Errorf("%s has no files of changes. The base %s can be restored by itself", dir, c.bases[len(c.bases)-1].dir)
+	}
+	usable := slices.DeleteFunc(slices.Clone(c.bases), func(b base) bool { return until.excludes(new(b.position())) })
+	if len(usable) == 0 {
+		return nil, fmt.Errorf("the backup begins later than that, at %s", c.bases[0].Time.Format(time.RFC3339Nano))
+	}
+	m, err := momentOf(usable[len(usable)-1])
+	if err != nil {
+		return nil, err
+	}
+	m.files, m.Rows = c, -1
+	s := &search{Moment: m, until: until, last: m.base.position()}
+	if err := s.run(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func momentOf(b base) (_ *Moment, err error) {
+	if b.Manifest, err = VerifyBackup(b.dir); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(b.dir, schemaFile))
+	if err != nil {
+		return nil, err
+	}
+	m := &Moment{Rows: b.Relationships, Time: b.Time, base: b, schema: string(text), end: b.revision}
+	if m.lineage, err = b.Lineage.Then(b.Snapshot); err != nil {
+		return nil, fmt.Errorf("the snapshot in the backup's %s: %w", manifestFile, err)
+	}
+	return m, nil
+}
+
+var errReached = errors.New("the moment has been reached")
+
+// each visits, in order, the changes of some files up to the moment.
+func (m *Moment) each(files []changesFile, visit func(*trail.Change) error) error {
+	for _, file := range files {
+		if file.after >= m.end {
+			break
+		}
+		end, err := readChanges(file.path, func(chunk *trail.Chunk) error {
+			for i := range chunk.Changes {
+				c := &chunk.Changes[i]
+				if c.Revision() > m.end {
+					return errReached
+				}
+				if err := visit(c); err != nil {
+					return err
+				}
+			}
+			if last := chunk.Last(); last.Revision() == m.end && !last.More {
+				return errReached
+			}
+			return nil
+		})
+		if errors.Is(err, errReached) {
+			return nil
+		}
+		if err := cmp.Or(err, end.flaw); err != nil {
+			return err
+		}
+	}
+	if m.end > m.base.revision {
+		return errors.New("the backup's changes were cut short while they were being restored")
+	}
+	return nil
+}

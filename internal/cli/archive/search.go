@@ -1,0 +1,167 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/trail"
+)
+
+// A restored cluster inherits from the newest files, until they pass these limits. At 20,000 writes a second that is
+// nearly seven minutes.
+const (
+	maxInheritedChanges = 8 << 20
+	maxInheritedKeys    = 8 << 20
+	maxInheritedBytes   = 1 << 30
+)
+
+// search moves a Moment from its base to where it was asked to be, and checks every file up to there.
+type search struct {
+	*Moment
+	until Until
+	// last is the last change that the moment holds, and next the one after it, once that has been read.
+	last trail.Change
+	next *trail.Change
+	// read is the revision of the last whole change that has been read, which may be before the base.
+	read tuple.Revision
+	// tallies has one for each file that has been read.
+	tallies []tally
+}
+
+// tally counts what a file would add to a restored cluster's log.
+type tally struct{ changes, keys, sizeBytes int }
+
+func (s *search) run() error {
+	for i := range s.files.changes {
+		err := s.readFile(i)
+		if errors.Is(err, errReached) {
+			break
+		}
+		if err != nil {
+			return s.advise(err)
+		}
+	}
+	s.chooseInherited()
+	return s.settle()
+}
+
+// advise adds to a report of damage what can be restored all the same.
+func (s *search) advise(damage error) error {
+	if s.read < s.base.revision {
+		return fmt.Errorf("%w. That is before the base %s. Move the earlier bases and the files of changes before %s out of the directory, "+
+			"or restore that base by itself", damage, s.base.dir, s.files.changesFrom(s.base.revision)[0].path)
+	}
+	return fmt.Errorf("%w. To restore what comes before that, and lose the rest, add --until %s", damage, s.last.Token)
+}
+
+func (s *search) readFile(i int) error {
+	file := s.files.changes[i]
+	if file.after != s.read && s.mayFollowGap(file) {
+		s.read, s.trailFrom = file.after, i
+	}
+	s.tallies = append(s.tallies, tally{})
+	end, err := readChanges(file.path, func(chunk *trail.Chunk) (err error) {
+		if token.RevisionOf(chunk.After) != s.read {
+			return fmt.Errorf("the backup lacks the changes that lead up to %s, in %s", timeText(&chunk.Changes[0]), file.path)
+		}
+		for j := 0; err == nil && j < len(chunk.Changes); j++ {
+			s.tallies[i].count(&chunk.Changes[j])
+			err = s.take(&chunk.Changes[j])
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case i < len(s.files.changes)-1:
+		return end.flaw
+	case s.read < s.files.reached.revision():
+		return s.files.reached.shortfall(&s.last, end.flaw)
+	}
+	return nil
+}
+
+// mayFollowGap reports whether the moment can do without the changes just before a file. Those before the oldest base
+// are removed. And the follower begins a file at a new base when the cluster no longer has the changes that lead there.
+func (s *search) mayFollowGap(file changesFile) bool {
+	atEarlierBase := file.after <= s.base.revision && slices.ContainsFunc(s.files.bases, func(b base) bool { return b.revision == file.after })
+	return atEarlierBase || file.after <= s.files.bases[0].revision
+}
+
+func (t *tally) count(c *trail.Change) {
+	if c.Kind == change.Write {
+		t.changes++
+		t.sizeBytes += len(c.Updates) + len(c.Metadata)
+	}
+	if c.Key != nil {
+		t.keys++
+	}
+}
+
+// take moves the moment past a change, or returns errReached.
+func (s *search) take(c *trail.Change) (err error) {
+	revision := c.Revision()
+	if revision > s.end {
+		if len(c.Lineage) > 0 {
+			if s.lineage, err = token.Lineage(c.Lineage).Then(c.Token); err != nil {
+				return err
+			}
+		}
+		if s.until.excludes(c) {
+			s.next = c
+			return errReached
+		}
+	}
+	if c.More {
+		return nil
+	}
+	s.read = revision
+	if revision > s.end {
+		s.last, s.end, s.Time = *c, revision, c.Time.UTC()
+		if c.Kind == change.Schema {
+			s.schema, s.schemaChanged = c.Schema, true
+		}
+	}
+	if s.until.Token != "" && revision == token.RevisionOf(s.until.Token) {
+		return errReached
+	}
+	return nil
+}
+
+func (s *search) chooseInherited() {
+	var later tally
+	for i, t := range slices.Backward(s.tallies) {
+		if later.changes >= maxInheritedChanges || later.sizeBytes >= maxInheritedBytes {
+			s.trailFrom = max(s.trailFrom, i+1)
+		}
+		if later.keys >= maxInheritedKeys {
+			s.keysFrom = max(s.keysFrom, i+1)
+		}
+		later = tally{later.changes + t.changes, later.keys + t.keys, later.sizeBytes + t.sizeBytes}
+	}
+}
+
+// settle checks that the moment is the one that was asked for, and decides which tokens it holds.
+func (s *search) settle() error {
+	asked, through := token.RevisionOf(s.until.Token), s.end
+	if s.next != nil {
+		// Checks may have been given tokens between the two changes, and those name the same data.
+		through = cmp.Or(asked, s.next.Revision()-1)
+	} else if asked > s.end || s.until.Time.After(s.Time) {
+		return fmt.Errorf("the backup does not reach that far: it ends at %s, with the token %s; leave out --until to restore all of it",
+			timeText(&s.last), s.last.Token)
+	}
+	s.lineage = s.lineage.Through(through)
+	if !s.lineage.Holds(s.last.Token) {
+		return errors.New("the backup's changes are of another history than its base, so its files have been mixed with another backup's")
+	}
+	if s.until.Token != "" && !s.lineage.Holds(s.until.Token) {
+		return errors.New("the token is not from the history that this backup holds")
+	}
+	return nil
+}

@@ -1,0 +1,205 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// A restored cluster inherits the trail and the idempotency keys of its backup, as Write records that have no updates.
+// They come before the restore ends, change nothing, and age like any others. The Metadata of each is inheritedMark,
+// with which no client's can begin, and then either a trail.Chunk or, in a record that only bears a key, nothing.
+const inheritedMark = 0
+
+const (
+	// inheritingKeys is how many keys are proposed at once, and busyPause how long one that the log had no room for waits.
+	inheritingKeys = 1024
+	busyPause      = 20 * time.Millisecond
+	// inheritingKeyBytes is about what a proposal and its goroutine take.
+	inheritingKeyBytes = 5 << 10
+)
+
+func isInherited(r *change.Record) bool {
+	return r.Kind == change.Write && bytes.HasPrefix(r.Metadata, []byte{inheritedMark})
+}
+
+func errInherited() error {
+	return fault.New(codes.OutOfRange, "", "the selection begins before this cluster was restored, and a backup holds no snapshots to undo to; "+
+		"select later changes, or restore again with --until")
+}
+
+// Inherit adds some of a backup's changes to the trail, and has the log remember their keys. It is safe to repeat.
+// The snapshot must be current.
+func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.Lineage, chunk *trail.Chunk) error {
+	switch {
+	case at.Lineage != backup:
+		return fault.New(codes.FailedPrecondition, "", "the restore of another backup has taken this one's place")
+	case !at.Restoring:
+		return nil
+	case at.Format < format.Level4:
+		return fault.Unavailable("restoring a continuous backup needs every voter and node to run this release; finish the upgrade first")
+	}
+	if err := budget.FromContext(ctx).Await(ctx, inheritingKeys*inheritingKeyBytes); err != nil {
+		return err
+	}
+	var keys []*trail.Key
+	for i := range chunk.Changes {
+		if c := &chunk.Changes[i]; c.Key != nil {
+			keys, c.Key = append(keys, c.Key), nil
+		}
+	}
+	inherited := func(content []byte) change.Proposal {
+		return change.Proposal{ReadAt: at.Revision, Body: change.Body{Kind: change.Write, Metadata: append([]byte{inheritedMark}, content...)}}
+	}
+	chunk.Changes = slices.DeleteFunc(chunk.Changes, func(c trail.Change) bool { return c.Kind == change.Tick })
+	if len(chunk.Changes) > 0 {
+		if err := t.commit(ctx, inherited(chunk.Encode())); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(inheritingKeys)
+	for _, key := range keys {
+		p := inherited(nil)
+		p.Idempotency, p.Result = change.Idempotency{Key: key.Key, Digest: key.Digest}, key.Result
+		group.Go(func() error { return t.commit(ctx, p) })
+	}
+	return group.Wait()
+}
+
+func (t *Trail) commit(ctx context.Context, p change.Proposal) error {
+	_, _ = rand.Read(p.ID[:]) // It never fails.
+	for {
+		_, err := t.Log.Commit(ctx, p)
+		_, refused := errors.AsType[change.Refusal](err)
+		switch {
+		case errors.Is(err, change.ErrKeyReused):
+			return nil // The old cluster had forgotten the key, and took it again.
+		case errors.Is(err, change.ErrBusy):
+			pause.For(ctx, busyPause) // Commit fails once the context has ended.
+		case refused:
+			return fault.Unavailable("the log did not take the backup's trail: %v", err)
+		default:
+			return err
+		}
+	}
+}
+
+// CheckNothingInherited refuses a restore that begins after a revision, if another had begun to inherit by then.
+// The log would answer the repeat of a write as if it had been saved, though this backup may lack it.
+func (t *Trail) CheckNothingInherited(ctx context.Context, through tuple.Revision) error {
+	after, _, err := t.start(ctx, Selection{})
+	if err != nil {
+		return err
+	}
+	return t.replay(ctx, after, through, func(r *change.Record) error {
+		if !isInherited(r) {
+			return nil
+		}
+		return fault.New(codes.FailedPrecondition, "", "the restore of another backup, or of another moment, is too far along to be replaced; "+
+			"finish it with --resume, or restore into a new cluster")
+	})
+}
+
+// listInherited visits the selected changes from before a restore. It returns the last record that bears any, or zero.
+func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *replica.Snapshot, s *Selection, visit func(Change) error) (last tuple.Revision, _ error) {
+	if head.Lineage == "" {
+		return 0, nil
+	}
+	h := heritage{selection: s, visit: visit}
+	err := t.replay(ctx, after, head.Revision, func(r *change.Record) error {
+		switch {
+		case isInherited(r):
+			last = r.Revision
+			return h.list(r)
+		case r.Kind == change.Write, r.Kind == change.Import:
+			return errDone
+		}
+		return nil
+	})
+	switch {
+	case err != nil && !errors.Is(err, errDone):
+		return 0, err
+	case last == 0 && s.namesInherited():
+		return 0, errForgotten()
+	}
+	return last, nil
+}
+
+// heritage lists inherited changes.
+type heritage struct {
+	selection *Selection
+	visit     func(Change) error
+	// listed is the last whole change that has been seen. A restore that was resumed has sent some twice.
+	listed tuple.Revision
+	begun  bool
+}
+
+func (h *heritage) list(r *change.Record) error {
+	s := h.selection
+	if len(r.Metadata) == 1 || s.First != 0 {
+		return nil
+	}
+	chunk, err := trail.DecodeChunk(r.Metadata[1:])
+	if err != nil {
+		return err
+	}
+	if first := &chunk.Changes[0]; !h.begun && s.Since < first.Time && s.FirstInherited < first.Revision() {
+		err = h.visit(Change{Record: change.Record{Time: first.Time}, Gap: true})
+	}
+	h.begun = true
+	for i := 0; err == nil && i < len(chunk.Changes); i++ {
+		err = h.offer(&chunk.Changes[i])
+	}
+	return err
+}
+
+func (h *heritage) offer(c *trail.Change) error {
+	s, revision := h.selection, c.Revision()
+	if revision <= h.listed {
+		return nil
+	}
+	if !c.More {
+		h.listed = revision
+	}
+	if !s.picksInherited(c) {
+		return nil
+	}
+	r, err := c.Record()
+	if err != nil {
+		return err
+	}
+	found := Change{Record: r, InheritedAt: c.Token}
+	if s.Filter != (tuple.Filter{}) {
+		found.Updates = slices.DeleteFunc(r.Updates, func(u tuple.Update) bool { return !s.Filter.Matches(u.Key) })
+		found.Gap = r.Kind == change.Import
+		concerned := r.Filter != nil && concerns(*r.Filter, s.Filter)
+		if len(found.Updates) == 0 && !found.Gap && !concerned {
+			return nil
+		}
+	}
+	return h.visit(found)
+}
+
+func (s *Selection) namesInherited() bool { return s.FirstInherited != 0 || s.LastInherited != 0 }
+
+func (s *Selection) picksInherited(c *trail.Change) bool {
+	earlier := Selection{First: s.FirstInherited, Last: s.LastInherited, Since: s.Since, Until: s.Until, Author: s.Author}
+	return earlier.picks(&change.Record{Revision: c.Revision(), Time: c.Time, Body: change.Body{Author: c.Author}})
+}
