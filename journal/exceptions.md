@@ -11,7 +11,7 @@ A name links to the file of that bug.
 | 2 | A key lasts a day only below 40 writes a second | [Mended](bugs/keys-forgotten-early.md), up to a rate that the voters' disks set |
 | 3 | Disks, clocks and credentials are assumed sound | Narrowed: a node [notices a stopped or slow clock](bugs/stopped-node-clock.md). The rest stays |
 | 4 | A restart needs four voters of five, and only one disk may be old | [Any minority may be old](bugs/two-old-voter-disks.md). That costs availability: a cold start needs all five |
-| 5 | `--accept-loss` reuses revisions, and a restore loses history | [The tokens of lost writes are refused](bugs/reused-revisions.md). [A restore still loses later writes](bugs/restore-loses-later-writes.md) |
+| 5 | `--accept-loss` reuses revisions, and a restore loses history | [The tokens of lost writes are refused](bugs/reused-revisions.md). [A restore loses later writes, unless its backup follows the log](bugs/restore-loses-later-writes.md) |
 | 6 | `pemba serve` has one copy, and three regions can lose only one | Stays: that is what a majority is |
 | 7 | A busy node may answer from before a large import | No exception: it is within P4's 5 s, and tokens are honoured |
 | 8 | History shrinks on a full disk | Stays. The alternative is to stop. A snapshot that is gone is refused, and undo refuses a period that it cannot see |

@@ -1,8 +1,8 @@
 package api
 
 import (
-	"errors"
 	"cmp"
+	"errors"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -10,10 +10,10 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
-	"quillhouse.example/pemba/internal/model/token"
 )
 
 // sendChanges answers trail.FollowMethod.

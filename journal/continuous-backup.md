@@ -14,8 +14,21 @@ Only the last row of each table was built. The others' costs are reasoning.
 | Copy a voter's files | They hold the cluster's secrets and no import's rows, and the copier would need the cluster's credentials |
 | **Poll a node, which reads the voters' archive** | Chosen. It reaches back a day, and needs only a read-only key. Each request says how far the backup has got, so the node can export the age, and the follower needs no port. A resume is just the next request |
 
-The keys are not in the records but beside them in the voters' batches, so they take a second call. The follower syncs every frame before it writes the next. So only the last can be torn, and a bad frame with a sound one after it is damage.
-We considered a file that states the durable length, which would also notice a last file that was cut between frames. But it would call every copy of a live directory damaged. A seal at the end of each finished file notices a missing file without that.
+The keys are not in the records but beside them in the voters' batches, so they take a second call.
+
+## Telling damage from a crash
+
+The first version synced every frame, took a bad last frame for torn, and sealed each finished file. It had turned down a file that states how far the backup has got, since that would call a copy of a live directory damaged.
+But a last file that was cut anywhere then passed as torn, and the restore went back by up to six hours with only a note. Its own test required that.
+
+`continuous.json` now names the last change that is durable, and is replaced after each poll. Files that end sooner are damaged, and any flaw after that change is a crash's.
+The seals and the guesses about torn frames are gone, and a poll syncs its changes once. It costs two small syncs more for each poll. A live copy works if that file is copied first, and otherwise its refusal gives the `--until` that restores it.
+
+## Tokens
+
+The first version knew only epochs, and worked out the lineage from the names in consecutive tokens. That is wrong for merged terms, whose one name stands for many, and it took doubted records for the old epoch's.
+Now a node stamps a whole call from one list of terms. Where the name changes, it sends the lineage that a snapshot of that revision would have, from the same function. A restore only moves the end of that lineage.
+`TestALineageMovedToARevisionIsThatOfABackupThere` compares the two at every revision of logs that are often put back. `TestBackupsKeepTheHistoriesOfAnAcceptedLossApart` follows both sides of an accepted loss.
 
 ## How a restore applies them
 
@@ -25,16 +38,17 @@ We considered a file that states the durable length, which would also notice a l
 | Fold the changes into a map of the last update | Holds every changed row, and an import may have a billion |
 | **Send the base without what was deleted, and then the changes, as one overwriting import** | Chosen. The last part's row already counts, so only deletions are remembered. It stays one commit, with the same resuming |
 
-Rows that the final schema does not allow are treated as deletions. We had missed at first that such rows exist: a schema may drop a relation whose rows have all expired.
+We had missed at first that some rows do not fit the final schema: it may drop a relation whose rows have all expired, or a form that has been replaced.
+The first version dropped every row that did not fit. Now only expired and replaced ones are dropped, and any other is an error, since a ban that went missing would allow.
 
-The trail and the keys go into the new log as writes with no updates, before the restore ends. That needed no new kind of record and no change to the voters, and they age like everything else.
+The trail and the keys go into the new log as writes with no updates, before the rows are sent. That needed no new kind of record and no change to the voters, and they age like everything else.
 The cost is a record for each key. A restore that has sent them cannot be replaced by another, since the log would then answer a retry as saved when the other backup may lack it.
 
 A base that is taken while following is of the moment that the changes have reached, and not of the newest snapshot. Otherwise the cluster could be put back to between the two, and the base would be of a history that the later changes do not continue.
 
-## Measurements
+## Measurements of the first version
 
-`scripts/measure/backup.sh "--rate 20000 --write-rate 20000 --duration 25s --warmup 3s"` with `TUPLES=1000000`, three regions of one node, on a quiet machine of 32 cores, built without a profile. Three runs each, in turn, at 0b5b10c.
+`scripts/measure/backup.sh "--rate 20000 --write-rate 20000 --duration 25s --warmup 3s"` with `TUPLES=1000000`, three regions of one node, on a quiet machine of 32 cores, built without a profile. Three runs each, in turn, in the work that 3be771b records.
 
 | | Without a backup | With one |
 |---|---|---|
