@@ -2,27 +2,15 @@ package client
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-)
-
-const (
-	// checkTimeout bounds a check, across all the nodes that it tries.
-	checkTimeout = 10 * time.Second
-	// maxInFlight bounds a client's memory.
-	maxInFlight = 1 << 16
-	// maxRefusals bounds the load that retries add to an overloaded cluster.
-	maxRefusals = 3
-	// waitForNode is how often a check looks again while no node is up.
-	waitForNode = 10 * time.Millisecond
-	// maxCheckBytes is well above any check that a node accepts.
-	maxCheckBytes = checkstream.BatchBytes / 2
 )
 
 // Object names one thing, such as {"doc", "plan"}.
@@ -64,24 +52,21 @@ func (c *Client) Check(ctx context.Context, check Check) (Result, error) {
 	case o := <-answered:
 		return o.Result, o.err
 	case <-ctx.Done():
-		return Result{}, c.gaveUp(ctx.Err())
+		return Result{}, c.router.Explain(ctx.Err())
 	}
 }
 
 // Start is Check for callers with too many checks to give each a goroutine. It calls done exactly once,
 // perhaps before it returns, and done must not block. Ending ctx stops further tries, but not the current one.
 func (c *Client) Start(ctx context.Context, check Check, done func(Result, error)) {
-	now := time.Now()
-	k := &call{ctx: ctx, sent: now, expires: now.Add(checkTimeout), done: done}
-	var err error
-	if k.query, err = check.query(); c.inFlight.Add(1) > maxInFlight {
-		err = fault.Unavailable("this client already has %d checks in flight", maxInFlight)
-	}
+	query, err := check.query()
 	if err != nil {
-		c.finish(k, Result{}, err)
+		done(Result{}, err)
 		return
 	}
-	c.send(k)
+	k := idleCalls.Get().(*call)
+	k.check, k.done = router.Check{Query: query, Expires: time.Now().Add(router.CheckTimeout), Context: ctx, Receiver: k}, done
+	c.router.Start(&k.check, nil)
 }
 
 func (check *Check) query() (checkstream.Query, error) {
@@ -95,99 +80,24 @@ func (check *Check) query() (checkstream.Query, error) {
 			return q, status.Errorf(codes.InvalidArgument, "the check's context: %v", err)
 		}
 	}
-	// An oversized check must fail alone, rather than end the stream that others share.
-	if size := q.SizeBytes() + len(q.Token) + len(q.Context); size > maxCheckBytes {
-		return q, status.Errorf(codes.InvalidArgument, "the check is %d bytes, but the maximum is %d", size, maxCheckBytes)
-	}
 	return q, nil
 }
 
-// call is a check in flight. At any moment one node, timer or goroutine has it.
+// call is a check in flight.
 type call struct {
-	ctx      context.Context
-	query    checkstream.Query
-	hash     uint64    // of the resource
-	sent     time.Time // to its present node
-	expires  time.Time
-	refusals int
-	done     func(Result, error)
+	check router.Check
+	done  func(Result, error)
 }
 
-func (c *Client) finish(k *call, result Result, err error) {
-	c.inFlight.Add(-1)
-	k.done(result, err)
-}
+var idleCalls = sync.Pool{New: func() any { return new(call) }}
 
-// send gives a call to the best node that is up, or keeps it until there is one.
-func (c *Client) send(k *call) {
-	if err := k.ctx.Err(); err != nil {
-		c.finish(k, Result{}, c.gaveUp(err))
+func (k *call) Checked(answer *checkstream.Reply, err error) {
+	done := k.done
+	*k = call{}
+	idleCalls.Put(k)
+	if err != nil {
+		done(Result{}, err)
 		return
 	}
-	routes := c.routes.Load()
-	k.hash = c.slots.hash(k.query.Resource)
-	first := int(k.hash >> 33)
-	if routes.sharded {
-		slot, known := c.slots.get(k.hash)
-		if k.query.WantsSlot = !known; known {
-			first = routes.owner(first, slot)
-		}
-	}
-	for l := range routes.preferred(first, k.refusals) {
-		if l.enqueue(k) {
-			return
-		}
-	}
-	if err := c.hopeless(k.expires); err != nil {
-		c.finish(k, Result{}, err)
-		return
-	}
-	time.AfterFunc(waitForNode, func() { c.resend(k) })
-}
-
-// resend is send for a call that has waited, for which its next node is not to blame.
-func (c *Client) resend(k *call) {
-	k.sent = time.Now()
-	c.send(k)
-}
-
-// hopeless returns why to stop waiting for a node to come up, or nil.
-func (c *Client) hopeless(expires time.Time) error {
-	if c.ctx.Err() != nil {
-		return status.Error(codes.Canceled, "the client is closed")
-	}
-	if trouble := c.trouble.Load(); trouble != nil && keyRefused(*trouble) {
-		return *trouble
-	}
-	if time.Now().After(expires) {
-		return c.gaveUp(fault.Unavailable("no node answered within %v", checkTimeout))
-	}
-	return nil
-}
-
-func keyRefused(err error) bool {
-	return status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
-}
-
-// gaveUp adds the likely cause to the error that ended a wait.
-func (c *Client) gaveUp(err error) error {
-	failure := fault.From(err)
-	if trouble := c.trouble.Load(); trouble != nil {
-		failure.Message += "; the last trouble with a node was: " + status.Convert(*trouble).Message()
-	}
-	return failure
-}
-
-// settle ends a call with its reply, or tries elsewhere after a refusal.
-func (c *Client) settle(k *call, r *checkstream.Reply) {
-	if r.HasSlot {
-		c.slots.put(k.hash, r.Slot)
-	}
-	if r.Outcome != checkstream.Failed {
-		c.finish(k, Result{Allowed: r.Outcome == checkstream.Allowed, Missing: r.Missing, Token: Token(r.Token)}, nil)
-	} else if k.refusals++; r.Code == codes.Unavailable && k.refusals < maxRefusals {
-		c.resend(k)
-	} else {
-		c.finish(k, Result{}, fault.New(r.Code, r.Reason, "%s", r.Message))
-	}
+	done(Result{Allowed: answer.Outcome == checkstream.Allowed, Missing: answer.Missing, Token: Token(answer.Token)}, nil)
 }

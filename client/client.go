@@ -10,13 +10,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
-	"sync"
-	"sync/atomic"
-	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/client/router"
 )
 
 // Config says how to reach a cluster.
@@ -25,6 +24,9 @@ type Config struct {
 	// The first that has answered decides which region is home.
 	Endpoints []string
 	Key       string
+	// RoutingKey, if set, is the secret of a key with route access. The client then knows the node that holds each
+	// resource, and need not learn that one resource at a time. See docs/proxy.md for who should have it.
+	RoutingKey string
 	// TLS configures encryption. If it is nil, loopback addresses are reached in plaintext, and all
 	// others over TLS with the system's authorities.
 	TLS *tls.Config
@@ -37,63 +39,42 @@ type Config struct {
 // Client is a connection to a cluster. Make one, and share it between goroutines.
 //
 // It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
-type Client struct {
-	config   Config
-	ctx      context.Context
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
-	routes   atomic.Pointer[routes]
-	slots    slots
-	inFlight atomic.Int32
-	// trouble is why a node last could not be used.
-	trouble atomic.Pointer[error]
-	// comparedAt is when the nodes' speeds were last compared.
-	comparedAt atomic.Pointer[time.Time]
-
-	mu    sync.Mutex // guards the fields below, and some of each node's
-	nodes map[string]*node
-	// links holds those that have been admitted, until their connections close.
-	links     map[*link]struct{}
-	directory directory
-}
+type Client struct{ router *router.Router }
 
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
-	config.Key = strings.TrimSpace(config.Key)
-	switch {
-	case len(config.Endpoints) == 0:
-		return nil, errors.New("pemba: the client needs at least one endpoint")
-	case config.Key == "":
-		return nil, errors.New("pemba: the client needs a key")
-	case config.Plaintext && config.TLS != nil:
-		return nil, errors.New("pemba: set either TLS or Plaintext")
-	}
-	c := &Client{config: config, nodes: map[string]*node{}, links: map[*link]struct{}{}, directory: newDirectory(), slots: newSlots()}
-	c.comparedAt.Store(new(time.Now()))
-	c.config.Endpoints = nil
-	for _, endpoint := range config.Endpoints {
-		endpoint = strings.TrimSpace(endpoint)
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return nil, fmt.Errorf("pemba: the endpoint %q is not HOST:PORT", endpoint)
-		}
-		c.config.Endpoints = append(c.config.Endpoints, endpoint)
-	}
-	trial, err := c.dial(c.config.Endpoints[0], nil) // It judges the options, and does not connect.
+	group, err := router.NewGroup(router.Config{
+		Endpoints: config.Endpoints, RoutingKey: config.RoutingKey, TLS: config.TLS, Plaintext: config.Plaintext, DialOptions: config.DialOptions,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("pemba: %w", err)
 	}
-	_ = trial.Close()
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.reroute()
-	return c, nil
+	key := strings.TrimSpace(config.Key)
+	if key == "" {
+		return nil, errors.New("pemba: the client needs a key")
+	}
+	return &Client{group.Open("Bearer " + key)}, nil
 }
 
 // Close ends the client's connections. Checks in flight fail.
-func (c *Client) Close() {
-	c.mu.Lock()
-	c.cancel()
-	c.mu.Unlock()
-	c.running.Wait()
+func (c *Client) Close() { c.router.Close() }
+
+// RoutingKeyRefusal returns why the nodes refuse the routing key, or nil. The client then works as it does without one.
+func (c *Client) RoutingKeyRefusal() error { return c.router.RoutingKeyRefusal() }
+
+// Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
+// refused or its node goes down. So is a write, under an idempotency key.
+func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	invoke := func(ctx context.Context) error { return c.router.Invoke(ctx, method, request, reply, options...) }
+	if deleted, ok := reply.(*v1.DeleteRelationshipsResponse); ok {
+		return inRound(ctx, deleted, invoke)
+	}
+	return invoke(ctx)
+}
+
+// NewStream starts a standard streaming call on a node that is up. One with a single request, which only reads, is
+// tried elsewhere if it is refused or its node goes down before it has begun to answer. So CloseSend waits for that.
+// If it fails later, resume it from its last cursor.
+func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	return c.router.NewStream(ctx, desc, method, options...)
 }

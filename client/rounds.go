@@ -40,7 +40,7 @@ func inRound(ctx context.Context, reply *v1.DeleteRelationshipsResponse, write f
 	}
 	round := rounds.Load()
 	if round > 0 { // A hash is short enough, and is none of the caller's other keys.
-		ctx = withKey(ctx, fmt.Sprintf("%x/%d", sha256.Sum256([]byte(valueOf(md, wire.IdempotencyKey))), round))
+		ctx = withKey(ctx, fmt.Sprintf("%x/%d", sha256.Sum256([]byte(md.Get(wire.IdempotencyKey)[0])), round))
 	}
 	err := write(ctx)
 	if err == nil && reply.GetDeletionProgress() == v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL {

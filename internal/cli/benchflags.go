@@ -186,8 +186,11 @@ func (f *benchFlags) open() error {
 	for _, pid := range f.pids {
 		f.servers = append(f.servers, driver.Process{Name: strconv.Itoa(pid), Role: report.RoleOther, PID: pid})
 	}
-	f.target, err = target.Open(nodes, key)
-	return err
+	if f.target, err = target.Open(nodes, key); err != nil {
+		return err
+	}
+	f.target.RoutingKey = routingKeyOr("")
+	return nil
 }
 
 func (f *benchFlags) nodes() ([]*target.Node, error) {

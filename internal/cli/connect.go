@@ -27,6 +27,8 @@ const (
 	defaultEndpoint = "127.0.0.1:50051"
 	// keyVariable holds the key when it should not appear in the list of processes.
 	keyVariable = "PEMBA_KEY"
+	// routingKeyVariable is another, so that an application's key is never taken up by its sidecar.
+	routingKeyVariable = "PEMBA_ROUTING_KEY"
 	// maxReplyBytes has room for the largest schema as JSON, in which a byte may take six.
 	maxReplyBytes = 32 << 20
 )
@@ -55,6 +57,11 @@ func (f *clientFlags) registerSecurity(cmd *cobra.Command) {
 	flags.BoolVar(&f.plaintext, "plaintext", false, "do not use TLS, even beyond loopback")
 	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls")
 	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls-ca")
+}
+
+// routingKeyOr returns the routing key from a flag or the environment, or nothing.
+func routingKeyOr(flag string) string {
+	return strings.TrimSpace(cmp.Or(flag, os.Getenv(routingKeyVariable)))
 }
 
 // secret returns the key from the flag or the environment.

@@ -33,6 +33,7 @@ func newLocalCommand() *cobra.Command {
 			runtime.GOMAXPROCS(min(proxyThreads, runtime.GOMAXPROCS(0)))
 			options.Logger = new(logFlags).logger(cmd)
 			options.Key = strings.TrimSpace(cmp.Or(options.Key, os.Getenv(keyVariable)))
+			options.RoutingKey = routingKeyOr(options.RoutingKey)
 			options.Pins = map[string]string{}
 			for _, pin := range pins {
 				target, cores, _ := strings.Cut(pin, "=")
@@ -54,6 +55,8 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&options.Cells, "cells", 0, "whole copies in each region (default 2, or as before)")
 	flags.StringVar(&options.Key, "key", "", "key for clients (default $"+keyVariable+", or as before, or a new one)")
 	flags.StringVar(&options.Keys, "keys", "", "`FILE` of further named keys")
+	flags.StringVar(&options.RoutingKey, "routing-key", "", "key with route access, unless --keys gives the keys (default $"+routingKeyVariable+")")
+	cmd.MarkFlagsMutuallyExclusive("keys", "routing-key")
 	flags.IntVar(&options.BasePort, "base-port", local.DefaultBasePort, "first of the 1,000 loopback ports to use")
 	flags.Var(&options.Memory, "memory", "memory for each node's caches (default a share of the machine's)")
 	flags.StringArrayVar(&pins, "pin", nil, "keep a process, a region or \"all\" others on some cores, as `TARGET=0-3,8` (needs taskset)")

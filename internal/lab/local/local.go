@@ -43,7 +43,9 @@ type Options struct {
 	Regions, Nodes, Cells int
 	// Key is a read-write client key; empty means as before, or else a random one. Keys is a file of further ones, or empty.
 	Key, Keys string
-	BasePort  int
+	// RoutingKey, if set while Keys is not, is the secret of a key with route access.
+	RoutingKey string
+	BasePort   int
 	// Memory bounds each node's caches. Zero shares the machine's among them.
 	Memory config.Bytes
 	// Pins gives a list of cores, such as 0-3,8, for a process's name, a region, or "all" the others.
@@ -125,6 +127,12 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 	}
 	if _, err := credentials.Issue(filepath.Join(c.dir, credentialsName)); err != nil {
 		return err
+	}
+	if o.RoutingKey != "" && o.Keys == "" {
+		file.Clients.Keys = filepath.Join(c.dir, "routing.keys")
+		if err := os.WriteFile(file.Clients.Keys, []byte("routing route "+o.RoutingKey+"\n"), 0o600); err != nil {
+			return err
+		}
 	}
 	if err := file.Save(filepath.Join(c.dir, configName)); err != nil {
 		return err

@@ -77,10 +77,17 @@ func (e *Error) GRPCStatus() *status.Status {
 
 // ReasonOf returns the Reason of the error that a status was made from.
 func ReasonOf(s *status.Status) string {
+	return strings.TrimPrefix(infoOf(s).GetReason(), reasonPrefix)
+}
+
+// MetadataOf returns its Metadata.
+func MetadataOf(s *status.Status) map[string]string { return infoOf(s).GetMetadata() }
+
+func infoOf(s *status.Status) *errdetails.ErrorInfo {
 	for _, detail := range s.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok {
-			return strings.TrimPrefix(info.GetReason(), reasonPrefix)
+			return info
 		}
 	}
-	return ""
+	return nil
 }

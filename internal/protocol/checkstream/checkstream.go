@@ -2,7 +2,10 @@
 //
 // Both ways, each message is a google.protobuf.BytesValue. The client's hold any number of queries, and
 // one with none asks for a sign of life. The node's hold either a Directory, as the first one does, or any
-// number of replies, in any order. A later version of this form will be another service.
+// number of replies, in any order.
+//
+// If both ends set LevelHeader, the stream is of level 2. Each of the client's messages then begins with a Clock.
+// The node acknowledges each within a millisecond, numbers its directories, and adds its metadata to a failure.
 package checkstream
 
 import (
@@ -30,6 +33,9 @@ const BatchBytes = 32 << 10
 const (
 	RepliesFollow byte = iota + 1
 	DirectoryFollows
+	// On a stream of level 2, these take the place of those above.
+	countedRepliesFollow
+	numberedDirectoryFollows
 )
 
 // ErrMalformed reports a message that does not parse.
@@ -50,11 +56,12 @@ type Query struct {
 	WantsSlot bool
 }
 
-// The flags of a query, and the one that a reply may add to its outcome.
+// The flags of a query, and those that a reply may add to its outcome.
 const (
 	fullyConsistent = 1 << iota
 	wantsSlot
-	hasSlot = 0x80
+	hasMetadata = 0x40
+	hasSlot     = 0x80
 )
 
 func flag(set bool, value byte) byte {
@@ -91,7 +98,7 @@ type Outcome uint8
 
 // The outcomes of a query.
 const (
-	// Failed sets Code, Reason and Message.
+	// Failed sets Code, Reason, Message and Metadata.
 	Failed Outcome = iota
 	// Denied and Allowed set Token.
 	Denied
@@ -113,13 +120,70 @@ type Reply struct {
 
 	Code            codes.Code
 	Reason, Message string
+	Metadata        map[string]string
 }
 
-// AppendReply appends a reply to a node's message, which begins with RepliesFollow.
+// BeginReplies appends the beginning of a message of replies.
+func BeginReplies(b []byte, level2 bool) []byte {
+	if level2 {
+		return append(b, countedRepliesFollow, 0, 0)
+	}
+	return append(b, RepliesFollow)
+}
+
+// Acknowledge completes a message of replies with the count of the client's messages that have been read, which wraps round.
+func Acknowledge(message []byte, read uint16) {
+	if message[0] == countedRepliesFollow {
+		binary.BigEndian.PutUint16(message[1:], read)
+	}
+}
+
+// NodeMessage is one message from a node.
+type NodeMessage struct {
+	// Directory is nil in a message of replies.
+	Directory *Directory
+	// Replies is for ReadReplies.
+	Replies []byte
+	// Read is as in Acknowledge, on a stream of level 2.
+	Read uint16
+}
+
+// ReadNodeMessage parses all of a node's message but its replies.
+func ReadNodeMessage(message []byte) (NodeMessage, error) {
+	if len(message) == 0 {
+		return NodeMessage{}, ErrMalformed
+	}
+	switch body := message[1:]; message[0] {
+	case RepliesFollow:
+		return NodeMessage{Replies: body}, nil
+	case DirectoryFollows:
+		dir, err := ReadDirectory(body)
+		return NodeMessage{Directory: &dir}, err
+	case countedRepliesFollow:
+		if len(body) >= 2 {
+			return NodeMessage{Read: binary.BigEndian.Uint16(body), Replies: body[2:]}, nil
+		}
+	case numberedDirectoryFollows:
+		if revision, size := binary.Uvarint(body); size > 0 {
+			dir, err := ReadDirectory(body[size:])
+			dir.Revision = tuple.Revision(revision)
+			return NodeMessage{Directory: &dir}, err
+		}
+	}
+	return NodeMessage{}, ErrMalformed
+}
+
+// AppendReply appends a reply to a message that BeginReplies has begun.
 func AppendReply(b []byte, r *Reply) []byte {
-	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot))
+	b = append(binary.AppendUvarint(b, r.ID), byte(r.Outcome)|flag(r.HasSlot, hasSlot)|flag(len(r.Metadata) > 0, hasMetadata))
 	if r.HasSlot {
 		b = binary.AppendUvarint(b, uint64(r.Slot))
+	}
+	if len(r.Metadata) > 0 {
+		b = binary.AppendUvarint(b, uint64(len(r.Metadata)))
+		for name, value := range r.Metadata {
+			b = tuple.AppendString(tuple.AppendString(b, name), value)
+		}
 	}
 	if r.Outcome == Failed {
 		return tuple.AppendString(tuple.AppendString(append(b, byte(r.Code)), r.Reason), r.Message)
@@ -140,8 +204,15 @@ func ReadReplies(body []byte, visit func(*Reply)) error {
 	var token string
 	for d := tuple.NewDecoder(string(body)); d.Len() > 0; visit(&r) {
 		id, outcome := d.Uvarint(), d.Byte()
-		if r = (Reply{ID: id, Outcome: Outcome(outcome &^ hasSlot), HasSlot: outcome&hasSlot != 0}); r.HasSlot {
+		if r = (Reply{ID: id, Outcome: Outcome(outcome &^ (hasSlot | hasMetadata)), HasSlot: outcome&hasSlot != 0}); r.HasSlot {
 			r.Slot = ident.Slot(d.Uvarint() % ident.Slots)
+		}
+		if outcome&hasMetadata != 0 {
+			r.Metadata = map[string]string{}
+			for range d.Count() {
+				name := d.Text()
+				r.Metadata[name] = d.Text()
+			}
 		}
 		if r.Outcome == Failed {
 			r.Code, r.Reason, r.Message = codes.Code(d.Byte()), d.Text(), d.Text()
@@ -174,11 +245,17 @@ type Directory struct {
 	Node string
 	// Placement is encoded.
 	Placement []byte
+	// Revision is that of the placement's record. It is zero unless the stream is of level 2.
+	Revision tuple.Revision
 }
 
 // Message returns the whole message that carries the directory.
 func (dir *Directory) Message() []byte {
-	return append(tuple.AppendString(tuple.AppendString([]byte{DirectoryFollows}, dir.Cluster), dir.Node), dir.Placement...)
+	b := []byte{DirectoryFollows}
+	if dir.Revision != 0 {
+		b = binary.AppendUvarint([]byte{numberedDirectoryFollows}, uint64(dir.Revision))
+	}
+	return append(tuple.AppendString(tuple.AppendString(b, dir.Cluster), dir.Node), dir.Placement...)
 }
 
 // ReadDirectory parses what follows a message's first byte.

@@ -26,6 +26,17 @@ const (
 	// StoppingHeader is set by a node that has given notice. It answers until it stops, but any other is better.
 	// It does so only for a client that sets the header too, and thereby promises to leave at GOAWAY.
 	StoppingHeader = "pemba-stopping"
+	// LevelHeader is "2" from a client that speaks that level of the stream, and from a node that agrees to.
+	LevelHeader = "pemba-stream-level"
+	// ClockHeader is the node's Clock at the greeting. On a standard call, it is what the client expects that to show.
+	ClockHeader = "pemba-clock"
+	// CatchUpHeader asks a node to greet only once it holds every write that has been acknowledged.
+	CatchUpHeader = "pemba-catch-up"
+	// RoutingKeyHeader is the secret of a key with route access. It authorizes nothing but HashKeyHeader.
+	RoutingKeyHeader = "pemba-routing-key"
+	// HashKeyHeader answers that with the cluster's hash key, or else RoutingRefusalHeader says why not.
+	HashKeyHeader        = "pemba-hash-key-bin"
+	RoutingRefusalHeader = "pemba-routing-refusal-bin"
 	// SecretHeader is the secret behind each Proof of the cluster's nodes.
 	SecretHeader = "pemba-secret"
 	// ChallengeHeader may be on a health check, which needs no key.
@@ -53,6 +64,7 @@ const greetAgain = "; the client must connect again"
 // The refusals of a call whose greeting is out of date.
 var (
 	ErrOtherHistory error = fault.Unavailable("this node is not of the cluster that greeted the client, or that has restarted since" + greetAgain)
+	ErrClockStopped error = fault.Unavailable("this node's clock has stood still, so its data may be older than it seems" + greetAgain)
 	ErrLate         error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
 )
 

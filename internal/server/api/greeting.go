@@ -2,13 +2,16 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 func (s *Server) history() string {
@@ -26,13 +29,45 @@ func (s *Server) proofSecret() string {
 }
 
 // greeting returns the response headers of a check stream.
-func (s *Server) greeting() metadata.MD {
+func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
 	md := metadata.Pairs(checkstream.HistoryHeader, s.history(), checkstream.SecretHeader, s.proofSecret(),
-		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10))
+		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10), checkstream.ClockHeader, s.clock().String())
+	if level2 {
+		md.Set(checkstream.LevelHeader, "2")
+	}
+	if routingKey != "" {
+		md.Set(s.answerRoutingKey(routingKey))
+	}
 	if s.draining.Err() != nil {
 		md.Set(checkstream.StoppingHeader, "1")
 	}
 	return md
+}
+
+func (s *Server) answerRoutingKey(secret string) (header, value string) {
+	key, err := s.Keys.Authorize("Bearer "+secret, "")
+	if err == nil {
+		err = key.Require(auth.Route)
+	}
+	if err != nil {
+		return checkstream.RoutingRefusalHeader, err.Error()
+	}
+	return checkstream.HashKeyHeader, string(s.Replica.Cluster().HashKey[:])
+}
+
+// startClock returns a function that reads a new incarnation's clock.
+func startClock() func() checkstream.Clock {
+	zero, started := checkstream.Clock{Incarnation: rand.Text()[:12]}, time.Now()
+	return func() checkstream.Clock { return zero.Add(time.Since(started)) }
+}
+
+// lostTime reports whether a value of checkstream.ClockHeader shows that this node's clock has stood still.
+func (s *Server) lostTime(value string) bool {
+	if value == "" {
+		return false
+	}
+	now, expected := s.clock(), checkstream.ParseClock(value)
+	return expected.Incarnation == now.Incarnation && now.Trails(expected.Millis)
 }
 
 // prove answers a call's challenge, if it has one.

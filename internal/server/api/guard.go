@@ -129,6 +129,9 @@ func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
 	if !s.inHistory(metadata.ValueFromIncomingContext(ctx, checkstream.HistoryHeader)) {
 		return nil, checkstream.ErrOtherHistory
 	}
+	if s.lostTime(headersOf(ctx)(checkstream.ClockHeader)) {
+		return nil, checkstream.ErrClockStopped
+	}
 	return key, s.unlessRestoring(ctx, method)
 }
 

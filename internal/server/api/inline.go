@@ -85,7 +85,7 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 	c := m.calls.Get().(*inlineCall)
 	c.key, _ = m.server.Keys.Authorize(call.Authorization(), "") // The ordinary handler says why not.
 	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
-		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || !c.accept(message) {
+		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || m.server.lostTime(call.Header(checkstream.ClockHeader)) || !c.accept(message) {
 		m.calls.Put(c)
 		return false
 	}

@@ -29,6 +29,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -84,6 +85,7 @@ type Server struct {
 	slow      slowLog
 	turns     schemaTurns
 	stretches *stretches
+	clock     func() checkstream.Clock
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc
@@ -98,7 +100,7 @@ func New(cfg Config) *Server {
 		cfg.Meter = new(meter.Meter)
 	}
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
-	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), turns: newSchemaTurns()}
+	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), turns: newSchemaTurns(), clock: startClock()}
 	s.stretches = newStretches(cfg.Budget.Open("all watchers", budget.Watches))
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)

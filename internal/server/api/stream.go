@@ -53,6 +53,8 @@ type checkStream struct {
 	checks  *meter.Method
 	grant   *budget.Grant
 	replies *streamReplies
+	// level2 is as in package checkstream.
+	level2 bool
 	// epoch is that of the history which the client was told of.
 	epoch token.EpochID
 	// placement is the revision of the last directory sent.
@@ -72,17 +74,23 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	c := &checkStream{Server: s, stream: stream, ctx: ctx, end: end, caller: callerOf(ctx), batch: s.Checker.NewBatch()}
 	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
 	c.takeTurn, c.grant = front.Turns(ctx), budget.FromContext(ctx)
-	inline := front.InlineStream(ctx)
-	c.replies = newStreamReplies(inline, c.grant, c.isRoutine)
+	inline, header := front.InlineStream(ctx), headersOf(ctx)
+	c.level2 = header(checkstream.LevelHeader) == "2"
+	c.replies = newStreamReplies(inline, c.grant, c.isRoutine, c.level2)
+	if header(checkstream.CatchUpHeader) != "" && s.canAnswer() {
+		if _, err := s.latest(ctx); err != nil {
+			return err
+		}
+	}
 	notice := s.draining.Done()
 	if s.draining.Err() != nil {
-		if headersOf(ctx)(checkstream.StoppingHeader) == "" {
+		if header(checkstream.StoppingHeader) == "" {
 			return errStopping()
 		}
 		notice = nil
 	}
 	c.epoch = s.Feed.Epochs().Last().ID
-	if err := stream.SetHeader(s.greeting()); err != nil {
+	if err := stream.SetHeader(s.greeting(c.level2, header(checkstream.RoutingKeyHeader))); err != nil {
 		return err
 	}
 	if err := c.send(); err != nil {
@@ -173,6 +181,18 @@ func (c *checkStream) checkNode() error {
 	return nil
 }
 
+// checkClock returns a message's queries, unless its client knows that this node's clock has stood still.
+func (c *checkStream) checkClock(message string) (queries string, _ error) {
+	if !c.level2 {
+		return message, nil
+	}
+	expected, queries, err := checkstream.CutClock(message)
+	if c.clock().Trails(expected) {
+		return "", checkstream.ErrClockStopped
+	}
+	return queries, invalid(err)
+}
+
 // isRoutine reports whether send would do nothing but pass the replies on.
 func (c *checkStream) isRoutine() bool {
 	return c.ctx.Err() == nil && c.checkNode() == nil && c.caller.check() == nil && uint64(c.Replica.Routes().Revision) == c.placement.Load()
@@ -195,6 +215,9 @@ func (c *checkStream) send() error {
 		return err
 	}
 	directory := checkstream.Directory{Cluster: string(c.Replica.Cluster().Name[:]), Node: routes.Self.Name, Placement: encoded}
+	if c.level2 {
+		directory.Revision = routes.Revision
+	}
 	c.placement.Store(uint64(routes.Revision))
 	return c.stream.SendMsg(wrapperspb.Bytes(directory.Message()))
 }

@@ -49,8 +49,12 @@ func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 	if err != nil {
 		return nil, err
 	}
+	queries, err := c.checkClock(message)
+	if err != nil {
+		return nil, err
+	}
 	b := streamBatches.Get().(*streamBatch)
-	if err := checkstream.ReadQueries(message, func(q *checkstream.Query) { b.queries = append(b.queries, *q) }); err != nil {
+	if err := checkstream.ReadQueries(queries, func(q *checkstream.Query) { b.queries = append(b.queries, *q) }); err != nil {
 		return nil, invalid(err)
 	}
 	if cap(b.queries) > 4*len(b.queries) { // A few checks that wait would keep room that nobody is charged for.
@@ -150,6 +154,9 @@ func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResp
 	case err != nil:
 		status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
 		r = checkstream.Reply{ID: q.ID, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
+		if b.level2 {
+			r.Metadata = fault.MetadataOf(status)
+		}
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
 		r.Outcome = checkstream.Allowed
 	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:

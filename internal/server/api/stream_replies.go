@@ -26,6 +26,7 @@ type streamReplies struct {
 	// inline is nil if every message must go through the backlog.
 	inline *front.Stream
 	grant  *budget.Grant
+	level2 bool
 	// routine reports that a message may be sent with no other step. If not, the handler decides.
 	routine func() bool
 	// backlogged wakes the stream's handler, and sent its reader.
@@ -34,6 +35,8 @@ type streamReplies struct {
 	mu sync.Mutex // guards the fields below
 	// open counts the checks whose replies have not been sent, and unanswered those of them that have none yet.
 	open, unanswered int
+	// read counts the client's messages.
+	read uint16
 	// growing is empty unless the client is owed a message.
 	growing   streamMessage
 	lastToken string // in growing
@@ -50,8 +53,8 @@ type streamMessage struct {
 	replies int
 }
 
-func newStreamReplies(inline *front.Stream, grant *budget.Grant, routine func() bool) *streamReplies {
-	r := &streamReplies{inline: inline, grant: grant, routine: routine, backlogged: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
+func newStreamReplies(inline *front.Stream, grant *budget.Grant, routine func() bool, level2 bool) *streamReplies {
+	r := &streamReplies{inline: inline, grant: grant, level2: level2, routine: routine, backlogged: make(chan struct{}, 1), sent: make(chan struct{}, 1)}
 	r.timer = time.AfterFunc(time.Hour, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -68,22 +71,28 @@ func (r *streamReplies) beginBatch(checks int) {
 	r.open += checks
 	r.unanswered += checks
 	r.starting = true
+	r.read++
 }
 
 // endBatch sends the replies that are ready. A batch of no checks is a ping, and gets a message of no replies.
+// So, at level 2, does a batch that still has no reply after replyDelay.
 func (r *streamReplies) endBatch(isPing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.starting = false
-	if isPing {
+	switch {
+	case isPing, len(r.growing.bytes) > 0:
 		r.beginMessage()
+		r.flush()
+	case r.level2:
+		r.beginMessage()
+		r.delay()
 	}
-	r.flush()
 }
 
 func (r *streamReplies) beginMessage() {
 	if len(r.growing.bytes) == 0 {
-		r.growing.bytes, r.lastToken = append(r.growing.bytes, checkstream.RepliesFollow), ""
+		r.growing.bytes, r.lastToken = checkstream.BeginReplies(r.growing.bytes, r.level2), ""
 	}
 }
 
@@ -123,6 +132,7 @@ func (r *streamReplies) flush() {
 	if len(r.growing.bytes) == 0 {
 		return
 	}
+	checkstream.Acknowledge(r.growing.bytes, r.read)
 	if r.trySend() {
 		r.settle(r.growing.replies)
 		r.growing = streamMessage{bytes: r.growing.bytes[:0]}

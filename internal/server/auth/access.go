@@ -35,6 +35,8 @@ const (
 	WriteSchema
 	// Administer is whatever no other kind covers. Only a read-write key for all types has it.
 	Administer
+	// Route lets a client know the cluster's hash key. Only a key that names it has it.
+	Route
 
 	readOnly  = Write - 1
 	readWrite = Administer<<1 - 1
@@ -45,6 +47,7 @@ const (
 var callNames = map[string]Calls{
 	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "audit": Audit,
 	"read-schema": ReadSchema, "status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
+	"route": Route,
 }
 
 // String returns the name of one kind, as a key file has it.

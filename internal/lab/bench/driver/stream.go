@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,7 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 	if e.Failover {
 		seed = e.askable(e.target.In(seed.Region))[0]
 	}
-	c, err := client.New(client.Config{Endpoints: []string{seed.Addr}, Key: e.target.Key, DialOptions: e.node.Options})
+	c, err := client.New(client.Config{Endpoints: []string{seed.Addr}, Key: e.target.Key, RoutingKey: e.target.RoutingKey, DialOptions: e.node.Options})
 	if err != nil {
 		return nil, err
 	}
@@ -35,7 +36,8 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 	for _, arguments := range e.contexts {
 		s.contexts = append(s.contexts, arguments.AsMap())
 	}
-	if _, err := c.Check(ctx, s.check(&call{})); err != nil {
+	_, err = c.Check(ctx, s.check(&call{}))
+	if err := cmp.Or(err, c.RoutingKeyRefusal()); err != nil {
 		c.Close()
 		return nil, err
 	}

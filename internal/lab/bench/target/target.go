@@ -42,8 +42,8 @@ func (n *Node) Conn() *grpc.ClientConn { return n.conn }
 // Target is a set of nodes that serve the same data.
 type Target struct {
 	Nodes []*Node
-	// Key is the client key.
-	Key string
+	// Key is the client key, and RoutingKey the Go client's routing key, if it has one.
+	Key, RoutingKey string
 
 	turn atomic.Uint64
 }

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"context"
@@ -37,7 +37,7 @@ var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema"}
 //
 // A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.
 // So once one try is in doubt, only a token settles the write.
-func (c *Client) write(ctx context.Context, request any, send func(context.Context, *grpc.ClientConn) error) error {
+func (r *Router) write(ctx context.Context, request any, send func(context.Context, *grpc.ClientConn) error) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}
@@ -45,7 +45,7 @@ func (c *Client) write(ctx context.Context, request any, send func(context.Conte
 	var doubter *link // that had the last try which may have been saved
 	began := time.Now()
 	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
-		l, err := c.holdLink(ctx, tries)
+		l, err := r.holdLink(ctx, tries)
 		if tries > 0 && lapsed(began) || err == nil && doubter != nil && l.cluster != doubter.cluster { // Another cluster lacks the key.
 			if err == nil {
 				l.release()

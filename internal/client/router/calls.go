@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -36,26 +35,34 @@ var repeatable = []string{
 
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
-func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	send := func(ctx context.Context, conn *grpc.ClientConn) error {
-		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), c.key())...)
-	}
-	if deleted, ok := reply.(*v1.DeleteRelationshipsResponse); ok {
-		return inRound(ctx, deleted, func(ctx context.Context) error { return c.write(ctx, request, send) })
-	}
+func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	if slices.Contains(keyed, path.Base(method)) {
-		return c.write(ctx, request, send)
+		return r.write(ctx, request, r.sender(method, request, reply, options))
 	}
+	return r.Relay(ctx, method, request, reply, options...)
+}
+
+func (r *Router) sender(method string, request, reply any, options []grpc.CallOption) func(context.Context, *grpc.ClientConn) error {
+	return func(ctx context.Context, conn *grpc.ClientConn) error {
+		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), r.key)...)
+	}
+}
+
+// Relay is Invoke for a caller that has its own way of retrying. It repeats a write only if that has certainly changed nothing.
+func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	send := r.sender(method, request, reply, options)
 	onlyReads, grace := slices.Contains(repeatable, path.Base(method)), callTimeout
 	if onlyReads {
 		grace = 0
 	}
 	for refusals := 0; ; refusals++ {
-		l, err := c.holdLink(ctx, refusals)
+		l, err := r.holdLink(ctx, refusals)
 		if err != nil {
 			return err
 		}
-		if err := l.try(ctx, grace, uploadGrace(request, refusals), send); !onlyReads || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
+		err = l.try(ctx, grace, uploadGrace(request, refusals), send)
+		harmless := onlyReads || checkstream.Outdated(err)
+		if !harmless || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
 			return err
 		}
 	}
@@ -90,9 +97,10 @@ func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(c
 	return l.failure(ctx, send(try, l.conn))
 }
 
-// tie keeps a call from reaching another cluster than the link's. gRPC may connect again, and a proxy may choose for each call.
+// tie keeps a call from reaching another cluster than the link's, or a node whose clock has stood still.
+// gRPC may connect again, and a proxy may choose for each call.
 func (l *link) tie(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, checkstream.HistoryHeader, l.history)
+	return metadata.AppendToOutgoingContext(ctx, checkstream.HistoryHeader, l.history, checkstream.ClockHeader, l.clockAt(time.Now()).String())
 }
 
 // failure returns the error of a standard call as its caller should see it, who has CANCELLED only by its own doing.
@@ -101,23 +109,23 @@ func (l *link) failure(ctx context.Context, err error) error {
 	if checkstream.Outdated(err) {
 		l.cancel(err)
 	}
-	if status.Code(err) == codes.Canceled && ctx.Err() == nil && l.node.client.ctx.Err() == nil {
+	if status.Code(err) == codes.Canceled && ctx.Err() == nil && l.node.router.ctx.Err() == nil {
 		return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 	}
 	return err
 }
 
 // holdLink waits for a link that is up. The caller must release it.
-func (c *Client) holdLink(ctx context.Context, refusals int) (*link, error) {
-	for expires := time.Now().Add(checkTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
-		for l := range c.routes.Load().preferred(rand.IntN(1<<20), refusals) {
+func (r *Router) holdLink(ctx context.Context, refusals int) (*link, error) {
+	for expires := time.Now().Add(CheckTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
+		for l := range r.routes.Load().preferred(rand.IntN(1<<20), refusals) {
 			if l.hold() {
 				return l, nil
 			}
 		}
-		if err := c.hopeless(expires); err != nil {
+		if err := r.hopeless(expires); err != nil {
 			return nil, err
 		}
 	}
-	return nil, c.gaveUp(ctx.Err())
+	return nil, r.Explain(ctx.Err())
 }

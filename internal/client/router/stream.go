@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"context"
@@ -11,11 +11,9 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 )
 
-// NewStream starts a standard streaming call on a node that is up. One with a single request, which only reads, is
-// tried elsewhere if it is refused or its node goes down before it has begun to answer. So CloseSend waits for that.
-// If it fails later, resume it from its last cursor.
-func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	s := &stream{client: c, ctx: ctx, desc: desc, method: method, options: options}
+// NewStream starts a standard streaming call, as the Go client's method of that name describes.
+func (r *Router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	s := &stream{router: r, ctx: ctx, desc: desc, method: method, options: options}
 	if err := s.open(); err != nil {
 		return nil, err
 	}
@@ -24,7 +22,7 @@ func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 
 // stream is a standard streaming call, across its tries.
 type stream struct {
-	client  *Client
+	router  *Router
 	ctx     context.Context
 	desc    *grpc.StreamDesc
 	method  string
@@ -43,7 +41,7 @@ type stream struct {
 // open begins another try.
 func (s *stream) open() error {
 	for {
-		l, err := s.client.holdLink(s.ctx, s.tries)
+		l, err := s.router.holdLink(s.ctx, s.tries)
 		if err != nil {
 			return err
 		}
@@ -55,7 +53,7 @@ func (s *stream) open() error {
 		s.link, s.cancel = l, cancel
 		s.tries++
 		err = s.watched(func() error {
-			options := append(slices.Clip(s.options), s.client.key(), grpc.OnFinish(func(error) { finish() }))
+			options := append(slices.Clip(s.options), s.router.key, grpc.OnFinish(func(error) { finish() }))
 			opened, err := l.conn.NewStream(try, s.desc, s.method, options...)
 			if err == nil {
 				s.ClientStream = opened

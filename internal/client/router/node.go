@@ -1,12 +1,10 @@
-package client
+package router
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -22,7 +20,7 @@ const (
 // node keeps a link open to one address. It is up from the node's greeting until the link ends,
 // as it does when the node stops, stalls or cannot prove itself fresh.
 type node struct {
-	client *Client
+	router *Router
 	addr   string
 	// endpoint is set if the caller gave the address.
 	endpoint bool
@@ -55,7 +53,7 @@ func (n *node) run(ctx context.Context) {
 		l, err := n.connect(ctx)
 		if err == nil {
 			wait = minRedial
-			n.client.trouble.Store(nil)
+			n.router.outage.noteTrouble(n.addr, nil)
 			n.replace(l)
 			select {
 			case <-l.ctx.Done():
@@ -66,8 +64,7 @@ func (n *node) run(ctx context.Context) {
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			trouble := status.Errorf(status.Code(err), "%s: %s", n.addr, status.Convert(err).Message())
-			n.client.trouble.Store(&trouble)
+			n.router.outage.noteTrouble(n.addr, err)
 		}
 		pause.For(ctx, wait)
 	}

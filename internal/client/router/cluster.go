@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"cmp"
@@ -9,34 +9,35 @@ import (
 
 var errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
 
-// admit keeps all of a client's links in one history. The caller holds c.mu.
+// admit keeps all of a client's links in one history. The caller holds r.mu.
 //
 // The client moves to another when an address that it has used answers for that one, as after a restore or a cold
 // start, and nothing with as good a claim still answers for the old. Then it closes all that it had with the old.
-func (c *Client) admit(l *link) error {
-	d := &c.directory
+func (r *Router) admit(l *link) error {
+	d := &r.directory
 	if d.history != "" && d.history != l.history {
-		if !c.mayFollow(l) {
+		if !r.mayFollow(l) {
 			return errOtherCluster
 		}
-		for old := range c.links {
+		for old := range r.links {
 			old.sever(errOtherCluster)
 		}
-		for _, n := range c.nodes {
+		for _, n := range r.nodes {
 			n.region = ""
 		}
 		*d = newDirectory()
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
-	c.links[l], l.node.admitted = struct{}{}, true
+	d.hasher, d.routingRefusal = cmp.Or(l.hasher, d.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
+	r.links[l], l.node.admitted = struct{}{}, true
 	return nil
 }
 
 // mayFollow lets only an endpoint lead to another cluster: a node's old address may have been given to anyone.
-func (c *Client) mayFollow(l *link) bool {
+func (r *Router) mayFollow(l *link) bool {
 	n := l.node
-	may := n.admitted && (n.endpoint || l.cluster == c.directory.cluster)
-	for other := range c.links {
+	may := n.admitted && (n.endpoint || l.cluster == r.directory.cluster)
+	for other := range r.links {
 		if other.node != n && other.ctx.Err() == nil && (other.node.endpoint || !n.endpoint) {
 			may = false
 			pause.Wake(other.queued) // If its own history has moved on, a ping makes the node say so.
@@ -45,8 +46,8 @@ func (c *Client) mayFollow(l *link) bool {
 	return may
 }
 
-func (c *Client) forget(l *link) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	delete(c.links, l)
+func (r *Router) forget(l *link) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.links, l)
 }

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"slices"
@@ -8,17 +8,17 @@ import (
 )
 
 // noteAnswer times a check that a node has answered, and compares the nodes if that is due.
-func (n *node) noteAnswer(k *call, now time.Time) {
-	if k.query.FullyConsistent {
+func (n *node) noteAnswer(k *Check, now time.Time) {
+	if k.Query.FullyConsistent {
 		return // It takes as long as the log does.
 	}
 	timely := n.noteWait(now.Sub(k.sent))
-	c := n.client
-	last := c.comparedAt.Load()
-	if now.Sub(*last) >= speedPeriod && c.comparedAt.CompareAndSwap(last, new(now)) {
-		for _, slow := range c.findSlowNodes() {
+	r := n.router
+	last := r.comparedAt.Load()
+	if now.Sub(*last) >= speedPeriod && r.comparedAt.CompareAndSwap(last, new(now)) {
+		for _, slow := range r.findSlowNodes() {
 			if timely {
-				slow.audition(k.query, now)
+				slow.audition(k.Query, now)
 			}
 		}
 	}
@@ -32,10 +32,10 @@ func (n *node) noteWait(took time.Duration) bool {
 }
 
 // findSlowNodes ends a period for the nodes at home. Those elsewhere are slower only because they are far.
-func (c *Client) findSlowNodes() (slow []*node) {
-	c.mu.Lock() // So that only one goroutine holds several nodes' locks.
-	defer c.mu.Unlock()
-	routes := c.routes.Load()
+func (r *Router) findSlowNodes() (slow []*node) {
+	r.mu.Lock() // So that only one goroutine holds several nodes' locks.
+	defer r.mu.Unlock()
+	routes := r.routes.Load()
 	nodes := slices.Concat(routes.usual, routes.spares)
 	speeds := make([]*speed, len(nodes))
 	for i, n := range nodes {
@@ -55,11 +55,12 @@ func (c *Client) findSlowNodes() (slow []*node) {
 
 // audition sends a slow node the copy of a check that has been answered, so that it can prove itself at no caller's expense.
 func (n *node) audition(query checkstream.Query, now time.Time) {
-	c := n.client
-	k := &call{ctx: c.ctx, query: query, sent: now, expires: now.Add(checkTimeout), refusals: maxRefusals, done: func(Result, error) {}}
-	k.query.WantsSlot = false
-	c.inFlight.Add(1)
-	if l := n.up(); l == nil || !l.enqueue(k) {
-		c.finish(k, Result{}, errStalled)
+	query.WantsSlot = false
+	if l := n.up(); l != nil {
+		l.enqueue(&Check{Query: query, Expires: now.Add(CheckTimeout), Receiver: nobody{}, extra: true}, nil)
 	}
 }
+
+type nobody struct{}
+
+func (nobody) Checked(*checkstream.Reply, error) {}

@@ -1,4 +1,4 @@
-package client
+package router
 
 import (
 	"cmp"
@@ -21,13 +21,12 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
@@ -35,29 +34,40 @@ const (
 	// A connection that is silent for deadTime is pinged, and closed after as long again. That is what ends
 	// the standard streams of a node that has frozen, which a short stall must not.
 	deadTime = 10 * time.Second
+	// A node may have been frozen, clock and all, for as long as the client has had no link to it. So it must catch up with
+	// the log before it greets. Only in a client's first startTime is it spared that trip, if it greets within as long again.
+	startTime = time.Second
 )
 
 // greeting is what a node says of itself as a link begins.
 type greeting struct {
 	cluster, history, secret string
-	stopping                 bool
+	stopping, level2         bool
+	// hasher has only the cluster's hash key set. If it is nil, routingRefusal may say why.
+	hasher         *ident.Cluster
+	routingRefusal string
+	// clock is what the node's own showed before the time greeted.
+	clock checkstream.Clock
 	// logTime is what the log's clock showed at about the time greeted. It is zero if the node did not say.
 	logTime tuple.Time
 	greeted time.Time
 }
 
+// clockAt returns the least that the node's clock should show at a time.
+func (g *greeting) clockAt(now time.Time) checkstream.Clock { return g.clock.Add(now.Sub(g.greeted)) }
+
 // connect returns a link that has been greeted. Each has a new connection, so that a balancer chooses afresh.
 func (n *node) connect(ctx context.Context) (*link, error) {
-	c, l := n.client, newLink(n)
+	r, l := n.router, newLink(n)
 	var err error
-	if l.conn, err = c.dial(n.addr, &l.received); err != nil {
+	if l.conn, err = r.group.dial(n.addr, &l.received); err != nil {
 		l.sever(err)
 		return nil, err
 	}
-	c.running.Go(func() {
+	r.running.Go(func() {
 		<-l.life.Done()
 		_ = l.conn.Close()
-		c.forget(l)
+		r.forget(l)
 	})
 	defer time.AfterFunc(greetTimeout, func() { l.sever(errStalled) }).Stop()
 	defer context.AfterFunc(ctx, func() { l.sever(errReplaced) })()
@@ -68,9 +78,10 @@ func (n *node) connect(ctx context.Context) (*link, error) {
 		return nil, context.Cause(l.life)
 	}
 	l.measure(time.Since(start))
-	c.running.Go(func() { l.keepSending(stream) })
-	c.running.Go(func() { l.keepReceiving(stream) })
-	c.running.Go(l.awaitGoAway)
+	r.outage.addLinks(1)
+	r.running.Go(func() { l.keepSending(stream) })
+	r.running.Go(func() { l.keepReceiving(stream) })
+	r.running.Go(l.awaitGoAway)
 	return l, nil
 }
 
@@ -86,38 +97,60 @@ func (l *link) awaitGoAway() {
 }
 
 func (l *link) greet() (grpc.ClientStream, error) {
-	c := l.node.client
-	if !l.node.endpoint && !c.verifies(l.node.addr) {
+	r := l.node.router
+	if !l.node.endpoint && !r.group.verifies(l.node.addr) {
 		if err := l.challenge(); err != nil {
 			return nil, err
 		}
 	}
-	stream, err := l.conn.NewStream(metadata.AppendToOutgoingContext(l.ctx, checkstream.StoppingHeader, "1"), streamDesc, checkstream.Method, c.key())
+	starting := time.Since(r.group.started) < startTime
+	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(!starting)), streamDesc, checkstream.Method, r.key)
 	if err != nil {
 		return nil, err
 	}
-	var message wrapperspb.BytesValue
-	if err := stream.RecvMsg(&message); err != nil {
+	message, err := receive(stream)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if len(message.GetValue()) == 0 || message.GetValue()[0] != checkstream.DirectoryFollows {
+	case message.Directory == nil:
 		return nil, checkstream.ErrMalformed
-	}
-	said, err := checkstream.ReadDirectory(message.GetValue()[1:])
-	if err != nil {
-		return nil, err
+	case starting && time.Since(r.group.started) > 2*startTime:
+		return nil, errStalled
 	}
 	header, err := stream.Header()
 	if err != nil {
 		return nil, err
 	}
+	l.greeting = greetingOf(header, message.Directory.Cluster)
+	return stream, r.learn(l, message.Directory)
+}
+
+// offer returns the headers with which a stream is opened.
+func (g *Group) offer(catchUp bool) metadata.MD {
+	md := metadata.Pairs(checkstream.StoppingHeader, "1", checkstream.LevelHeader, "2")
+	if catchUp {
+		md.Set(checkstream.CatchUpHeader, "1")
+	}
+	if g.config.RoutingKey != "" {
+		md.Set(checkstream.RoutingKeyHeader, g.config.RoutingKey)
+	}
+	return md
+}
+
+func greetingOf(header metadata.MD, cluster string) greeting {
 	logTime, _ := strconv.ParseInt(valueOf(header, checkstream.TimeHeader), 10, 64)
-	l.greeting = greeting{
-		cluster: said.Cluster, history: cmp.Or(valueOf(header, checkstream.HistoryHeader), checkstream.History(said.Cluster, 0)),
-		secret: valueOf(header, checkstream.SecretHeader), stopping: valueOf(header, checkstream.StoppingHeader) != "",
+	g := greeting{
+		cluster: cluster, history: cmp.Or(valueOf(header, checkstream.HistoryHeader), checkstream.History(cluster, 0)),
+		secret: valueOf(header, checkstream.SecretHeader), routingRefusal: valueOf(header, checkstream.RoutingRefusalHeader),
+		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
+		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
 		logTime: tuple.Time(logTime), greeted: time.Now(),
 	}
-	return stream, c.learn(l, said)
+	var hasher ident.Cluster
+	if copy(hasher.HashKey[:], valueOf(header, checkstream.HashKeyHeader)) == len(hasher.HashKey) {
+		g.hasher = &hasher
+	}
+	return g
 }
 
 func valueOf(header metadata.MD, name string) string { return strings.Join(header.Get(name), ",") }
@@ -125,14 +158,14 @@ func valueOf(header metadata.MD, name string) string { return strings.Join(heade
 // challenge makes whoever is at an address that the caller never gave show that it is the cluster's node there,
 // before it sees the key. From this machine, the address may well name something else.
 func (l *link) challenge() error {
-	c, challenge := l.node.client, rand.Text()
+	r, challenge := l.node.router, rand.Text()
 	header, err := l.askHealth(metadata.AppendToOutgoingContext(l.ctx, checkstream.ChallengeHeader, challenge))
 	if err != nil {
 		return fault.Unavailable("%v", err) // Its code is not the cluster's verdict on the key.
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d, history := &c.directory, valueOf(header, checkstream.HistoryHeader)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	d, history := &r.directory, valueOf(header, checkstream.HistoryHeader)
 	proof := checkstream.Proof(d.secret, challenge, history, l.node.addr)
 	if d.secret == "" || !hmac.Equal([]byte(proof), []byte(valueOf(header, checkstream.ProofHeader))) || history != d.history && !l.node.admitted {
 		return fault.Unavailable("it has not shown that it is this cluster's node, so it was not sent the key")
@@ -154,21 +187,19 @@ func (l *link) askHealth(ctx context.Context) (metadata.MD, error) {
 	return stream.Header()
 }
 
-func (c *Client) key() grpc.CallOption { return grpc.PerRPCCredentials(wire.Bearer(c.config.Key)) }
-
-func (c *Client) isPlaintext(addr string) bool {
-	return c.config.Plaintext || c.config.TLS == nil && isLoopback(addr)
+func (g *Group) isPlaintext(addr string) bool {
+	return g.config.Plaintext || g.config.TLS == nil && isLoopback(addr)
 }
 
 // verifies reports whether TLS vouches for whoever answers at an address.
-func (c *Client) verifies(addr string) bool {
-	return !c.isPlaintext(addr) && (c.config.TLS == nil || !c.config.TLS.InsecureSkipVerify)
+func (g *Group) verifies(addr string) bool {
+	return !g.isPlaintext(addr) && (g.config.TLS == nil || !g.config.TLS.InsecureSkipVerify)
 }
 
 // dial returns a connection that adds the bytes it receives to a count.
-func (c *Client) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, error) {
-	transport := credentials.NewTLS(c.config.TLS)
-	if c.isPlaintext(addr) {
+func (g *Group) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, error) {
+	transport := credentials.NewTLS(g.config.TLS)
+	if g.isPlaintext(addr) {
 		transport = insecure.NewCredentials()
 	}
 	options := []grpc.DialOption{
@@ -182,7 +213,7 @@ func (c *Client) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, er
 			MinConnectTimeout: greetTimeout,
 		}),
 	}
-	return grpc.NewClient("passthrough:///"+addr, append(options, c.config.DialOptions...)...)
+	return grpc.NewClient("passthrough:///"+addr, append(options, g.config.DialOptions...)...)
 }
 
 type countingTransport struct {

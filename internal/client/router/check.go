@@ -1,0 +1,139 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+const (
+	// CheckTimeout is how long a check should be given, across all the nodes that it tries.
+	CheckTimeout = 10 * time.Second
+	// MaxCheckBytes is well above any check that a node accepts.
+	MaxCheckBytes = checkstream.BatchBytes / 2
+	// maxInFlight bounds a router's memory.
+	maxInFlight = 1 << 16
+	// maxRefusals bounds the load that retries add to an overloaded cluster.
+	maxRefusals = 3
+)
+
+var (
+	errOverloaded = status.Error(codes.Unavailable, "the nodes that could answer are overloaded")
+	errTooMany    = status.Errorf(codes.Unavailable, "this client already has %d checks in flight", maxInFlight)
+)
+
+// Check is a check in flight. At any moment one link, timer or goroutine has it.
+type Check struct {
+	// Query's ID and WantsSlot are the router's to set.
+	Query checkstream.Query
+	// Expires is when to give up.
+	Expires time.Time
+	// Context may be nil. Its end stops further tries, but not the current one.
+	Context  context.Context
+	Receiver Receiver
+
+	target target
+	// sent is when it was given to its present node.
+	sent time.Time
+	// hedged marks both copies of a late check. No caller depends on an extra one, so it gets only one try.
+	hedged, extra bool
+}
+
+// Receiver takes the end of a check. The router does not touch the check again.
+type Receiver interface {
+	// Checked gets a node's answer, which is valid during the call, or else an error with a gRPC status. It must not block.
+	Checked(answer *checkstream.Reply, err error)
+}
+
+// Batch holds checks back until Flush, so that they leave together. It is for one goroutine.
+type Batch struct{ links []*link }
+
+// Flush lets the batch's checks go.
+func (b *Batch) Flush() {
+	for _, l := range b.links {
+		pause.Wake(l.queued)
+	}
+	clear(b.links)
+	b.links = b.links[:0]
+}
+
+// Start sends a check, as part of a batch if there is one. The receiver is called exactly once, perhaps before Start returns.
+func (r *Router) Start(k *Check, b *Batch) {
+	size := k.Query.SizeBytes() + len(k.Query.Token) + len(k.Query.Context)
+	switch inFlight := r.inFlight.Add(1); {
+	case inFlight > maxInFlight:
+		r.finish(k, nil, errTooMany)
+	case size > MaxCheckBytes: // It must fail alone, rather than end the stream that others share.
+		r.finish(k, nil, status.Errorf(codes.InvalidArgument, "the check is %d bytes, but the maximum is %d", size, MaxCheckBytes))
+	default:
+		k.target = locate(&k.Query.Key, r.routes.Load(), r.group.hints)
+		r.send(k, b)
+		if r.peak.reached(inFlight) {
+			r.hurry()
+		}
+	}
+}
+
+func (r *Router) finish(k *Check, answer *checkstream.Reply, err error) {
+	if !k.hedged && !k.extra {
+		r.inFlight.Add(-1)
+	}
+	k.Receiver.Checked(answer, err)
+}
+
+// send gives a check to the best node that is up, or keeps it until there is one.
+func (r *Router) send(k *Check, b *Batch) {
+	if k.Context != nil && k.Context.Err() != nil {
+		r.finish(k, nil, r.Explain(k.Context.Err()))
+		return
+	}
+	routes := r.routes.Load()
+	k.Query.WantsSlot = routes.sharded && !k.target.located
+	for l := routes.choose(&k.target); l != nil; l = routes.choose(&k.target) {
+		if l.progress() == overloaded {
+			r.finish(k, nil, errOverloaded)
+			return
+		}
+		if l.enqueue(k, b) {
+			return
+		}
+	}
+	if err := r.hopeless(k.Expires); err != nil {
+		r.finish(k, nil, err)
+		return
+	}
+	r.keep(k)
+}
+
+// resend gives a check that a node will not answer to another, if there is time.
+func (r *Router) resend(k *Check, from *node) {
+	if k.extra || isDecided(k) || time.Now().After(k.Expires) {
+		r.finish(k, nil, fault.Unavailable("no answer in time; the last node tried was %s", from.addr))
+		return
+	}
+	r.group.Counts.Resent.Add(1)
+	r.send(k, nil)
+}
+
+// settle ends a check with its reply, or tries elsewhere after a refusal.
+func (r *Router) settle(k *Check, from *node, reply *checkstream.Reply) {
+	if reply.HasSlot {
+		r.group.hints.put(k.target.hash, reply.Slot)
+	}
+	switch {
+	case reply.Outcome != checkstream.Failed:
+		r.finish(k, reply, nil)
+	case reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals:
+		k.target.refusals++
+		k.target.refuser = from
+		r.resend(k, from)
+	default:
+		r.finish(k, nil, &fault.Error{Code: reply.Code, Reason: reply.Reason, Message: reply.Message, Metadata: reply.Metadata})
+	}
+}

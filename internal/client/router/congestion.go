@@ -1,0 +1,73 @@
+package router
+
+import (
+	"slices"
+	"time"
+)
+
+// A node that cannot keep up reads its streams later and later, and would end by answering only checks that have
+// expired. So checks are refused here, where that costs it nothing, for as long as its queue is too long.
+//
+// A pause, a burst and a longer route make messages wait too, but only overload makes the wait go on growing.
+const (
+	// maxQueueTime, beyond the node's distance, is how long a message may wait to be read.
+	maxQueueTime = 50 * time.Millisecond
+	// An episode of long waits is judged by their growth after its first settleTime. It ends with a break of episodeGap,
+	// and is judged afresh after maxEpisode.
+	settleTime = 250 * time.Millisecond
+	episodeGap = 500 * time.Millisecond
+	maxEpisode = 10 * time.Second
+)
+
+// progress says how well a node is reading a link's messages.
+type progress int32
+
+const (
+	keepingUp progress = iota
+	// A node that is behind is passed over for another owner.
+	behind
+	overloaded
+)
+
+// queue follows the messages that a node has yet to read. It does no I/O.
+type queue struct {
+	// unread holds the times at which they were sent, and read counts those before them as the node does.
+	unread []time.Time
+	read   uint16
+	// The latest episode's first and last long waits, and the wait at which it settled.
+	first, last time.Time
+	settled     time.Duration
+	grew        bool
+}
+
+func (q *queue) sent(now time.Time) { q.unread = append(q.unread, now) }
+
+// update takes the node's count of the messages that it has read.
+func (q *queue) update(read uint16, now time.Time, distance time.Duration) progress {
+	q.unread = slices.Delete(q.unread, 0, min(int(read-q.read), len(q.unread)))
+	q.read = read
+	if len(q.unread) == 0 {
+		return keepingUp
+	}
+	switch wait := now.Sub(q.unread[0]) - distance; {
+	case wait <= lateTime:
+		return keepingUp
+	case wait > maxQueueTime && q.hasGrown(wait, now):
+		return overloaded
+	default:
+		return behind
+	}
+}
+
+// hasGrown notes a long wait.
+func (q *queue) hasGrown(wait time.Duration, now time.Time) bool {
+	if now.Sub(q.last) >= episodeGap || now.Sub(q.first) >= maxEpisode {
+		q.first, q.grew = now, false
+	}
+	q.last = now
+	if now.Sub(q.first) < settleTime {
+		q.settled = wait
+	}
+	q.grew = q.grew || wait > q.settled+maxQueueTime
+	return q.grew
+}

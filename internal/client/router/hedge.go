@@ -1,0 +1,122 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+// A node acknowledges every message at once, so a late acknowledgement tells a node that has stalled from one with
+// slow checks. Such a node is behind. New checks then go to another owner, and those that it holds are hedged:
+// they are sent to the other owner too, and the first answer counts.
+const (
+	// lateTime, beyond the link's round trip, is how long a message may go unacknowledged.
+	lateTime = 3 * time.Millisecond
+	// confirmTime then lets a router that was itself paused read what has arrived.
+	confirmTime = time.Millisecond
+	// After a link's first maxHedges, it may hedge only one check in hedgeCost. So nodes that are all slow get little more to do.
+	hedgeCost = 8
+	maxHedges = 1024
+)
+
+func (l *link) progress() progress { return progress(l.lastProgress.Load()) }
+
+// noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
+func (l *link) noteRead(read uint16, now time.Time) {
+	l.lastProgress.Store(int32(l.queue.update(read, now, l.roundTrip)))
+	l.setAlarm(now)
+}
+
+// setAlarm times the oldest message that is unacknowledged. The caller holds l.mu.
+func (l *link) setAlarm(now time.Time) {
+	l.confirming = false
+	if len(l.queue.unread) == 0 {
+		l.alarm.Stop()
+		return
+	}
+	l.alarm.Reset(l.queue.unread[0].Sub(now) + l.roundTrip + lateTime)
+}
+
+// ring is what the alarm does.
+func (l *link) ring() {
+	r := l.node.router
+	for _, h := range l.fallBehind() {
+		if h.to.enqueue(&h.second, nil) {
+			r.group.Counts.Hedged.Add(1)
+		}
+	}
+}
+
+// fallBehind marks the node as behind, once that is confirmed, and returns hedges for the checks that have a better place to go.
+func (l *link) fallBehind() (hedges []*hedge) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue.unread) == 0 || l.ended {
+		return nil
+	}
+	if !l.confirming {
+		l.confirming = true
+		l.alarm.Reset(confirmTime)
+		return nil
+	}
+	l.lastProgress.CompareAndSwap(int32(keepingUp), int32(behind))
+	r, unhedged := l.node.router, false
+	routes := r.routes.Load()
+	for id, k := range l.pending.all() {
+		if k.hedged || k.extra || l.hedgeCredit < hedgeCost {
+			continue
+		}
+		if other := routes.atHome(&k.target); other != nil && other.progress() == keepingUp {
+			h := newHedge(r, k, other)
+			l.pending.checks[id], hedges = &h.first, append(hedges, h)
+			l.hedgeCredit -= hedgeCost
+		} else {
+			unhedged = true
+		}
+	}
+	if unhedged { // Another owner may catch up. The longer that takes, the less often it is worth looking.
+		l.alarm.Reset(max(confirmTime, time.Since(l.queue.unread[0])/4))
+	}
+	return hedges
+}
+
+// hedge stands between a caller's check and two copies of it, which are on different links.
+type hedge struct {
+	router *Router
+	// original is nil once it has been ended.
+	original      atomic.Pointer[Check]
+	first, second Check
+	// to is the second's link.
+	to *link
+}
+
+func newHedge(r *Router, k *Check, to *link) *hedge {
+	h := &hedge{router: r, first: *k, second: *k, to: to}
+	h.original.Store(k)
+	h.first.hedged, h.first.Receiver = true, h
+	h.second.hedged, h.second.extra, h.second.Receiver = true, true, answersOnly{h}
+	return h
+}
+
+// Checked ends the caller's check, unless the other copy has.
+func (h *hedge) Checked(answer *checkstream.Reply, err error) {
+	if k := h.original.Swap(nil); k != nil {
+		h.router.finish(k, answer, err)
+	}
+}
+
+// isDecided reports whether a check is the first copy of one that the second has answered.
+func isDecided(k *Check) bool {
+	h, ok := k.Receiver.(*hedge)
+	return ok && h.original.Load() == nil
+}
+
+// answersOnly keeps the failure of a second copy from failing a check that the first may yet answer.
+type answersOnly struct{ *hedge }
+
+func (a answersOnly) Checked(answer *checkstream.Reply, err error) {
+	if err == nil {
+		a.hedge.Checked(answer, nil)
+	}
+}

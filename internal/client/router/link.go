@@ -1,0 +1,215 @@
+package router
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+const (
+	// stallTime, plus the link's round trip, is how long a node may leave both checks and pings unanswered.
+	stallTime     = 250 * time.Millisecond
+	watchInterval = 50 * time.Millisecond
+	// flowBytes in one watch show that the answer to a ping may only be queued behind others.
+	// A proxy in front of a frozen node sends less.
+	flowBytes = 1 << 10
+	// idlePing is well within the time after which a node ends an idle stream.
+	idlePing = 10 * time.Second
+)
+
+var (
+	streamDesc  = &grpc.StreamDesc{StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true}
+	errStalled  = status.Error(codes.Unavailable, "the node has stopped answering")
+	errReplaced = status.Error(codes.Unavailable, "the client has stopped using this connection")
+)
+
+// link is one connection to a node, and the check stream on it. When the stream ends, the checks that it holds go to
+// other nodes. The connection stays for as long as standard calls use it.
+type link struct {
+	node *node
+	conn *grpc.ClientConn
+	greeting
+	// life is the connection's, and ctx the stream's, which is no longer.
+	life, ctx     context.Context
+	sever, cancel context.CancelCauseFunc
+	// queued wakes the sender, hurried has it send at once, and renew asks for another link to the same address.
+	queued, hurried, renew chan struct{}
+	// received counts the connection's bytes since the last watch.
+	received atomic.Int64
+	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
+	held, lastProgress atomic.Int32
+
+	mu       sync.Mutex // guards the fields below
+	ended    bool
+	pending  pending
+	unsent   outbox
+	standard int
+	// holders counts the stream and the standard calls. At zero the connection is closed.
+	holders  int
+	watching bool
+	// roundTrip is this link's own, since the way to the node may have become longer than it once was.
+	roundTrip time.Duration
+	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
+	silence time.Duration
+	// answered, unless it is nil, is closed by the node's next message.
+	answered chan struct{}
+	queue    queue
+	// alarm rings when a message is late, and again, with confirming set, a little later.
+	alarm      *time.Timer
+	confirming bool
+	// hedgeCredit grows by one for each check that is sent.
+	hedgeCredit int
+}
+
+func newLink(n *node) *link {
+	l := &link{node: n, holders: 1, hedgeCredit: maxHedges * hedgeCost}
+	l.alarm = time.AfterFunc(time.Hour, l.ring)
+	l.alarm.Stop()
+	l.queued, l.hurried, l.renew = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
+	l.life, l.sever = context.WithCancelCause(n.router.ctx)
+	l.ctx, l.cancel = context.WithCancelCause(l.life)
+	return l
+}
+
+// hold keeps the connection open until release, unless it is too late for that.
+func (l *link) hold() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.holders == 0 {
+		return false
+	}
+	l.holders++
+	return true
+}
+
+func (l *link) release() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holders--
+	if l.holders == 0 {
+		l.sever(errReplaced)
+	}
+}
+
+// measure notes a time that is no shorter than a round trip.
+func (l *link) measure(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	took = max(took, 1)
+	if l.roundTrip == 0 || took < l.roundTrip {
+		l.roundTrip = took
+	}
+	if shortest := l.node.distance.Load(); shortest == 0 || int64(took) < shortest {
+		l.node.distance.Store(int64(took))
+	}
+}
+
+// end gives the link's checks to other links.
+func (l *link) end() {
+	defer l.release()
+	l.node.router.outage.addLinks(-1)
+	l.mu.Lock()
+	l.ended = true
+	l.alarm.Stop()
+	l.mu.Unlock()
+	l.resend(func(*Check) bool { return true })
+}
+
+// resend takes some checks off the link. Those that have expired fail.
+func (l *link) resend(leaves func(*Check) bool) {
+	l.mu.Lock()
+	leaving := l.pending.take(leaves)
+	l.mu.Unlock()
+	l.held.Add(-int32(len(leaving)))
+	for _, k := range leaving {
+		l.node.router.resend(k, l.node)
+	}
+}
+
+// addStandard counts standard calls to the node, so that it is watched while it has any.
+func (l *link) addStandard(delta int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.standard += delta
+	l.startWatching()
+}
+
+func (l *link) startWatching() {
+	if !l.watching {
+		l.watching, l.silence = true, 0
+		l.received.Store(0)
+		time.AfterFunc(watchInterval, l.watch)
+	}
+}
+
+// ping reports whether the node is heard from before the link or the context ends.
+func (l *link) ping(ctx context.Context) bool {
+	l.mu.Lock()
+	if l.answered == nil {
+		l.answered = make(chan struct{})
+	}
+	answered := l.answered
+	l.mu.Unlock()
+	pause.Wake(l.queued)
+	select {
+	case <-answered:
+		return true
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// watch runs while the node owes anything. A ping tells a node that is gone from one with slow checks.
+func (l *link) watch() {
+	now := time.Now()
+	l.resend(func(k *Check) bool { return now.After(k.Expires) })
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	owed := int(l.held.Load()) + l.standard + len(l.queue.unread)
+	l.watching = owed > 0 && l.ctx.Err() == nil
+	if !l.watching {
+		return
+	}
+	time.AfterFunc(watchInterval, l.watch)
+	l.silence += watchInterval
+	if l.received.Swap(0) >= flowBytes {
+		l.silence = 0
+	}
+	switch {
+	case l.silence > stallTime+l.roundTrip:
+		l.node.noteWait(l.silence)
+		l.stalled()
+	case l.silence > 2*watchInterval+l.roundTrip:
+		pause.Wake(l.queued)
+		l.node.router.pingAll()
+	case l.silence > watchInterval:
+		pause.Wake(l.queued)
+	}
+}
+
+// pingAll is for when a node is silent. Its whole region may be gone, and the rest should not be found out one after another.
+func (r *Router) pingAll() {
+	for l := range r.routes.Load().preferred(0, 0) {
+		pause.Wake(l.queued)
+	}
+}
+
+// stalled asks for a new link, and ends this one as soon as there is any other. Until then it may yet answer.
+func (l *link) stalled() {
+	pause.Wake(l.renew)
+	for other := range l.node.router.routes.Load().preferred(0, 0) {
+		if other != l {
+			l.cancel(errStalled)
+			return
+		}
+	}
+}

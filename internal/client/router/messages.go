@@ -1,0 +1,176 @@
+package router
+
+import (
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+// outbox holds the queries that a link has yet to send.
+type outbox struct {
+	// batches are the queries of one message each. The last may still grow.
+	batches [][]byte
+	checks  int
+	// begun is when the last batch was.
+	begun time.Time
+	// spare is the room of a batch that has been sent.
+	spare []byte
+}
+
+// enqueue reports whether the link has taken the check.
+func (l *link) enqueue(k *Check, b *Batch) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ended {
+		return false
+	}
+	out := &l.unsent
+	if len(out.batches) == 0 || len(out.batches[len(out.batches)-1]) >= checkstream.BatchBytes {
+		out.batches, out.spare, out.begun = append(out.batches, out.spare[:0]), nil, time.Now()
+		l.startWatching()
+		if b != nil {
+			b.links = append(b.links, l)
+		} else {
+			pause.Wake(l.queued)
+		}
+	}
+	k.Query.ID, k.sent = l.pending.add(k), out.begun
+	l.held.Add(1)
+	last := &out.batches[len(out.batches)-1]
+	*last = checkstream.AppendQuery(*last, &k.Query)
+	out.checks++
+	return true
+}
+
+func (l *link) keepSending(stream grpc.ClientStream) {
+	r, timer, pace := l.node.router, time.NewTimer(idlePing), pacer{due: time.Now()}
+	defer timer.Stop()
+	var batches [][]byte
+	for l.await(l.queued, timer, idlePing) {
+		if wait := pace.wait(time.Now()); wait > 0 && r.inFlight.Load() > fewChecks {
+			l.await(l.hurried, timer, wait)
+		}
+		var now time.Time
+		batches, now = l.takeUnsent(batches)
+		pace.sent(now)
+		for _, queries := range batches {
+			if stream.SendMsg(l.messageOf(queries, now)) != nil {
+				return // RecvMsg has the cause.
+			}
+		}
+	}
+}
+
+// messageOf makes a new message, because gRPC's interceptors and statistics may keep it.
+func (l *link) messageOf(queries []byte, now time.Time) *wrapperspb.BytesValue {
+	const clockBytes = 10
+	message := make([]byte, 0, clockBytes+len(queries))
+	if l.level2 {
+		message = checkstream.AppendClock(message, l.clockAt(now))
+	}
+	return wrapperspb.Bytes(append(message, queries...))
+}
+
+// takeUnsent returns the batches to send, in exchange for the last ones, and a time after all their checks began.
+// If there are none, it returns an empty one, which is a ping.
+func (l *link) takeUnsent(sent [][]byte) (batches [][]byte, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	select {
+	case <-l.queued: // It was for these.
+	default:
+	}
+	batches, now = l.unsent.batches, time.Now()
+	counts := &l.node.router.group.Counts
+	counts.Checks.Add(uint64(l.unsent.checks))
+	counts.Messages.Add(uint64(len(batches)))
+	l.hedgeCredit = min(l.hedgeCredit+l.unsent.checks, maxHedges*hedgeCost)
+	l.unsent = outbox{batches: sent[:0]}
+	if len(sent) > 0 {
+		l.unsent.spare = sent[0]
+	}
+	clear(sent)
+	if len(batches) == 0 {
+		batches = append(batches, nil)
+	}
+	for _, queries := range batches {
+		counts.Bytes.Add(uint64(len(queries)))
+		if l.level2 {
+			l.queue.sent(now)
+		}
+	}
+	if len(l.queue.unread) == len(batches) {
+		l.setAlarm(now)
+		l.startWatching()
+	}
+	return batches, now
+}
+
+// await waits for a signal or a time, and reports whether the link still stands.
+func (l *link) await(wake chan struct{}, timer *time.Timer, limit time.Duration) bool {
+	timer.Reset(limit)
+	select {
+	case <-wake:
+	case <-timer.C:
+	case <-l.ctx.Done():
+		return false
+	}
+	return true
+}
+
+func (l *link) keepReceiving(stream grpc.ClientStream) {
+	defer l.end()
+	pause.Wake(l.queued) // A ping measures the round trip better than the greeting did.
+	message, err := receive(stream)
+	if err == nil {
+		l.measure(time.Since(l.greeted))
+	}
+	for ; err == nil; message, err = receive(stream) {
+		if err = l.take(message); err != nil {
+			break
+		}
+	}
+	l.cancel(err)
+}
+
+func receive(stream grpc.ClientStream) (checkstream.NodeMessage, error) {
+	var message wrapperspb.BytesValue
+	if err := stream.RecvMsg(&message); err != nil {
+		return checkstream.NodeMessage{}, err
+	}
+	return checkstream.ReadNodeMessage(message.GetValue())
+}
+
+func (l *link) take(message checkstream.NodeMessage) error {
+	now := time.Now()
+	l.mu.Lock()
+	l.silence = 0
+	if l.answered != nil {
+		close(l.answered)
+		l.answered = nil
+	}
+	if message.Directory == nil {
+		l.noteRead(message.Read, now)
+	}
+	l.mu.Unlock()
+	if message.Directory != nil {
+		return l.node.router.learn(l, message.Directory)
+	}
+	return checkstream.ReadReplies(message.Replies, func(reply *checkstream.Reply) {
+		l.mu.Lock()
+		k := l.pending.answered(reply.ID)
+		l.mu.Unlock()
+		if k == nil {
+			return
+		}
+		l.held.Add(-1)
+		if reply.Outcome != checkstream.Failed {
+			l.node.noteAnswer(k, now)
+		}
+		l.node.router.settle(k, l.node, reply)
+	})
+}

@@ -1,0 +1,147 @@
+// Package router is what the Go client and the proxy share. It finds a cluster's nodes, gathers checks into
+// messages for the nodes that own their resources, and turns to other nodes when one fails.
+//
+// A Router makes all its calls under one key, on connections of its own. It keeps no answers, and a failure is always an error.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+)
+
+// Config says how to reach a cluster. The Go client's Config describes the first five fields.
+type Config struct {
+	Endpoints   []string
+	RoutingKey  string
+	TLS         *tls.Config
+	Plaintext   bool
+	DialOptions []grpc.DialOption
+	// MaxOutage, if set, is how long after the last link went down calls still wait for another.
+	MaxOutage time.Duration
+}
+
+// Group holds what the routers of one process share.
+type Group struct {
+	Counts Counts
+
+	config  Config
+	started time.Time
+	hints   *hints
+}
+
+// Counts are a group's totals since it was made.
+type Counts struct {
+	// Checks counts each time that a check was sent. Messages and Bytes count what carried them.
+	Checks, Messages, Bytes atomic.Uint64
+	// Resent counts the checks that left a node which refused them or went down.
+	Resent atomic.Uint64
+	// Hedged counts the late checks that were sent to a second node too.
+	Hedged atomic.Uint64
+}
+
+// NewGroup judges a config. It connects to nothing.
+func NewGroup(config Config) (*Group, error) {
+	switch {
+	case len(config.Endpoints) == 0:
+		return nil, errors.New("the client needs at least one endpoint")
+	case config.Plaintext && config.TLS != nil:
+		return nil, errors.New("set either TLS or Plaintext")
+	}
+	g := &Group{config: config, started: time.Now(), hints: newHints()}
+	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
+	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return nil, errors.New("the routing key must be printable ASCII, with no spaces")
+	}
+	for _, endpoint := range config.Endpoints {
+		endpoint = strings.TrimSpace(endpoint)
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return nil, fmt.Errorf("the endpoint %q is not HOST:PORT", endpoint)
+		}
+		g.config.Endpoints = append(g.config.Endpoints, endpoint)
+	}
+	trial, err := g.dial(g.config.Endpoints[0], nil) // It judges the options, and does not connect.
+	if err != nil {
+		return nil, err
+	}
+	_ = trial.Close()
+	return g, nil
+}
+
+// Router is safe for concurrent use.
+type Router struct {
+	group *Group
+	// key sends the authorization header.
+	key      grpc.CallOption
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	routes   atomic.Pointer[routes]
+	inFlight atomic.Int32
+	peak     peak
+	outage   outage
+	// comparedAt is when the nodes' speeds were last compared.
+	comparedAt atomic.Pointer[time.Time]
+
+	mu    sync.Mutex // guards the fields below, and some of each node's
+	nodes map[string]*node
+	// links holds those that have been admitted, until their connections close.
+	links     map[*link]struct{}
+	directory directory
+}
+
+// Open returns a router that sends the given authorization header. It connects in the background.
+func (g *Group) Open(authorization string) *Router {
+	r := &Router{
+		group: g, key: grpc.PerRPCCredentials(header(authorization)),
+		nodes: map[string]*node{}, links: map[*link]struct{}{}, directory: newDirectory(),
+	}
+	r.outage.since = time.Now()
+	r.comparedAt.Store(new(time.Now()))
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reroute()
+	return r
+}
+
+// Close ends the router's connections. Calls in flight fail.
+func (r *Router) Close() {
+	r.mu.Lock()
+	r.cancel()
+	r.mu.Unlock()
+	r.running.Wait()
+}
+
+// KnowsOwners reports whether the router can work out the owner of any resource.
+func (r *Router) KnowsOwners() bool { return r.routes.Load().hasher != nil }
+
+// RoutingKeyRefusal returns a node's reason for refusing the routing key, unless some node has accepted it.
+func (r *Router) RoutingKeyRefusal() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d := &r.directory; d.hasher == nil && d.routingRefusal != "" {
+		return errors.New("the routing key is refused: " + d.routingRefusal)
+	}
+	return nil
+}
+
+// header is an authorization header as gRPC's credentials. The empty one is not sent.
+type header string
+
+func (h header) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	if h == "" {
+		return map[string]string{}, nil
+	}
+	return map[string]string{"authorization": string(h)}, nil
+}
+
+func (header) RequireTransportSecurity() bool { return false }

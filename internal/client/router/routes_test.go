@@ -1,0 +1,54 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+// unconnected returns a router that can reach no node.
+func unconnected(t *testing.T) *Router {
+	refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return nil, errors.New("no route to host") })
+	r := must.Get(NewGroup(Config{Endpoints: []string{"node0:1"}, Plaintext: true, DialOptions: []grpc.DialOption{refuse}})).Open("")
+	t.Cleanup(r.Close)
+	return r
+}
+
+// directoryOf describes a region whose cells have one node each.
+func directoryOf(nodes int, revision tuple.Revision) *checkstream.Directory {
+	var members []placement.Member
+	for i := range nodes {
+		name := fmt.Sprint("node", i)
+		members = append(members, placement.Member{Name: name, Region: "home", Cell: i + 1, API: name + ":1"})
+	}
+	return &checkstream.Directory{Node: "node0", Placement: must.Get(must.Get(placement.New(members)).Encode()), Revision: revision}
+}
+
+func TestAnOlderPlacementIsNeverAdopted(t *testing.T) {
+	r := unconnected(t)
+	current, released := newLink(r.routes.Load().far[0]), newLink(r.routes.Load().far[0])
+	current.level2 = true
+	learn := func(from *link, said *checkstream.Directory, wantNodes int) {
+		t.Helper()
+		if err := r.learn(from, said); err != nil || len(r.routes.Load().usual) != wantNodes {
+			t.Fatalf("after revision %d, it uses %d nodes: %v", said.Revision, len(r.routes.Load().usual), err)
+		}
+	}
+	learn(released, directoryOf(1, 0), 1)
+	learn(current, directoryOf(4, 40), 4)
+	learn(current, directoryOf(3, 30), 4)
+	learn(current, directoryOf(2, 20), 4)
+	learn(released, directoryOf(1, 0), 4)
+	learn(current, directoryOf(5, 50), 5)
+	current.cancel(errReplaced)
+	learn(released, directoryOf(6, 0), 6)
+}
