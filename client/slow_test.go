@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
@@ -31,6 +32,16 @@ func TestChecksLeaveASlowNodeAndReturn(t *testing.T) {
 						time.Sleep(period)
 						return stop()
 					}
+					// The victim's share depends on the cluster's random hash key.
+					shareOfAPass := func() uint64 {
+						before := victim.Answered()
+						for doc := range docs {
+							must.Get(c.Check(t.Context(), view(doc)))
+						}
+						return victim.Answered() - before
+					}
+					shareOfAPass() // It teaches the client the owners.
+					share := shareOfAPass()
 					mend := cluster.SlowLinks(from, to, slowness)
 					checkFor(10 * time.Second)
 					if longest := checkFor(10 * time.Second); longest > 50*time.Millisecond {
@@ -38,8 +49,8 @@ func TestChecksLeaveASlowNodeAndReturn(t *testing.T) {
 					}
 					mend()
 					checkFor(20 * time.Second)
-					if victim.Node.Meter.Load().ChecksPerSecond < 8 {
-						t.Errorf("the mended node has only %+v", victim.Node.Meter.Load())
+					if now := shareOfAPass(); now < share {
+						t.Errorf("the mended node has only %d of the %d documents that it had", now, share)
 					}
 				})
 			})

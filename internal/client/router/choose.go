@@ -106,7 +106,7 @@ func (t *target) nearest(count int, nodeAt func(int) *node) (best *link) {
 	var least time.Duration
 	for i := range count {
 		if l := t.linkTo(nodeAt(i)); l != nil && l.progress() != overloaded {
-			cost := time.Duration(l.node.distance.Load()) + time.Duration(l.held.Load())*loadPenalty
+			cost := l.node.roundTrip() + time.Duration(l.held.Load())*loadPenalty
 			if best == nil || cost < least {
 				best, least = l, cost
 			}

@@ -11,7 +11,7 @@ import (
 // slow checks. Such a node is behind. New checks then go to another owner, and those that it holds are hedged:
 // they are sent to the other owner too, and the first answer counts.
 const (
-	// lateTime, beyond the link's round trip, is how long a message may go unacknowledged.
+	// lateTime, beyond the node's distance, is how long a message may go unacknowledged.
 	lateTime = 3 * time.Millisecond
 	// confirmTime then lets a router that was itself paused read what has arrived.
 	confirmTime = time.Millisecond
@@ -24,7 +24,7 @@ func (l *link) progress() progress { return progress(l.lastProgress.Load()) }
 
 // noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
 func (l *link) noteRead(read uint16, now time.Time) {
-	l.lastProgress.Store(int32(l.queue.update(read, now, l.roundTrip)))
+	l.lastProgress.Store(int32(l.queue.update(read, now, l.node.roundTrip())))
 	l.setAlarm(now)
 }
 
@@ -35,7 +35,7 @@ func (l *link) setAlarm(now time.Time) {
 		l.alarm.Stop()
 		return
 	}
-	l.alarm.Reset(l.queue.unread[0].Sub(now) + l.roundTrip + lateTime)
+	l.alarm.Reset(l.queue.unread[0].Sub(now) + l.node.roundTrip() + lateTime)
 }
 
 // ring is what the alarm does.

@@ -112,6 +112,13 @@ func (l *link) measure(took time.Duration) {
 	}
 }
 
+// acceptDistance forgets that the way to the node was ever shorter than this link has found it.
+func (l *link) acceptDistance() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.node.distance.Store(int64(l.roundTrip))
+}
+
 // end gives the link's checks to other links.
 func (l *link) end() {
 	defer l.release()
@@ -189,17 +196,19 @@ func (l *link) watch() {
 		l.node.noteWait(l.silence)
 		l.stalled()
 	case l.silence > 2*watchInterval+l.roundTrip:
-		pause.Wake(l.queued)
-		l.node.router.pingAll()
-	case l.silence > watchInterval:
+		l.pingOthers()
+	}
+	if l.silence > watchInterval && len(l.queue.unread) == 0 {
 		pause.Wake(l.queued)
 	}
 }
 
-// pingAll is for when a node is silent. Its whole region may be gone, and the rest should not be found out one after another.
-func (r *Router) pingAll() {
-	for l := range r.routes.Load().preferred(0, 0) {
-		pause.Wake(l.queued)
+// pingOthers is for when a node is silent. Its whole region may be gone, and the rest should not be found out one after another.
+func (l *link) pingOthers() {
+	for other := range l.node.router.routes.Load().preferred(0, 0) {
+		if other != l {
+			pause.Wake(other.queued)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ func (n *node) up() *link {
 	return nil
 }
 
+func (n *node) roundTrip() time.Duration { return time.Duration(n.distance.Load()) }
+
 // run connects again and again until ctx ends. A link that still stands is used until the next has been greeted.
 func (n *node) run(ctx context.Context) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
@@ -60,6 +62,7 @@ func (n *node) run(ctx context.Context) {
 				err = context.Cause(l.ctx)
 			case <-l.renew:
 			case <-time.After(maxLinkAge):
+				l.acceptDistance()
 			case <-ctx.Done():
 			}
 		}

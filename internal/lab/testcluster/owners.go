@@ -12,10 +12,16 @@ func (p *Process) Owns(object tuple.Object) bool {
 func (c *Cluster) AnsweredByOwnersOf(object tuple.Object) (checks uint64) {
 	for _, p := range c.Nodes {
 		if p.Running() && p.Owns(object) {
-			for _, n := range p.Node.Meter.Totals().ByRounds {
-				checks += n
-			}
+			checks += p.Answered()
 		}
+	}
+	return checks
+}
+
+// Answered returns how many checks a running node has answered.
+func (p *Process) Answered() (checks uint64) {
+	for _, n := range p.Node.Meter.Totals().ByRounds {
+		checks += n
 	}
 	return checks
 }
