@@ -62,3 +62,27 @@ That load has no idempotency keys. On two shared cores, `pemba serve` took 300,0
 The restore took 22.6 s and gave the same rows. All 300,000 writes were then sent again under their keys, and none of the deleted rows came back.
 
 Not measured: a backup of more than a few million rows, and a restore with the full eight million inherited changes.
+
+## Measurements of the port
+
+The same script with `--rate 1000 --write-rate 20000`, on a busy machine. The six servers, the generator and the follower shared four cores, and the follower was killed between runs.
+
+| | Three runs |
+|---|---|
+| Writes saved a second | 19,984, 19,991 and 20,027 |
+| The backup's age by its metric: median | 0.79, 0.76 and 0.77 s |
+| The worst | 1.04, 1.16 and 0.99 s |
+| The follower's CPU time, for 28 s of load | 4, 4 and 7 s. The last includes a new base |
+
+The restore took 26 s, and gave the same rows. The metric counts from the node's newest record, so it leaves out the node's own lag.
+
+So one more run compared `continuous.json` with the wall clock, under 600,000 keyed writes that were offered at 20,000 a second. The worst age was 0.83 s in the 8 s before any fault.
+The follower was then killed 14 times, and five of the six servers once each. The median over the whole run was 0.52 s, and the worst 3.3 s. That includes any time in which the log committed nothing.
+An import of a million rows and a deletion of 6,000 followed. The restore was killed after 8 s, and took 19 s when it was resumed. All 600,000 writes were then sent again under their keys, and the rows were still the old cluster's.
+
+## What is left
+
+- The trail is sent before the rows, so that the code which sends rows need know nothing of it. So a continuous restore can hardly ever be replaced by another, and a resumed one sends the trail again.
+- The part of the trail that a refilled voter copies has no keys. If every voter is refilled while the follower is away, it takes a new base although the records exist.
+- The keys of writes from before the first base are not saved.
+- A gap's earlier side is left out of the restored trail.

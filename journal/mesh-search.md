@@ -33,7 +33,7 @@ Every run missed it, and every one was verified.
 
 The last took 7 s to read its skeleton of 4.8 million links, and a single node serves meanwhile.
 
-On virtual machines of their own, at 64f3464, the three runs of each are in [the manual](../docs/performance.md#one-node-in-the-third-version). `mesh` is near 10 ms at 100,000/s, where 4706286 collapsed at 5,000. Its variants are not.
+On virtual machines of their own, at 64f3464, the three runs of each are in [the runs on one machine](runs-one-machine.md#the-third-version). `mesh` is near 10 ms at 100,000/s, where 4706286 collapsed at 5,000. Its variants are not.
 The node then has 3.3 to 3.5 of its 4 cores busy, and a server that does no work takes 2.7 there. So the searches add at most 10 µs to a check on average, against `quillhouse`'s 2.5 cores, but leave no room to absorb a pause.
 We did not find what makes the slow seconds.
 

@@ -17,7 +17,7 @@ State: fixed, but for a cut that cannot be seen, for which no fix is possible. X
 
 **Cause.** The reader forgave what it could not explain, so that more forms would import.
 
-**Fix.** Whatever has two readings is refused with its cause. Most of this comes from the [unshipped work](../unshipped/added-to-import-files.md).
+**Fix.** Whatever has two readings is refused with its cause. Most of this comes from the [unshipped work](../import-files.md#what-that-missed).
 
 **A cut inside the last id.** `doc:plan#viewer@user:12345` cut after `12` is, byte for byte, the whole file `doc:plan#viewer@user:12` as an editor saves it, with no final newline. That was first thought to have no fix.
 But size tells the two apart: a failed writer leaves whole blocks, and typed files are short. A file of 4 KiB or more is now refused if its last line has no end and could be the start of another row.

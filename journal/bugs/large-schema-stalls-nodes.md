@@ -12,7 +12,7 @@ environment of its own.
 
 **Fix.** Taken tags point past their run, which gives the same tags. Moves are a sorted list. Each set may have 64 parts, and those that need more
 share four million; one that needs more still is walked, which is exact. A stored caveat is prepared when it is first evaluated.
-`journal/unshipped/large-schemas.md` weighs the options for flattening.
+`journal/large-schemas.md` weighs the options for flattening.
 
 **Tried, or ruled out.** An equal share for all sets would take the search from one large union among thousands of small ones
 (`TestALargeUnionIsSearchedAmongManySmallOnes`).

@@ -8,7 +8,7 @@ Found by earlier tests and a reading of the journal and documents.
 
 **Cause.** Each result took a whole check, and each check could pass through all the folders or groups.
 
-**Fix.** LookupResources checks only the remainder of a permission, given the operand by which it came. LookupSubjects works upward from the leaves that name a subject, and knows beforehand which leaves suffice for one that no ban names. What either leaves unknown still takes the whole check. journal/unshipped/added-to-lookups.md has the ways that were not taken.
+**Fix.** LookupResources checks only the remainder of a permission, given the operand by which it came. LookupSubjects works upward from the leaves that name a subject, and knows beforehand which leaves suffice for one that no ban names. What either leaves unknown still takes the whole check. journal/lookups.md has the ways that were not taken.
 
 **Cost.** About 450 lines that decide without the check engine, and so must agree with it. `TestTangledLookupsAgreeWithTheReference` compares them with the reference, and passed once with 12,000 seeds.
 

@@ -14,7 +14,7 @@ An epoch's 32 random bits are XORed into the cluster's name in tokens, cursors, 
 A node takes a new name only from a checkpoint that a majority confirmed, and only if the epoch began after every revision that it has been told of. Otherwise it stops. A starting node compares its disk's epochs with the log's.
 A backup lists the end of each epoch as it lists ancestors, so its format did not change.
 
-The token's layout and the place of the list come from [the design that was not shipped](../unshipped/epochs.md). The rest differs:
+The token's layout and the place of the list come from [the design that was not shipped](../epochs.md). The rest differs:
 
 - That one kept the epochs in the node's head. A write's token is made before the head has the write, so it needed conflicts at each epoch and a special case in Watch. Here the feed holds them, and it has them before it passes on any revision.
 - It checked only probes. A relay or a peer could still serve the lost history.

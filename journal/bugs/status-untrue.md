@@ -8,7 +8,7 @@ State: fixed. X42.
 
 **Cause.** Each voter was given 1.5 s, and silence was taken for death. A voter with no leader did not count as working. The meter added DEADLINE_EXCEEDED to the refusals. A call that finds no memory ends before the count of calls.
 
-**Fix.** A report waits up to 7 s for a majority, names the delay, and marks as `unknown` the silences that it cannot judge. A majority of leaderless voters that are in touch is an election. Only UNAVAILABLE is a refusal. A new alert watches `pemba_request_refusals_total`. It comes from the [unshipped work](../unshipped/added-to-status.md).
+**Fix.** A report waits up to 7 s for a majority, names the delay, and marks as `unknown` the silences that it cannot judge. A majority of leaderless voters that are in touch is an election. Only UNAVAILABLE is a refusal. A new alert watches `pemba_request_refusals_total`. It comes from the [unshipped work](../status.md#from-inside-a-region-that-lags).
 
 **Cost.** A report takes 7 s when most voters are frozen.
 

@@ -18,7 +18,7 @@ State: fixed. X4.
 
 **The fix** is one rule, stated on `audit.Undo` and in docs/audit.md: all that has happened since, outside the selection, is a decision, and contests the rows that it may have been about.
 The undo reads later imports' rows. The leader remembers deletions' filters, and an undo's write depends on all its rows, and on the lists that arrows follow. A period that can still change is applied only through the tokens that the preview prints.
-The handling of rounds, imports and arrows comes from the [unshipped work](../unshipped/added-to-audit.md).
+The handling of rounds, imports and arrows comes from the [unshipped work](../audit.md#five-ways-in-which-an-undo-gave-access-back).
 
 **Tried and dropped.** Exempting no round of a partial deletion is simplest, but an application's key makes all its writes, so those rounds could then never be undone.
 Refusing every `--apply` with a time is simpler too, but breaks commands from the released manual that can have only one meaning, so a period with one write is still applied.

@@ -11,13 +11,13 @@ A file named `added-to-NAME.md` has the lines that the work added to `journal/NA
 | `pemba proxy`, and routing by a key that tells every resource's owner | [The proxy](proxy.md), [routing](added-to-client-routing.md), [stream batches](added-to-stream-batches.md) |
 | Asking an object's owner to go on with a check, where the skeleton does not fit | [Subproblems](subproblems.md) |
 
-These entries record runs and checks of that commit as a whole: [each step beside its limit](roofline.md), [five regions](five-regions.md), [one machine](added-to-runs-one-machine.md), [`mesh`](added-to-mesh-search.md), [fault tests](added-to-fault-tests.md) and [changed tests](test-changes.md).
+These entries record runs and checks of that commit as a whole: [each step beside its limit](roofline.md), [five regions](five-regions.md), [fault tests](added-to-fault-tests.md) and [changed tests](test-changes.md).
 
 ## What has been brought over
 
 An entry moves to `journal/` when its code is ported. That has happened to [the port's loop](../event-loop.md), [batches of checks](../batches.md), [the skeleton's tracks](../skeleton-tracks.md), [the governor](../governor.md),
 [the dispatcher of rounds](../rounds.md), [the history's files](../history-files.md), [cheaper merges](../merge-cost.md), [the backup that follows the log](../continuous-backup.md), [batches of writes](../write-batches.md) and [their door](../write-door.md).
 
-The entries on [epochs](epochs.md), [large schemas](large-schemas.md), [undo](added-to-audit.md), [balancers](added-to-balancers.md), [import files](added-to-import-files.md), [lookups](added-to-lookups.md) and [status](added-to-status.md)
+The entries on [epochs](../epochs.md), [large schemas](../large-schemas.md), [undo](../audit.md), [balancers](added-to-balancers.md), [import files](../import-files.md), [lookups](../lookups.md) and [status](../status.md)
 concern faults that the product has since addressed, in part by other means.
 Where a fix was brought over from it, the bug's file in [../bugs](../bugs) says so.

@@ -97,8 +97,8 @@ adding 20,000 definitions to those took 0.31, 0.25 and 0.25 s, and removing them
 Two of the runs then took 60 s more to end. The same steps had completed, with no wrong answer, on 200,000 and on a million relationships.
 
 **The node stalls.** We repeated the steps at 5 million on one core, and some 25 s after the schema was put back the node still used that whole core. A dump of its stacks showed a check inside `subproblem.ShapesOf`.
-That gathers, for each permission of an inner type, all that it refers to, and looks for repeats one by one, so the chain costs N³. It is the fault that [large-schemas.md](large-schemas.md) removed from the skeleton,
-in code that its benchmark does not reach. Each check that needs the shapes computes them until one has finished. We infer that on four cores such checks took every worker. It was [mended](large-schemas.md#the-sixth-step-which-only-a-whole-node-showed) at 526c143.
+That gathers, for each permission of an inner type, all that it refers to, and looks for repeats one by one, so the chain costs N³. It is the fault that [large-schemas.md](../large-schemas.md) removed from the skeleton,
+in code that its benchmark does not reach. Each check that needs the shapes computes them until one has finished. We infer that on four cores such checks took every worker. It was [mended](../large-schemas.md#the-sixth-step-which-only-a-whole-node-showed) at 526c143.
 
 ## Switches that are off by default
 

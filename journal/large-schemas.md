@@ -1,5 +1,7 @@
 # Preparing a large schema
 
+This entry describes the code in commit 3be771b, and its figures are of that code. [The bug's file](bugs/large-schema-stalls-nodes.md) says what the product took from it.
+
 ## The problem
 
 Every node compiles a new schema before it applies the next record, so that time stalls the log. With `pN = pN-1 + parent->pN`, 2,000 permissions

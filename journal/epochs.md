@@ -1,5 +1,7 @@
 # Tokens that name their history
 
+This entry describes the code in commit 3be771b, and its figures are of that code. [The bug's file](bugs/reused-revisions.md) says what the product took from it.
+
 ## The problem
 
 Copy the directory of `pemba serve`, revoke (token T), put the copy back, and write a few times. A check with T allowed, because T was only a revision, and the revision had been given out again.
