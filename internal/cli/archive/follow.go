@@ -134,8 +134,12 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 
 // start takes the first base. It reports a wrong endpoint or key at once, and outlasts any later failure, or the lack of a schema.
 func (f *Follower) start(ctx context.Context, w *changesWriter) error {
-	if _, err := chooseSnapshot(ctx, f.Nodes, loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
+	switch snapshot, err := chooseSnapshot(ctx, f.Nodes, loading.Backup{}); {
+	case status.Code(err) == codes.NotFound:
+	case err != nil:
 		return explain(err, nil)
+	case snapshot.Time.IsZero(): // Such a base would pass for any earlier moment.
+		return errors.New("the node runs an older release than this program; upgrade the cluster first")
 	}
 	for warned := false; ; warned = true {
 		b, err := f.takeBase(ctx, loading.Backup{})

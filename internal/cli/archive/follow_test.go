@@ -339,6 +339,50 @@ func TestAFollowerWaitsForASchema(t *testing.T) {
 	})
 }
 
+func TestAFirstLoadIsFollowedLongAfterItWasMade(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		f := &followed{fixture: through(t, cluster.Nodes[0], testSchema), dir: t.TempDir(), keep: time.Hour}
+		f.follow()
+		f.settle()
+		rows := viewers(20_000)
+		f.ChunkRows = 0
+		f.mustLoad(rows)
+		loaded := f.client.MustWrite(nil)
+		f.client.MustWrite(testcluster.Delete(rows[:100]...))
+		time.Sleep(15 * time.Minute)
+		f.follow()
+		f.settle()
+		for until, want := range map[Until][]string{{Token: loaded.GetToken()}: rows, {}: rows[100:]} {
+			restored := start(t, "")
+			restored.ChunkRows = 0
+			must.Get(restored.restoreUntil(f.dir, until))
+			restored.want(want)
+		}
+	})
+}
+
+func TestARestoredClusterIsFollowedAndRestoredInItsTurn(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		var kept, lost []*v1.ZedToken
+		rows := viewers(20)
+		for i := range 3 {
+			kept = append(kept, f.client.MustWrite(testcluster.Delete(rows[i])))
+			lost = append(lost, f.client.MustWrite(testcluster.Delete(rows[19])))
+			f.settle()
+			f = &followed{fixture: f.restored(Until{Token: kept[i].GetToken()}), dir: f.TempDir(), keep: f.keep}
+			f.want(rows[i+1:])
+			f.follow()
+			time.Sleep(time.Second)
+		}
+		for i := range kept {
+			_, err := f.check(wire.AtLeast(lost[i]), rows[19])
+			if status.Code(err) != codes.InvalidArgument || f.client.MustAllow(wire.AtLeast(kept[i]), rows[i]) {
+				f.Errorf("a revocation in cluster %d was not honoured; its lost token gave %v", i, err)
+			}
+		}
+	})
+}
+
 func TestAFollowerWaitsForAnUpgradeAndMissesNothing(t *testing.T) {
 	withFollower(t, testcluster.Options{Format: format.Level3}, time.Hour, func(f *followed) {
 		revoked := f.client.MustWrite(testcluster.Delete(viewers(1)...))
