@@ -1,6 +1,6 @@
 # A lookup at a snapshot from before a change of schema grows as the square
 
-State: open. No fix was tried. The answer is right, and 0d57b4c does the same.
+State: fixed by [subproblems](../subproblems.md). The answer was right, and 0d57b4c does the same.
 
 **Found by** an independent tester (a model), working on lookups.
 
@@ -8,6 +8,6 @@ State: open. No fix was tried. The answer is right, and 0d57b4c does the same.
 
 **Cause**, by reading. A node keeps no copies for a snapshot from before the lists' layout changed, so each check fetches every list of the chain again.
 
-**What a fix needs.** The checks of one lookup would have to share what they fetch, within the lookup's budget of memory.
+**Fix.** Such a check now asks subproblems, and the node caches their results under each schema's revision, so the lookup's checks share them. Each still walks its own chain, as it does at the present snapshot.
 
-**Test.** `TestALookupFromBeforeAChangeOfSchemaFetchesNoMoreThanItDid` is expected to fail.
+**Test.** `TestALookupFromBeforeAChangeOfSchemaFetchesNoMoreThanItDid` counts the requests, and failed before.

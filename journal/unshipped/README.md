@@ -9,7 +9,6 @@ A file named `added-to-NAME.md` has the lines that the work added to `journal/NA
 | Work | Entries |
 |---|---|
 | `pemba proxy`, and routing by a key that tells every resource's owner | [The proxy](proxy.md), [routing](added-to-client-routing.md), [stream batches](added-to-stream-batches.md) |
-| Asking an object's owner to go on with a check, where the skeleton does not fit | [Subproblems](subproblems.md) |
 
 These entries record runs and checks of that commit as a whole: [each step beside its limit](roofline.md), [five regions](five-regions.md), [fault tests](added-to-fault-tests.md) and [changed tests](test-changes.md).
 

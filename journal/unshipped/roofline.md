@@ -32,7 +32,7 @@ Only the whole node's figure for 0d57b4c was taken beside today's.
 | A bit for "has links", and a bound on the descent | `quillhouse` to 2.2, and `mesh` to 7.3 |
 | [One dispatcher for rounds](../rounds.md#what-each-change-gained) | 1 to 6% more checks a CPU-second in a cell of four |
 | Raw system calls between peers | 11 to 24% of a node's CPU |
-| [Subproblems](subproblems.md#what-it-gained), where the skeleton does not fit | Checks within two rounds, from 57% to 100.00% |
+| [Subproblems](../subproblems.md#what-it-gained), where the skeleton does not fit | Checks within two rounds, from 57% to 100.00% |
 | [The proxy](proxy.md#where-the-time-went) on one processor; then raw system calls | From 16.5 to 12.5 µs; then to 8.0 |
 | [Waiting in the poller before each slice of background work](../governor.md#what-each-change-gained) | Beside eight scans, from every check failing to a p99 of 7 to 12 ms |
 | [Extending the skeleton while it serves](../skeleton-tracks.md) | Through a new arrow, from 63% of checks failing to none |
@@ -71,7 +71,7 @@ Only the whole node's figure for 0d57b4c was taken beside today's.
 | [Pacing every sender through the proxy](proxy.md#when-to-hold-a-check-back) | 16 callers that wait fell from 59,000 checks/s to 14,000 |
 | Flow control alone against overload | No check was answered in time |
 | [Keeping a processor free, or yielding after each slice](../governor.md#options) | Scans never ended; no steady gain |
-| [Subproblems on `mesh`](subproblems.md#where-even-the-nesting-does-not-fit) | 137 checks/s, against 134. A cell of small machines holds an eighth of the rate, and the goal was half |
+| [Subproblems on `mesh`](../subproblems.md#where-even-the-nesting-does-not-fit) | 137 checks/s, against 134. A cell of small machines holds an eighth of the rate, and the goal was half |
 | [Reading an import without giving way](../skeleton-tracks.md) | A worse collapse. An import of 5 million into `mesh` still fails 1 to 4% of checks |
 | [Copying rows packed from one layer](../merge-cost.md#each-step) | Almost nothing, until every layer was copied from |
 | [Denying an election's room to a flood](../write-door.md#results) | Failed checks rose from 0.5% to 23% |

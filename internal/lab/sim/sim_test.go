@@ -91,6 +91,8 @@ func (w *world) simulate(t *testing.T) {
 	defer stopClients()
 	w.startClients(ctx, &clients)
 	switch {
+	case w.mesh != nil && w.mesh.noSkeleton:
+		w.runSubproblemFaults()
 	case w.mesh != nil:
 		w.runSkeletonFaults()
 	case w.voterFaults != nil:

@@ -26,16 +26,22 @@ import (
 // meshRun is what a run that is aimed at the skeleton has besides: a randomcase.Mesh, with clients that edit it,
 // import into it, change its schema and check it, and regions in which its skeleton does not fit.
 type meshRun struct {
+	// noSkeleton aims the run at subproblems instead.
+	noSkeleton bool
 	// bars is set while they count, which needs links that the skeleton otherwise lacks.
 	bars atomic.Bool
-	// While these are set, clients leave the schema alone, and start no import into the mesh.
-	keepsSchema, importsRest atomic.Bool
+	// While these are set, clients leave the schema alone, start no import into the mesh, and do not edit it.
+	keepsSchema, importsRest, editsRest atomic.Bool
 }
 
 // The numbers of these clients' receipts and schemas start above all others'.
 const editReceipts, aideReceipts = 1 << 24, 1 << 25
 
-func (*meshRun) configure(c *node.Config) {
+func (m *meshRun) configure(c *node.Config) {
+	if m.noSkeleton {
+		configureSubproblems(c)
+		return
+	}
 	// The last region has room for no skeleton, the one before only for nesting, and the third none for subjects.
 	c.Thresholds.SkeletonBytes = []int{0, 0, 0, 150 << 10, 1}[slices.Index(netem.Regions(), c.Self.Region)]
 	c.Thresholds.AlwaysAsk, c.Thresholds.NoSubjects = true, c.Self.Region == netem.Regions()[2]
@@ -70,6 +76,9 @@ func (w *world) writeWithReceipt(client *testcluster.Client, n int, updates []tu
 
 func (w *world) editMesh(ctx context.Context, m randomcase.Mesh) {
 	for n := editReceipts; pause.For(ctx, between(m.Rand, 0, 200*time.Millisecond)); n++ {
+		if w.mesh.editsRest.Load() {
+			continue
+		}
 		updates := m.Edits(8, time.Now())
 		if n%8 == 0 {
 			updates = m.Graph(time.Now())

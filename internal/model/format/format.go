@@ -38,6 +38,7 @@ const (
 	//   - segments without lists, in copies of slots.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.
+	//   - subproblems and their results, and requests for many lists at once, from which nodes make their halos.
 	Level4
 
 	// Newest is the highest level that this program reads.

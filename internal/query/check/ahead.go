@@ -2,7 +2,6 @@ package check
 
 import (
 	"quillhouse.example/pemba/internal/query/eval"
-	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
@@ -19,7 +18,7 @@ type ahead struct {
 	// pass is nil if none is kept.
 	pass *pass
 	// wants are those of the pass that no round has fetched yet.
-	wants []list.Name
+	wants []eval.Want
 	// steps is what may be spent before the next whole pass.
 	steps int
 }
@@ -30,7 +29,7 @@ func (t *task) keeps(out *eval.Outcome) bool {
 }
 
 // take returns the wants of the next round.
-func (a *ahead) take(most int) []list.Name {
+func (a *ahead) take(most int) []eval.Want {
 	wants := a.wants[:min(len(a.wants), most)]
 	a.wants, a.steps = a.wants[len(wants):], a.steps-len(wants)*listSteps
 	return wants

@@ -7,11 +7,13 @@
 //	skeleton  groups, folders and the like, on every node, and the batches that read them
 //	arena     the table that holds copies of lists
 //	resident  lists in memory, kept exact by the log
-//	fetch     lists from disk and from other nodes
+//	halo, subproblem  what stands in for a type that the skeleton has no room for
+//	fetch     lists and results from disk and from other nodes
 //	eval      one pass over the skeleton and the lists at hand
 //
 // Nearly all checks are decided in a batch. For the rest, this package alternates passes with rounds of fetching until
-// there is an answer. So where the skeleton cannot serve, a check takes more rounds, and no other path.
+// there is an answer. Where the skeleton cannot serve, a round asks the owners of the objects that the check has come to
+// to go on from there.
 package check
 
 import (

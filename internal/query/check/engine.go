@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -20,7 +22,9 @@ import (
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -33,6 +37,9 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// MemoryBytes bounds the skeleton and the lists in memory. Copies get what the skeleton and the store's own lists leave.
 	MemoryBytes int
+	// The halo is saved in Dir, unless FS is nil.
+	FS  vfs.FS
+	Dir string
 	// Budget pays for the checks that wait.
 	Budget     *budget.Budget
 	Logger     *slog.Logger
@@ -55,6 +62,8 @@ type Thresholds struct {
 	NoSubjects bool
 	// SkeletonBytes bounds the skeleton. By default it comes before all the store's own lists.
 	SkeletonBytes int
+	// HaloBytes bounds the halo, and ResultBytes the lists that the result of a subproblem follows from.
+	HaloBytes, ResultBytes int
 }
 
 // Engine answers checks on one node.
@@ -63,6 +72,9 @@ type Engine struct {
 	cache    *resident.Cache
 	fetcher  *fetch.Fetcher
 	skeleton *skeleton.Keeper
+	halo     *halo.Halo
+	solver   *subproblem.Solver
+	reserved reservation
 	wide     wideLists
 
 	ctx  context.Context
@@ -72,11 +84,11 @@ type Engine struct {
 	// warmed is set once the node has been warm.
 	warmed atomic.Bool
 
-	started                 time.Time
-	seed                    maphash.Seed
-	lanes                   [lanes]lane
-	tasks, passes, deciders sync.Pool
-	batched, meetings       atomic.Uint64
+	started                          time.Time
+	seed                             maphash.Seed
+	lanes                            [lanes]lane
+	tasks, passes, deciders          sync.Pool
+	batched, meetings, cachedResults atomic.Uint64
 	// longSteps counts the work of all long passes.
 	longSteps atomic.Uint64
 }
@@ -102,14 +114,16 @@ func New(cfg Config) *Engine {
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
-		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: cfg.Replica.Store().Reserve, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
-		SubjectRoom: e.subjectRoom,
+		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
+		SubjectRoom: e.subjectRoom, Counter: cfg.Replica,
 	})
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton
+	e.prepareSubproblems()
+	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Cache: e.cache, Solver: e.solver, Resume: e.runAll})
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
+	e.keeping.Go(func() { e.halo.Run(e.ctx) })
 	e.keeping.Go(e.keepSparing)
-	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Cache: e.cache, Resume: e.runAll})
 	return e
 }
 
@@ -121,10 +135,13 @@ func (e *Engine) Close() {
 }
 
 // Snapshot returns where a check had best be answered, given that the head is fresh and has its token's revision.
-// That is the head, unless the node is busy and its skeleton is waiting for an import. Then checks stay
+// That is the head, unless the node is busy and its skeleton or halo is waiting for an import. Then checks stay
 // before the import, as long as that is recent enough for their tokens and for the promise of freshness.
 func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica.Snapshot {
 	s := e.skeleton.Newest()
+	if before := e.halo.Newest(); before != nil && s != nil && before.Revision < s.Revision {
+		s = before
+	}
 	if s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Replica.Store().Governor().Busy() && e.Replica.IsFresh(s) {
 		return s
 	}
@@ -218,14 +235,18 @@ type Stats struct {
 	// Batched counts the checks that were decided together, and Meetings the searches that went from both ends.
 	Batched, Meetings uint64
 	fetch.Counts
+	Halo halo.State
+	// Cached counts the subproblems whose results the node had kept.
+	Cached uint64
 	// Warming is set while the node is reading its lists or its skeleton into memory.
 	Warming bool
 }
 
-// warming reports whether the node's lists, or a skeleton that checks can use, are on their way.
+// warming reports whether the node's lists, or a skeleton or halo that checks can use, are on their way.
 func (e *Engine) warming() bool {
 	state, newest := e.skeleton.State(), e.skeleton.Newest()
-	return !e.Replica.Store().IsLoaded() || state.Filling || state.Behind && newest != nil && !e.Replica.IsFresh(newest)
+	isFarBehind := state.Behind && newest != nil && !e.Replica.IsFresh(newest)
+	return !e.Replica.Store().IsLoaded() || state.Filling || isFarBehind || e.awaitsHalo()
 }
 
 // awaitsFirstSubjects reports whether a node that has never been warm is reading subjects into its skeleton.
@@ -263,5 +284,6 @@ func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
 		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstSubjects(),
+		Halo: e.halo.State(), Cached: e.cachedResults.Load(),
 	}
 }

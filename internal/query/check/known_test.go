@@ -11,7 +11,6 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -66,27 +65,25 @@ func TestALookupFromBeforeAChangeOfSchemaFetchesNoMoreThanItDid(t *testing.T) {
 	for i := range length {
 		rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:%d", i+1, i))
 	}
-	knownbug.Expect(t, "lookup-squares-after-schema", "after the change it fetched", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
-			c, engine := cluster.Nodes[0].Client(), cluster.Nodes[0].Node.Engine
-			c.MustWriteSchema(schema)
-			at := wire.Exactly(c.MustWrite(testcluster.Touch(rows...)))
-			fetches := func() uint64 {
-				time.Sleep(10 * time.Second)
-				began := engine.Stats().Remote
-				stream := must.Get(c.LookupResources(t.Context(), &v1.LookupResourcesRequest{
-					Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: wire.Subject(tuple.MustParse(rows[0]).Subject),
-				}))
-				for range rows {
-					must.Get(stream.Recv())
-				}
-				return engine.Stats().Remote - began
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c, engine := cluster.Nodes[0].Client(), cluster.Nodes[0].Node.Engine
+		c.MustWriteSchema(schema)
+		at := wire.Exactly(c.MustWrite(testcluster.Touch(rows...)))
+		fetches := func() uint64 {
+			time.Sleep(10 * time.Second)
+			began := engine.Stats().Remote
+			stream := must.Get(c.LookupResources(t.Context(), &v1.LookupResourcesRequest{
+				Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: wire.Subject(tuple.MustParse(rows[0]).Subject),
+			}))
+			for range rows {
+				must.Get(stream.Recv())
 			}
-			before := fetches()
-			c.MustWriteSchema(strings.Replace(schema, inherited, "banned", 1))
-			if after := fetches(); after > before+4*length {
-				t.Errorf("after the change it fetched %d lists, and before it %d", after, before)
-			}
-		})
+			return engine.Stats().Remote - began
+		}
+		before := fetches()
+		c.MustWriteSchema(strings.Replace(schema, inherited, "banned", 1))
+		if after := fetches(); after > before+4*length {
+			t.Errorf("after the change it fetched %d lists, and before it %d", after, before)
+		}
 	})
 }

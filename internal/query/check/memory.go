@@ -29,7 +29,7 @@ func (e *Engine) keepSparing() {
 		var spared store.Spared
 		if at := e.skeleton.Newest(); at != nil {
 			view := e.skeleton.View(at)
-			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision}
+			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision, Solved: e.halo.Types()}
 		}
 		e.Replica.Store().Spare(spared)
 	}

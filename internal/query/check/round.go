@@ -1,14 +1,21 @@
 package check
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
 	// A round of more than plainWants lists is costly, so that its reads give way to those of other checks.
 	plainWants = 48
+	// A check with more than mostSubproblems at once asks for lists instead, as does one with many that come from a large
+	// result. So many results would mostly repeat each other, at the owners' cost.
+	mostSubproblems = 256
 	// keptRequests bounds the room that an idle turn holds.
 	keptRequests = 1 << 10
 )
@@ -29,17 +36,55 @@ func (e *Engine) endTurn(u *turn) {
 	}
 }
 
+// localFirst returns only the wants that the node's own disk can meet, if those may lead to subproblems. Reading them
+// takes far less than a round, and the next pass can then ask peers for everything at once.
+func (t *task) localFirst(wants []eval.Want) []eval.Want {
+	if !t.engine.halo.IsInUse() || len(wants) > plainWants || t.fetches >= roundsBeforeAhead {
+		return wants
+	}
+	routes := t.engine.Replica.Routes()
+	isLocal := func(w eval.Want) bool { return w.Side == list.Resource && routes.Serves(w.ID.Slot()) }
+	if !slices.ContainsFunc(wants, isLocal) {
+		return wants
+	}
+	return slices.DeleteFunc(wants, func(w eval.Want) bool { return !isLocal(w) })
+}
+
 // ask adds a round's requests to the turn. Await must follow.
-func (t *task) ask(wants []list.Name, u *turn) {
+func (t *task) ask(wants []eval.Want, u *turn) {
 	t.fetches++
-	t.awaited, t.remote = 0, false
+	t.awaited, t.trips = 0, 0
+	isMany := len(wants) > plainWants
+	t.fansOut = t.fansOut || len(wants) > mostSubproblems || (isMany && t.resultBytes > subproblem.DefaultMaxBytes/2)
 	for i := range wants {
-		isWide := wants[i].Widening > 0
-		if isWide && t.widenFromMemory(&wants[i]) {
-			continue
+		w, isWide := wants[i], wants[i].Widening > 0
+		if t.fansOut {
+			w.Relation = nil
 		}
-		t.awaited++
-		u.requests = append(u.requests, fetch.Request{Name: wants[i], View: t.view, Costly: isWide || len(wants) > plainWants, Waiter: t})
+		switch {
+		case isWide && t.widenFromMemory(&w.Name):
+		case w.Relation != nil && t.recallResult(subproblem.Set{ID: w.ID, Relation: w.Relation}):
+		default:
+			t.awaited++
+			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isMany, Waiter: t})
+		}
+	}
+}
+
+// recallResult gives the task a result that the node has kept, and reports whether there was one.
+func (t *task) recallResult(set subproblem.Set) bool {
+	r, ok := t.engine.solver.Cached(set, t.view.Snapshot)
+	if ok {
+		t.engine.cachedResults.Add(1)
+		t.addResult(&r)
+	}
+	return ok
+}
+
+func (t *task) addResult(r *subproblem.Result) {
+	if t.afford(r.Body) {
+		t.fetched.AddResult(r, t.view.Plan)
+		t.resultBytes += len(r.Body)
 	}
 }
 
@@ -55,18 +100,24 @@ func (t *task) Arrived(a *fetch.Arrival) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.take(a)
-	t.remote = t.remote || a.Remote
+	t.trips = max(t.trips, a.Trips)
 	t.awaited--
-	if t.awaited == 0 && t.remote {
-		t.rounds++
+	if t.awaited == 0 {
+		t.rounds += t.trips
 	}
 	return t.awaited == 0
 }
 
-// take keeps what has arrived. A list that came too late to be brought up to date is simply wanted again.
+// take keeps what has arrived. What another check asked for, and cannot be brought to this one's revision, is simply wanted again.
 func (t *task) take(a *fetch.Arrival) {
 	if a.Err != nil {
 		t.roundErr = a.Err
+		return
+	}
+	if a.Result.Body != nil {
+		if t.engine.solver.Holds(&a.Result, t.view.Snapshot) {
+			t.addResult(&a.Result)
+		}
 		return
 	}
 	switch r, err := t.view.Advance(a.Reading); {

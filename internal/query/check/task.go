@@ -33,12 +33,13 @@ type task struct {
 	job
 	fetched eval.Fetched
 	// ownLists is room for the names of the resource's list and the subject's.
-	ownLists [2]list.Name
+	ownLists [2]eval.Want
 
 	// mu guards fetched and the rest while a round is under way.
-	mu       sync.Mutex
-	awaited  int
-	remote   bool
+	mu      sync.Mutex
+	awaited int
+	// trips is the most round trips that one of its answers has taken.
+	trips    int
 	roundErr error
 }
 
@@ -53,6 +54,9 @@ type job struct {
 	// fetches counts all rounds, and rounds those that asked another node.
 	fetches, rounds int
 	ahead           ahead
+	// resultBytes is the size of the results that it has been given. Once fansOut is set, it asks for no more.
+	resultBytes int
+	fansOut     bool
 	// awaitsLists is set if its first batch left it undecided for want of those two lists, so that it gets a second.
 	awaitsLists bool
 	// ctx is the receiver's, once the check has taken long enough to ask for it.
@@ -99,11 +103,11 @@ func (t *task) fetchOwnLists(c *skeleton.Check, u *turn) {
 		t.finish(Outcome{Err: err})
 		return
 	}
-	wants := append(t.ownLists[:0], list.Name{Side: list.Resource, Type: c.Permission.Type, ID: c.Resource})
+	wants := append(t.ownLists[:0], eval.Want{Name: list.Name{Side: list.Resource, Type: c.Permission.Type, ID: c.Resource}})
 	if c.LacksSubject {
-		wants = append(wants, list.Name{Side: list.Subject, Type: c.SubjectType, ID: c.Subject})
+		wants = append(wants, eval.Want{Name: list.Name{Side: list.Subject, Type: c.SubjectType, ID: c.Subject}})
 	}
-	t.ask(wants, u)
+	t.ask(t.localFirst(wants), u)
 	t.await(u)
 }
 
@@ -174,7 +178,7 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 		}
 	}()
 	if pause := effort.Pause; pause != nil {
-		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()), pause()) }
+		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()+p.lists.SizeBytes()), pause()) }
 	}
 	v := &t.view
 	p.lists.Reset(v)
@@ -182,7 +186,7 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	before := p.Searches().Meetings
 	graph := eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}
 	if v.Format >= format.Level4 {
-		graph.MaxProbes = t.engine.Thresholds.Probes
+		graph.MaxProbes, graph.Shapes = t.engine.Thresholds.Probes, t.engine.solver.Shapes(v.Snapshot)
 	}
 	if p == t.ahead.pass {
 		out = p.Resume(graph, effort)
@@ -240,7 +244,7 @@ func (t *task) fetch(p *pass, out *eval.Outcome, effort eval.Effort, u *turn) {
 		t.ahead = ahead{pass: p, wants: out.Wants, steps: p.Steps()}
 		t.ask(t.ahead.take(t.engine.Thresholds.RoundLists), u)
 	} else {
-		t.ask(out.Wants[:min(len(out.Wants), t.engine.Thresholds.RoundLists)], u)
+		t.ask(t.localFirst(out.Wants[:min(len(out.Wants), t.engine.Thresholds.RoundLists)]), u)
 		t.engine.passes.Put(p)
 	}
 	t.await(u)

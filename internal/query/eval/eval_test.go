@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -35,6 +36,10 @@ type graph struct {
 	atHand func(list.Key) bool
 	gets   int
 	pass   eval.Pass
+	// If shapes is set, owners answer subproblems from the lists that they hold, up to resultBytes.
+	shapes      *subproblem.Shapes
+	ownersHold  func(list.Key) bool
+	resultBytes int
 }
 
 func newGraph(s *schema.Schema, tuples []tuple.Tuple, limits list.Limits) *graph {
@@ -91,7 +96,7 @@ func (g *graph) parse(text string) *eval.Query {
 }
 
 func (g *graph) run(q *eval.Query, fetched *eval.Fetched, effort eval.Effort) eval.Outcome {
-	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Time: now}, fetched, effort)
+	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Time: now, Shapes: g.shapes}, fetched, effort)
 }
 
 // decide gives each pass what the one before it wanted.
@@ -101,14 +106,45 @@ func (g *graph) decide(t *testing.T, q *eval.Query, paths map[string]int) (out e
 		if out = g.run(q, &fetched, unbounded); len(out.Wants) == 0 {
 			return out, rounds
 		}
-		if rounds > len(g.lists) {
+		if rounds > len(g.lists)*(1+len(g.plan.Relations)) {
 			t.Fatalf("it goes on wanting %v", out.Wants)
 		}
 		for _, want := range out.Wants {
+			if want.Relation != nil && g.solve(t, subproblem.Set{ID: want.ID, Relation: want.Relation}, &fetched, paths) {
+				continue
+			}
 			paths[[...]string{list.Resource: "resource", list.Subject: "subject", list.Probe: "probe"}[want.Side]]++
 			fetched.Add(want.Key(), g.lists[want.Key()])
 		}
 	}
+}
+
+func (*graph) Holds(*plan.Kind) bool { return false }
+
+func (g *graph) List(set subproblem.Set, _ int) (list.List, tuple.Revision, bool) {
+	return g.lists[set.ID], 0, g.ownersHold(set.ID)
+}
+
+// solve plays the owner of a subproblem, and reports whether it has a result.
+func (g *graph) solve(t *testing.T, set subproblem.Set, into *eval.Fetched, paths map[string]int) bool {
+	body, _, ok := new(subproblem.Deriver).Derive(set, g.shapes, g, g.resultBytes)
+	r := subproblem.Result{Set: set, Body: body}
+	if ok != r.WellFormed(g.plan) {
+		t.Fatalf("a result was derived: %v, and is %x", ok, body)
+	}
+	for part := range r.Parts(g.plan) {
+		paths[map[bool]string{true: "attached list", false: "union"}[part.Relation == nil]]++
+		for u := subproblem.Union(part.List); part.Relation != nil && len(u) > 0; {
+			var term subproblem.Term
+			if term, u = u.Next(g.plan); term.Role == subproblem.Beyond {
+				paths["beyond"]++
+			} else if term.Objects.Len() > 1 {
+				paths["within"]++
+			}
+		}
+	}
+	into.AddResult(&r, g.plan)
+	return ok
 }
 
 // describe gives an outcome and the reference's result one form.
@@ -156,6 +192,13 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 				out, _ := g.decide(t, q, paths)
 				expect("in rounds", out)
 			}
+			g.shapes, g.atHand = subproblem.ShapesOf(g.plan), func(k list.Key) bool { return k.Hi>>61 == 0 }
+			for _, g.ownersHold = range []func(list.Key) bool{func(list.Key) bool { return true }, func(k list.Key) bool { return k.Lo%4 > 0 }} {
+				g.resultBytes = []int{subproblem.DefaultMaxBytes, 150}[seed/4%2]
+				out, _ := g.decide(t, q, paths)
+				expect("by subproblems", out)
+			}
+			g.shapes, g.atHand = nil, nil
 			// A pass that is held back may leave the answer open, but never gives another.
 			if out := g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)}); out.Verdict != eval.Open {
 				expect("short", out)
@@ -164,7 +207,7 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 			}
 		}
 	}
-	for _, path := range []string{"yes", "no", "conditional", "error", "resource", "subject", "probe", "short"} {
+	for _, path := range []string{"yes", "no", "conditional", "error", "resource", "subject", "probe", "short", "union", "attached list", "within", "beyond"} {
 		if paths[path] == 0 {
 			t.Errorf("%q never came up in %v", path, paths)
 		}
@@ -240,7 +283,7 @@ func TestABanListThatIsNotAtHandAllowsNothing(t *testing.T) {
 	g.atHand = func(key list.Key) bool { return key == q.Resource || key == list.SubjectKey(q.Subject) }
 	out := g.run(q, new(eval.Fetched), unbounded)
 	for _, id := range []string{"b", "c"} {
-		wanted := func(name list.Name) bool { return name.ID == cluster.Of(tuple.Object{Type: "folder", ID: id}) }
+		wanted := func(name eval.Want) bool { return name.ID == cluster.Of(tuple.Object{Type: "folder", ID: id}) }
 		if out.Verdict != eval.Open || !slices.ContainsFunc(out.Wants, wanted) {
 			t.Fatalf("one pass should want both parents, and gave %+v", out)
 		}

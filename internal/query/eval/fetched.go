@@ -1,10 +1,12 @@
 package eval
 
 import (
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// Fetched holds the lists that were fetched for one check. It is searched before the cache, so a
+// Fetched holds the lists and unions that were fetched for one check. It is searched before the cache, so a
 // check makes progress even if the cache keeps nothing. The zero value is empty.
 type Fetched struct {
 	entries []fetchedEntry
@@ -12,6 +14,8 @@ type Fetched struct {
 	bytes []byte
 	// cells is probed linearly, and at most half full. It holds one more than an index of entries.
 	cells []int32
+	// unions counts the entries that are not lists.
+	unions int
 	// subject is the subject's list, once that has been widened.
 	subject  list.List
 	widening list.Widening
@@ -54,6 +58,16 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 	}
 }
 
+// AddResult copies in the parts of a result that holds at the check's revision.
+func (f *Fetched) AddResult(r *subproblem.Result, p *plan.Plan) {
+	for part := range r.Parts(p) {
+		f.Add(part.Key(), part.List)
+		if part.Relation != nil {
+			f.unions++
+		}
+	}
+}
+
 // Widen gives the check its subject's list with higher limits. The list must not change.
 func (f *Fetched) Widen(subject list.List, widening list.Widening) {
 	f.subject, f.widening = subject, widening
@@ -63,7 +77,7 @@ func (f *Fetched) Widen(subject list.List, widening list.Widening) {
 func (f *Fetched) Clear() {
 	clear(f.entries)
 	f.Widen(nil, 0)
-	f.entries, f.cells, f.bytes = f.entries[:0], f.cells[:0], f.bytes[:0]
+	f.entries, f.cells, f.bytes, f.unions = f.entries[:0], f.cells[:0], f.bytes[:0], 0
 	if cap(f.bytes) > keptBytes || cap(f.entries) > 1024 {
 		*f = Fetched{}
 	}

@@ -2,8 +2,8 @@
 //
 // What a pass cannot decide (a list that is not in memory, a condition that lacks context, a cycle)
 // becomes a gate of a small circuit, so it can never be mistaken for "no". Most passes make no gate.
-// If the answer is open for want of lists, the pass names them all, and the caller fetches them in
-// one round and runs another pass.
+// If the answer is open for want of lists or the results of subproblems, the pass names them all, and the
+// caller gets them in one round and runs another pass.
 package eval
 
 import (
@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -35,6 +36,8 @@ type Graph struct {
 	Time     tuple.Time
 	// A pass that lacks more than MaxProbes wants its subject's list widened instead. At zero it never does.
 	MaxProbes int
+	// Shapes is nil if the pass may want no subproblems.
+	Shapes *subproblem.Shapes
 }
 
 // Query is a check, with its names resolved.
@@ -69,7 +72,7 @@ const (
 type Outcome struct {
 	Verdict Verdict
 	// An Open verdict has one of these causes, which are given in order of precedence.
-	Wants []list.Name
+	Wants []Want
 	Err   error
 	// Missing names the context that conditions lacked.
 	Missing []string
@@ -78,6 +81,12 @@ type Outcome struct {
 
 	// Visits is set if there is a Cycle. The first is the query's own.
 	Visits []Visit
+}
+
+// Want is a list that a pass lacks. If it has a Relation, the result of that subproblem will do instead.
+type Want struct {
+	list.Name
+	Relation *plan.Relation
 }
 
 // Visit is the evaluation of one relation of one object.
@@ -101,7 +110,7 @@ type Pass struct {
 	circuit
 	spending
 	memo  memo
-	wants []list.Name
+	wants []Want
 	// lackedProbes counts the probes that were not at hand, and that a wider list of the subject would answer.
 	lackedProbes int
 	// held is the subject's list. It is not needed if the subject is numbered, which is to say that the skeleton has its links.
@@ -112,22 +121,26 @@ type Pass struct {
 	postponed, stalled []int32
 	searching
 
+	// walksAll is set if the pass must do without searches and unions.
+	walksAll bool
+
 	current int32 // The visit in progress.
 	nesting int
 }
 
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
-	view.Skeleton = view.Skeleton.Remaining()
-	out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
-	if len(out.Cycle) > 0 && p.sought { // A search keeps no record of the steps that it passes.
-		out = p.run(q, view, fetched, effort, false)
+	for {
+		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), false
+		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
+		if len(out.Cycle) > 0 && (p.sought || fetched.unions > 0) { // Those keep no record of the steps that they pass.
+			p.walksAll = true
+			out = p.run(q, view, fetched, effort, false)
+		}
+		if view.Skeleton.Exact() { // Otherwise the check has taken so long that the skeleton has moved on.
+			return out
+		}
 	}
-	for !view.Skeleton.Exact() { // The check has taken so long that the skeleton has moved on.
-		view.Skeleton = view.Skeleton.Remaining()
-		out = p.run(q, view, fetched, effort, q.SubjectRelation == nil)
-	}
-	return out
 }
 
 // Release lets go of the last pass's graph.
@@ -148,7 +161,9 @@ func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
 
 // prepare forgets all but the visits and their gates.
 func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
-	p.view = view
+	if p.view = view; p.walksAll {
+		p.view.Shapes = nil
+	}
 	p.begin(effort, view.Skeleton)
 	widened := p.fetched.widening > 0
 	p.held = lazyList{list: p.fetched.subject, looked: widened, found: widened}

@@ -19,6 +19,8 @@ type lazyList struct {
 // object is an object under evaluation. Its relations share one lookup of its list.
 type object struct {
 	id ident.ID
+	// entry is the relation that the walk came to it for.
+	entry *plan.Relation
 	lazyList
 	// tags has a bit for each run in the list, since most that are sought are absent.
 	tags uint64
@@ -40,7 +42,7 @@ func (p *Pass) lookUp(ref list.Ref) lazyList {
 func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 	if !o.looked {
 		if o.lazyList = p.lookUp(list.RefOf(list.Resource, kind.Relation.Type, o.id)); !o.found {
-			p.wants = append(p.wants, list.Name{Side: list.Resource, Type: kind.Relation.Type, ID: o.id})
+			p.wantObject(o, kind.Relation.Type)
 		}
 		for rest := o.list; len(rest) > 0; {
 			var run list.Run
@@ -60,7 +62,7 @@ func (p *Pass) resourceRun(o *object, kind *plan.Kind) (list.Run, bool) {
 func (p *Pass) subjectList() (list.List, bool) {
 	if !p.held.looked {
 		if p.held = p.lookUp(list.RefOf(list.Subject, p.query.SubjectType, p.query.Subject)); !p.held.found {
-			p.wants = append(p.wants, list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject})
+			p.wants = append(p.wants, Want{Name: list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject}})
 		}
 	}
 	return p.held.list, p.held.found
@@ -95,13 +97,15 @@ func (p *Pass) visit(o *object, index int32) value {
 	p.current = index
 	p.nesting++
 	var v value
-	switch {
+	switch union, solved := p.enter(o, r); {
 	case p.isSubject(o, r):
 		v = yes
 	case p.knows(o, r):
 		v = p.recall(o, r)
 	case p.searches(r) && !p.reader.Excludes(r):
 		v = p.searchObject(o, r)
+	case solved:
+		v = p.union(union)
 	case r.Expr != nil:
 		v = p.expression(o, r.Expr)
 	default:
@@ -177,22 +181,27 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 	ps, ok := p.peersOf(o, kind)
+	if !ok {
+		return wanted
+	}
+	return p.anyOf(&ps, target)
+}
+
+func (p *Pass) anyOf(ps *peers, target *plan.Relation) value {
 	if ps.len() > 1 {
-		p.narrow(&ps, target)
+		p.narrow(ps, target)
 	}
 	switch {
-	case !ok:
-		return wanted
 	case ps.len() == 0:
 		return no
 	case p.searches(target):
-		return p.searchPeers(&ps, target)
-	case !p.mayHold(&ps, target):
+		return p.searchPeers(ps, target)
+	case !p.mayHold(ps, target):
 		return no
 	}
-	v, first := no, p.firstPeer(&ps)
+	v, first := no, p.firstPeer(ps)
 	for i := 0; i < ps.len() && v != yes && !p.exhausted(); i++ {
-		v = p.or(v, p.follow(&ps, (first+i)%ps.len(), target))
+		v = p.or(v, p.follow(ps, (first+i)%ps.len(), target))
 	}
 	return v
 }
@@ -301,22 +310,22 @@ func (p *Pass) probe(o *object, kind *plan.Kind) (list.Run, bool) {
 // takes four times the probes.
 func (p *Pass) wantProbe(name list.Name) {
 	widening := p.fetched.widening
-	if !isForSubjectList(name) || p.view.MaxProbes == 0 || widening == list.MostWidening {
-		p.wants = append(p.wants, name)
+	if !isForSubjectList(Want{Name: name}) || p.view.MaxProbes == 0 || widening == list.MostWidening {
+		p.wants = append(p.wants, Want{Name: name})
 		return
 	}
 	p.lackedProbes++
 	switch most := widening.Of(p.view.MaxProbes); {
 	case p.lackedProbes <= most:
-		p.wants = append(p.wants, name)
+		p.wants = append(p.wants, Want{Name: name})
 	case p.lackedProbes == most+1:
 		wider := list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject, Widening: widening + 1}
-		p.wants = append(slices.DeleteFunc(p.wants, isForSubjectList), wider)
+		p.wants = append(slices.DeleteFunc(p.wants, isForSubjectList), Want{Name: wider})
 	}
 }
 
 // isForSubjectList reports whether a want is a probe that stands in for an overflowed run of the subject's list.
-func isForSubjectList(want list.Name) bool { return want.Side == list.Probe && want.Kind.Held }
+func isForSubjectList(want Want) bool { return want.Side == list.Probe && want.Kind.Held }
 
 // usersets evaluates whether the subject is in a userset that the relation names.
 func (p *Pass) usersets(o *object, r *plan.Relation) value {

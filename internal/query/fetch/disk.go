@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -64,6 +65,7 @@ func (f *Fetcher) readDisk(jobs <-chan diskJob, step func()) {
 type diskReader struct {
 	fetcher *Fetcher
 	lists   segment.ListReader
+	solving subproblem.Scratch
 }
 
 // read returns a list at the view's revision.

@@ -127,6 +127,9 @@ func (d *dispatcher) join(fl *flight) bool {
 		d.shared[fl.key] = fl
 		return false
 	}
+	if fl.relation != nil {
+		d.counts.Shared++
+	}
 	earlier.waiters = append(earlier.waiters, fl.waiters...)
 	fl.release()
 	return true

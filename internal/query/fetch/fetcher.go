@@ -1,8 +1,9 @@
-// Package fetch brings in the lists that a check lacks, from this node's disk or from their owners.
+// Package fetch brings in what a check lacks: lists, from this node's disk or from their owners, and the results of subproblems.
 //
 // Nobody waits for anybody to catch up. A source answers at the revision that it has, if that is
-// below the wanted one, and the asker applies the rest from its own memory of the log. So a source
-// that lags costs nothing, and one that is slow, paused or dead is bypassed.
+// below the wanted one, and the asker applies the rest from its own memory of the log, or believes a result if the log has
+// changed none of its inputs since. So a source that lags costs next to nothing, and one that is slow, paused or dead is bypassed.
+// Revisions mean the same to both, since a link names its history when it opens, and closes when either end takes another.
 //
 // All that is decided (whom to ask, when to send, when to ask another) is decided by the dispatcher, which has no clock,
 // network or goroutine. The Fetcher gives it events under one lock, a batch at a time, and does the work that it hands back.
@@ -15,17 +16,21 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// Request is one list that a check lacks.
+// Request is one thing that a check lacks.
 type Request struct {
 	list.Name
-	View resident.View
+	// Relation makes it a subproblem, about that set of the list's object. The answer may still be the list.
+	Relation *plan.Relation
+	View     resident.View
 	// Costly marks one of many requests, or one for a widened list. Any disk reads it in the time that other checks leave.
 	Costly bool
 	Waiter Waiter
@@ -43,9 +48,11 @@ type Waiter interface {
 type Arrival struct {
 	resident.Reading
 	Widening list.Widening
-	// Remote is set if a peer gave it.
-	Remote bool
-	Err    error
+	// Result stands in for the list, if it has a Body.
+	Result subproblem.Result
+	// Trips counts the round trips to a peer that it took.
+	Trips int
+	Err   error
 }
 
 // Batch is how many checks, or requests of a peer, are worth taking together, so that their waits for memory overlap.
@@ -56,7 +63,8 @@ type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
 	// Cache must already observe the replica.
-	Cache *resident.Cache
+	Cache  *resident.Cache
+	Solver *subproblem.Solver
 	// Resume is given the waiters in batches, as they become ready.
 	Resume func([]Waiter)
 }
@@ -70,7 +78,8 @@ type Fetcher struct {
 	tasks sync.WaitGroup
 
 	diskJobs, costlyJobs chan diskJob
-	diskReads            atomic.Uint64
+	// These are parts of Counts.
+	diskReads, solved, stale atomic.Uint64
 
 	mu         sync.Mutex // Guards the rest. Nothing that may wait is done under it.
 	dispatcher dispatcher
@@ -81,6 +90,9 @@ type Fetcher struct {
 type Counts struct {
 	// Disk, Remote and Hedged count the lists that were read from disk, the requests of peers, and those that were second ones.
 	Disk, Remote, Hedged uint64
+	// Asked counts the subproblems that were sent to peers, and Shared those that joined one which had been.
+	// Stale counts the results that the log had overtaken, and Solved those that this node gave to others.
+	Asked, Shared, Stale, Solved uint64
 }
 
 // New starts a fetcher.
@@ -98,6 +110,7 @@ func New(config Config) *Fetcher {
 		})
 	}
 	config.Endpoint.HandleStream(service, f.serve)
+	mesh.Handle(config.Endpoint, bulkMethod, f.serveBulk)
 	return f
 }
 
@@ -115,7 +128,7 @@ func (f *Fetcher) Counts() Counts {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	c := f.dispatcher.counts
-	c.Disk = f.diskReads.Load()
+	c.Disk, c.Solved, c.Stale = f.diskReads.Load(), f.solved.Load(), f.stale.Load()
 	return c
 }
 

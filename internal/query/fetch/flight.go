@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -16,14 +18,21 @@ var errRefused = errors.New("its owner does not serve it at this revision, or ru
 // question is a request in one of the forms that a source can be given it in. It is immutable.
 type question struct {
 	list.Name
-	at     *replica.Snapshot
-	costly bool
+	// relation is set for a subproblem.
+	relation *plan.Relation
+	at       *replica.Snapshot
+	costly   bool
+	// repeated is set if it follows a result that was of no use.
+	repeated bool
 }
 
-// flightKey is equal for requests that want the same list.
+func (q *question) set() subproblem.Set { return subproblem.Set{ID: q.ID, Relation: q.relation} }
+
+// flightKey is equal for requests that want the same list, or the same result.
 type flightKey struct {
 	list.Key
 	widening list.Widening
+	relation *plan.Relation
 }
 
 // flight is one request on its way, with those that have joined it.
@@ -55,7 +64,8 @@ var flights = sync.Pool{New: func() any { return new(flight) }}
 func (f *Fetcher) newFlight(r *Request) *flight {
 	fl := flights.Get().(*flight)
 	*fl = flight{
-		question: question{Name: r.Name, at: r.View.Snapshot, costly: r.Costly}, key: flightKey{r.Key(), r.Widening}, view: r.View,
+		question: question{Name: r.Name, relation: r.Relation, at: r.View.Snapshot, costly: r.Costly},
+		key:      flightKey{r.Key(), r.Widening, r.Relation}, view: r.View,
 		hot: r.Widening == 0 && f.Cache.Admits(&r.Name), waiters: append(fl.waiters, r.Waiter),
 	}
 	if fl.hot {
@@ -65,7 +75,7 @@ func (f *Fetcher) newFlight(r *Request) *flight {
 }
 
 // isShared reports whether later requests may join it. A list that nobody has wanted lately is not worth the bookkeeping.
-func (fl *flight) isShared() bool { return fl.hot || fl.Widening > 0 }
+func (fl *flight) isShared() bool { return fl.hot || fl.Widening > 0 || fl.relation != nil }
 
 // mayJoin reports whether an earlier flight for the same list will serve this one, and as soon.
 func (fl *flight) mayJoin(earlier *flight) bool {
@@ -136,11 +146,17 @@ func (f *Fetcher) receive(from *source, kind byte, replies []reply) {
 func (f *Fetcher) judge(from *source, r *reply) (err error) {
 	fl, q, a := r.flight, r.question, &r.arrival
 	if from.peer != nil {
-		*a = Arrival{Reading: resident.Reading{Key: fl.key.Key, List: r.response.list}, Remote: true}
+		*a = Arrival{Reading: resident.Reading{Key: fl.key.Key, List: r.response.list}, Trips: 1}
+		if q.repeated {
+			a.Trips++
+		}
 		var ok bool
 		if a.From, a.Through, ok = r.response.span(q.at.Revision); !ok {
 			r.again = fl.underEarlierSchema(q)
 			return errRefused
+		}
+		if r.response.solved {
+			return f.judgeResult(r)
 		}
 		if fl.Widening > 0 {
 			a.List = slices.Clone(a.List) // Its waiters share it, and it outlasts the frame.
@@ -151,6 +167,24 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 		fl.view.Adopt(a.Reading)
 	}
 	return err
+}
+
+// judgeResult asks for the object's list in place of a result that the log has overtaken, since a list can be brought up to date.
+func (f *Fetcher) judgeResult(r *reply) error {
+	q, a := r.question, &r.arrival
+	a.Result = subproblem.Result{Set: q.set(), From: a.From, Through: a.Through, Body: a.List}
+	a.Reading = resident.Reading{}
+	switch {
+	case q.relation == nil || !a.Result.WellFormed(q.at.Plan):
+		return errMalformed
+	case !f.Solver.Holds(&a.Result, q.at):
+		f.stale.Add(1)
+		r.again = &question{Name: q.Name, at: q.at, costly: q.costly, repeated: true}
+		return resident.ErrBehind
+	}
+	a.Result.Through = q.at.Revision
+	f.Solver.Keep(&a.Result, q.at)
+	return nil
 }
 
 // underEarlierSchema asks for the list as it was before the last change of schema, if that left lists as they were.

@@ -106,6 +106,9 @@ func (d *dispatcher) send(p *peer, fl *flight, q *question) bool {
 	p.outbox.add(q)
 	fl.open++
 	d.counts.Remote++
+	if q.relation != nil {
+		d.counts.Asked++
+	}
 	if gap := d.now.Sub(p.lastWanted); gap > 0 {
 		p.lastWanted, p.usualGap = d.now, (7*p.usualGap+min(gap, 4*gatherTime))/8
 	}

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -86,6 +88,7 @@ type responder struct {
 	refs []list.Ref
 
 	scratch store.Scratch
+	solving subproblem.Scratch
 
 	// lingers is set once the frame is to wait for the disk, and lingerAfter is when one may again.
 	lingers     bool
@@ -168,7 +171,7 @@ func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View,
 func (out *responder) give(a *asking, head *replica.Snapshot) {
 	f := out.fetcher
 	if view, ok := out.viewFor(a, head); ok && a.form != wideForm {
-		if name, ok := f.resolve(a, view.Plan); ok && out.giveList(a, &name, &view) {
+		if name, ok := f.resolve(a, view.Plan); ok && (out.giveResult(a, &view) || out.giveList(a, &name, &view)) {
 			return
 		}
 	}
@@ -188,6 +191,29 @@ func (out *responder) give(a *asking, head *replica.Snapshot) {
 	}
 }
 
+func (out *responder) giveResult(a *asking, view *resident.View) bool {
+	answer, ok := out.fetcher.solve(a, view, resident.Reading{}, &out.solving)
+	if ok {
+		out.add(answer)
+	}
+	return ok
+}
+
+// solve answers a request that has been resolved, if it is a subproblem that can be solved from a given list and those in memory.
+func (f *Fetcher) solve(a *asking, view *resident.View, given resident.Reading, scratch *subproblem.Scratch) (response, bool) {
+	if a.form != subproblemForm {
+		return response{}, false
+	}
+	r, ok := f.Solver.Solve(subproblem.Set{ID: a.object, Relation: view.Plan.Relations[a.index]}, view, given, scratch)
+	if !ok {
+		return response{}, false
+	}
+	f.solved.Add(1)
+	answer := a.answer(resident.Reading{List: r.Body, From: r.From, Through: r.Through})
+	answer.solved = true
+	return answer, true
+}
+
 func (out *responder) giveList(a *asking, name *list.Name, view *resident.View) bool {
 	out.scratch.Reset()
 	r, ok := view.Find(name, &out.scratch)
@@ -201,6 +227,8 @@ func (out *responder) giveList(a *asking, name *list.Name, view *resident.View) 
 func (f *Fetcher) resolve(a *asking, p *plan.Plan) (list.Name, bool) {
 	name := list.Name{Side: list.Side(a.form), ID: a.object}
 	switch {
+	case a.form == subproblemForm && a.index < uint64(len(p.Relations)) && p.Relations[a.index].Type.Inner:
+		name.Side, name.Type = list.Resource, p.Relations[a.index].Type
 	case a.form == wideForm && a.index < uint64(len(p.Types)):
 		name.Side, name.Type, name.Widening = list.Subject, p.Types[a.index], a.widening
 	case name.Side < list.Probe && a.index < uint64(len(p.Types)):
@@ -236,33 +264,34 @@ type peerRead struct {
 	asking
 }
 
-func (p *peerRead) run(d *diskReader) {
-	answer := response{number: p.number}
-	if r, ok := p.read(d); ok {
-		answer = p.answer(r)
-	}
-	p.reply(answer)
-}
+func (p *peerRead) run(d *diskReader) { p.reply(p.read(d)) }
 
-func (p *peerRead) read(d *diskReader) (r resident.Reading, ok bool) {
-	f := p.fetcher
+func (p *peerRead) read(d *diskReader) response {
+	f, refusal := p.fetcher, response{number: p.number}
 	at, err := f.Replica.Head(), error(nil)
 	if at.Revision > p.revision {
 		at, err = f.Replica.Kept(f.ctx, p.revision)
 	}
 	if err != nil || at.SchemaRevision != p.schemaRevision || at.Plan.Fingerprint != p.fingerprint {
-		return r, false
+		return refusal
 	}
 	view := f.Cache.View(at)
 	name, ok := f.resolve(&p.asking, view.Plan)
 	if !ok {
-		return r, false
+		return refusal
 	}
-	r, err = d.read(&view, &name)
-	if err == nil && name.Widening == 0 && f.Cache.Admits(&name) {
+	r, err := d.read(&view, &name)
+	if err != nil {
+		return refusal
+	}
+	if name.Widening == 0 && f.Cache.Admits(&name) {
 		view.Adopt(r)
 	}
-	return r, err == nil
+	if answer, ok := f.solve(&p.asking, &view, r, &d.solving); ok {
+		answer.list = slices.Clone(answer.list)
+		return answer
+	}
+	return p.answer(r)
 }
 
 func (p *peerRead) reply(answer response) {

@@ -23,11 +23,12 @@ import (
 //
 //	costly:    form u8                                         those that follow are costly, or no longer
 //	wide list: form u8 | index of type | ID | widening u8
+//	set:       form u8 | index of relation | ID                a subproblem
 //
 // A response frame is one byte, which says whether it acknowledges a request frame, and any number of
 //
 //	request's number less the last one in the frame, signed | form u8
-//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list
+//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list, or the body of a result
 //
 // Names and lists follow their length. Numbers without a size are varints.
 const service = "lists/3"
@@ -47,12 +48,14 @@ const (
 	planForm
 	wideForm
 	costlyForm
+	subproblemForm
 )
 
 // The forms of a response.
 const (
 	refused byte = iota
 	given
+	solved
 )
 
 var (
@@ -111,6 +114,8 @@ func (f *requestFrame) add(q *question) {
 		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), q.ID)
 	}
 	switch {
+	case q.relation != nil:
+		b = begin(subproblemForm, q.relation.Index)
 	case q.Widening > 0:
 		b = append(begin(wideForm, q.Type.Index), byte(q.Widening))
 	case q.Side == list.Probe:
@@ -126,6 +131,8 @@ func (f *requestFrame) add(q *question) {
 type response struct {
 	number uint64
 	given  bool
+	// solved is set if list is the body of a result.
+	solved bool
 	// The list was read through a revision that is lag below the wanted one, and has been exact for age revisions.
 	list     list.List
 	lag, age tuple.Revision
@@ -146,8 +153,12 @@ func (f *responseFrame) begin(first byte) { f.bytes, f.last = append(reusable(f.
 
 func (f *responseFrame) add(r *response) {
 	b := binary.AppendVarint(f.bytes, int64(r.number-f.last))
+	form := given
+	if r.solved {
+		form = solved
+	}
 	if r.given {
-		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, given, 1), uint64(r.lag)), uint64(r.age)), r.list)
+		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, form, 1), uint64(r.lag)), uint64(r.age)), r.list)
 	} else {
 		b = append(b, refused)
 	}
@@ -186,12 +197,6 @@ func (r *reader) varint() uint64 {
 	return value
 }
 
-func (r *reader) list() list.List {
-	l := list.List(r.sized())
-	r.failed = r.failed || !l.WellFormed()
-	return l
-}
-
 // request overwrites the last request with the next, which keeps its moment unless the frame gives another.
 func (r *reader) request(a *asking) {
 	*a = asking{moment: a.moment, costly: a.costly, form: r.byte()}
@@ -205,7 +210,7 @@ func (r *reader) request(a *asking) {
 		a.costly, a.form = !a.costly, r.byte()
 	}
 	switch a.index, a.object = r.varint(), r.id(); a.form {
-	case byte(list.Resource), byte(list.Subject):
+	case byte(list.Resource), byte(list.Subject), subproblemForm:
 	case byte(list.Probe):
 		a.subjectName = string(r.sized())
 	case wideForm:
@@ -218,13 +223,15 @@ func (r *reader) request(a *asking) {
 
 // response reads the response that follows an earlier one. Its list shares the frame's memory.
 func (r *reader) response(into *response) {
-	zigzag := r.varint()
-	if *into = (response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: r.byte() == given}); !into.given {
+	zigzag, form := r.varint(), r.byte()
+	*into = response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: form == given || form == solved, solved: form == solved}
+	if !into.given {
 		return
 	}
 	count := r.byte()
-	into.lag, into.age, into.list = r.revision(), r.revision(), r.list()
-	r.failed = r.failed || count != 1
+	into.lag, into.age, into.list = r.revision(), r.revision(), r.sized()
+	isSound := into.solved || into.list.WellFormed() // A result can be judged only under its plan.
+	r.failed = r.failed || count != 1 || !isSound
 }
 
 // reusable returns the memory of a frame, unless it is too large to hold on to.

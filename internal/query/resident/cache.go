@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -30,6 +31,8 @@ type Cache struct {
 	AdmitsNothing bool
 	// Skeleton, if it is set before use, stands in for subjects' lists that are not in memory.
 	Skeleton *skeleton.Keeper
+	// Halo, if it is set before use, has lists of inner objects for passes.
+	Halo *halo.Halo
 
 	node     Node
 	maxBytes int

@@ -5,13 +5,19 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// hotUses is a power of two. One check may use a list several times.
-const hotUses = 8
+const (
+	// hotUses is a power of two. One check may use a list several times.
+	hotUses = 8
+	// A pass takes at most mostUnpackedBytes from the halo, and an idle source keeps room for keptUnpackedBytes.
+	mostUnpackedBytes, keptUnpackedBytes = 2 << 20, 32 << 10
+)
 
 // Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
 type Source struct {
 	view    *View
 	scratch store.Scratch
+	// unpacked holds the lists that have come from the halo.
+	unpacked list.List
 	// assembled holds some bits of the keys of lists that were put together lately, and in the lowest a count.
 	assembled [1 << 12]uint32
 }
@@ -20,10 +26,29 @@ type Source struct {
 func (s *Source) Reset(v *View) {
 	s.view = v
 	s.scratch.Reset()
+	if s.unpacked = s.unpacked[:0]; cap(s.unpacked) > keptUnpackedBytes {
+		s.unpacked = nil
+	}
 }
 
-// Get returns a list, if it is in memory. One that it has to put together again and again becomes a copy.
+// SizeBytes returns the memory that the lists from the halo take.
+func (s *Source) SizeBytes() int { return 2 * len(s.unpacked) }
+
+// Get returns a list, if it is in memory.
 func (s *Source) Get(ref list.Ref) (list.List, bool) {
+	v := s.view
+	if h := v.cache.Halo; h != nil && h.IsInUse() && ref.Side() == list.Resource && ref.Type(v.Plan).Inner {
+		var ok bool
+		start := len(s.unpacked)
+		if s.unpacked, _, ok = h.AppendList(s.unpacked, ref.ID, v.Revision, min(longBytes, mostUnpackedBytes-start)); ok {
+			return s.unpacked[start:], true
+		}
+	}
+	return s.ownOrCopied(ref)
+}
+
+// ownOrCopied makes a copy of a list that it has to put together again and again.
+func (s *Source) ownOrCopied(ref list.Ref) (list.List, bool) {
 	v := s.view
 	if v.Layers != nil {
 		if l, ok := v.Layers.InPlace(ref, v.Revision); ok {

@@ -95,6 +95,17 @@ func (c collector) collectLists(out samples) {
 		out.add(prometheus.CounterValue, "fetches_total", "Lists that were not in memory, by where they were sought.",
 			float64(n), prometheus.Labels{"source": source})
 	}
+	for how, n := range map[string]uint64{"asked": stats.Asked, "shared": stats.Shared, "cached": stats.Cached} {
+		out.add(prometheus.CounterValue, "subproblems_total", "Subproblems of this node's checks, by how they were answered.",
+			float64(n), prometheus.Labels{"how": how})
+	}
+	out.add(prometheus.CounterValue, "subproblems_solved_total", "Subproblems that the node has solved for its peers.", float64(stats.Solved), nil)
+	out.add(prometheus.CounterValue, "subproblems_stale_total", "Results from peers that a write had overtaken.", float64(stats.Stale), nil)
+	out.gauge("halo_bytes", "Memory that the halo takes.", float64(stats.Halo.Bytes))
+	out.gauge("halo_lists", "Lists in the halo.", float64(stats.Halo.Lists))
+	out.gauge("halo_wanted_lists", "Lists that the halo has yet to read.", float64(stats.Halo.Wanted))
+	out.gauge("halo_cut", "1 if the halo has left out lists for want of memory.", oneIf(stats.Halo.Cut))
+	out.add(prometheus.CounterValue, "halo_read_lists_total", "Lists that the halo has read from their owners.", float64(stats.Halo.Read), nil)
 	out.gauge("skeleton_subjects", "1 while the skeleton has every subject.", oneIf(stats.Skeleton.Subjects))
 	out.gauge("skeleton_omitted_types", "Types that do not fit in the skeleton.", float64(stats.Skeleton.Omitted))
 }

@@ -254,3 +254,11 @@ func appendRun(dst List, old Run, edits []Edit) List {
 	appendHeader(dst[:start], edits[0].Tag, uint32(count)<<flagBits|payloadFlag) // A flag does not change its length.
 	return append(append(dst, offsets...), payloads...)
 }
+
+// AppendPlainHeader begins a run of entries that have no payloads. AppendID must follow for each, in ascending order.
+func (l List) AppendPlainHeader(tag plan.Tag, count int) List {
+	return appendHeader(l, tag, uint32(count)<<flagBits)
+}
+
+// AppendID adds an entry to the run that AppendPlainHeader began.
+func (l List) AppendID(id ident.ID) List { return le.AppendUint64(le.AppendUint64(l, id.Hi), id.Lo) }

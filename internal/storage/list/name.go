@@ -73,6 +73,9 @@ func RefOf(side Side, t *plan.Type, id ident.ID) Ref {
 // Side returns what the list is about.
 func (r Ref) Side() Side { return Side(r.Table % 2) }
 
+// Type returns the type of the list's object, under the plan that the name was made for.
+func (r Ref) Type(p *plan.Plan) *plan.Type { return p.Types[r.Table/2] }
+
 // Key returns the list's key.
 func (r Ref) Key() Key { return Key{Hi: r.ID.Hi, Lo: r.ID.Lo ^ uint64(r.Table%2)*spread} }
 

@@ -21,6 +21,11 @@ func newFilter(anchors []uint64) Filter {
 	return f
 }
 
+// Anchors returns about how many anchors the table has, and no more than that. It tells from the size of their filter.
+func (t *Table) Anchors() int {
+	return max(t.Lists, (int(t.description.Filter.Size)/8-1)*anchorsPerWord)
+}
+
 func (f Filter) probe(lo uint64) (word []byte, mask uint64) {
 	i, _ := bits.Mul64(lo, uint64(len(f)/8))
 	return f[i*8:], 1<<(lo&63) | 1<<(lo>>6&63) | 1<<(lo>>12&63) | 1<<(lo>>18&63) | 1<<(lo>>24&63)

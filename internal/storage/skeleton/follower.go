@@ -312,6 +312,11 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	if err := f.flood(); err != nil {
 		return nil, err
 	}
+	if rows.large {
+		if unfit, _ := f.unfitTypes(f.ctx, revision); unfit != nil { // Without counts, the limit on edits below holds.
+			return nil, f.without(unfit...)
+		}
+	}
 	var quick directionSet
 	var kinds []*plan.Kind
 	f.mu.Lock()

@@ -36,6 +36,8 @@ type Source interface {
 // Config is what a keeper is made from.
 type Config struct {
 	Source Source
+	// Counter, unless it is nil, spares the keeper reading a type that cannot fit.
+	Counter Counter
 	// MaxBytes bounds the skeleton. It leaves out subjects, and then whole types, to keep within that.
 	MaxBytes int
 	// MaxObjects, unless it is zero, lowers the number of objects that can be numbered. It is for tests.

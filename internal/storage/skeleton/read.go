@@ -205,6 +205,9 @@ func (e *tableError) Unwrap() error { return e.cause }
 
 // load puts a read's links in the graph. That can be repeated.
 func (f *follower) load(p part, r *read) error {
+	if err := f.weighRead(p, r); err != nil {
+		return err
+	}
 	l := &loader{follower: f, part: p, read: r}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -45,12 +46,14 @@ type Spared struct {
 	// Tables is indexed by list.Ref.Table, under the plan of one schema. They are the last to be kept in memory.
 	Tables         []bool
 	SchemaRevision tuple.Revision
+	// Solved names the types that the skeleton lacks. Every subproblem begins with one of their lists, so those are the first to be kept.
+	Solved []string
 }
 
 // Spare replaces what is spared.
 func (s *Store) Spare(next Spared) {
 	old := s.spared.Swap(&next)
-	if old == nil || old.SchemaRevision != next.SchemaRevision || !slices.Equal(old.Tables, next.Tables) {
+	if old == nil || old.SchemaRevision != next.SchemaRevision || !slices.Equal(old.Tables, next.Tables) || !slices.Equal(old.Solved, next.Solved) {
 		pause.Wake(s.layersChanged)
 	}
 }
@@ -167,7 +170,7 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 				c.class = 1
 			case !v.plan.Types[i/2].Inner:
 				c.class = 2
-			case skeletonBytes > 0:
+			case skeletonBytes > 0 && !slices.Contains(spared.Solved, v.plan.Types[i/2].Name):
 				c.class = 3
 			}
 			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
@@ -223,6 +226,23 @@ type Census struct {
 	// ResourceBytes is the memory that the lists of resources need, but for those of inner objects.
 	ResourceBytes                       int
 	SubjectBytes, Subjects, Memberships int
+}
+
+// TypeCensus is what the layers hold of one type of resource. It counts twice what an import has overwritten.
+type TypeCensus struct {
+	// Objects is about how many have any relationship. Of those, Lists have a list, with so many Entries and Bytes in all.
+	Objects, Lists, Entries, Bytes int
+}
+
+// CensusOf counts the objects of a type, by its name.
+func (v *Layers) CensusOf(typeName string) (c TypeCensus) {
+	of := v.plan.Type(typeName)
+	for i := 0; of != nil && i < len(v.all); i++ {
+		if t := v.all[i].tables[list.RefOf(list.Resource, of, ident.ID{}).Table]; t.Table != nil {
+			c = TypeCensus{c.Objects + t.Anchors(), c.Lists + t.Lists, c.Entries + t.Entries, c.Bytes + t.ResidentBytes()}
+		}
+	}
+	return c
 }
 
 // Census counts the lists.

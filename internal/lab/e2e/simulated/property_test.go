@@ -35,6 +35,7 @@ func shapes() map[string]testcluster.Options {
 		"hardly any cache": {Nodes: 3, MemoryBytes: 1},
 		"regions of cells": {Regions: 3, Nodes: 4, Cells: 2},
 		"no skeleton":      withThresholds(check.Thresholds{SkeletonBytes: 1}),
+		"short results":    withThresholds(check.Thresholds{SkeletonBytes: 1, HaloBytes: 2500, ResultBytes: 100, AlwaysAsk: true}),
 		"no copies":        withThresholds(check.Thresholds{AlwaysAsk: true, NoSubjects: true}),
 		"reading ahead":    withThresholds(check.Thresholds{QuickSteps: 1, RoundLists: 1, SkeletonBytes: 1, AlwaysAsk: true}),
 		"short runs":       withThresholds(check.Thresholds{QuickSteps: 3, Limits: list.Limits{Resource: 1, Subject: 1}}),

@@ -55,9 +55,13 @@ func inForest(t *testing.T, test func(*forest)) {
 }
 
 func inForestWith(t *testing.T, thresholds check.Thresholds, test func(*forest)) {
+	inForestOf(t, withThresholds(thresholds), test)
+}
+
+func inForestOf(t *testing.T, o testcluster.Options, test func(*forest)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, withThresholds(thresholds))
+		cluster := testcluster.Start(t, o)
 		asker := cluster.Nodes[0]
 		f := &forest{T: t, cluster: cluster, asker: asker, client: asker.Client(), history: reference.New(), permission: "view"}
 		compiled, err := schema.Compile(foldersSchema)

@@ -325,7 +325,11 @@ func TestTheSkeletonFollowsChangesOfSchema(t *testing.T) {
 func TestChecksAreRightWhenTheSkeletonDoesNotFit(t *testing.T) {
 	for omitted, maxBytes := range map[int]int{1: 100 << 10, 2: 1} {
 		t.Run(fmt.Sprint(omitted, " omitted"), func(t *testing.T) {
-			inMesh(t, testcluster.Options{Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = maxBytes }}, func(m *meshed) {
+			// With no halo and no results, the rounds show what the skeleton lacks.
+			small := func(c *node.Config) {
+				c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes, c.Thresholds.ResultBytes = maxBytes, 1, 1
+			}
+			inMesh(t, testcluster.Options{Configure: small}, func(m *meshed) {
 				m.write(testcluster.Touch("team:open#member@user:*")) // Users then take a block, whatever the seed.
 				for range 5 {
 					m.importRows()

@@ -12,7 +12,7 @@ So we kept 32 nodes and shrank the data.
 
 | Option | Verdict |
 |---|---|
-| The folder's list with those of its ancestors | Built before (7ebbc29, [questions.md](../questions.md)). Exact with no new code, but each ID crosses twice, and the asker walks every level again for every check |
+| The folder's list with those of its ancestors | Built before (7ebbc29, [questions.md](questions.md)). Exact with no new code, but each ID crosses twice, and the asker walks every level again for every check |
 | A yes or no for one subject's sets | Built before (5ae0277), and **not built again, so there is no side-by-side figure**. By arithmetic: a `quillhouse` user's list is about 400 B and a result about 250, so the request alone is larger than the reply that it saves. A third of `library`'s checks have a list of 48 kB, and four collections to send it to. Nothing could be shared, so a hot folder's owner would take every check |
 | A circuit of gates, from the walk run with an unknown subject | Not built. It is general, but needs its own wire form, cycles and depth, and its leaves lose the skeleton's search of many groups at once |
 | **Unions flattened into runs of IDs, and anything else as the object's list** | Built: fc6d324. The asker's walk already takes a run of IDs. The owner evaluates no condition and no expiry, so a result holds for every subject, context and time |
@@ -24,7 +24,7 @@ two nodes can wait for each other, and every hop is in the asker's count of roun
 
 | Option | Verdict |
 |---|---|
-| Results, derived ahead | A write to a top folder would end thousands, and each would take rounds to derive again. [shared-lists.md](../shared-lists.md) has that arithmetic |
+| Results, derived ahead | A write to a top folder would end thousands, and each would take rounds to derive again. [shared-lists.md](shared-lists.md) has that arithmetic |
 | Copies, fetched as checks want them | A fifth of checks are uniform, so they would miss, and 99% cannot be reached. Hot documents would also push them out |
 | A part of the skeleton, in numbers | The smallest, by about a third. But every search would have to know "unknown", in a structure that was being rebuilt |
 | **The lists themselves, in a table of their own, edited by the log** | Built. 131,771 folders in 7.3 MB at 20 million, read in 5 s |

@@ -1,0 +1,105 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/subproblem"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+const (
+	// Results may take a part in resultShare of the memory. Each lasts only until a write touches it, so more would be wasted.
+	resultShare     = 64
+	mostResultBytes = 64 << 20
+	// The halo gets what the skeleton and the node's own inner lists leave of the store's lists, but at least a part in leastHaloShare.
+	leastHaloShare = 8
+)
+
+// reservation is what the skeleton and the halo take of the memory for the store's lists.
+type reservation struct {
+	mu                       sync.Mutex
+	skeletonBytes, haloBytes int
+}
+
+func (e *Engine) reserve(part *int, sizeBytes int) {
+	r := &e.reserved
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*part = sizeBytes
+	e.Replica.Store().Reserve(r.skeletonBytes + r.haloBytes)
+}
+
+func (e *Engine) reserveSkeleton(sizeBytes int) { e.reserve(&e.reserved.skeletonBytes, sizeBytes) }
+
+// prepareSubproblems makes all that stands in for the parts of the skeleton that the node lacks.
+func (e *Engine) prepareSubproblems() {
+	e.halo = halo.New(halo.Config{
+		Source: haloSource{e.Replica, e}, MemoryBytes: e.MemoryBytes, FS: e.FS, Dir: e.Dir, Pacer: e.Replica.Store().Pacer, Logger: e.Logger,
+	})
+	e.solver = subproblem.NewSolver(subproblem.Config{
+		Halo: e.halo, Skeleton: e.skeleton, CacheBytes: min(e.MemoryBytes/resultShare, mostResultBytes),
+		ResultBytes: cmp.Or(e.Thresholds.ResultBytes, subproblem.DefaultMaxBytes),
+	})
+	e.cache.Halo = e.halo
+	e.Replica.Observe(e.halo)
+}
+
+// haloScope is empty unless the skeleton has left out a type, and the node has peers in its cell.
+func (e *Engine) haloScope() (_ halo.Scope, known bool) {
+	state, at, slots := e.skeleton.State(), e.skeleton.Newest(), e.Replica.Routes().Served()
+	switch {
+	case e.Replica.Head().Format < format.Level4 || slots.Len() == ident.Slots:
+		return halo.Scope{}, true
+	case at == nil || state.Reading:
+		return halo.Scope{}, false
+	case state.Omitted == 0:
+		return halo.Scope{}, true
+	}
+	view, shapes := e.skeleton.View(at), e.solver.Shapes(at)
+	if view == (skeleton.View{}) || shapes == nil {
+		return halo.Scope{}, shapes == nil
+	}
+	store := e.Replica.Store()
+	scope, spareBytes := halo.Scope{Slots: slots}, store.ListBytes()-state.Bytes
+	for _, t := range shapes.Lacking(&view) {
+		scope.Types, spareBytes = append(scope.Types, t.Name), spareBytes-store.Layers().CensusOf(t.Name).Bytes
+	}
+	slices.Sort(scope.Types)
+	scope.MaxBytes = cmp.Or(e.Thresholds.HaloBytes, max(spareBytes, store.ListBytes()/leastHaloShare))
+	return scope, true
+}
+
+// awaitsHalo reports whether the node needs a halo, and is reading it for the first time.
+func (e *Engine) awaitsHalo() bool {
+	if e.halo.State().Filled {
+		return false
+	}
+	scope, _ := e.haloScope()
+	return len(scope.Types) > 0
+}
+
+// haloSource implements halo.Source.
+type haloSource struct {
+	*replica.Replica
+	engine *Engine
+}
+
+func (s haloSource) Scope() (halo.Scope, bool) { return s.engine.haloScope() }
+
+func (s haloSource) Reserve(sizeBytes int) {
+	if sizeBytes > 0 {
+		sizeBytes += s.engine.solver.CacheBytes()
+	}
+	s.engine.reserve(&s.engine.reserved.haloBytes, sizeBytes)
+}
+
+func (s haloSource) Read(ctx context.Context, at *replica.Snapshot, readings []halo.Reading, maxListBytes int) {
+	s.engine.fetcher.ReadMany(ctx, at, readings, maxListBytes)
+}

@@ -1,0 +1,153 @@
+package halo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// FileName is that of the saved halo, in a node's directory.
+const FileName = "halo"
+
+const (
+	// Saving takes at most one part in saveShare of the time. A restart reads the log from the last save on, so
+	// saves are savePause apart if that allows, or idlePause if the log has had fewer than saveRevisions.
+	saveShare            = 20
+	savePause, idlePause = time.Minute, 20 * time.Minute
+	saveRevisions        = 1 << 16
+	// The old file stays while the new one is written only if a part in roomyShare of the disk is then still free.
+	roomyShare = 2
+)
+
+// saving is when the halo was last saved.
+type saving struct {
+	isSaving      bool
+	savedAt       time.Time
+	saveTime      time.Duration
+	savedRevision tuple.Revision
+}
+
+func (s *saving) isSaveDue(head *replica.Snapshot) bool {
+	rest := idlePause
+	if s.savedRevision < head.SchemaRevision {
+		rest = 0
+	} else if head.Revision-s.savedRevision >= saveRevisions {
+		rest = savePause
+	}
+	return !s.isSaving && time.Since(s.savedAt) >= max(rest, (saveShare-1)*s.saveTime)
+}
+
+func (h *Halo) path() string { return h.config.FS.PathJoin(h.config.Dir, FileName) }
+
+// saveIfDue saves the table as it is now. Buckets do not change, so it only has to note which they are.
+func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGroup) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	isWhole := h.filled && len(h.gaps) == 0 && len(h.imports) == 0 && t.marks == nil
+	if h.config.FS == nil || !isWhole || t.lists() == 0 || !h.isSaveDue(h.head) {
+		return
+	}
+	d := description{
+		Revision: h.head.Revision, SchemaRevision: h.head.SchemaRevision, Fingerprint: h.head.Plan.Fingerprint,
+		Buckets: len(t.buckets), Types: slices.Clone(t.types), Layouts: maps.Clone(t.layouts), Cut: t.cut,
+		Scope: h.scope.Types, Rooted: h.rooted, Loosened: h.loosened,
+	}
+	buckets := make([]*header, len(t.buckets))
+	for i := range buckets {
+		buckets[i] = t.buckets[i].Load()
+	}
+	h.isSaving = true
+	background.Go(func() {
+		began := time.Now()
+		err := h.writeFile(ctx, d, buckets, t.sizeBytes.Load())
+		if err != nil && ctx.Err() == nil {
+			h.config.Logger.Warn("the halo could not be saved, so the next start will take longer to warm", "error", err)
+		}
+		h.locked(func() {
+			if h.saving = (saving{savedAt: time.Now(), saveTime: time.Since(began), savedRevision: d.Revision}); err == nil {
+				h.counts.Saves++
+			}
+		})
+	})
+}
+
+func (h *Halo) writeFile(ctx context.Context, d description, buckets []*header, sizeBytes int64) (err error) {
+	if d.Identity, err = h.config.Source.Identify(ctx, d.Revision); err != nil {
+		return err
+	}
+	files, temporary := h.config.FS, h.path()+".new"
+	if space := disk.Measure(files, h.config.Dir); space.Leaves(sizeBytes+space.TotalBytes/roomyShare) != nil {
+		h.removeFile()
+	}
+	// The file is only a convenience, so it leaves the data as much again as it takes, beyond the reserve.
+	space := disk.Measure(files, h.config.Dir)
+	if err := space.Leaves(2*sizeBytes + space.ReserveBytes()); err != nil {
+		return err
+	}
+	file, err := files.Create(temporary, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = disk.Trickle(file)
+	if err := errors.Join(encode(ctx, file, d, buckets, h.config.Pacer()), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, files.Remove(temporary))
+	}
+	return errors.Join(files.Rename(temporary, h.path()), disk.SyncDir(files, h.config.Dir))
+}
+
+func (h *Halo) removeFile() {
+	if files := h.config.FS; files != nil {
+		_, _ = files.Remove(h.path()), files.Remove(h.path()+".new") // One that stays is judged again at the next start.
+	}
+}
+
+// readFile returns the saved halo, or nil if there is none that is beyond doubt.
+func (h *Halo) readFile(ctx context.Context, scope Scope) *savedHalo {
+	if h.config.FS == nil {
+		return nil
+	}
+	var saved *savedHalo
+	file, err := h.config.FS.Open(h.path())
+	if err == nil {
+		saved, err = decode(ctx, file, scope.MaxBytes, func(d *description) error { return h.judge(ctx, d) })
+		err = errors.Join(err, file.Close())
+	}
+	if err == nil {
+		return saved
+	}
+	if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
+		h.config.Logger.Info("the saved halo is thrown away, and will be read from the cell", "cause", err)
+		h.removeFile()
+	}
+	return nil
+}
+
+func (h *Halo) judge(ctx context.Context, d *description) error {
+	if d.Buckets != 1<<indexBitsFor(h.config.MemoryBytes) {
+		return errors.New("it was made for another size of memory")
+	}
+	identity, err := h.config.Source.Identify(ctx, d.Revision)
+	if err != nil {
+		return fmt.Errorf("its revision %d cannot be confirmed: %w", d.Revision, err)
+	}
+	var head *replica.Snapshot
+	h.locked(func() { head = h.head }) // The node may have had to reach the file's revision.
+	switch {
+	case identity != d.Identity || head.Revision < d.Revision:
+		return errors.New("it is of another cluster, or of another history of this one")
+	case d.SchemaRevision != head.SchemaRevision || d.Fingerprint != head.Plan.Fingerprint:
+		return errors.New("it was made under another schema, or by a release that lays out lists differently")
+	}
+	return nil
+}

@@ -1,0 +1,185 @@
+package halo
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// So many batches are on their way at once. Together they take about a part in batchShare of the halo's memory, which
+	// the table leaves them.
+	batchesAtOnce, batchShare = 3, 32
+	// readingBytes is about what a reading takes, with its request and its reply.
+	readingBytes          = 160
+	leastBatch, mostBatch = maxEntries, 1 << 16
+	// One list may take a part in listShare of the halo, within these bounds.
+	listShare                     = 256
+	leastListBytes, mostListBytes = 16 << 10, 4 << 20
+	// A survey ends after so many levels of less than a batch, since the log may never cease to lead to more.
+	smallLevels = 64
+)
+
+func (h *Halo) maxListBytes() int {
+	return min(max(h.scope.MaxBytes/listShare, leastListBytes), mostListBytes)
+}
+
+// level is one pass through a table for the objects that are wanted. The halo's lock guards it.
+type level struct {
+	*Halo
+	table *table
+	// next is the index of the bucket to go on from.
+	next int
+	// failed holds the slots whose owners have not answered during this survey, and that are passed over.
+	failed ident.SlotSet
+}
+
+// batch is some wanted objects, in the order of their buckets.
+type batch struct {
+	at           *replica.Snapshot
+	readings     []Reading
+	maxListBytes int
+}
+
+// readLevels reads in breadth, so that the farthest lists are left out if room is short. It reports whether every owner has answered.
+func (h *Halo) readLevels(ctx context.Context, t *table) bool {
+	l := &level{Halo: h, table: t}
+	for small := 0; small < smallLevels && ctx.Err() == nil; {
+		switch asked := l.read(ctx); {
+		case asked == 0:
+			return l.failed.Empty()
+		case asked < leastBatch:
+			small++
+		}
+	}
+	return l.failed.Empty()
+}
+
+func (l *level) read(ctx context.Context) (asked int) {
+	var readers errgroup.Group
+	readers.SetLimit(batchesAtOnce)
+	for l.next = 0; l.next >= 0 && ctx.Err() == nil; {
+		if b := l.collect(); len(b.readings) > 0 {
+			asked += len(b.readings)
+			readers.Go(func() error {
+				l.config.Source.Read(ctx, b.at, b.readings, b.maxListBytes)
+				l.adopt(b)
+				return nil
+			})
+		}
+	}
+	_ = readers.Wait() // None fails.
+	return asked
+}
+
+// collect returns the next batch. It lets the log in between buckets.
+func (l *level) collect() (b batch) {
+	var most int
+	var types [typeCodes]*plan.Type
+	l.locked(func() {
+		b.at, b.maxListBytes = l.head, l.maxListBytes()
+		most = min(max(l.scope.MaxBytes/(batchShare*batchesAtOnce*readingBytes), leastBatch), mostBatch)
+		for _, name := range l.scope.Types {
+			if of := b.at.Plan.Type(name); of != nil && of.Inner {
+				types[l.table.codeOf(of)] = of
+			}
+		}
+	})
+	for l.next >= 0 && len(b.readings) < most {
+		l.locked(func() { b.readings = l.appendWanted(b.readings, &types) })
+	}
+	return b
+}
+
+// appendWanted appends the wanted objects of the next bucket that has any.
+func (l *level) appendWanted(readings []Reading, types *[typeCodes]*plan.Type) []Reading {
+	t := l.table
+	index := t.wanting.next(l.next)
+	if index < 0 || t.isFull() {
+		l.next, t.cut = -1, t.cut || index >= 0
+		return readings
+	}
+	l.next = index + 1
+	t.wanting.remove(index)
+	b := t.bucket(index)
+	for position := range b.count {
+		f := b.form(position)
+		if f == 0 || f.state() != wanted || types[f.code()] == nil {
+			continue
+		}
+		if id := b.id(numberOf(index, position)); l.failed.Has(id.Slot()) {
+			t.wanting.add(index)
+		} else {
+			readings = append(readings, Reading{Type: types[f.code()], ID: id})
+		}
+	}
+	return readings
+}
+
+func (l *level) adopt(b batch) {
+	pace := func() {}
+	if len(b.readings) >= leastBatch { // Checks take more rounds until the few that the log leads to have come.
+		pace = l.config.Pacer()
+	}
+	for rest := b.readings; len(rest) > 0; pace() {
+		index, count := l.table.indexOf(rest[0].ID.Lo), 1
+		for count < len(rest) && l.table.indexOf(rest[count].ID.Lo) == index {
+			count++
+		}
+		l.locked(func() { l.adoptInto(index, rest[:count], b.at) })
+		rest = rest[count:]
+	}
+	l.config.Source.Reserve(l.State().Bytes)
+}
+
+// adoptInto gives one bucket its lists. One that the log may have changed on its way stays wanted.
+func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
+	type adoption struct {
+		number
+		kept       bool
+		start, end int
+	}
+	var room [64]adoption
+	t, adoptions, lists := l.table, room[:0], l.packed[:0]
+	for i := range readings {
+		r := &readings[i]
+		n, b, found := t.find(r.ID)
+		isCurrent := at.Plan == l.head.Plan && l.stamps.get(list.Shorten(r.ID)) <= at.Revision
+		switch {
+		case !found || b.form(n.position()).state() != wanted:
+		case r.Outcome == Failed:
+			l.failed.Add(r.ID.Slot())
+			t.wanting.add(index)
+		case r.Outcome == Postponed || !isCurrent:
+			t.wanting.add(index)
+		case r.Outcome == TooLong || hasOverflowed(r.List):
+			adoptions = append(adoptions, adoption{number: n})
+		default:
+			l.stamps.raise(list.Shorten(r.ID), r.From) // A merge changes a list too, by leaving out what has expired.
+			start := len(lists)
+			lists = t.pack(lists, r.List, at.Plan)
+			adoptions = append(adoptions, adoption{n, true, start, len(lists)})
+			l.counts.Read++
+		}
+	}
+	if len(adoptions) == 0 {
+		return
+	}
+	t.rewrite(index, func(entries []entry) {
+		for _, a := range adoptions {
+			if a.kept {
+				t.set(entries, a.number, lists[a.start:a.end])
+			} else {
+				t.unset(entries, a.number, dormant)
+			}
+		}
+	})
+	if cap(lists) <= maxListBytes {
+		l.packed = lists
+	}
+}
