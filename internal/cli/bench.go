@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/driver"
 	"quillhouse.example/pemba/internal/lab/bench/noop"
 	"quillhouse.example/pemba/internal/lab/bench/report"
+	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 )
 
@@ -288,8 +289,9 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
 		Measuring: func(begun bool) { signalProfiles(f.profiled, begun) },
 	}
+	c.LeanWrites = c.Client != driver.Standard && !slices.ContainsFunc(f.target.Nodes, func(n *target.Node) bool { return n.TLS })
 	if c.Connections == 0 {
-		c.Connections = c.UsualConnections()
+		c.Connections = c.UsualConnections(f.target)
 	}
 	if c.WriteRate < 0 && slices.Contains(c.Scenarios, workload.HeavyWrites) {
 		c.WriteRate = 20_000

@@ -16,3 +16,4 @@ def worst: max_by(.p99_ms // infinite) | "\(.name) \(quantiles)";
   + (.verification | if . then "\([.checks[]] | add) verified, \([.violations[]?] | add // 0) wrong" else "NOT VERIFIED" end),
 " cores: servers \(.cpu.server_cores | cost) a check (nodes \(split("node")), voters \(split("other"))), links \(.cpu.link_cores | short),"
   + " generator \(.cpu.generator_cores | cost), late \(.generator_lateness | quantiles)"
+  + (if .generator_shed > 0 then ", SHED \(.generator_shed)" else "" end)

@@ -5,7 +5,8 @@
 #   scripts/measure/peak.sh 1000000 "2000000 --duration 60s"
 #   PROFILE=node REGIONS=1 TUPLES=2000000 SERVER_CORES=0-2 GENERATOR_CORES=3 scripts/measure/peak.sh 50000
 #
-# With no argument it only loads the data, which WORK keeps. Set SCENARIOS empty for plain traffic.
+# With no argument it only loads the data, which WORK keeps. Set SCENARIOS empty for plain traffic,
+# and PEMBA_ROUTING_KEY empty for a client that has to learn owners from the nodes' hints.
 # PROFILE lists any of node, voter, local (the links) and bench. The TOP lines of their CPU profiles are printed, with all
 # processes of a kind added up, and PPROF holds flags such as -cum. The last run's profiles stay in WORK/profiles.
 # REGIONS, CELLS, TUPLES, CAP, MEMORY, THREADS and the cores are as in cluster.sh.
@@ -13,6 +14,7 @@ set -euo pipefail
 here=$(dirname "$0")
 export SPREAD=1 CELLS=${CELLS:-1} TUPLES=${TUPLES:-40000000} SETTLE=${SETTLE:-10}
 export NODES=${NODES:-$((4 * CELLS))} SCENARIOS=${SCENARIOS-huge-group,hot-folder,deep,new-enemy}
+export PEMBA_ROUTING_KEY=${PEMBA_ROUTING_KEY-benchmark-routing}
 if [[ -z ${SERVER_CORES:-} ]]; then
 	export SERVER_CORES=0-19 LINK_CORES=${LINK_CORES:-20-21} GENERATOR_CORES=${GENERATOR_CORES:-22-31}
 fi

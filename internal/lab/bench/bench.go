@@ -87,6 +87,8 @@ func (s *Session) Load(ctx context.Context, scenarios []string, part target.Part
 	} else if err := s.Target.WriteSchema(ctx, s.World); err != nil {
 		return fmt.Errorf("write the schema: %w", err)
 	}
+	// Scenarios that are loaded with the base are noted too. The first run would otherwise read all their rows back through Watch.
+	first := len(s.state.Loaded) == 0 && s.state.At.Token == "" && part.Of == 1
 	for _, scenario := range append([]string{""}, scenarios...) {
 		if slices.Contains(s.state.Loaded, scenario) || s.World.Estimate(scenario) == 0 {
 			continue
@@ -94,7 +96,7 @@ func (s *Session) Load(ctx context.Context, scenarios []string, part target.Part
 		if err := s.load(ctx, target.Load{World: s.World, Scenario: scenario, Part: part, Streams: streams, Resume: s.state.Loading}); err != nil {
 			return err
 		}
-		if s.state.At.Token == "" && part.Of == 1 && scenario == "" {
+		if first {
 			if err := s.noteLoaded(ctx); err != nil {
 				return err
 			}

@@ -339,3 +339,30 @@ func TestAWriteThatIsAppliedTwiceFailsTheVerifier(t *testing.T) {
 		t.Errorf("the verification is %+v", r.Verification)
 	}
 }
+
+func TestLeanWritesAreVerified(t *testing.T) {
+	f := start(t, "conditional")
+	var standard atomic.Uint64
+	f.lie.Store(new(func(request, _ any, call func() error) error {
+		if _, isWrite := request.(*v1.WriteRelationshipsRequest); isWrite {
+			standard.Add(1)
+		}
+		return call()
+	}))
+	config := f.config(driver.Stream)
+	config.LeanWrites = true
+	if r := f.clean(config); r.Writes.Answered == 0 || r.Writes.Failed > 0 || standard.Load() > 0 {
+		t.Errorf("%d writes were answered, %d failed, and %d went through grpc-go", r.Writes.Answered, r.Writes.Failed, standard.Load())
+	}
+}
+
+func TestALoadNotesItsScenariosToo(t *testing.T) {
+	f := start(t, "quillhouse", workload.HugeGroup)
+	state, err := history.ReadState(f.dir)
+	f.must(err)
+	head, err := f.Target.Head(t.Context(), f.Target.Nodes...)
+	f.must(err)
+	if state.At.Revision != head.Revision {
+		t.Errorf("the state is at revision %d, so the first run has to read up to %d", state.At.Revision, head.Revision)
+	}
+}

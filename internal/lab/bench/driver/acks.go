@@ -65,6 +65,14 @@ func (w *window) advance(now time.Duration) {
 	}
 }
 
+// floor returns a revision that every answer should have reached, since it is older than any may be stale.
+func (w *window) floor() tuple.Revision {
+	if w.old == 0 {
+		return 0
+	}
+	return w.get(w.old).newest
+}
+
 // fresh returns a write acknowledged in the last second, or else the latest. It is nil before the first.
 func (w *window) fresh(random *rand.Rand) *ack {
 	if w.end == 0 {

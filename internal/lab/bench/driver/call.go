@@ -96,7 +96,10 @@ func (e *endpoint) failed(c *call, code codes.Code, n int) {
 
 // replied counts a call's outcomes, and records those that are in the sample or from too old a snapshot.
 func (e *endpoint) replied(c *call, revision tuple.Revision, outcomes []outcome) {
-	now := e.now()
+	e.repliedAt(e.now(), c, revision, outcomes)
+}
+
+func (e *endpoint) repliedAt(now time.Duration, c *call, revision tuple.Revision, outcomes []outcome) {
 	special := e.Sample > 0 && (c.class == history.Enemy || (revision < c.floor && !e.record.Opaque))
 	answered, allowed := 0, 0
 	for i, o := range outcomes {

@@ -35,6 +35,8 @@ type Config struct {
 	CheckRegions []string
 	// Consistent is the share of checks that are fully consistent.
 	Consistent float64
+	// LeanWrites sends the ordinary writes through the lean client, which needs plaintext, in place of grpc-go.
+	LeanWrites bool
 	// Timeout is each check's deadline.
 	Timeout time.Duration
 	// Sample is about how many answers all generators record between them. With zero nothing is read back either.
@@ -174,6 +176,8 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
 		r.awaitWarm(ctx)
 	}
+	writeLines := writer.dialWriteLines(ctx)
+	defer writeLines.close()
 	senders, err := r.connect(ctx, writer.nodes)
 	if err != nil {
 		return nil, err
@@ -201,7 +205,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	for _, s := range senders {
 		running.Go(func() { s.send(ctx) })
 	}
-	running.Go(func() { writer.send(ctx) })
+	running.Go(func() { writer.send(ctx, writeLines) })
 	if c.LookupRate > 0 {
 		running.Go(func() { r.lookups(ctx) })
 	}

@@ -23,7 +23,7 @@ func (w *writer) enemies(ctx context.Context) {
 		running.Go(func() {
 			var last *ack
 			for _, edit := range edits {
-				if last = w.write(ctx, node, w.now(), edit, w.traffic.Write(edit)); last == nil {
+				if last = w.write(ctx, attempt{Write: w.traffic.Write(edit), edit: edit, node: node, due: w.now()}); last == nil {
 					return
 				}
 			}

@@ -32,6 +32,14 @@ func Keepalive() grpc.DialOption {
 	return grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: maxSilence})
 }
 
+// maxSilence returns the lean client's bound on a machine's silence, or zero for none.
+func (c *Config) maxSilence() time.Duration {
+	if c.Failover {
+		return maxSilence
+	}
+	return 0
+}
+
 // health is whether a node should get calls. A nil one stands for a node that always should.
 type health struct {
 	serving atomic.Bool

@@ -41,10 +41,7 @@ func dialLean(ctx context.Context, e endpoint, capacity int) (channel, error) {
 	}
 	config := lean.Config[call]{
 		Addr: e.node.Addr, Method: method, Key: e.target.Key, Capacity: capacity,
-		Now: e.now, Encode: codec.encode, Done: codec.done,
-	}
-	if e.Failover {
-		config.MaxSilence = maxSilence
+		MaxSilence: e.maxSilence(), Now: e.now, Encode: codec.encode, Done: codec.done,
 	}
 	conn, err := lean.Dial(ctx, config)
 	if err != nil {

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -17,7 +18,9 @@ import (
 
 const (
 	// checksPerSender is the rate that one sender has time for, with room to spare.
-	checksPerSender  = 150_000
+	checksPerSender = 150_000
+	// checksPerStream is the rate that one Go client is given.
+	checksPerStream  = 250_000
 	maxStreamClients = 16
 	redialPause      = 200 * time.Millisecond
 	dialTimeout      = 10 * time.Second
@@ -49,16 +52,19 @@ func (l *line) unblock() bool {
 // open reports whether the line should get its share of calls.
 func (l *line) open(now time.Duration) bool { return l.usable() && l.health.admits(now) }
 
-// senders returns how many goroutines the generator's rate calls for.
-func (c *Config) senders() int { return 1 + int(c.PeakRate()/float64(c.Generators)/checksPerSender) }
+// senders returns how many goroutines share some lines.
+func (c *Config) senders(lines int) int {
+	return min(lines, 1+int(c.PeakRate()/float64(c.Generators)/checksPerSender), max(1, runtime.GOMAXPROCS(0)/2))
+}
 
-// UsualConnections returns four, as the benchmark's rules ask, or for Stream one for each sender: an
-// application shares one such client, and each further one makes all batches smaller.
-func (c *Config) UsualConnections() int {
-	if c.Client == Stream {
-		return min(c.senders(), maxStreamClients)
+// UsualConnections returns four, as the benchmark's rules ask, or for Stream as few as can send one region's checks:
+// an application shares one such client, and each further one makes all batches smaller.
+func (c *Config) UsualConnections(t *target.Target) int {
+	if c.Client != Stream {
+		return 4
 	}
-	return 4
+	regions := cmp.Or(len(c.CheckRegions), len(t.Regions()))
+	return min(1+int(c.PeakRate()/float64(c.Generators*regions)/checksPerStream), maxStreamClients)
 }
 
 // connect opens every connection, and deals them out to senders. With Failover, the checked nodes' lines
@@ -69,7 +75,7 @@ func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, er
 		dialed = slices.CompactFunc(slices.Clone(dialed), func(a, b *target.Node) bool { return a.Region == b.Region })
 	}
 	home, checks := len(dialed)*r.Connections, r.Rate/float64(r.Generators)
-	count := min(home, r.senders(), max(1, runtime.GOMAXPROCS(0)/2))
+	count := r.senders(home)
 	if r.Failover && r.Client != Stream {
 		count = min(count, r.Connections) // Each sender has a line to each node.
 		dialed = slices.Concat(dialed, slices.DeleteFunc(slices.Clone(spares), func(n *target.Node) bool { return slices.Contains(r.checked, n) }))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
@@ -13,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 const (
@@ -25,6 +27,14 @@ const (
 	// unblockEvery is how often a blocked line is tried again.
 	unblockEvery = 100 * time.Microsecond
 	maxErrands   = 1 << 17
+	// Waking costs as much as ten checks through the Go client, which gathers them anyway. So above busyRate
+	// its sender wakes once in busyNap, and that wait counts as lateness.
+	busyRate = 10_000
+	busyNap  = 400 * time.Microsecond
+	// A sender that is behind by both maxLateness and maxBacklog checks sheds them. Otherwise it would
+	// soon send nothing but checks that had expired, and an overloaded run would say nothing of the server.
+	maxLateness = 100 * time.Millisecond
+	maxBacklog  = 20_000
 )
 
 // sender is one goroutine's share of the checks and of the connections.
@@ -37,6 +47,8 @@ type sender struct {
 	// lines begins with home, the lines to the checked nodes.
 	lines, home []*line
 	byRegion    map[int][]*line
+	// burst is room for the calls that are due together.
+	burst []drawn
 	// errands is nil if the run has none.
 	errands chan errand
 	// unsent holds the lines with calls started, oldest first. blocked holds those that the server or the socket held up.
@@ -68,7 +80,7 @@ func (s *sender) send(ctx context.Context) {
 	for s.sleepUntil(ctx, 0) {
 		now := s.now()
 		s.runErrands(now)
-		due = s.startDue(due, now)
+		due = s.startDue(s.shed(due, now), now)
 		// Looking for due calls between writes halves their wait, when writes take all of a sender's time.
 		for more := true; more; {
 			more = s.flushOldest() && s.Gather > 0
@@ -85,10 +97,10 @@ func (s *sender) send(ctx context.Context) {
 		}
 		wake := tend
 		if due < s.length {
-			wake = min(wake, max(due, now+s.Gather))
+			wake = min(wake, max(due, now+s.leastNap()))
 		}
 		if s.errands != nil {
-			wake = min(wake, now+max(errandsEvery, s.Gather))
+			wake = min(wake, now+max(errandsEvery, s.leastNap()))
 		}
 		if due <= now && due < s.length || len(s.unsent) > 0 {
 			wake = now
@@ -100,6 +112,14 @@ func (s *sender) send(ctx context.Context) {
 	}
 }
 
+// leastNap returns the shortest time between two looks for calls that are due.
+func (s *sender) leastNap() time.Duration {
+	if s.Client == Stream && s.perSecond > busyRate {
+		return max(s.Gather, busyNap)
+	}
+	return s.Gather
+}
+
 // Nap sleeps in the kernel, because an idle Go program's timers fire only on whole milliseconds.
 func Nap(d time.Duration) {
 	if d > 0 {
@@ -108,30 +128,67 @@ func Nap(d time.Duration) {
 	}
 }
 
-// startDue starts the calls from the one that is due at the given time, and returns when the next is.
-func (s *sender) startDue(due, now time.Duration) time.Duration {
-	s.window.advance(now)
-	var l *line
-	var from int
-	for burst := 0; due <= now && due < s.length && burst < maxBurst; burst++ {
-		if burst == 0 || s.Gather == 0 {
-			l, from = s.pick(now)
-		}
-		s.start(s.draw(due, from), l, &l.endpoint)
-		due = s.dueAfter(due)
+// shed counts all the calls that are due as failed, if there are too many to catch up with. It returns when the next is due.
+func (s *sender) shed(due, now time.Duration) time.Duration {
+	late := now - due
+	if late < maxLateness || late.Seconds()*s.rateAt(due)*float64(s.items) < maxBacklog {
+		return due
+	}
+	for ; due <= now && due < s.length; due = s.dueAfter(due) {
+		c := s.draw(due, s.home[s.random.IntN(len(s.home))].region)
+		s.meter.Shed(report.Call{Due: due, Region: c.from, Series: report.Series(c.class)}, s.items)
 	}
 	return due
 }
 
-// dueAfter returns when the call that follows one is due.
-func (s *sender) dueAfter(last time.Duration) time.Duration {
-	if s.Flood > 0 && last < time.Duration(s.Warmup)*time.Second {
-		return last + gap(s.random, s.perSecond*s.Flood/s.Rate)
-	}
-	return last + gap(s.random, s.perSecond)
+// drawn is a call, and the line that it is to start on.
+type drawn struct {
+	call
+	line *line
 }
 
-// draw returns a new call from one region's clients.
+// startDue starts the calls from the one that is due at the given time, and returns when the next is.
+// A call's token is one of many thousands, and three cache misses away. Each pass lets one of those overlap.
+func (s *sender) startDue(due, now time.Duration) time.Duration {
+	s.window.advance(now)
+	var l *line
+	var from int
+	for s.burst = s.burst[:0]; due <= now && due < s.length && len(s.burst) < maxBurst; due = s.dueAfter(due) {
+		if len(s.burst) == 0 || s.Gather == 0 {
+			l, from = s.pick(now)
+		}
+		s.burst = append(s.burst, drawn{s.draw(due, from), l})
+	}
+	floor := s.window.floor()
+	for i := range s.burst {
+		c := &s.burst[i]
+		c.floor = floor
+		if c.token != nil {
+			c.floor = max(floor, c.token.Revision)
+			prefetch.One(unsafe.StringData(c.token.Token))
+		}
+	}
+	for i := range s.burst {
+		c := &s.burst[i]
+		s.start(c.call, c.line, &c.line.endpoint)
+	}
+	return due
+}
+
+// rateAt returns the sender's calls a second at a time.
+func (s *sender) rateAt(t time.Duration) float64 {
+	if s.Flood > 0 && t < time.Duration(s.Warmup)*time.Second {
+		return s.perSecond * s.Flood / s.Rate
+	}
+	return s.perSecond
+}
+
+// dueAfter returns when the call that follows one is due.
+func (s *sender) dueAfter(last time.Duration) time.Duration {
+	return last + gap(s.random, s.rateAt(last))
+}
+
+// draw returns a new call from one region's clients, without its floor.
 func (s *sender) draw(due time.Duration, from int) call {
 	c := call{due: due, draw: s.random.Uint64(), from: from}
 	if u := s.random.Float64(); s.Consistent > 0 && s.random.Float64() < s.Consistent {
@@ -142,12 +199,6 @@ func (s *sender) draw(due time.Duration, from int) call {
 		if c.token = s.window.fresh(s.random); c.token != nil {
 			c.class = history.FreshToken
 		}
-	}
-	if s.window.old > 0 {
-		c.floor = s.acks.get(s.window.old).newest
-	}
-	if c.token != nil {
-		c.floor = max(c.floor, c.token.Revision)
 	}
 	return c
 }

@@ -3,6 +3,8 @@ package driver
 import (
 	"cmp"
 	"context"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
 )
 
 // streamChannel is one Pemba client, which is given one node and finds the rest of its region by itself.
@@ -21,6 +24,21 @@ type streamChannel struct {
 	// contexts holds each of the workload's caveat contexts.
 	contexts    []map[string]any
 	outstanding atomic.Int64
+	// ids holds the text of the latest checks' ids, so that hundreds share one allocation.
+	ids strings.Builder
+	// spare holds the streamCalls that have ended.
+	spare sync.Pool
+}
+
+// idChunkBytes is the size of one allocation of ids.
+const idChunkBytes = 16 << 10
+
+// streamCall is a check in flight.
+type streamCall struct {
+	call
+	deadline time.Duration
+	// done is made once, since a closure for each check would be an allocation.
+	done func(client.Result, error)
 }
 
 func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
@@ -52,8 +70,8 @@ func (s *streamChannel) Close()       { s.client.Close() }
 func (s *streamChannel) check(c *call) client.Check {
 	q := s.query(c, 0)
 	check := client.Check{
-		Resource: client.Object(s.traffic.Name(q.Resource)), Permission: s.traffic.Permission(q),
-		Subject: client.Object(s.traffic.Name(q.Subject)), Context: s.contexts[q.Context],
+		Resource: s.name(q.Resource), Permission: s.traffic.Permission(q),
+		Subject: s.name(q.Subject), Context: s.contexts[q.Context],
 		FullyConsistent: c.class == history.FullyConsistent,
 	}
 	if c.token != nil {
@@ -62,24 +80,50 @@ func (s *streamChannel) check(c *call) client.Check {
 	return check
 }
 
+func (s *streamChannel) name(o workload.Object) client.Object {
+	id := s.traffic.AppendID(make([]byte, 0, 64), o)
+	if s.ids.Len()+len(id) > s.ids.Cap() {
+		s.ids.Reset()
+		s.ids.Grow(idChunkBytes)
+	}
+	s.ids.Write(id)
+	return client.Object{Type: s.traffic.Type(o), ID: s.ids.String()[s.ids.Len()-len(id):]}
+}
+
 // Start leaves a late check to the client's own time limit, which spares a timer for each, and counts it as overdue.
 func (s *streamChannel) Start(c call, deadline time.Duration) {
+	k, _ := s.spare.Get().(*streamCall)
+	if k == nil {
+		k = s.newCall()
+	}
+	k.call, k.deadline = c, deadline
 	s.outstanding.Add(1)
-	s.client.Start(context.Background(), s.check(&c), func(result client.Result, err error) {
-		defer s.outstanding.Add(-1)
-		answer := history.Denied
-		switch {
-		case err != nil:
-			s.failed(&c, status.Code(err), 1)
-			return
-		case s.now() > deadline:
-			s.failed(&c, codes.DeadlineExceeded, 1)
-			return
-		case result.Allowed:
-			answer = history.Allowed
-		case len(result.Missing) > 0:
-			answer = history.Conditional
-		}
-		s.replied(&c, target.RevisionOf([]byte(result.Token)), []outcome{{answer: answer}})
-	})
+	s.client.Start(context.Background(), s.check(&k.call), k.done)
+}
+
+func (s *streamChannel) newCall() *streamCall {
+	k := &streamCall{}
+	k.done = func(result client.Result, err error) {
+		s.count(k, result, err)
+		s.spare.Put(k)
+		s.outstanding.Add(-1)
+	}
+	return k
+}
+
+func (s *streamChannel) count(k *streamCall, result client.Result, err error) {
+	now, answer := s.now(), history.Denied
+	switch {
+	case err != nil:
+		s.failed(&k.call, status.Code(err), 1)
+		return
+	case now > k.deadline:
+		s.failed(&k.call, codes.DeadlineExceeded, 1)
+		return
+	case result.Allowed:
+		answer = history.Allowed
+	case len(result.Missing) > 0:
+		answer = history.Conditional
+	}
+	s.repliedAt(now, &k.call, target.RevisionOf(result.Token), []outcome{{answer: answer}})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 	writerStream, enemyStream, auditStream, lookupStream = -1, -2, -3, -4
 )
 
-// writer sends the writes, each on its own goroutine, to all regions.
+// writer sends the writes, to all regions.
 type writer struct {
 	*run
 	nodes []*target.Node
@@ -77,7 +78,8 @@ func (w *writer) pick(random *rand.Rand) *target.Node {
 	return cmp.Or(up, w.nodes[random.IntN(len(w.nodes))])
 }
 
-func (w *writer) send(ctx context.Context) {
+// send starts each write when it is due: on a lean connection if there is one, or else on a goroutine of its own.
+func (w *writer) send(ctx context.Context, lines *writeLines) {
 	random := w.random(writerStream)
 	var streams []*stream
 	for _, s := range w.traffic.Streams(w.WriteRate) {
@@ -88,27 +90,29 @@ func (w *writer) send(ctx context.Context) {
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for len(streams) > 0 {
-		s := streams[0]
-		for _, other := range streams {
-			if other.due < s.due {
-				s = other
-			}
-		}
-		due := s.due
-		if due >= w.length || !w.sleepUntil(ctx, due) {
-			return
+		s := slices.MinFunc(streams, func(a, b *stream) int { return cmp.Compare(a.due, b.due) })
+		a := attempt{due: s.due}
+		if a.due >= w.length || !lines.await(ctx, a.due) {
+			break
 		}
 		s.due += gap(random, s.PerSecond)
-		edit, write := w.next(s, random, due)
-		node := w.pick(random)
-		writing.Go(func() {
-			if done := w.write(ctx, node, due, edit, write); done != nil && s.Undone && !edit.Undo {
-				select {
-				case s.standing <- history.Write{Edit: edit, Done: done.at}:
-				default: // The edit stands for good.
-				}
-			}
-		})
+		a.edit, a.Write = w.next(s, random, a.due)
+		a.node = w.pick(random)
+		if !lines.start(a, s) {
+			writing.Go(func() { s.stand(a.edit, w.write(ctx, a)) })
+		}
+	}
+	lines.drain(ctx)
+}
+
+// stand keeps an edit to be undone later, if it was acknowledged and is of a kind that is undone.
+func (s *stream) stand(edit workload.Edit, done *ack) {
+	if done == nil || !s.Undone || edit.Undo {
+		return
+	}
+	select {
+	case s.standing <- history.Write{Edit: edit, Done: done.at}:
+	default: // The edit stands for good.
 	}
 }
 
@@ -136,31 +140,56 @@ func (w *writer) next(s *stream, random *rand.Rand, now time.Duration) (edit wor
 	return edit, write
 }
 
+// attempt is one write, from when it is due until it has ended.
+type attempt struct {
+	workload.Write
+	edit      workload.Edit
+	node      *target.Node
+	due, sent time.Duration
+	// before is the last write that was acknowledged before this one was sent.
+	before *ack
+}
+
+func (w *writer) place(a *attempt) report.Call {
+	return report.Call{Due: a.due, Region: w.regions[a.node], Series: report.Writes}
+}
+
 // write sends one write and records it. It returns nil if the write was not acknowledged.
-func (w *writer) write(ctx context.Context, node *target.Node, due time.Duration, edit workload.Edit, write workload.Write) *ack {
-	place := report.Call{Due: due, Region: w.regions[node], Series: report.Writes}
-	select {
-	case w.slots <- struct{}{}:
-		defer func() { <-w.slots }()
-	default:
-		w.meter.Failed(place, node.Name, codes.DeadlineExceeded, 1)
+func (w *writer) write(ctx context.Context, a attempt) *ack {
+	if !w.begin(&a) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	before := w.acks.get(w.acks.last.Load())
-	entry := history.Write{Edit: edit, Sent: w.now()}
-	snapshot, err := node.Write(ctx, w.traffic.World, write.Updates)
+	snapshot, err := a.node.Write(ctx, w.traffic.World, a.Updates)
+	return w.end(&a, snapshot, status.Code(err))
+}
 
+// begin reports whether the write may be sent. If too many are outstanding, it counts the write as failed.
+func (w *writer) begin(a *attempt) bool {
+	select {
+	case w.slots <- struct{}{}:
+	default:
+		w.meter.Failed(w.place(a), a.node.Name, codes.DeadlineExceeded, 1)
+		return false
+	}
+	a.before = w.acks.get(w.acks.last.Load())
+	a.sent = w.now()
+	return true
+}
+
+// end records what became of a write that was begun. It returns nil if the write was not acknowledged.
+func (w *writer) end(a *attempt, snapshot history.Snapshot, code codes.Code) *ack {
+	<-w.slots
 	w.writesMu.Lock()
 	defer w.writesMu.Unlock()
-	entry.Done = w.now()
-	if err != nil {
-		if w.doubtAfter == nil || before.Revision < w.doubtAfter.Revision {
-			w.doubtAfter = &before.Snapshot
+	entry := history.Write{Edit: a.edit, Sent: a.sent, Done: w.now()}
+	if code != codes.OK {
+		if w.doubtAfter == nil || a.before.Revision < w.doubtAfter.Revision {
+			w.doubtAfter = &a.before.Snapshot
 		}
 		w.record.Writes = append(w.record.Writes, entry)
-		w.meter.Failed(place, node.Name, status.Code(err), 1)
+		w.meter.Failed(w.place(a), a.node.Name, code, 1)
 		return nil
 	}
 	if w.record.Opaque {
@@ -168,8 +197,8 @@ func (w *writer) write(ctx context.Context, node *target.Node, due time.Duration
 	}
 	entry.Revision = snapshot.Revision
 	w.record.Writes = append(w.record.Writes, entry)
-	w.meter.Answered(place, entry.Done, 1, 0)
-	done := &ack{Snapshot: snapshot, at: entry.Done, probe: write.Probe}
+	w.meter.Answered(w.place(a), entry.Done, 1, 0)
+	done := &ack{Snapshot: snapshot, at: entry.Done, probe: a.Probe}
 	w.acks.add(done)
 	return done
 }

@@ -105,7 +105,9 @@ type Measurement struct {
 	Parts []int
 	Cells []Cell
 	// Failures counts failed calls, warm-up included, under a description of each kind.
-	Failures  map[string]uint64
+	Failures map[string]uint64
+	// Shed counts the checks, warm-up included, that a generator was too far behind to send. Their cells have them as failed.
+	Shed      uint64
 	Usage     []Usage
 	Nodes     map[string]Node
 	Onboarded []Onboarded
@@ -146,6 +148,7 @@ func (m *Measurement) Add(other *Measurement) error {
 	}
 	m.Parts = append(m.Parts, other.Parts...)
 	m.Cells = append(m.Cells, other.Cells...)
+	m.Shed += other.Shed
 	m.Usage = append(m.Usage, other.Usage...)
 	m.Onboarded = append(m.Onboarded, other.Onboarded...)
 	if m.Failures == nil {
@@ -167,6 +170,7 @@ type Meter struct {
 	settings Settings
 	regions  []string
 	cells    []liveCell
+	shed     atomic.Uint64
 
 	mu       sync.Mutex // guards failures
 	failures map[failure]uint64
@@ -224,9 +228,17 @@ func (m *Meter) Failed(c Call, node string, code codes.Code, n int) {
 	m.failures[failure{node, c.Series == Writes, code}] += uint64(n)
 }
 
+// Shed counts n items of a call that the generator never sent. They have failed, and are later than any that it did send.
+func (m *Meter) Shed(c Call, n int) {
+	m.cell(c).counts[failedBucket].Add(uint32(n))
+	c.Series = Lateness
+	m.cell(c).counts[failedBucket].Add(1)
+	m.shed.Add(uint64(n))
+}
+
 // Measurement returns the counts, once the run is over.
 func (m *Meter) Measurement(part int) *Measurement {
-	out := &Measurement{Settings: m.settings, Parts: []int{part}, Failures: map[string]uint64{}}
+	out := &Measurement{Settings: m.settings, Parts: []int{part}, Failures: map[string]uint64{}, Shed: m.shed.Load()}
 	for i := range m.cells {
 		live, row := &m.cells[i], i/int(seriesCount)
 		cell := Cell{

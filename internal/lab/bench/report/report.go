@@ -35,7 +35,9 @@ type Report struct {
 	Retried []Row `json:"retried"`
 	// Lateness is the part of the latency that is the generator's own.
 	Lateness Row `json:"generator_lateness"`
-	CPU      CPU `json:"cpu"`
+	// Shed counts the checks, warm-up included, that failed because the generator was too far behind to send them.
+	Shed uint64 `json:"generator_shed"`
+	CPU  CPU    `json:"cpu"`
 	// Rounds is the share of checks that took each number of network rounds, if the nodes said.
 	Rounds    map[string]float64 `json:"share_by_rounds"`
 	Onboarded []Onboarded        `json:"onboarded,omitempty"`
@@ -91,7 +93,7 @@ type CPU struct {
 
 // New summarizes a measurement. The verification may be nil.
 func New(m *Measurement, verification *verify.Result) *Report {
-	r := &Report{Settings: m.Settings, Failures: m.Failures, Verification: verification, Onboarded: m.Onboarded}
+	r := &Report{Settings: m.Settings, Failures: m.Failures, Shed: m.Shed, Verification: verification, Onboarded: m.Onboarded}
 	if m.Floor != nil {
 		r.Floor = New(m.Floor, nil)
 	}

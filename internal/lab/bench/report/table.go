@@ -69,7 +69,7 @@ func (r *Report) WriteTable(w io.Writer) {
 		r.Floor.writeFloor(w)
 		fmt.Fprintln(w, r.overFloor())
 	}
-	fmt.Fprintf(w, "generator: %.2f cores, %v ms late at p99; %.0f%% of checks allowed\n", r.CPU.GeneratorCores, r.Lateness.P99, 100*r.AllowedShare)
+	fmt.Fprintf(w, "generator: %.2f cores, %v ms late at p99%s; %.0f%% of checks allowed\n", r.CPU.GeneratorCores, r.Lateness.P99, r.shed(), 100*r.AllowedShare)
 	if s.Flood > 0 {
 		fmt.Fprintln(w, r.recovery())
 	}
@@ -141,7 +141,7 @@ func (r *Report) Line() string {
 	if r.Floor != nil {
 		line += "; " + r.overFloor()
 	}
-	line += fmt.Sprintf("; generator late %v", r.Lateness.P99)
+	line += fmt.Sprintf("; generator late %v%s", r.Lateness.P99, r.shed())
 	if s.Flood > 0 {
 		line += "; " + r.recovery()
 	}
@@ -152,6 +152,13 @@ func (r *Report) Line() string {
 		line += fmt.Sprintf("; %d verified, %d wrong", v.Compared(), v.Broken())
 	}
 	return line
+}
+
+func (r *Report) shed() string {
+	if r.Shed == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and so far behind that it SHED %d checks, which count as failed", r.Shed)
 }
 
 func (r *Report) verdict() string {

@@ -16,17 +16,23 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// Write sends one write to the node, once.
-func (n *Node) Write(ctx context.Context, w *workload.World, updates []workload.Update) (history.Snapshot, error) {
+// WriteRequest returns the request that makes some updates.
+func WriteRequest(w *workload.World, updates []workload.Update) (*v1.WriteRelationshipsRequest, error) {
 	spelled := make([]tuple.Update, len(updates))
 	for i, u := range updates {
 		spelled[i] = tuple.Update{Tuple: w.Spell(u.Tuple), Delete: u.Delete}
 	}
 	converted, err := wire.Updates(spelled)
+	return &v1.WriteRelationshipsRequest{Updates: converted}, err
+}
+
+// Write sends one write to the node, once.
+func (n *Node) Write(ctx context.Context, w *workload.World, updates []workload.Update) (history.Snapshot, error) {
+	request, err := WriteRequest(w, updates)
 	if err != nil {
 		return history.Snapshot{}, err
 	}
-	reply, err := v1.NewPermissionsServiceClient(n.conn).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: converted})
+	reply, err := v1.NewPermissionsServiceClient(n.conn).WriteRelationships(ctx, request)
 	return SnapshotOf(reply.GetWrittenAt()), err
 }
 

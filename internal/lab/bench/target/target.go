@@ -130,18 +130,18 @@ func (t *Target) Head(ctx context.Context, nodes ...*Node) (head history.Snapsho
 
 // SnapshotOf reads a token.
 func SnapshotOf(token *v1.ZedToken) history.Snapshot {
-	return history.Snapshot{Token: token.GetToken(), Revision: RevisionOf([]byte(token.GetToken()))}
+	return history.Snapshot{Token: token.GetToken(), Revision: RevisionOf(token.GetToken())}
 }
 
 // RevisionOf returns the revision in a token, or zero if the token is opaque.
-func RevisionOf(token []byte) tuple.Revision {
+func RevisionOf[T ~string | []byte](token T) tuple.Revision {
 	// A first byte below 8 is a format version, since it cannot start a protobuf message such as SpiceDB's token.
 	const chars, maxFormat = 12, 7
 	var raw [9]byte
 	if len(token) < chars {
 		return 0
 	}
-	if _, err := base64.RawURLEncoding.Decode(raw[:], token[:chars]); err != nil || raw[0] > maxFormat {
+	if _, err := base64.RawURLEncoding.Decode(raw[:], []byte(token[:chars])); err != nil || raw[0] > maxFormat {
 		return 0
 	}
 	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
