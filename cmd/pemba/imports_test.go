@@ -11,7 +11,7 @@ const module = "quillhouse.example/pemba/"
 
 // layers lists the top folders from the bottom up, as docs/architecture.md does.
 // A package may import only from its own folder and those before it.
-var layers = []string{"model", "protocol", "platform", "log", "storage", "cluster", "query", "mutation", "server", "client", "lab", "cli", "cmd", "tools", "examples"}
+var layers = []string{"model", "protocol", "platform", "log", "storage", "cluster", "query", "mutation", "server", "client", "proxy", "lab", "cli", "cmd", "tools", "examples"}
 
 // bans are the further rules, which hold through any chain of imports.
 var bans = []struct{ from, to, reason string }{

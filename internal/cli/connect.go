@@ -52,6 +52,11 @@ func (f *clientFlags) register(cmd *cobra.Command) {
 func (f *clientFlags) registerSecurity(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "client key (default $"+keyVariable+")")
+	f.registerTLS(cmd)
+}
+
+func (f *clientFlags) registerTLS(cmd *cobra.Command) {
+	flags := cmd.Flags()
 	flags.StringVar(&f.caFile, "tls-ca", "", "PEM `FILE` of the authority to trust, in place of the system's")
 	flags.BoolVar(&f.tls, "tls", false, "use TLS on loopback too")
 	flags.BoolVar(&f.plaintext, "plaintext", false, "do not use TLS, even beyond loopback")

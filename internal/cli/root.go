@@ -81,7 +81,7 @@ func newRoot() *cobra.Command {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	// Running the service.
-	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand())
+	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand(), newProxyCommand())
 
 	// Operating it.
 	root.AddCommand(newStatusCommand(), newAcceptClockCommand())

@@ -36,22 +36,27 @@ var repeatable = []string{
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if slices.Contains(keyed, path.Base(method)) {
-		return r.write(ctx, request, r.sender(method, request, reply, options))
-	}
-	return r.Relay(ctx, method, request, reply, options...)
-}
-
-func (r *Router) sender(method string, request, reply any, options []grpc.CallOption) func(context.Context, *grpc.ClientConn) error {
-	return func(ctx context.Context, conn *grpc.ClientConn) error {
+	send := func(ctx context.Context, conn *grpc.ClientConn) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
 		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), r.key)...)
 	}
+	if slices.Contains(keyed, path.Base(method)) {
+		return r.write(ctx, request, send)
+	}
+	return r.call(ctx, request, slices.Contains(repeatable, path.Base(method)), send)
 }
 
-// Relay is Invoke for a caller that has its own way of retrying. It repeats a write only if that has certainly changed nothing.
-func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	send := r.sender(method, request, reply, options)
-	onlyReads, grace := slices.Contains(repeatable, path.Base(method)), callTimeout
+// Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that does more
+// than read only if that has certainly changed nothing.
+func (r *Router) Relay(ctx context.Context, method string, onlyReads bool, request, reply any, options ...grpc.CallOption) error {
+	return r.call(ctx, request, onlyReads, func(ctx context.Context, conn *grpc.ClientConn) error {
+		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), r.key)...)
+	})
+}
+
+func (r *Router) call(ctx context.Context, request any, onlyReads bool, send func(context.Context, *grpc.ClientConn) error) error {
+	grace := callTimeout
 	if onlyReads {
 		grace = 0
 	}
@@ -83,7 +88,7 @@ func uploadGrace(request any, earlierTries int) time.Duration {
 // That grows by upload only for a node that answers a ping first, which a frozen one cannot.
 func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
 	defer l.release()
-	try, cancel := context.WithTimeout(l.tie(ctx), callTimeout)
+	try, cancel := context.WithCancel(l.tie(ctx))
 	defer cancel()
 	l.addStandard(1)
 	defer l.addStandard(-1)
@@ -100,7 +105,11 @@ func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(c
 // tie keeps a call from reaching another cluster than the link's, or a node whose clock has stood still.
 // gRPC may connect again, and a proxy may choose for each call.
 func (l *link) tie(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, checkstream.HistoryHeader, l.history, checkstream.ClockHeader, l.clockAt(time.Now()).String())
+	return metadata.AppendToOutgoingContext(ctx, l.ties(time.Now())...)
+}
+
+func (l *link) ties(now time.Time) (namesAndValues []string) {
+	return []string{checkstream.HistoryHeader, l.history, checkstream.ClockHeader, l.clockAt(now).String()}
 }
 
 // failure returns the error of a standard call as its caller should see it, who has CANCELLED only by its own doing.
@@ -118,7 +127,11 @@ func (l *link) failure(ctx context.Context, err error) error {
 // holdLink waits for a link that is up. The caller must release it.
 func (r *Router) holdLink(ctx context.Context, refusals int) (*link, error) {
 	for expires := time.Now().Add(CheckTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
-		for l := range r.routes.Load().preferred(rand.IntN(1<<20), refusals) {
+		routes := r.routes.Load()
+		if l := routes.choose(&target{hash: rand.Uint64()}); refusals == 0 && l != nil && l.hold() {
+			return l, nil
+		}
+		for l := range routes.preferred(rand.IntN(1<<20), refusals) {
 			if l.hold() {
 				return l, nil
 			}

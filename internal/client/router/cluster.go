@@ -27,6 +27,9 @@ func (r *Router) admit(l *link) error {
 		}
 		*d = newDirectory()
 	}
+	if d.history != l.history {
+		go r.group.gather(r, l.history)
+	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
 	d.hasher, d.routingRefusal = cmp.Or(l.hasher, d.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	r.links[l], l.node.admitted = struct{}{}, true

@@ -59,9 +59,12 @@ func (q *queue) update(read uint16, now time.Time, distance time.Duration) progr
 	}
 }
 
+// isLong reports whether an episode of long waits is going on.
+func (q *queue) isLong(now time.Time) bool { return now.Sub(q.last) < episodeGap }
+
 // hasGrown notes a long wait.
 func (q *queue) hasGrown(wait time.Duration, now time.Time) bool {
-	if now.Sub(q.last) >= episodeGap || now.Sub(q.first) >= maxEpisode {
+	if !q.isLong(now) || now.Sub(q.first) >= maxEpisode {
 		q.first, q.grew = now, false
 	}
 	q.last = now

@@ -78,7 +78,7 @@ func (n *node) connect(ctx context.Context) (*link, error) {
 		return nil, context.Cause(l.life)
 	}
 	l.measure(time.Since(start))
-	r.outage.addLinks(1)
+	r.outage.addLinks(1, l.greeted)
 	r.running.Go(func() { l.keepSending(stream) })
 	r.running.Go(func() { l.keepReceiving(stream) })
 	r.running.Go(l.awaitGoAway)

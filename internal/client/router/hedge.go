@@ -61,6 +61,9 @@ func (l *link) fallBehind() (hedges []*hedge) {
 		return nil
 	}
 	l.lastProgress.CompareAndSwap(int32(keepingUp), int32(behind))
+	if l.queue.isLong(time.Now()) { // The other owner has had this one's new checks meanwhile, and needs no more.
+		return nil
+	}
 	r, unhedged := l.node.router, false
 	routes := r.routes.Load()
 	for id, k := range l.pending.all() {

@@ -122,11 +122,12 @@ func (l *link) acceptDistance() {
 // end gives the link's checks to other links.
 func (l *link) end() {
 	defer l.release()
-	l.node.router.outage.addLinks(-1)
 	l.mu.Lock()
 	l.ended = true
 	l.alarm.Stop()
+	heard := time.Now().Add(-l.silence)
 	l.mu.Unlock()
+	l.node.router.outage.addLinks(-1, heard)
 	l.resend(func(*Check) bool { return true })
 }
 
@@ -212,9 +213,12 @@ func (l *link) pingOthers() {
 	}
 }
 
-// stalled asks for a new link, and ends this one as soon as there is any other. Until then it may yet answer.
+// stalled asks for a new link, and ends this one as soon as there is any other. Until then, or for MaxOutage, it may yet answer.
 func (l *link) stalled() {
 	pause.Wake(l.renew)
+	if limit := l.node.router.group.config.MaxOutage; limit > 0 && l.silence > limit+l.roundTrip {
+		l.cancel(errStalled)
+	}
 	for other := range l.node.router.routes.Load().preferred(0, 0) {
 		if other != l {
 			l.cancel(errStalled)

@@ -16,22 +16,25 @@ const waitForNode = 10 * time.Millisecond
 // outage is what a router knows of why no link is up, and the checks that wait for one.
 type outage struct {
 	mu sync.Mutex // guards the rest
-	// links counts those that have been greeted and have not ended, and since is when that last changed.
+	// links counts those that have been greeted and have not ended, and since is when one that has ended was last heard.
 	links int
 	since time.Time
 	// trouble is why a node, which is at troubleAt, last could not be used. A greeting clears it.
 	trouble   error
 	troubleAt string
-	// refusal is the last trouble that was a node's refusal of the key.
-	refusal error
-	waiting []*Check
+	// refusal is the last trouble that was a refusal of the key, by the node at refusedAt.
+	refusal   error
+	refusedAt string
+	waiting   []*Check
 }
 
-func (o *outage) addLinks(delta int) {
+func (o *outage) addLinks(delta int, heard time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.links += delta
-	o.since = time.Now()
+	if heard.After(o.since) {
+		o.since = heard
+	}
 }
 
 // noteTrouble takes nil for a greeting.
@@ -39,9 +42,18 @@ func (o *outage) noteTrouble(addr string, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.trouble, o.troubleAt = err, addr
-	if err == nil || keyRefused(err) {
-		o.refusal = err
+	switch {
+	case err == nil:
+		o.refusal = nil
+	case keyRefused(err):
+		o.refusal, o.refusedAt = err, addr
 	}
+}
+
+func (o *outage) refuser() (addr string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.refusedAt
 }
 
 func keyRefused(err error) bool {

@@ -36,6 +36,9 @@ type Group struct {
 	config  Config
 	started time.Time
 	hints   *hints
+
+	mu      sync.Mutex // guards routers
+	routers map[*Router]struct{}
 }
 
 // Counts are a group's totals since it was made.
@@ -56,7 +59,7 @@ func NewGroup(config Config) (*Group, error) {
 	case config.Plaintext && config.TLS != nil:
 		return nil, errors.New("set either TLS or Plaintext")
 	}
-	g := &Group{config: config, started: time.Now(), hints: newHints()}
+	g := &Group{config: config, started: time.Now(), hints: newHints(), routers: map[*Router]struct{}{}}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {
 		return nil, errors.New("the routing key must be printable ASCII, with no spaces")
@@ -108,13 +111,22 @@ func (g *Group) Open(authorization string) *Router {
 	r.comparedAt.Store(new(time.Now()))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.reroute()
+	r.mu.Unlock()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.routers) > 0 {
+		time.AfterFunc(endpointTime, r.inherit)
+	}
+	g.routers[r] = struct{}{}
 	return r
 }
 
 // Close ends the router's connections. Calls in flight fail.
 func (r *Router) Close() {
+	r.group.mu.Lock()
+	delete(r.group.routers, r)
+	r.group.mu.Unlock()
 	r.mu.Lock()
 	r.cancel()
 	r.mu.Unlock()

@@ -37,10 +37,14 @@ func (p *Process) Client() *Client {
 
 // Dial connects to the node's port for clients. It ignores the address, so as to fit gRPC's dialer.
 func (p *Process) Dial(ctx context.Context, _ string) (net.Conn, error) {
-	if p.cluster.options.Loopback {
-		return new(net.Dialer).DialContext(ctx, "tcp", p.API)
+	return p.cluster.dial(ctx, p.API)
+}
+
+func (c *Cluster) dial(ctx context.Context, address string) (net.Conn, error) {
+	if c.options.Loopback {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
-	return p.cluster.Network.Host(ClientHost).Dial(ctx, p.API)
+	return c.Network.Host(ClientHost).Dial(ctx, address)
 }
 
 // Connect returns a plaintext client of any server, which is closed when the test ends. An empty key sends none.

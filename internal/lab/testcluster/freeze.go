@@ -11,12 +11,18 @@ import (
 // Deafness makes a client's connections to a node stop receiving, as if either had frozen. They stay open.
 type Deafness struct {
 	Node *Process
-	On   atomic.Bool
+	// Through, if set, is dialled in place of the node.
+	Through *Proxy
+	On      atomic.Bool
 }
 
 // Dial is Process.Dial.
 func (d *Deafness) Dial(ctx context.Context, address string) (net.Conn, error) {
-	conn, err := d.Node.Dial(ctx, address)
+	dial := d.Node.Dial
+	if d.Through != nil {
+		dial = d.Through.Dial
+	}
+	conn, err := dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,11 @@ func ownServices() []*grpc.ServiceDesc {
 	return []*grpc.ServiceDesc{checkStreamService(), loadingService(), auditService()}
 }
 
+// Services returns those that Register adds, but for health and reflection.
+func Services() []*grpc.ServiceDesc {
+	return append(ownServices(), &v1.PermissionsService_ServiceDesc, &v1.SchemaService_ServiceDesc, &v1.WatchService_ServiceDesc, &v1.ExperimentalService_ServiceDesc)
+}
+
 // describeOwnServices gives reflection their descriptors. All their messages but one are a BytesValue.
 var describeOwnServices = sync.OnceFunc(func() {
 	file := &descriptorpb.FileDescriptorProto{

@@ -16,7 +16,7 @@ func classOf(method string) pace.Class {
 	if method == v1.PermissionsService_CheckBulkPermissions_FullMethodName || method == v1.ExperimentalService_BulkCheckPermission_FullMethodName {
 		return pace.LongChecks
 	}
-	switch kind, _ := classify(method); kind {
+	switch kind, _ := Classify(method); kind {
 	case budget.Connections, budget.Checks:
 		return pace.Checks
 	case budget.Writes:

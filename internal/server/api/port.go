@@ -22,7 +22,7 @@ import (
 // Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
 func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	port := front.New(front.Config{
-		Identify: s.Identify, Describe: classify, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
+		Identify: s.Identify, Describe: Classify, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
 		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 		Refused:  func(method string, code codes.Code, calls int) { s.Meter.Method(method).Refused(code, calls) },
 		Draining: func() bool { return s.draining.Err() != nil },
@@ -35,8 +35,8 @@ func (s *Server) Port(web http.Handler, secure *tls.Config) *front.Server {
 	return port
 }
 
-// classify returns the account that a method's memory is charged to, and whether it needs no key.
-func classify(method string) (kind budget.Kind, public bool) {
+// Classify returns the account that a method's memory is charged to, and whether it needs no key.
+func Classify(method string) (kind budget.Kind, public bool) {
 	if strings.HasPrefix(method, "/"+healthpb.Health_ServiceDesc.ServiceName+"/") {
 		return budget.Connections, true
 	}

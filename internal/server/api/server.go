@@ -141,7 +141,7 @@ func (s *Server) HTTP() http.Handler {
 		},
 		Open: func(header, method string) *budget.Grant {
 			client, _ := s.Identify(header)
-			kind, _ := classify(method)
+			kind, _ := Classify(method)
 			return s.Budget.Open(client, kind)
 		},
 		MaxMessageBytes: MaxMessageBytes,

@@ -59,6 +59,8 @@ type checkStream struct {
 	epoch token.EpochID
 	// placement is the revision of the last directory sent.
 	placement atomic.Uint64
+	// waiting counts the checks that wait, as for a token, in memory that the node can spare. They never keep the stream from being read.
+	waiting atomic.Int32
 	// batch is for whichever of the loop and the reader has the current message.
 	batch *check.Batch
 	// Only the reader uses these.
@@ -137,7 +139,9 @@ func (c *checkStream) serveInline(encoded string) (taken bool) {
 	return true
 }
 
-func (c *checkStream) isFull() bool { return c.replies.unsent() >= maxStreamChecks }
+func (c *checkStream) isFull() bool {
+	return c.replies.unsent()-int(c.waiting.Load()) >= maxStreamChecks
+}
 
 func (c *checkStream) read() (err error) {
 	defer c.finish(checkstream.Method, &err)

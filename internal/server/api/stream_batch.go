@@ -85,10 +85,8 @@ func (b *streamBatch) start() (err error) {
 		} else if fresh && !q.FullyConsistent && ready && inReach(reach, q.Subject) && prepare(&item) {
 			request := requestOf(&item, c.client)
 			c.batch.Start(head, &request, b, i)
-		} else if err := c.grant.Take(slowBytes(q)); err != nil {
-			b.refuse(q, err)
 		} else {
-			go b.checkSlowly(q)
+			b.startSlowly(q)
 		}
 	}
 	c.batch.Flush()
@@ -116,12 +114,26 @@ func (b *streamBatch) Checked(i int, o check.Outcome) {
 
 func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
 
-func (b *streamBatch) checkSlowly(q *checkstream.Query) {
+func (b *streamBatch) startSlowly(q *checkstream.Query) {
+	spared := b.grant.Spare(slowBytes(q)) == nil
+	if spared {
+		b.waiting.Add(1)
+	} else if err := b.grant.Take(slowBytes(q)); err != nil {
+		b.refuse(q, err)
+		return
+	}
+	go b.checkSlowly(q, spared)
+}
+
+func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 	defer b.release()
 	defer b.grant.Return(slowBytes(q))
 	var response *v1.CheckPermissionResponse
 	var err error
 	defer func() {
+		if spared {
+			b.waiting.Add(-1)
+		}
 		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
 		b.answer(q, response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()

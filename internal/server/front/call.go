@@ -108,6 +108,11 @@ func (call *Call) HasHeader(name string) bool {
 	return slices.ContainsFunc(call.extra, func(f field) bool { return f.name == name })
 }
 
+// HasOnlyHeaders reports whether each header of the application's own is one that a function accepts.
+func (call *Call) HasOnlyHeaders(accepts func(name, value string) bool) bool {
+	return !slices.ContainsFunc(call.extra, func(f field) bool { return !accepts(f.name, f.value) })
+}
+
 func appendPrefix(b []byte, length int) []byte {
 	return binary.BigEndian.AppendUint32(append(b, 0), uint32(length))
 }
@@ -216,7 +221,7 @@ func (call *Call) refuse(s *status.Status) {
 }
 
 func (s *Server) refused(m *method, code codes.Code, calls int) {
-	if s.config.Refused != nil && m.name != "" {
+	if s.config.Refused != nil && s.methods[m.name] == m {
 		s.config.Refused(m.name, code, calls)
 	}
 }

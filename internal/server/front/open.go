@@ -16,6 +16,15 @@ const maxDecodedHeaderBytes = 16 * maxHeaderBytes
 
 var unknownMethod = new(method)
 
+func (s *Server) otherMethod(name string) *method {
+	if s.config.Other == nil {
+		return unknownMethod
+	}
+	m := &method{name: name, stream: s.config.Other}
+	m.kind, m.public = s.config.Describe(name)
+	return m
+}
+
 // readHeaders takes a part of a header block, and opens a call with the last.
 func (c *conn) readHeaders(block []byte, last bool) error {
 	o := &c.opening
@@ -43,9 +52,9 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	}
 	m, authorization := c.server.methods[o.path], o.authorization
 	if !o.isGRPC() {
-		m, authorization = c.server.webMethod(o.path), bearer(authorization)
+		m, authorization = c.server.webMethod(o.path), Bearer(authorization)
 	} else if m == nil {
-		m = unknownMethod
+		m = c.server.otherMethod(o.path)
 	}
 	c.backlog.calls++
 	late, isCheck := c.backlog.late || c.overdue, m.inline != nil && m.kind == budget.Checks

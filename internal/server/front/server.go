@@ -64,6 +64,8 @@ type Config struct {
 	// CutOff, if set, reports that the server can answer nothing for now. Its clients are then asked to connect again,
 	// since a balancer leaves the connections that it has made where they are.
 	CutOff func() bool
+	// Other, if set, serves every gRPC method that has not been registered.
+	Other grpc.StreamHandler
 	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
 }
@@ -158,7 +160,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if id := r.Header.Get(RequestID); IsRequestID(id) {
 		w.Header().Set(RequestID, id)
 	}
-	_, identified := s.config.Identify(bearer(r.Header.Get("Authorization")))
+	_, identified := s.config.Identify(Bearer(r.Header.Get("Authorization")))
 	switch refusal, dismissed := s.requested(g.socket, identified); {
 	case dismissed:
 		panic(http.ErrAbortHandler)

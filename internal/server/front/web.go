@@ -40,8 +40,8 @@ func (o *opening) webRequest() *http.Request {
 	return r
 }
 
-// bearer returns an authorization header, with a key that a browser sent as a password put in the usual form.
-func bearer(authorization string) string {
+// Bearer returns an authorization header, with a key that a browser sent as a password put in the usual form.
+func Bearer(authorization string) string {
 	if _, password, ok := (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth(); ok {
 		return "Bearer " + password
 	}

@@ -58,6 +58,12 @@ type tlsListener struct {
 	config      *tls.Config
 }
 
+// TLSOf returns what a listener from Listen is to be secured with, or nil.
+func TLSOf(listener net.Listener) *tls.Config {
+	l, _ := listener.(tlsListener)
+	return l.config
+}
+
 // Expires returns when the certificate in use stops being valid.
 func (l tlsListener) Expires() time.Time { return l.certificate.current().Leaf.NotAfter }
 

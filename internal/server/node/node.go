@@ -6,7 +6,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -226,11 +225,7 @@ func (c Config) expiries() console.Expiries {
 }
 
 func (n *Node) serve(listener net.Listener) {
-	var secure *tls.Config
-	if l, ok := listener.(tlsListener); ok {
-		secure = l.config
-	}
-	n.server = n.API.Port(n.HTTP, secure)
+	n.server = n.API.Port(n.HTTP, TLSOf(listener))
 	n.run(func(context.Context) error { return n.server.Serve(listener) })
 	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
 }

@@ -30,13 +30,20 @@ func (v *Voter) ServeProbes(listener net.Listener) {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
 		}
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}
+	serve, stop := ProbeServer(listener, mux)
+	v.closeAtEnd(stop)
+	v.run(func(context.Context) error { return serve() })
+}
+
+// ProbeServer returns a function that serves probes, and one that makes it return nil.
+func ProbeServer(listener net.Listener, handler http.Handler) (serve func() error, stop func()) {
+	server := &http.Server{Handler: handler, ReadTimeout: probeTimeout, WriteTimeout: probeTimeout, MaxHeaderBytes: 4 << 10}
 	server.SetKeepAlivesEnabled(false)
-	v.closeAtEnd(func() { _ = server.Close() })
-	v.run(func(context.Context) error {
+	serve = func() error {
 		if err := server.Serve(netutil.LimitListener(listener, maxProbes)); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
-	})
+	}
+	return serve, func() { _ = server.Close() }
 }

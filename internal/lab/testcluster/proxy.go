@@ -1,0 +1,62 @@
+package testcluster
+
+import (
+	"context"
+	"net"
+	"strings"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/proxy"
+)
+
+// Proxy is a running proxy. It stops when its test ends.
+type Proxy struct {
+	// Name is its host's on the cluster's Network, and API its address.
+	Name, API string
+
+	cluster *Cluster
+}
+
+// StartProxy starts a proxy that is told of one node. The routing key may be empty.
+func (c *Cluster) StartProxy(name string, endpoint *Process, routingKey string) *Proxy {
+	c.t.Helper()
+	// An endpoint must have a port, which the addresses of a network in memory lack. HTTP adds this one to any other.
+	const noPort = ":80"
+	network, listen, address := c.Network.Host(name), name+"-api", endpoint.API+noPort
+	if c.options.Loopback {
+		network, listen, address = mesh.TCP{}, "127.0.0.1:0", endpoint.API
+	}
+	dial := func(ctx context.Context, addr string) (net.Conn, error) {
+		return network.Dial(ctx, strings.TrimSuffix(addr, noPort))
+	}
+	running, err := proxy.New(proxy.Config{
+		Nodes: router.Config{Endpoints: []string{address}, Plaintext: true, RoutingKey: routingKey},
+		Dial:  dial, MemoryBytes: 1 << 30, Logger: c.logger.With("name", name),
+	})
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { running.Stop(c.t.Context()) })
+	listener, err := network.Listen(listen)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	go func() { _ = running.Serve(listener) }() // It fails only by being stopped.
+	if c.options.Loopback {
+		listen = listener.Addr().String()
+	}
+	return &Proxy{Name: name, API: listen, cluster: c}
+}
+
+// Client returns a new client of the proxy, with the given key.
+func (p *Proxy) Client(key string) *Client {
+	return Connect(p.cluster.t, p.API, key, grpc.WithContextDialer(p.Dial))
+}
+
+// Dial connects to the proxy, as Process.Dial does to a node.
+func (p *Proxy) Dial(ctx context.Context, _ string) (net.Conn, error) {
+	return p.cluster.dial(ctx, p.API)
+}

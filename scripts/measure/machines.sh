@@ -1,0 +1,152 @@
+#!/bin/bash
+# A cluster on real machines. Run each step on all of them at once, with the same settings and each one's own HOST.
+#
+#   machines.sh FOLDER HOST start | stop | erase | load
+#   machines.sh FOLDER HOST proxy|direct NAME RATE WRITE_RATE [FLAGS]     one run, and then its floor
+#   machines.sh FOLDER HOST merge NAME                                    its report, on the control machine
+#
+# FOLDER holds what `pemba credentials FOLDER/credentials` wrote, and a file `machines` with a line "HOST REGION ROLE" for each.
+# A role is voter, node, generator or, for one of them, control. Checks go to the regions that have generators.
+# The control machine keeps the verifier's state, and runs the onboarding scenario. Records reach it over HTTP, from Python's server.
+# It needs root for the cap on memory, which CAP=none lifts. Set SCENARIOS, WARMUP, DURATION and FLOOR (seconds) as you like.
+set -euo pipefail
+folder=$(realpath "$1") host=$2 step=$3
+shift 3
+: "${PEMBA:=pemba}" "${BENCH:=$PEMBA}" "${WORK:=/var/tmp/pemba-machines}" "${LOGS:=$WORK}" "${TUPLES:=200000000}" "${SEED:=1}" "${CELLS:=2}"
+: "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}"
+export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing
+voter_port=7000 node_port=7001 api_port=7051 echo_port=7057 lag_port=7058 proxy_port=7060 records_port=7080
+records=$WORK/records
+mkdir -p "$records" "$WORK/pids"
+
+# hosts ROLE [REGION] lists machines, and joined FORMAT... makes one comma-separated word of its input's lines.
+hosts() { awk -v role="$1" -v region="${2:-}" '$3 == role && (region == "" || $2 == region) { print $1 }' "$folder/machines"; }
+joined() { sed "s/\$/:$1/" | paste -sd,; }
+read -r region role < <(awk -v host="$host" '$1 == host { print $2, $3 }' "$folder/machines")
+part=$(hosts generator | awk -v host="$host" '$1 == host { n = NR } END { print n "/" NR }')
+data=(--tuples "$TUPLES" --seed "$SEED" --plaintext --endpoint "$(awk '$3 == "node" { print $2 "=" $1 }' "$folder/machines" | joined $api_port)")
+if [[ -n $SCENARIOS ]]; then data+=(--scenario "$SCENARIOS"); fi
+
+# launch NAME COMMAND... starts a process that outlasts the step.
+launch() {
+	setsid "${@:2}" >>"$LOGS/$1.log" 2>&1 </dev/null &
+	echo $! >"$WORK/pids/$1"
+}
+
+stop() {
+	for file in "$WORK"/pids/*; do
+		if [[ -f $file ]] && pid=$(cat "$file") && kill "$pid" 2>/dev/null; then
+			timeout 20 tail --pid "$pid" -s 0.1 -f /dev/null || kill -KILL "$pid"
+		fi
+		rm -f "$file"
+	done
+}
+
+describe() {
+	printf 'data: %s\ncredentials: %s\ncells: %s\nclients: {keys: %s, plaintext: true}\n' "$WORK/data" "$folder/credentials" "$CELLS" "$WORK/keys"
+	echo voters:
+	awk -v port=$voter_port '$3 == "voter" { printf "  - {name: %s, region: %s, address: \"%s:%d\"}\n", $1, $2, $1, port }' "$folder/machines"
+	echo nodes:
+	awk -v port=$node_port -v api=$api_port \
+		'$3 == "node" { printf "  - {name: %s, region: %s, address: \"%s:%d\", api: \"%s:%d\"}\n", $1, $2, $1, port, $1, api }' "$folder/machines"
+}
+
+start_node() {
+	local confine=() memory=()
+	if [[ $SCENARIOS == *new-enemy* && $host == "$(hosts node "$region" | tail -n 1)" ]]; then
+		echo "proxy: 127.0.0.1:$lag_port" >>"$WORK/cluster.yaml"
+		launch lag "$BENCH" bench lag --config "$WORK/cluster.yaml" --name "$host"
+	fi
+	if [[ $CAP != none ]]; then
+		# The node owns its share of the data set, and of ADDED, which is what the scenarios and the runs add.
+		local bytes=$(((TUPLES + ${ADDED:-0}) * CELLS / $(hosts node "$region" | wc -l) * 40 + (512 << 20))) cgroup=/sys/fs/cgroup/memory/pemba limit=memory.limit_in_bytes
+		if [[ ! -d /sys/fs/cgroup/memory ]]; then cgroup=/sys/fs/cgroup/pemba limit=memory.max; fi
+		mkdir -p $cgroup
+		echo "$bytes" >$cgroup/$limit
+		confine=(sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup) memory=(--memory "$((bytes >> 20))MiB") # The node lowers it to what fits.
+	fi
+	launch node "${confine[@]}" "$PEMBA" node --config "$WORK/cluster.yaml" --name "$host" --bind 0.0.0.0 "${memory[@]}"
+	launch echo "$BENCH" bench echo --listen ":$echo_port"
+}
+
+start() {
+	printf 'benchmark read-write %s\n' "$PEMBA_KEY" >"$WORK/keys"
+	if "$PEMBA" proxy --help >/dev/null 2>&1; then echo "proxy route $PEMBA_ROUTING_KEY" >>"$WORK/keys"; fi
+	describe >"$WORK/cluster.yaml"
+	launch records python3 -m http.server -d "$records" $records_port
+	case $role in
+	voter) launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind 0.0.0.0 ;;
+	node) start_node ;;
+	generator) launch proxy "$BENCH" proxy --listen "127.0.0.1:$proxy_port" --plaintext --endpoint "$(hosts node "$region" | joined $api_port)" ;;
+	control)
+		for node in $(hosts node); do
+			curl -sSf --retry 300 --retry-delay 1 --retry-all-errors "http://$node:$api_port/healthz" >/dev/null 2>&1
+		done
+		;;
+	esac
+}
+
+# agree NAME prints the time at which a run starts, which the control machine chooses.
+agree() {
+	if [[ $role == control ]]; then echo $(($(date +%s) + LEAD)) >"$records/$1.start"; fi
+	curl -sf --retry 900 --retry-delay 1 --retry-all-errors "http://$(hosts control):$records_port/$1.start"
+}
+
+run() {
+	local name=$1 rate=$2 through=() proxied=() start
+	start=$(agree "$name")
+	local times=(--start "$start" --warmup "${WARMUP}s" --duration "${DURATION}s") record=(--record "$records/$name.rec")
+	if [[ $step == proxy ]]; then through=(--proxy "127.0.0.1:$proxy_port") proxied=(--proxied); fi
+	case $role in
+	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
+	node) "$BENCH" bench cpu "${times[@]}" "${record[@]}" ;;
+	control) if [[ $SCENARIOS == *onboarding* ]]; then "$BENCH" bench onboard "${data[@]}" "${times[@]}" "${record[@]}"; fi ;;
+	generator)
+		"$BENCH" bench run "${data[@]}" "${times[@]}" "${record[@]}" --part "$part" --rate "$rate" --write-rate "$3" \
+			--check-region "$region" "${through[@]}" "${@:4}" || true # The merge judges the run.
+		;;
+	esac
+	touch "$records/$name.ran"
+	if [[ $role == control ]]; then await_generators "$name.ran"; fi
+	if ((FLOOR > 0)); then floor "$name" "$rate" "${proxied[@]}"; fi
+	touch "$records/$name.done"
+	if [[ $role == control ]]; then await_generators "$name.done"; fi
+}
+
+# floor NAME RATE [FLAGS] times a bare echo between the same machines.
+floor() {
+	local start
+	start=$(agree "$1.floor")
+	if [[ $role == generator ]]; then
+		"$BENCH" bench floor --echo "$(hosts node "$region" | joined $echo_port)" --region "$region" --rate "$2" --part "$part" "${@:3}" \
+			--start "$start" --warmup 2s --duration "${FLOOR}s" --record "$records/$1.floor" || true
+	fi
+}
+
+await_generators() {
+	for machine in $(hosts generator); do
+		curl -sf --retry 900 --retry-delay 1 --retry-all-errors "http://$machine:$records_port/$1"
+	done
+}
+
+merge() {
+	local gathered=$WORK/gathered/$1
+	mkdir -p "$gathered"
+	# Not every machine has both records.
+	awk -v port=$records_port -v name="$1" -v to="$gathered" '{ for (i = 0; i < 2; i++) { kind = i ? "floor" : "rec"
+		printf "url = http://%s:%d/%s.%s\noutput = %s/%s.%s\n", $1, port, name, kind, to, $1, kind } }' "$folder/machines" |
+		curl -sf --parallel --connect-timeout 5 --config - 2>/dev/null || true
+	# With a node to ask, the verifier first reads any writes that were committed between runs.
+	"$BENCH" bench merge --plaintext --endpoint "$(hosts node | head -n 1):$api_port" --state "$WORK/state" --json "$LOGS/$1.json" "${@:2}" "$gathered"/* | tee "$LOGS/$1.txt"
+	rm -r "$gathered"
+}
+
+case $step in
+start | stop) "$step" ;;
+erase) stop && rm -rf "$WORK"/{data,state,records} ;;
+load) if [[ $role == generator ]]; then "$BENCH" bench load "${data[@]}" --part "$part" --state "$WORK/state" "$@"; fi ;;
+proxy | direct) run "$@" ;;
+floor) floor "$@" ;;
+merge) if [[ $role == control ]]; then merge "$@"; fi ;;
+*) sed -n '2,/^set/s/^# \?//p' "$0" && exit 2 ;;
+esac
