@@ -30,3 +30,5 @@ A query is about 98 bytes and a reply 13. Leaving out repeated types and permiss
 no packet. The rest is ids and tokens, which seldom repeat. So the wire form stays.
 
 Replies no longer wait for the rest of their batch. Since [the event loop](event-loop.md), those that are ready leave with the slice that read them, and only late ones wait up to 1 ms to share a message.
+
+The rule for when to send was later replaced: [the router](proxy.md#when-to-hold-a-check-back) paces its messages.

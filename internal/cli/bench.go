@@ -236,6 +236,7 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks, or 20,000 in the heavy-writes scenario")
 	flags.Float64Var(&f.lookupRate, "lookup-rate", -1, "lookups a second beside the checks; if negative, 2 in the bindings workload and none in others")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
+	flags.StringSliceVar(&f.proxyAddrs, "proxy", nil, "send the checks through a pemba proxy on this machine, at `[REGION=]HOST:PORT`; writes go to the nodes")
 	flags.StringVar(&f.client, "client", "", "one of "+strings.Join(driver.Clients(), ", ")+" (default: lean, or grpc-go with TLS)")
 	flags.DurationVar(&f.gather, "gather", 0, "hold checks for this long, which counts as latency, and send them together on one connection")
 	flags.BoolVar(&f.failover, "failover", false, "follow the nodes' health: use those that serve, and other regions' if none does")
@@ -285,7 +286,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: f.part.Of,
 			Flood: f.flood, Failover: f.failover, Retry: f.retry, LookupRate: max(0, f.lookupRate),
 		},
-		Part: f.part.Index, CheckRegions: f.checkRegions, Consistent: f.consistent, Timeout: f.timeout,
+		Part: f.part.Index, CheckRegions: f.checkRegions, Proxies: f.proxies, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
 		Measuring: func(begun bool) { signalProfiles(f.profiled, begun) },
 	}

@@ -41,7 +41,7 @@ type benchFlags struct {
 
 	rate, writeRate, consistent float64
 	flood, lookupRate           float64
-	checkRegions                []string
+	checkRegions, proxyAddrs    []string
 	client                      string
 	failover, retry             bool
 	gather                      time.Duration
@@ -56,6 +56,7 @@ type benchFlags struct {
 
 	// open sets these.
 	target  *target.Target
+	proxies []*target.Node
 	servers []driver.Process
 	netem   string
 	// profiled holds the processes that are profiled during the measured seconds.
@@ -132,6 +133,14 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 		return err
 	}
 	defer f.target.Close()
+	if len(f.proxyAddrs) > 0 {
+		proxies, err := f.openProxies()
+		if err != nil {
+			return err
+		}
+		defer proxies.Close()
+		f.proxies = proxies.Nodes
+	}
 	session, err := bench.Open(dir, f.spec, f.target, cmd.ErrOrStderr())
 	if err != nil {
 		return err
@@ -193,25 +202,53 @@ func (f *benchFlags) open() error {
 	return nil
 }
 
+// openProxies takes a proxy that names no region to serve the only one that is checked.
+func (f *benchFlags) openProxies() (*target.Target, error) {
+	regions := f.checkRegions
+	if len(regions) == 0 {
+		regions = f.target.Regions()
+	}
+	unnamed := ""
+	if len(regions) == 1 {
+		unnamed = regions[0]
+	}
+	proxies := parseEndpoints(f.proxyAddrs, unnamed)
+	for _, p := range proxies {
+		if p.Region == "" {
+			return nil, fmt.Errorf("say which region the proxy serves, as in --proxy %s=%s", regions[0], p.Addr)
+		}
+		var err error
+		if p.Options, err = (&clientFlags{key: f.target.Key, plaintext: true}).dialOptions(p.Addr); err != nil {
+			return nil, err
+		}
+	}
+	return target.Open(proxies, f.target.Key)
+}
+
+// parseEndpoints reads addresses of the form [REGION=]HOST:PORT.
+func parseEndpoints(endpoints []string, unnamedRegion string) (nodes []*target.Node) {
+	for _, endpoint := range endpoints {
+		region, address, named := strings.Cut(strings.TrimSpace(endpoint), "=")
+		if !named {
+			region, address = unnamedRegion, region
+		}
+		nodes = append(nodes, &target.Node{Name: address, Region: region, Addr: address})
+	}
+	return nodes
+}
+
 func (f *benchFlags) nodes() ([]*target.Node, error) {
-	var nodes []*target.Node
 	if f.cluster == "" {
 		if len(f.endpoints) == 0 {
 			f.endpoints = []string{defaultEndpoint}
 		}
-		for _, endpoint := range f.endpoints {
-			region, address, named := strings.Cut(strings.TrimSpace(endpoint), "=")
-			if !named {
-				region, address = "default", region
-			}
-			nodes = append(nodes, &target.Node{Name: address, Region: region, Addr: address})
-		}
-		return nodes, nil
+		return parseEndpoints(f.endpoints, "default"), nil
 	}
 	manifest, err := local.ReadManifest(f.clusterDir())
 	if err != nil {
 		return nil, err
 	}
+	var nodes []*target.Node
 	f.netem = manifest.Netem
 	for _, p := range manifest.Nodes {
 		role := report.RoleOther

@@ -1,6 +1,6 @@
 # A node whose clock stops or runs slow answers from old data
 
-State: fixed as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
+State: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -11,6 +11,9 @@ If it has done so for two periods of 5 s, the node shortens new proofs in propor
 
 **What is left.** A node answers from old data between its waking and the answer to its next probe, which is a quarter of a second and a trip, or the rest of its proof if it is also cut off. So does one whose clock slows less than 15 s before it is cut off.
 Until a message arrives, such a node is in exactly the state of one that was never frozen, which must answer. Only a trip to another machine for every check could tell them apart, and that is `fully_consistent`.
+
+**The Go client and the proxy** are such another machine. They [tell the node what its clock should show](../proxy.md#a-node-whose-clock-has-stopped), and have it catch up before they use a new connection.
+`TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp` covers a gathered check, a standard one and a read. A simulation has one clock, so the test adds the lost time to the readings that the client sends.
 
 **Cost.** When the log's time steps forward by over 4 s, a node refuses checks until it has applied the revision of its next probe.
 

@@ -4,18 +4,12 @@ These entries describe the code in commit 3be771b. **Their figures do not descri
 The work was mostly features and speed, and never passed CI. Its separate commits were lost, so the hashes that the entries cite do not resolve.
 A file named `added-to-NAME.md` has the lines that the work added to `journal/NAME.md`.
 
-## What is still unshipped
-
-| Work | Entries |
-|---|---|
-| `pemba proxy`, and routing by a key that tells every resource's owner | [The proxy](proxy.md), [routing](added-to-client-routing.md), [stream batches](added-to-stream-batches.md) |
-
 These entries record runs and checks of that commit as a whole: [each step beside its limit](roofline.md), [five regions](five-regions.md), [fault tests](added-to-fault-tests.md) and [changed tests](test-changes.md).
 
 ## What has been brought over
 
 An entry moves to `journal/` when its code is ported. That has happened to [the port's loop](../event-loop.md), [batches of checks](../batches.md), [the skeleton's tracks](../skeleton-tracks.md), [the governor](../governor.md),
-[the dispatcher of rounds](../rounds.md), [the history's files](../history-files.md), [cheaper merges](../merge-cost.md), [the backup that follows the log](../continuous-backup.md), [batches of writes](../write-batches.md) and [their door](../write-door.md).
+[the proxy](../proxy.md), [the routing key](../client-routing.md#knowing-every-owner), [the dispatcher of rounds](../rounds.md), [the history's files](../history-files.md), [cheaper merges](../merge-cost.md), [the backup that follows the log](../continuous-backup.md), [batches of writes](../write-batches.md) and [their door](../write-door.md).
 
 The entries on [epochs](../epochs.md), [large schemas](../large-schemas.md), [undo](../audit.md), [balancers](added-to-balancers.md), [import files](../import-files.md), [lookups](../lookups.md) and [status](../status.md)
 concern faults that the product has since addressed, in part by other means.

@@ -16,7 +16,7 @@ The throwaways leave out conditions, history, deadlines and budgets. Most runs w
 | `library` | 12.9 | 4.9 | 2.2 | 2.2 |
 | `mesh` | 15.4 | 6.0 | About 1.1, by arithmetic | 5.5 |
 | The whole node, offered 350,000 single checks/s with their writes (below) | 13.4, saturated | 9.2 | About 2.3 | 4.0 |
-| [The proxy](proxy.md#where-it-ended), at 50,000 checks/s | | 7.6 | Not measured | |
+| [The proxy](../proxy.md#where-it-ended), at 50,000 checks/s | | 7.6 | Not measured | |
 
 Only the whole node's figure for 0d57b4c was taken beside today's.
 
@@ -33,7 +33,7 @@ Only the whole node's figure for 0d57b4c was taken beside today's.
 | [One dispatcher for rounds](../rounds.md#what-each-change-gained) | 1 to 6% more checks a CPU-second in a cell of four |
 | Raw system calls between peers | 11 to 24% of a node's CPU |
 | [Subproblems](../subproblems.md#what-it-gained), where the skeleton does not fit | Checks within two rounds, from 57% to 100.00% |
-| [The proxy](proxy.md#where-the-time-went) on one processor; then raw system calls | From 16.5 to 12.5 µs; then to 8.0 |
+| [The proxy](../proxy.md#where-the-time-went) on one processor; then raw system calls | From 16.5 to 12.5 µs; then to 8.0 |
 | [Waiting in the poller before each slice of background work](../governor.md#what-each-change-gained) | Beside eight scans, from every check failing to a p99 of 7 to 12 ms |
 | [Extending the skeleton while it serves](../skeleton-tracks.md) | Through a new arrow, from 63% of checks failing to none |
 
@@ -68,7 +68,7 @@ Only the whole node's figure for 0d57b4c was taken beside today's.
 | The library's HPACK decoder | Up to three times the cost of a call |
 | Doubling the top rate | It rose 1.4 to 1.8 times. The tail gives way with a core still free, and we do not know why |
 | [Treating a prefetch as free](../batches.md#wrong-guesses) | Prefetches are a quarter of evaluation |
-| [Pacing every sender through the proxy](proxy.md#when-to-hold-a-check-back) | 16 callers that wait fell from 59,000 checks/s to 14,000 |
+| [Pacing every sender through the proxy](../proxy.md#when-to-hold-a-check-back) | 16 callers that wait fell from 59,000 checks/s to 14,000 |
 | Flow control alone against overload | No check was answered in time |
 | [Keeping a processor free, or yielding after each slice](../governor.md#options) | Scans never ended; no steady gain |
 | [Subproblems on `mesh`](../subproblems.md#where-even-the-nesting-does-not-fit) | 137 checks/s, against 134. A cell of small machines holds an eighth of the rate, and the goal was half |

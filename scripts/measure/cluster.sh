@@ -5,6 +5,7 @@
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
 # With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
+# With PROXY_CORES, checks go through a proxy in us-east on those cores, which also uses the node that gets a signal. That needs jq.
 #
 #   scripts/measure/cluster.sh "--top --rate 100000" "--rate 140000 --scenario deep,new-enemy"
 source "$(dirname "$0")/common.sh"
@@ -27,6 +28,17 @@ if [[ -n ${CAP:-} ]]; then
 elif [[ -n ${MEMORY:-} ]]; then
 	cluster+=(--memory "$MEMORY")
 fi
+
+if [[ -n ${PROXY_CORES:-} ]]; then
+	export PEMBA_ROUTING_KEY=${PEMBA_ROUTING_KEY-routing}
+	regions+=(--proxy "us-east=127.0.0.1:$((PORT + 1000))")
+fi
+
+start_proxy() {
+	launch proxy.log taskset -c "$PROXY_CORES" "$PEMBA" proxy --listen "127.0.0.1:$((PORT + 1000))" \
+		--endpoint "$(jq -r '.nodes[] | select(.name == "us-east-1").api' "$manifest")"
+	await curl -sf "http://127.0.0.1:$((PORT + 1000))/healthz"
+}
 
 start() {
 	stop
@@ -62,6 +74,7 @@ for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
 		start taskset -c "${LINK_CORES:-$OTHER_CORES}" "${cluster[@]}" "${pins[@]}"
 		if [[ -n ${CAP:-} ]]; then confine_nodes; fi
+		if [[ -n ${PROXY_CORES:-} ]]; then start_proxy; fi
 		echo "serving after $((SECONDS - since)) s"
 	fi
 	if [[ $flags =~ ^(STOP|KILL)(.*) ]]; then

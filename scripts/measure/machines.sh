@@ -9,17 +9,20 @@
 # A role is voter, node, generator or, for one of them, control. Checks go to the regions that have generators.
 # The control machine keeps the verifier's state, and runs the onboarding scenario. Records reach it over HTTP, from Python's server.
 # It needs root for the cap on memory, which CAP=none lifts. Set SCENARIOS, WARMUP, DURATION and FLOOR (seconds) as you like.
+# To rehearse on one machine, use loopback addresses as hosts, and give each its own WORK and its address as BIND. PORT is the first port.
 set -euo pipefail
 folder=$(realpath "$1") host=$2 step=$3
 shift 3
 : "${PEMBA:=pemba}" "${BENCH:=$PEMBA}" "${WORK:=/var/tmp/pemba-machines}" "${LOGS:=$WORK}" "${TUPLES:=200000000}" "${SEED:=1}" "${CELLS:=2}"
 : "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}"
 export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing
-voter_port=7000 node_port=7001 api_port=7051 echo_port=7057 lag_port=7058 proxy_port=7060 records_port=7080
+: "${PORT:=7000}" "${BIND:=0.0.0.0}"
+voter_port=$PORT node_port=$((PORT + 1)) api_port=$((PORT + 51)) echo_port=$((PORT + 57)) lag_port=$((PORT + 58))
+proxy_port=$((PORT + 60)) records_port=$((PORT + 80))
 records=$WORK/records
 mkdir -p "$records" "$WORK/pids"
 
-# hosts ROLE [REGION] lists machines, and joined FORMAT... makes one comma-separated word of its input's lines.
+# hosts ROLE [REGION] lists machines, and joined PORT makes one comma-separated word of its input's lines.
 hosts() { awk -v role="$1" -v region="${2:-}" '$3 == role && (region == "" || $2 == region) { print $1 }' "$folder/machines"; }
 joined() { sed "s/\$/:$1/" | paste -sd,; }
 read -r region role < <(awk -v host="$host" '$1 == host { print $2, $3 }' "$folder/machines")
@@ -65,17 +68,17 @@ start_node() {
 		echo "$bytes" >$cgroup/$limit
 		confine=(sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup) memory=(--memory "$((bytes >> 20))MiB") # The node lowers it to what fits.
 	fi
-	launch node "${confine[@]}" "$PEMBA" node --config "$WORK/cluster.yaml" --name "$host" --bind 0.0.0.0 "${memory[@]}"
-	launch echo "$BENCH" bench echo --listen ":$echo_port"
+	launch node "${confine[@]}" "$PEMBA" node --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND" "${memory[@]}"
+	launch echo "$BENCH" bench echo --listen "$BIND:$echo_port"
 }
 
 start() {
 	printf 'benchmark read-write %s\n' "$PEMBA_KEY" >"$WORK/keys"
 	if "$PEMBA" proxy --help >/dev/null 2>&1; then echo "proxy route $PEMBA_ROUTING_KEY" >>"$WORK/keys"; fi
 	describe >"$WORK/cluster.yaml"
-	launch records python3 -m http.server -d "$records" $records_port
+	launch records python3 -m http.server -b "$BIND" -d "$records" $records_port
 	case $role in
-	voter) launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind 0.0.0.0 ;;
+	voter) launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND" ;;
 	node) start_node ;;
 	generator) launch proxy "$BENCH" proxy --listen "127.0.0.1:$proxy_port" --plaintext --endpoint "$(hosts node "$region" | joined $api_port)" ;;
 	control)
@@ -96,7 +99,7 @@ run() {
 	local name=$1 rate=$2 through=() proxied=() start
 	start=$(agree "$name")
 	local times=(--start "$start" --warmup "${WARMUP}s" --duration "${DURATION}s") record=(--record "$records/$name.rec")
-	if [[ $step == proxy ]]; then through=(--proxy "127.0.0.1:$proxy_port") proxied=(--proxied); fi
+	if [[ $step == proxy ]]; then through=(--proxy "127.0.0.1:$proxy_port") proxied=(--gathered); fi
 	case $role in
 	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
 	node) "$BENCH" bench cpu "${times[@]}" "${record[@]}" ;;

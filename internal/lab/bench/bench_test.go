@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,8 +33,9 @@ import (
 // fixture is a loaded node, reached through a client that may be made to lie.
 type fixture struct {
 	*bench.Session
-	t   *testing.T
-	dir string
+	t       *testing.T
+	dir     string
+	cluster *testcluster.Cluster
 	// lie, if set, stands between the generator and the node.
 	lie  atomic.Pointer[func(request, reply any, call func() error) error]
 	runs uint64
@@ -42,7 +44,7 @@ type fixture struct {
 func start(t *testing.T, name string, scenarios ...string) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, dir: t.TempDir()}
-	cluster := testcluster.Start(t, testcluster.Options{Loopback: true})
+	f.cluster = testcluster.Start(t, testcluster.Options{Loopback: true})
 	intercept := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 		call := func() error { return invoke(ctx, method, request, reply, conn, options...) }
 		if lie := f.lie.Load(); lie != nil {
@@ -50,7 +52,7 @@ func start(t *testing.T, name string, scenarios ...string) *fixture {
 		}
 		return call()
 	}
-	server, err := target.Open([]*target.Node{{Name: "node", Region: "here", Addr: cluster.Nodes[0].API, Options: []grpc.DialOption{
+	server, err := target.Open([]*target.Node{{Name: "node", Region: "here", Addr: f.cluster.Nodes[0].API, Options: []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(testcluster.Key)), grpc.WithUnaryInterceptor(intercept),
 	}}}, testcluster.Key)
 	f.must(err)
@@ -113,6 +115,24 @@ func TestScenariosAndBulkCallsAreVerified(t *testing.T) {
 		config := f.config(client)
 		config.Scenarios, config.Bulk, config.Rate = scenarios, 10, 150
 		f.clean(config)
+	}
+}
+
+func TestChecksThroughAProxyAreVerifiedAndCounted(t *testing.T) {
+	f := start(t, "conditional", workload.NewEnemy)
+	node := f.Target.Nodes[0]
+	proxy := &target.Node{Name: "proxy", Region: node.Region, Addr: f.cluster.StartProxy("proxy", f.cluster.Nodes[0], "").API, Options: node.Options}
+	proxies, err := target.Open([]*target.Node{proxy}, testcluster.Key)
+	f.must(err)
+	defer proxies.Close()
+	config := f.config(driver.Lean)
+	config.Proxies, config.Scenarios, config.Consistent = proxies.Nodes, []string{workload.NewEnemy}, 0.1
+	r := f.clean(config)
+	if !r.Settings.Proxied || !slices.ContainsFunc(r.CPU.Usage, func(u report.Usage) bool { return u.Role == report.RoleProxy }) {
+		t.Errorf("the report has no proxy: %+v", r.CPU)
+	}
+	if sent := f.Target.Metrics(t.Context(), proxy)["pemba_proxy_sent_checks_total"]; sent < float64(r.Checks.Answered) {
+		t.Errorf("the proxy sent %v of %d checks", sent, r.Checks.Answered)
 	}
 }
 

@@ -44,3 +44,24 @@ func TestManifestsFitTheProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSidecarFitsTheProgram(t *testing.T) {
+	t.Parallel()
+	var deployment struct {
+		Spec struct {
+			Template struct {
+				Spec struct {
+					Sidecars []struct{ Args []string } `yaml:"initContainers"`
+				}
+			}
+		}
+	}
+	text, err := os.ReadFile("../../../deploy/kubernetes/sidecar.yaml")
+	must(t, err)
+	must(t, yaml.Unmarshal(text, &deployment))
+	// With all its flags accepted, the proxy gets as far as the secret.
+	args := deployment.Spec.Template.Spec.Sidecars[0].Args
+	if output, _ := start(t, args...).wait(); !strings.Contains(output, "ca.crt: no such file") {
+		t.Errorf("pemba %s said: %s", args, output)
+	}
+}

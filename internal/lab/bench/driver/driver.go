@@ -33,6 +33,8 @@ type Config struct {
 	Start time.Time
 	// CheckRegions are where checks go, or everywhere if empty. Writes always go everywhere.
 	CheckRegions []string
+	// Proxies, if there are any, take all the checks. Each serves one region, and those replace CheckRegions.
+	Proxies []*target.Node
 	// Consistent is the share of checks that are fully consistent.
 	Consistent float64
 	// LeanWrites sends the ordinary writes through the lean client, which needs plaintext, in place of grpc-go.
@@ -92,6 +94,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
 	case c.Bulk > 0 && c.Client == Stream:
 		return errors.New("the stream client makes its own batches, and sends no bulk calls")
+	case len(c.Proxies) > 0 && (c.Client == Stream || c.Failover || c.Retry):
+		return errors.New("a proxy is for ordinary clients, and does their failover and retries")
 	case c.Retry && c.Client == Stream:
 		return errors.New("the stream client makes its own retries")
 	case c.Connections < 1 || c.Connections > 1024:
@@ -158,7 +162,13 @@ func gap(random *rand.Rand, perSecond float64) time.Duration {
 
 // Run sends the traffic, and returns once every call has ended and the writes have been read back.
 func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*Result, error) {
-	c.Spec = w.Spec()
+	c.Spec, c.Proxied = w.Spec(), len(c.Proxies) > 0
+	if c.Proxied {
+		c.CheckRegions = nil
+	}
+	for _, p := range c.Proxies {
+		c.CheckRegions = append(c.CheckRegions, p.Region)
+	}
 	if err := c.Check(); err != nil {
 		return nil, err
 	}
@@ -170,7 +180,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Failover {
 		defer r.watchHealth(ctx, slices.Concat(r.enemyNodes(), writer.nodes))()
 	}
-	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes))); err != nil {
+	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes, c.Proxies))); err != nil {
 		return nil, err
 	}
 	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
@@ -212,13 +222,13 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Beside != nil {
 		running.Go(func() { c.Beside(ctx, r.origin) })
 	}
-	usage, nodes := r.observe(ctx)
+	observed := r.observe(ctx)
 	running.Wait()
 	if err := r.audit(ctx); err != nil {
 		return nil, err
 	}
 	measurement := r.meter.Measurement(c.Part)
-	measurement.Usage, measurement.Nodes = usage, nodes
+	measurement.Usage, measurement.Nodes, measurement.Gathering = observed.Usage, observed.Nodes, observed.Gathering
 	return &Result{r.record, measurement}, nil
 }
 
@@ -242,7 +252,7 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		health: map[*target.Node]*health{}, senderTo: map[*target.Node]*sender{},
 		items: max(1, c.Bulk), record: &history.Record{Spec: c.Spec},
 	}
-	for _, n := range t.Nodes {
+	for _, n := range slices.Concat(t.Nodes, c.Proxies) {
 		r.regions[n] = slices.Index(regions, n.Region)
 	}
 	for _, arguments := range w.Contexts() {

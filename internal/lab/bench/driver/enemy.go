@@ -52,7 +52,11 @@ func (r *run) checkThrough(ctx context.Context, n *target.Node, c call) {
 }
 
 // enemyNodes is every node when one generator is near them all. Of several, each takes its own regions.
+// A proxy stands for its region's nodes, and chooses among them as it does for any check.
 func (r *run) enemyNodes() []*target.Node {
+	if r.Proxied {
+		return r.Proxies
+	}
 	if r.Generators == 1 {
 		return r.target.Nodes
 	}

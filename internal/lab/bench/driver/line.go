@@ -71,7 +71,9 @@ func (c *Config) UsualConnections(t *target.Target) int {
 // are followed by lines to the spare nodes, and a node that is down is dialed once it serves.
 func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, error) {
 	dialed := r.checked
-	if r.Client == Stream {
+	if r.Proxied {
+		dialed = r.Proxies
+	} else if r.Client == Stream {
 		dialed = slices.CompactFunc(slices.Clone(dialed), func(a, b *target.Node) bool { return a.Region == b.Region })
 	}
 	home, checks := len(dialed)*r.Connections, r.Rate/float64(r.Generators)

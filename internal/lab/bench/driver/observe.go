@@ -33,7 +33,8 @@ func (r *run) awaitWarm(ctx context.Context) {
 // observation is the state of the servers at one moment.
 type observation struct {
 	// times has the generator's CPU time after the servers'.
-	times   []cpu.Time
+	times []cpu.Time
+	// metrics has the proxies' after the checked nodes'.
 	metrics []target.Metrics
 }
 
@@ -46,9 +47,10 @@ func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
 	if r.Measuring != nil {
 		r.Measuring(at < r.length)
 	}
-	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(r.checked))}
+	observed := slices.Concat(r.checked, r.Proxies)
+	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(observed))}
 	var reading sync.WaitGroup
-	for i, n := range r.checked {
+	for i, n := range observed {
 		reading.Go(func() { o.metrics[i] = r.target.Metrics(ctx, n) })
 	}
 	reading.Wait()
@@ -56,15 +58,25 @@ func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
 }
 
 // observe returns what the servers did in the measured seconds, at their end.
-func (r *run) observe(ctx context.Context) (usage []report.Usage, nodes map[string]report.Node) {
+func (r *run) observe(ctx context.Context) *report.Measurement {
+	out := &report.Measurement{Nodes: map[string]report.Node{}}
 	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second), r.observeAt(ctx, r.length)
 	host, _ := os.Hostname() // A generator's name is only a label.
 	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
 		used := after.times[i].Since(before.times[i])
-		usage = append(usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: used.Total().Seconds(), SystemSeconds: used.System.Seconds()})
+		out.Usage = append(out.Usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: used.Total().Seconds(), SystemSeconds: used.System.Seconds()})
 	}
-	nodes = map[string]report.Node{}
-	for i, m := range after.metrics {
+	for i, p := range r.Proxies {
+		grown := func(name string) float64 {
+			return max(0, after.metrics[len(r.checked)+i][name]-before.metrics[len(r.checked)+i][name])
+		}
+		out.Usage = append(out.Usage, report.Usage{Name: host + " " + p.Name, Role: report.RoleProxy, Seconds: grown("process_cpu_seconds_total")})
+		out.Gathering.Add(report.Gathering{
+			Checks: grown("pemba_proxy_sent_checks_total"), Messages: grown("pemba_proxy_sent_messages_total"),
+			Bytes: grown("pemba_proxy_sent_bytes_total"), Resent: grown("pemba_proxy_resent_checks_total") + grown("pemba_proxy_hedged_checks_total"),
+		})
+	}
+	for i, m := range after.metrics[:len(r.checked)] {
 		if len(m) == 0 || len(before.metrics[i]) == 0 {
 			continue
 		}
@@ -79,7 +91,7 @@ func (r *run) observe(ctx context.Context) (usage []report.Usage, nodes map[stri
 				node.Rounds[strings.TrimSuffix(label, `"}`)] = max(0, n-before.metrics[i][name])
 			}
 		}
-		nodes[r.checked[i].Name] = node
+		out.Nodes[r.checked[i].Name] = node
 	}
-	return usage, nodes
+	return out
 }

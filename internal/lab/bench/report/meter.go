@@ -41,6 +41,8 @@ type Settings struct {
 	// Bulk is the number of checks in a call, or zero for single checks.
 	Bulk        int `json:"bulk"`
 	Connections int `json:"connections_per_node"`
+	// Proxied says that the checks go through a proxy on each generator's machine, and Connections are to that.
+	Proxied bool `json:"proxied,omitempty"`
 	// Gather, if set, has each sender hold its calls for this long and send them together to one node.
 	Gather time.Duration `json:"gather_ns,omitempty"`
 	// Failover has calls avoid nodes that do not serve, and checks move to other regions if they must.
@@ -78,6 +80,7 @@ const (
 	RoleNode      = "node"
 	RoleOther     = "other"
 	RoleGenerator = "generator"
+	RoleProxy     = "proxy"
 	// RoleLinks stands in for the network between a local cluster's regions, and is no part of the service.
 	RoleLinks = "links"
 )
@@ -90,6 +93,20 @@ type Node struct {
 	Owned      float64 `json:"owned_relationships"`
 	OwnedBytes float64 `json:"owned_bytes"`
 	Copies     float64 `json:"copied_relationships"`
+}
+
+// Gathering is what proxies sent to the nodes in the measured seconds.
+type Gathering struct {
+	Checks   float64 `json:"checks"`
+	Messages float64 `json:"messages"`
+	Bytes    float64 `json:"bytes"`
+	// Resent counts the checks that were sent to a second node, for any reason.
+	Resent float64 `json:"resent_checks"`
+}
+
+// Add adds another proxy's counts.
+func (g *Gathering) Add(other Gathering) {
+	g.Checks, g.Messages, g.Bytes, g.Resent = g.Checks+other.Checks, g.Messages+other.Messages, g.Bytes+other.Bytes, g.Resent+other.Resent
 }
 
 // Onboarded counts the imports of one size that the onboarding scenario made.
@@ -110,6 +127,7 @@ type Measurement struct {
 	Shed      uint64
 	Usage     []Usage
 	Nodes     map[string]Node
+	Gathering Gathering
 	Onboarded []Onboarded
 	// Floor, if set, is a bare echo's latencies on the same machines.
 	Floor *Measurement
@@ -151,6 +169,7 @@ func (m *Measurement) Add(other *Measurement) error {
 	m.Shed += other.Shed
 	m.Usage = append(m.Usage, other.Usage...)
 	m.Onboarded = append(m.Onboarded, other.Onboarded...)
+	m.Gathering.Add(other.Gathering)
 	if m.Failures == nil {
 		m.Failures, m.Nodes = map[string]uint64{}, map[string]Node{}
 	}

@@ -40,6 +40,7 @@ type Report struct {
 	CPU  CPU    `json:"cpu"`
 	// Rounds is the share of checks that took each number of network rounds, if the nodes said.
 	Rounds    map[string]float64 `json:"share_by_rounds"`
+	Gathering Gathering          `json:"gathering,omitzero"`
 	Onboarded []Onboarded        `json:"onboarded,omitempty"`
 	// Floor, if it was measured, has a bare echo's round trips in place of checks.
 	Floor        *Report           `json:"floor,omitempty"`
@@ -84,6 +85,7 @@ type CPU struct {
 	// NodeCores is the part of ServerCores that the nodes which got checks took.
 	NodeCores       float64 `json:"node_cores"`
 	GeneratorCores  float64 `json:"generator_cores"`
+	ProxyCores      float64 `json:"proxy_cores,omitempty"`
 	LinkCores       float64 `json:"link_cores"`
 	ChecksPerSecond float64 `json:"checks_per_server_cpu_second"`
 	// Busiest is the busiest node's CPU time over the median node's.
@@ -93,7 +95,7 @@ type CPU struct {
 
 // New summarizes a measurement. The verification may be nil.
 func New(m *Measurement, verification *verify.Result) *Report {
-	r := &Report{Settings: m.Settings, Failures: m.Failures, Shed: m.Shed, Verification: verification, Onboarded: m.Onboarded}
+	r := &Report{Settings: m.Settings, Failures: m.Failures, Shed: m.Shed, Verification: verification, Gathering: m.Gathering, Onboarded: m.Onboarded}
 	if m.Floor != nil {
 		r.Floor = New(m.Floor, nil)
 	}
@@ -230,6 +232,8 @@ func (m *Measurement) cpu(checksPerSecond float64) CPU {
 		switch u.Role {
 		case RoleGenerator:
 			cpu.GeneratorCores += cores
+		case RoleProxy:
+			cpu.ProxyCores += cores
 		case RoleLinks:
 			cpu.LinkCores += cores
 		default:

@@ -23,6 +23,9 @@ func (r *Report) WriteTable(w io.Writer) {
 	if s.Bulk > 0 {
 		calls = fmt.Sprintf("%d checks a call", s.Bulk)
 	}
+	if s.Proxied {
+		calls += " through a proxy"
+	}
 	if s.Gather > 0 {
 		calls += fmt.Sprintf(", gathered for %v", s.Gather)
 	}
@@ -61,6 +64,9 @@ func (r *Report) WriteTable(w io.Writer) {
 		}
 		fmt.Fprintln(w)
 	}
+	if s.Proxied {
+		fmt.Fprintln(w, r.proxies())
+	}
 	r.writeNodes(w)
 	for _, o := range r.Onboarded {
 		fmt.Fprintf(w, "onboarded: %d imports of %d tuples\n", o.Imports, o.Tuples)
@@ -80,6 +86,12 @@ func (r *Report) WriteTable(w io.Writer) {
 			fmt.Fprintln(w, " ", example)
 		}
 	}
+}
+
+func (r *Report) proxies() string {
+	g := r.Gathering
+	return fmt.Sprintf("proxies: %.2f cores, %.1f µs and %.0f B a check, %.1f checks a packet, %.2f%% resent", r.CPU.ProxyCores,
+		1e6*r.CPU.ProxyCores/max(1, r.Checks.PerSecond), g.Bytes/max(1, g.Checks), g.Checks/max(1, g.Messages), 100*g.Resent/max(1, g.Checks))
 }
 
 // Echo is the Client of a floor's Settings.
@@ -137,6 +149,9 @@ func (r *Report) Line() string {
 		r.Checks.PerSecond, r.Checks.Failed, r.Checks.P50, r.Checks.P99, r.Checks.SlowSeconds, r.verdict(), r.Writes.P99, r.CPU.ServerCores, r.CPU.ChecksPerSecond)
 	if r.CPU.Busiest > 0 {
 		line += fmt.Sprintf(", checked nodes %.1f cores, busiest %.2fx", r.CPU.NodeCores, r.CPU.Busiest)
+	}
+	if s.Proxied {
+		line += "; " + r.proxies()
 	}
 	if r.Floor != nil {
 		line += "; " + r.overFloor()

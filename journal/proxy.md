@@ -1,9 +1,11 @@
 # The proxy
 
+The proxy was built twice. Up to [The second build](#the-second-build), this file describes the first, which commit 3be771b records, and whose own hashes do not resolve.
+
 ## The problem
 
 On real machines a bare echo of one packet for each check had a p99 of 16 to 29 ms, so no server could hold 10 ms for ordinary clients. The Go client could, because it
-gathers, but only Go programs have it. [Routing](added-to-client-routing.md) covers where a check goes; this file covers the rest.
+gathers, but only Go programs have it. [Routing](client-routing.md) covers where a check goes; this file covers the rest.
 
 Unless it says otherwise, a figure here is from four cores of a machine that others were using: four nodes in two cells on one or two of them, 1 million `quillhouse` tuples,
 and runs of 5 to 8 s. CPU times there agree within a tenth from run to run. Tail latencies mean little.
@@ -123,3 +125,36 @@ The first measured second of those runs had a p99 of about 35 ms. That is the ge
 
 Left undone: the port still copies each request and its timeout header, which with gRPC's share makes three allocations a check. Replies wait for the proxy's next tick, which is about half a millisecond of the median.
 A check whose token is ahead could go to the owner that has reached it, and today the node hands it over.
+
+## The second build
+
+By then the Go client had gained a proof before it sends a key, one history for all its calls, a connection for each link, and the judging of slow nodes. The first router had none of those, so the router was extracted again.
+
+| | First build | Second build | Why |
+|---|---|---|---|
+| Keys | One router, with a stream for each key | A router for each key. A new one borrows a sibling's directory if no endpoint answers in 100 ms | A link now owns its connection, and the client's fixes stay as they were written. A wrong key reaches only the endpoints |
+| HTTP | The gateway, on the proxy's handlers | A reverse proxy over the router's choice of node | The gateway knows only the paths and headers that it was built with |
+| A check's headers | A few made it travel alone | Any does, but for five that a node ignores | Dropping a header that carries a ban would allow |
+| The routing key | A stream of its own | A header on every stream | The hash key then belongs to a greeting, and is forgotten with its cluster |
+| An older placement | Refused if it was the one just replaced | Each carries its revision | A node can trail by two |
+| A late check | Moved | Sent to both, and the first answer counts | The first node often answers sooner, and its late answers are what show that it is slow |
+| Compression | Zstandard from 3 KiB | None | It helped only links of over 3 MB/s, which is 35,000 checks a second from one machine to one node. Not measured again |
+
+### A node whose clock has stopped
+
+| Option | Verdict |
+|---|---|
+| Distrust a node that has been silent for seconds | An idle link is silent too, so every link would need a ping each second. A reply that is queued behind a large one looks the same as a freeze |
+| The node stamps its replies with its clock | Delay on the way looks like a stopped clock, and standard calls would have to wait for a stamp |
+| The client sends the log's time | It works across nodes, but a step in the voters' clocks would refuse everything |
+| **The client sends what the node's clock should show** | Delay only lowers the reading, so nothing but a stopped clock trips it. It costs three bytes a message |
+
+A request that was sent before the freeze passes, and rightly: staleness is counted from when a check is sent. A new link has no reading, so its node catches up with the log before it greets.
+That is skipped in a process's first second, so that a short program pays no trip between regions. Such a program is as exposed as any other client.
+
+### What went wrong
+
+- Passing over a node that is behind starved the test for slow nodes. With a delay of 300 ms the node got one check, was never judged, and later seemed prompt on a new link whose own round trip was 300 ms. The existing test of slow nodes found that in 4 runs of 40 with a warm-up. Lateness is now judged by the node's shortest distance.
+- Hedges fed an overload. In simulation, offered twice their capacity, two nodes answered 67% of that capacity in time. With no hedges while a link's waits are long, they answer over 90%.
+- 5,000 checks that waited for a token filled their stream, and a check without one took 580 ms. Those that wait in spare memory no longer count against the stream.
+- In [five regions](unshipped/five-regions.md), a tenth of a lost region's checks had gone on failing. The first router chose a far node by its distance and the checks that it held, and only then refused the check if that node was overloaded. A node that is given nothing holds nothing, so it stayed the best choice. That is mended. It was found by reading, and is not proved to have been the cause.
