@@ -213,7 +213,9 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.elections = 0
 		c.config.Logger.Info("the log has a leader", "leader", c.life.NameOf(leader), "term", term)
 	}
+	c.countByMembers()
 	c.term, c.leader, c.leading = term, leader, leading{}
+	c.countForProposed()
 	c.tell(life.ViewChanged{})
 	c.redirectRequests()
 	c.resendReads()

@@ -60,6 +60,9 @@ func (c *core) store(m *raftpb.Message) {
 	}
 	w.Sync = w.Sync || w.Replace || len(w.Entries) > 0
 	c.unwritten = append(c.unwritten, w)
+	if err := c.noteProposed(w.Write); err != nil {
+		c.stop(err)
+	}
 }
 
 func (c *core) flushDisk() {

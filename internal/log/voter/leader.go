@@ -48,6 +48,8 @@ type leading struct {
 	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	heir uint64
+	// deciding is set while Raft counts by other seats than the members'. See life.Roster.Deciding.
+	deciding []seat
 	// handedOver is set once it has tried to.
 	handedOver bool
 	// deaf is set while no majority is heard. The leader then sends no heartbeats or batches, in case the others
@@ -93,7 +95,10 @@ func (c *core) enqueue(r request) {
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
-	if readyBytes == 0 && !idle || c.inFlightBytes > maxInFlightBytes || c.heir != raft.None || c.deaf || len(c.members.Seats) == 1 && c.diskBusy {
+	needless := readyBytes == 0 && !idle
+	paused := c.heir != raft.None || c.deaf || c.members.PausesWritesFor(c.proposed)
+	awaitsOnlyDisk := len(c.members.Seats) == 1 && c.diskBusy
+	if needless || paused || awaitsOnlyDisk || c.inFlightBytes > maxInFlightBytes {
 		return 0
 	}
 	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {

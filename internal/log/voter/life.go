@@ -177,6 +177,10 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 		if err != nil {
 			return err
 		}
+		if c.deciding != nil && m.GetTerm() > c.term { // The snapshot's members must be the last that Raft is given.
+			c.endTerm(m.GetFrom(), m.GetTerm())
+			c.countByMembers()
+		}
 		m.Snapshot.Metadata.ConfState = confState(s.Members, c.id)
 	}
 	if (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) && m.GetTerm() >= c.term {
@@ -190,14 +194,14 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 func (c *core) discount(id uint64) {
 	c.peers[id].epoch++
 	c.peers[id].report = nil
-	s, seated := c.members.Seat(id)
+	s, seated := c.counted().Seat(id)
 	if c.raft == nil || !seated {
 		return
 	}
 	switch status := c.raft.BasicStatus(); status.RaftState {
 	case raft.StateCandidate:
 		// Raft cannot drop one vote, but a message from a later term ends the candidacy.
-		c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(c.id), Term: new(status.GetTerm() + 1)})
+		c.endTerm(id, status.GetTerm()+1)
 	case raft.StateLeader:
 		// Raft never lowers what it believes a follower holds, so the follower is unseated and seated again, on this
 		// voter only. A phantom that acknowledges nothing keeps the quorum from shrinking in between.
@@ -224,4 +228,9 @@ func (c *core) checkAppend(m *raftpb.Message) error {
 		return nil
 	}
 	return life.ErrDiverged(c.self.Name)
+}
+
+// endTerm makes this voter a follower, as if a peer had told it of a later term.
+func (c *core) endTerm(peer, later uint64) {
+	c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer, To: new(c.id), Term: &later})
 }

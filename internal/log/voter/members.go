@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,7 +34,8 @@ func (c *core) loadUnapplied() error {
 	for from := c.appliedIndex + 1; from <= last; {
 		entries, err := c.log.Entries(from, last+1, maxMessageBytes)
 		if err == nil {
-			err = c.noteUnapplied(raftlog.Write{Entries: entries})
+			w := raftlog.Write{Entries: entries}
+			err = errors.Join(c.noteUnapplied(w), c.noteProposed(w))
 		}
 		if err != nil {
 			return err
@@ -48,19 +50,66 @@ func (c *core) noteUnapplied(w raftlog.Write) error {
 	c.unapplied = slices.DeleteFunc(c.unapplied, func(r roster) bool {
 		// A restart applies it only if its commit has been synced.
 		applied := r.Index <= c.members.Index && w.Sync && r.Index <= c.log.HardState().GetCommit()
-		overwritten := len(w.Entries) > 0 && r.Index >= w.Entries[0].GetIndex()
-		return w.Replace || applied || overwritten
+		return applied || overwrites(w, r)
 	})
-	for _, e := range w.Entries {
+	held, err := rostersIn(w.Entries)
+	c.unapplied = append(c.unapplied, held...)
+	return err
+}
+
+func rostersIn(entries []*raftpb.Entry) (all []roster, _ error) {
+	for _, e := range entries {
 		if e.GetType() == raftpb.EntryConfChange {
 			r, err := decodeRoster(e)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			c.unapplied = append(c.unapplied, r)
+			all = append(all, r)
 		}
 	}
-	return nil
+	return all, nil
+}
+
+// noteProposed follows a write that is on its way to the disk.
+func (c *core) noteProposed(w raftlog.Write) error {
+	if overwrites(w, c.proposed) {
+		c.proposed = roster{}
+	}
+	held, err := rostersIn(w.Entries)
+	if len(held) > 0 {
+		c.proposed = held[len(held)-1]
+		c.countForProposed()
+	}
+	return err
+}
+
+func overwrites(w raftlog.Write, r roster) bool {
+	reaches := len(w.Entries) > 0 && r.Index >= w.Entries[0].GetIndex()
+	return w.Replace || reaches
+}
+
+// counted returns the roster that Raft has.
+func (c *core) counted() roster {
+	if c.deciding != nil {
+		return roster{Seats: c.deciding}
+	}
+	return c.members
+}
+
+// countForProposed has a leader's Raft count by the voters that must hold the proposed roster before it is committed.
+func (c *core) countForProposed() {
+	if deciding := c.members.Deciding(c.proposed, c.id); c.leads() && !slices.Equal(deciding.Seats, c.counted().Seats) {
+		c.reconfigure(c.counted(), deciding)
+		c.deciding = deciding.Seats
+	}
+}
+
+// countByMembers undoes countForProposed, once this voter no longer leads.
+func (c *core) countByMembers() {
+	if c.deciding != nil {
+		c.reconfigure(c.counted(), c.members)
+		c.deciding = nil
+	}
 }
 
 // confState returns the group as Raft sees it on one voter. Raft takes no snapshot in which it does not
@@ -80,7 +129,7 @@ func confState(r roster, self uint64) *raftpb.ConfState {
 	return raftpb.EnsureConfState(state)
 }
 
-// reconfigure tells Raft of a committed change of members.
+// reconfigure tells Raft of a change of members.
 func (c *core) reconfigure(previous, next roster) {
 	for _, s := range next.Seats {
 		c.seatInRaft(s)

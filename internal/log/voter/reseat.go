@@ -18,7 +18,7 @@ type Reseat struct {
 	Remove string
 }
 
-// reseat proposes the first step of a change of members, unless it has been made. Raft drops the proposal if
+// reseat proposes the first step of a change of members, unless it has been made. It is dropped if
 // another is under way, so the caller repeats the call until it sees the change. Aborted says why a removal must wait.
 func (c *core) reseat(r Reseat) error {
 	if c.sequencer == nil || !c.leads() {
@@ -157,8 +157,14 @@ func (c *core) unseat(name string) {
 	c.proposeSeats(seats)
 }
 
+// proposeSeats does nothing while another change is under way.
 func (c *core) proposeSeats(seats []seat) {
+	if c.proposed.Index > c.members.Index {
+		return
+	}
 	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(seats))}); err != nil {
 		c.config.Logger.Debug("a change of members must wait", "cause", err)
+		return
 	}
+	c.handle(c.raft.Ready()) // The next batch must find the entry in proposed.
 }

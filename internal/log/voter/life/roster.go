@@ -106,3 +106,30 @@ func (r Roster) sameNames(other Roster) bool {
 func (r Roster) GrowsWith(learner Seat) bool {
 	return learner.Replaces == "" || !r.Votes(Member{Name: learner.Replaces}.ID())
 }
+
+// Deciding returns the roster by which a leader counts acknowledgements, while its log holds a next one that it has not applied.
+//
+// Raft lets the present voters commit a change. But two of three are not a majority of the two or four that come next, and
+// recovery needs every committed entry to be on one. So a change from an odd number waits for a majority of the next
+// voters, which always includes a majority of the present ones.
+func (r Roster) Deciding(next Roster, leader uint64) Roster {
+	switch {
+	case next.Index <= r.Index || r.Voters()%2 == 0 || next.Voters() == r.Voters():
+		return r
+	case !next.Votes(leader):
+		// Raft has a leader with no vote step down. One more voter, which acknowledges nothing, cancels its vote instead.
+		r.Seats = append(slices.Clip(r.Seats), Seat{Member: Member{Name: "\x00"}})
+		return r
+	}
+	r.Seats = slices.Clone(r.Seats)
+	for i, s := range r.Seats {
+		r.Seats[i].Learner = !next.Votes(s.ID())
+	}
+	return r
+}
+
+// PausesWritesFor reports whether a leader must append nothing behind a change until it has applied it. A member that
+// gains a vote could otherwise hold a write that its vote commits, and be unable to tell a survey that it has one.
+func (r Roster) PausesWritesFor(next Roster) bool {
+	return next.Index > r.Index && next.Voters() > r.Voters()
+}
