@@ -129,6 +129,24 @@ func TestWhetherAVoterCanStop(t *testing.T) {
 	}
 }
 
+func TestADemotedVoterShows(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		from, second, demoted := cluster.Nodes[0], cluster.Voters[1], cluster.Voters[2]
+		demoted.Crash()
+		time.Sleep(40 * time.Second)
+		report(t, from, "It is demoted", "Only 2 voters of 3 work", "until it was back", "!clean restart")
+		second.Crash()
+		demoted.Start()
+		time.Sleep(15 * time.Second)
+		if r := report(t, from, "start or reconnect "+second.Name, "cannot stand in", "!override"); !r.Voter(demoted.Name).Demoted {
+			t.Error("with no leader, the voter is not shown as demoted")
+		}
+		second.Start()
+		time.Sleep(10 * time.Second)
+		report(t, from, "Nothing is wrong", "!demoted")
+	})
+}
+
 func TestVoterThatLinksTheOthersCannotStop(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
 		leader := report(t, cluster.Nodes[0]).Leader

@@ -191,8 +191,12 @@ func diagnoseLog(r *Report) []string {
 			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))
 		}
 		switch {
+		case !v.Reachable && v.Demoted:
+			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s. It is demoted, so that the others can restart without it.", v.Name, v.Address))
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
+		case v.Demoted && (v.Serving || v.leaderless):
+			problems = append(problems, fmt.Sprintf("Voter %s was demoted while it was silent. It votes again once a leader has brought it up to date.", v.Name))
 		case v.leaderless && q.electing():
 		case !v.Serving:
 			idle.add(strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1), v.Name)
@@ -221,6 +225,8 @@ func diagnoseLog(r *Report) []string {
 	case !q.works():
 		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
 			"writes fail and every node refuses checks. %s", q.serving(), len(q), q.majority(), r.SeenFrom, q.remedy())
+	case q.serving() == q.majority() && q.demoted() != "":
+		summary = fmt.Sprintf("Only %d voters of %d work: losing one more stops writes and checks until it is back.", q.serving(), len(q)+1)
 	case q.serving() == q.majority() && q.serving() < len(q):
 		summary = fmt.Sprintf("Only %d voters of %d work: losing one more, even to a clean restart, stops writes and checks.", q.serving(), len(q))
 	default:
@@ -290,6 +296,8 @@ func (v *Voter) condition(leader string) string {
 	switch {
 	case !v.Reachable:
 		return "no answer"
+	case v.Demoted:
+		return "demoted"
 	case v.leaderless:
 		return "no leader"
 	case !v.Serving:

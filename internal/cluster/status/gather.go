@@ -259,6 +259,8 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	a := g.fetch(ctx, members, timeout)
 	log = Log{Voters: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
 	var newest *voter.Status
+	var seatedAt uint64
+	var demoted string
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
 		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
@@ -271,6 +273,9 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 			if s.Name == m.Name || m.Name == "" {
 				v.describe(s, a.heardAt[i])
 				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
+			}
+			if v.Reachable && s.SeatedAt > seatedAt {
+				seatedAt, demoted = s.SeatedAt, v.knownDemoted
 			}
 			if log.ahead == nil || s.Revision > log.ahead.Revision {
 				log.ahead = s
@@ -289,6 +294,7 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 		}
 	}
 	for _, v := range log.Voters {
+		v.Demoted = v.Name == demoted
 		v.Condition = v.condition(log.Leader)
 	}
 	return log, current
@@ -314,6 +320,9 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
 	v.slowness = slownessOf(s)
 	for _, peer := range s.Peers {
+		if peer.Demoted {
+			v.knownDemoted = peer.Name
+		}
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)
 		}

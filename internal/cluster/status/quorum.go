@@ -13,10 +13,22 @@ import (
 type quorum []*Voter
 
 func (r *Report) quorum() quorum {
-	return slices.DeleteFunc(r.voters(), func(v *Voter) bool { return v.Learner })
+	return slices.DeleteFunc(r.voters(), func(v *Voter) bool { return v.Learner || v.Demoted })
 }
 
-func (q quorum) rules() recovery.Survey { return recovery.Survey{Voters: len(q), IsVoter: true} }
+func (q quorum) rules() recovery.Survey {
+	return recovery.Survey{Voters: len(q), IsVoter: true, OneDemoted: q.demoted() != ""}
+}
+
+// demoted names the member that these voters have left out, or returns "".
+func (q quorum) demoted() string {
+	for _, v := range q {
+		if v.knownDemoted != "" && !slices.ContainsFunc(q, func(other *Voter) bool { return other.Name == v.knownDemoted }) {
+			return v.knownDemoted
+		}
+	}
+	return ""
+}
 
 func (q quorum) majority() int { return q.rules().Quorum() }
 
@@ -62,6 +74,9 @@ func (q quorum) remedy() string {
 	switch {
 	case len(displaced) >= q.majority():
 		return awaitsMove
+	case len(q)-len(silent) == q.majority()-1 && q.demoted() != "":
+		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s. %s is demoted, and cannot stand in. "+
+			"In place of a voter that is lost, start one with its name and an empty disk.", list(silent), q.demoted())
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
 	case len(able) >= q.majority() && slices.ContainsFunc(q.names(q.couldLead), func(name string) bool { return slices.Contains(able, name) }):

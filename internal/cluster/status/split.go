@@ -64,7 +64,7 @@ func majoritiesOverlap(a, b *voter.Status) bool {
 	for _, leader := range []*voter.Status{a, b} {
 		voters := 0
 		for _, peer := range leader.Peers {
-			if !peer.Learner {
+			if peer.Votes() {
 				all[peer.Name] = true
 				voters++
 			}

@@ -88,6 +88,8 @@ type Voter struct {
 	Problem string `json:"problem,omitempty"`
 	// Learner says that it is new, and does not vote yet.
 	Learner bool `json:"learner"`
+	// Demoted says that it was silent, and has no vote until it has caught up.
+	Demoted bool `json:"demoted"`
 	// Unvouched says that it has restarted, and that too few others answer for it to recover by itself.
 	Unvouched bool   `json:"unvouched"`
 	Revision  uint64 `json:"revision"`
@@ -109,6 +111,8 @@ type Voter struct {
 	slowness  slowness
 	// awaiting says that it waits for a voter that is no member.
 	awaiting bool
+	// knownDemoted names the voter that it knows to be demoted, if any.
+	knownDemoted string
 	// stuckCopy is what it keeps failing to copy from the others.
 	stuckCopy string
 	// reseatObstacle is what it knows to hold up a change of the voters.

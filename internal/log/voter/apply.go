@@ -22,8 +22,6 @@ type applied struct {
 	batchTerm uint64
 	// unapplied holds the changes of members in the log on disk, from about the last that was applied.
 	unapplied []roster
-	// proposed is the last roster in the log, on disk or not, unless that was applied before this run.
-	proposed roster
 	// markedIndex is the last entry for which a mark has been written.
 	markedIndex uint64
 }
@@ -126,11 +124,10 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	previous := c.counted()
 	c.members = next
 	if c.raft != nil {
-		c.reconfigure(previous, next)
-		c.deciding = nil
+		c.committed = next
+		c.reconfigure()
 		c.tell(life.ViewChanged{})
 		c.writeNote() // This syncs the commit, so that a restart does not wait for a voter that has left.
 	}

@@ -141,7 +141,7 @@ func (c *core) mayNeedKeysOf(id uint64) bool {
 
 // mayNeedTrailOf is never true of a learner, since nobody copies from one.
 func (c *core) mayNeedTrailOf(id uint64) bool {
-	return c.members.Votes(id) && c.mayNeed(id, c.lacksTrail(), func(r *report) bool { return r.LacksTrail })
+	return c.members.Restored().Votes(id) && c.mayNeed(id, c.lacksTrail(), func(r *report) bool { return r.LacksTrail })
 }
 
 // mayNeed reports whether no other voter is known to have finished a copy, or this one is up and a member is still copying.

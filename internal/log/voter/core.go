@@ -47,6 +47,7 @@ type core struct {
 	neededForKeysAt int
 
 	applied
+	seating
 	peering
 	noting
 	proposing
@@ -213,9 +214,7 @@ func (c *core) changeLeader(term, leader uint64) {
 		c.elections = 0
 		c.config.Logger.Info("the log has a leader", "leader", c.life.NameOf(leader), "term", term)
 	}
-	c.countByMembers()
 	c.term, c.leader, c.leading = term, leader, leading{}
-	c.countForProposed()
 	c.tell(life.ViewChanged{})
 	c.redirectRequests()
 	c.resendReads()

@@ -54,6 +54,7 @@ func (c *core) store(m *raftpb.Message) {
 			c.stop(err)
 			return
 		}
+		c.committed, c.counted = w.snapshot.Members, w.snapshot.Members
 		w.Replace, w.Mark = true, &raftlog.Mark{
 			Index: s.GetMetadata().GetIndex(), Term: s.GetMetadata().GetTerm(), Revision: uint64(w.snapshot.State.Revision), State: s.GetData(),
 		}

@@ -48,8 +48,6 @@ type leading struct {
 	outshoneTicks int
 	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	heir uint64
-	// deciding is set while Raft counts by other seats than the members'. See life.Roster.Deciding.
-	deciding []seat
 	// handedOver is set once it has tried to.
 	handedOver bool
 	// deaf is set while no majority is heard. The leader then sends no heartbeats or batches, in case the others

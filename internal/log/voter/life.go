@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // complainTicks is how often a voter that cannot recover says so.
@@ -56,6 +57,8 @@ func (c *core) ask(e life.Event) (refusal error) {
 			c.serve()
 		case life.CommitRoster:
 			c.commitRoster(c.life.Roster())
+		case life.Propose:
+			c.proposeSeats(a.Seats)
 		case life.Refuse:
 			refusal = a.Err
 		case life.Stop:
@@ -71,7 +74,14 @@ func (c *core) ask(e life.Event) (refusal error) {
 func (c *core) tell(e life.Event) { _ = c.ask(e) }
 
 func (c *core) tickLife() {
-	c.tell(life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()})
+	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
+	tick.MayDemote = c.sequencer != nil && c.leads() && !c.reseating() && c.machine.Format() >= format.Level4
+	for _, s := range c.members.Seats {
+		if tick.MayDemote && s.Demoted && c.keepsUp(s.ID()) {
+			tick.DemotedKeepsUp = true
+		}
+	}
+	c.tell(tick)
 	if !c.life.Sound() && c.ticks%complainTicks == complainTicks-1 {
 		c.config.Logger.Warn(c.life.Complaint())
 	}
@@ -121,6 +131,8 @@ func (c *core) rejoin(term uint64, founding bool) {
 	}
 	// The first campaign waits a moment, for the voters to agree on their order.
 	c.term, c.silentTicks = w.HardState.GetTerm(), campaignTicks-staggerTicks
+	c.committed, c.counted = c.members, c.members
+	c.reconfigure()
 	c.tell(life.RaftStarted{})
 }
 
@@ -177,10 +189,6 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 		if err != nil {
 			return err
 		}
-		if c.deciding != nil && m.GetTerm() > c.term { // The snapshot's members must be the last that Raft is given.
-			c.endTerm(m.GetFrom(), m.GetTerm())
-			c.countByMembers()
-		}
 		m.Snapshot.Metadata.ConfState = confState(s.Members, c.id)
 	}
 	if (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) && m.GetTerm() >= c.term {
@@ -194,14 +202,14 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 func (c *core) discount(id uint64) {
 	c.peers[id].epoch++
 	c.peers[id].report = nil
-	s, seated := c.counted().Seat(id)
+	s, seated := c.counted.Seat(id)
 	if c.raft == nil || !seated {
 		return
 	}
 	switch status := c.raft.BasicStatus(); status.RaftState {
 	case raft.StateCandidate:
 		// Raft cannot drop one vote, but a message from a later term ends the candidacy.
-		c.endTerm(id, status.GetTerm()+1)
+		c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(c.id), Term: new(status.GetTerm() + 1)})
 	case raft.StateLeader:
 		// Raft never lowers what it believes a follower holds, so the follower is unseated and seated again, on this
 		// voter only. A phantom that acknowledges nothing keeps the quorum from shrinking in between.
@@ -228,9 +236,4 @@ func (c *core) checkAppend(m *raftpb.Message) error {
 		return nil
 	}
 	return life.ErrDiverged(c.self.Name)
-}
-
-// endTerm makes this voter a follower, as if a peer had told it of a later term.
-func (c *core) endTerm(peer, later uint64) {
-	c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &peer, To: new(c.id), Term: &later})
 }

@@ -19,6 +19,16 @@ type (
 	seat   = life.Seat
 )
 
+// seating holds the rosters that decide what Raft is told of the members.
+type seating struct {
+	// committed is the members, or else those of a snapshot that is on its way to the disk.
+	committed roster
+	// proposed is the last roster in the log, on disk or not, unless that was applied before this run.
+	proposed roster
+	// counted is the one that Raft has.
+	counted roster
+}
+
 func decodeRoster(e *raftpb.Entry) (roster, error) {
 	var confChange raftpb.ConfChange
 	if err := proto.Unmarshal(e.GetData(), &confChange); err != nil {
@@ -72,13 +82,17 @@ func rostersIn(entries []*raftpb.Entry) (all []roster, _ error) {
 
 // noteProposed follows a write that is on its way to the disk.
 func (c *core) noteProposed(w raftlog.Write) error {
-	if overwrites(w, c.proposed) {
-		c.proposed = roster{}
-	}
 	held, err := rostersIn(w.Entries)
-	if len(held) > 0 {
+	switch {
+	case len(held) > 0:
 		c.proposed = held[len(held)-1]
-		c.countForProposed()
+	case overwrites(w, c.proposed):
+		c.proposed = roster{}
+	default:
+		return err
+	}
+	if c.raft != nil {
+		c.reconfigure()
 	}
 	return err
 }
@@ -88,36 +102,12 @@ func overwrites(w raftlog.Write, r roster) bool {
 	return w.Replace || reaches
 }
 
-// counted returns the roster that Raft has.
-func (c *core) counted() roster {
-	if c.deciding != nil {
-		return roster{Seats: c.deciding}
-	}
-	return c.members
-}
-
-// countForProposed has a leader's Raft count by the voters that must hold the proposed roster before it is committed.
-func (c *core) countForProposed() {
-	if deciding := c.members.Deciding(c.proposed, c.id); c.leads() && !slices.Equal(deciding.Seats, c.counted().Seats) {
-		c.reconfigure(c.counted(), deciding)
-		c.deciding = deciding.Seats
-	}
-}
-
-// countByMembers undoes countForProposed, once this voter no longer leads.
-func (c *core) countByMembers() {
-	if c.deciding != nil {
-		c.reconfigure(c.counted(), c.members)
-		c.deciding = nil
-	}
-}
-
 // confState returns the group as Raft sees it on one voter. Raft takes no snapshot in which it does not
 // appear, so a voter that has not yet joined, or has left, sees itself as a learner.
 func confState(r roster, self uint64) *raftpb.ConfState {
 	state := &raftpb.ConfState{}
 	for _, s := range r.Seats {
-		if s.Learner {
+		if !s.Voting() {
 			state.Learners = append(state.Learners, s.ID())
 		} else {
 			state.Voters = append(state.Voters, s.ID())
@@ -129,8 +119,10 @@ func confState(r roster, self uint64) *raftpb.ConfState {
 	return raftpb.EnsureConfState(state)
 }
 
-// reconfigure tells Raft of a change of members.
-func (c *core) reconfigure(previous, next roster) {
+// reconfigure tells Raft by whom it must now count.
+func (c *core) reconfigure() {
+	previous, next := c.counted, c.committed.Deciding(c.proposed, c.id)
+	c.counted = next
 	for _, s := range next.Seats {
 		c.seatInRaft(s)
 	}
@@ -147,7 +139,7 @@ func (c *core) reconfigure(previous, next roster) {
 }
 
 func (c *core) seatInRaft(s seat) {
-	if s.Learner {
+	if !s.Voting() {
 		c.changeRaft(raftpb.ConfChangeAddLearnerNode, s.ID())
 	} else {
 		c.changeRaft(raftpb.ConfChangeAddNode, s.ID())

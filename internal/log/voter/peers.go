@@ -85,7 +85,7 @@ func (c *core) healthy(p *peer) bool { return p.report != nil && c.uptime()-p.he
 // healthyVoters returns the other voters that have reported lately.
 func (c *core) healthyVoters() (voters []*peer) {
 	for _, s := range c.life.Roster().Seats {
-		if p := c.peers[s.ID()]; p != nil && !s.Learner && c.healthy(p) {
+		if p := c.peers[s.ID()]; p != nil && s.Voting() && c.healthy(p) {
 			voters = append(voters, p)
 		}
 	}

@@ -35,8 +35,8 @@ func (c *core) reseat(r Reseat) error {
 	if p := c.peers[leaver.ID()]; p == nil || c.healthy(p) {
 		left--
 	}
-	if !leaver.Learner && left <= (c.members.Voters()-1)/2 {
-		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, c.members.Voters()-1)
+	if others := c.members.Restored().Voters() - 1; leaver.Voting() && left <= others/2 {
+		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, others)
 	}
 	if obstacle := c.removalObstacle(r.Remove); obstacle != "" {
 		return fault.New(codes.Aborted, "", "%s", obstacle)
@@ -157,12 +157,14 @@ func (c *core) unseat(name string) {
 	c.proposeSeats(seats)
 }
 
+func (c *core) reseating() bool { return c.proposed.Index > c.members.Index }
+
 // proposeSeats does nothing while another change is under way.
 func (c *core) proposeSeats(seats []seat) {
-	if c.proposed.Index > c.members.Index {
+	if c.reseating() {
 		return
 	}
-	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(seats))}); err != nil {
+	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(c.members.Toward(seats)))}); err != nil {
 		c.config.Logger.Debug("a change of members must wait", "cause", err)
 		return
 	}

@@ -46,7 +46,7 @@ func (c *core) fitnessView() fitness.View {
 	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.life.Roster().Voters(), SyncTime: c.syncTime()}
 	for _, s := range c.life.Roster().Seats {
 		p := c.peers[s.ID()]
-		if p == nil || s.Learner || p.doubted || p.report == nil || p.report.Standing != recovery.Sound {
+		if p == nil || !s.Voting() || p.doubted || p.report == nil || p.report.Standing != recovery.Sound {
 			continue
 		}
 		// A ping that is still unanswered was sent within pingTicks of the last that was answered.

@@ -79,6 +79,8 @@ type Peer struct {
 	Member
 	// Learner is set while a new member catches up, before it votes.
 	Learner bool
+	// Demoted is set while a voter that was silent has no vote.
+	Demoted bool `cbor:",omitempty"`
 	// Healthy is set if the member answers and has recovered.
 	Healthy   bool
 	RoundTrip time.Duration
@@ -86,9 +88,12 @@ type Peer struct {
 	Sluggish bool
 }
 
+// Votes reports whether the member has a vote.
+func (p Peer) Votes() bool { return !p.Learner && !p.Demoted }
+
 // Ready reports whether the voter votes and holds all that the others do, so that the next may be restarted or emptied.
 func (s Status) Ready() bool {
-	votes := slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.Name == s.Name && !p.Learner })
+	votes := slices.ContainsFunc(s.Peers, func(p Peer) bool { return p.Name == s.Name && p.Votes() })
 	return s.Serving && !s.Recovering && !s.CopyingKeys && !s.CopyingTrail && votes
 }
 
@@ -124,7 +129,7 @@ func (c *core) publishStatus() {
 		s.ReseatObstacle = c.reseatObstacle()
 	}
 	for _, seat := range c.life.Roster().Seats {
-		peer := Peer{Member: c.self, Learner: seat.Learner, Healthy: !s.Recovering}
+		peer := Peer{Member: c.self, Learner: seat.Learner, Demoted: seat.Demoted, Healthy: !s.Recovering}
 		if p := c.peers[seat.ID()]; p != nil {
 			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
 			peer.Sluggish = c.fitness.Sluggish(p.id)

@@ -35,6 +35,7 @@ const (
 	//   - the voters' objections to a slow leader, and the trials of their links. A voter that reads it makes them at once,
 	//     since one of the fourth release answers a trial as a ping, and a dismissal as news of a later term.
 	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.
+	//   - the demotion of a silent voter, in the log's lists of members.
 	//   - segments without lists, in copies of slots.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.

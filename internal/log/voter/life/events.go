@@ -29,6 +29,9 @@ type (
 	Tick struct {
 		// DiskBusy is set while a write is being synced, and Idle if Raft has nothing more to write either.
 		DiskBusy, Idle bool
+		// MayDemote is set if the voter leads, no change of members is under way, and the cluster's format has demotion.
+		// DemotedKeepsUp is then set if a demoted voter has all but the latest entries.
+		MayDemote, DemotedKeepsUp bool
 	}
 	// Received comes before the contents of each envelope. Identity is nil if it is as before.
 	Received struct {
@@ -90,6 +93,8 @@ type (
 	// CommitRoster commits the Roster's entry, if the log holds it. A leader that has removed itself sends nothing more,
 	// and its followers might otherwise wait for ever for its vote, which its longer log makes it refuse.
 	CommitRoster struct{}
+	// Propose appends a change of members.
+	Propose struct{ Seats []Seat }
 	// Refuse is the answer to the Hello, Override or Move.
 	Refuse struct{ Err error }
 	// Stop ends the process.
@@ -112,6 +117,7 @@ func (StartRaft) action()    {}
 func (StopRaft) action()     {}
 func (Serve) action()        {}
 func (CommitRoster) action() {}
+func (Propose) action()      {}
 func (Refuse) action()       {}
 func (Stop) action()         {}
 func (Say) action()          {}

@@ -77,9 +77,10 @@ type Machine struct {
 	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
 	warm bool
 
-	// roster is the newest that anyone has told of: roster.Index >= view.Members.Index.
-	roster Roster
-	peers  []*peer
+	// roster is the newest that anyone has told of, since rosterAt: roster.Index >= view.Members.Index.
+	roster   Roster
+	rosterAt time.Duration
+	peers    []*peer
 	// runs holds the current run of each peer. It is replaced, never changed, since envelopes share it.
 	runs []Incarnation
 

@@ -80,7 +80,7 @@ func (m *Machine) healthy(p *peer) bool {
 // witnesses returns a roster's other voters that have answered lately.
 func (m *Machine) witnesses(r Roster) (voters []*peer) {
 	for _, s := range r.Seats {
-		if p := m.peer(s.ID()); !s.Learner && m.healthy(p) {
+		if p := m.peer(s.ID()); s.Voting() && m.healthy(p) {
 			voters = append(voters, p)
 		}
 	}
@@ -97,7 +97,7 @@ func (m *Machine) adoptRoster(r Roster) {
 	if r.Index <= m.roster.Index && len(m.roster.Seats) > 0 {
 		return
 	}
-	m.roster = r
+	m.roster, m.rosterAt = r, m.view.Now
 	for _, s := range m.note.Binding.usable(m.config.Self, r).Seats {
 		m.meet(cmp.Or(m.listing(s.Name), s.Member))
 	}

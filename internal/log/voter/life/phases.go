@@ -59,6 +59,9 @@ func (e Tick) happen(m *Machine) {
 		m.checkCaughtUp()
 	case Recovered:
 		m.finishMove()
+		if e.MayDemote {
+			m.tendMembers(e.DemotedKeepsUp)
+		}
 	case Withdrawing:
 		if !m.outdated() {
 			m.enter(CatchingUp)

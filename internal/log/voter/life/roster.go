@@ -28,7 +28,12 @@ type Seat struct {
 	Learner bool
 	// Replaces names the member that is to leave once this one votes.
 	Replaces string
+	// Demoted is set while a voter has lost its vote for being silent. See demotion.go.
+	Demoted bool `cbor:",omitempty"`
 }
+
+// Voting reports whether the member has a vote.
+func (s Seat) Voting() bool { return !s.Learner && !s.Demoted }
 
 // Roster is the group as of a Raft entry. It is immutable. Index is zero if it comes only from configuration.
 type Roster struct {
@@ -68,7 +73,7 @@ func (r Roster) Has(id uint64) bool {
 // Votes reports whether a member has a vote.
 func (r Roster) Votes(id uint64) bool {
 	s, ok := r.Seat(id)
-	return ok && !s.Learner
+	return ok && s.Voting()
 }
 
 // locates reports whether the roster has a member at the address that it gives itself.
@@ -80,7 +85,7 @@ func (r Roster) locates(m Member) bool {
 // Voters counts the members that have a vote.
 func (r Roster) Voters() (n int) {
 	for _, s := range r.Seats {
-		if !s.Learner {
+		if s.Voting() {
 			n++
 		}
 	}
@@ -102,28 +107,29 @@ func (r Roster) sameNames(other Roster) bool {
 	return slices.EqualFunc(r.Seats, other.Seats, func(a, b Seat) bool { return a.Name == b.Name })
 }
 
-// GrowsWith reports whether a learner's vote would be an added one, and not that of a voter which it replaces.
-func (r Roster) GrowsWith(learner Seat) bool {
-	return learner.Replaces == "" || !r.Votes(Member{Name: learner.Replaces}.ID())
+// GrowsWith reports whether a member's vote would be an added one. That of a demoted voter is not, whoever takes it.
+func (r Roster) GrowsWith(s Seat) bool {
+	return !s.Demoted && !r.Restored().Votes(Member{Name: s.Replaces}.ID())
 }
 
-// Deciding returns the roster by which a leader counts acknowledgements, while its log holds a next one that it has not applied.
+// Deciding returns the roster by which a voter counts votes and acknowledgements, while its log holds a next one that it
+// has not applied.
 //
-// Raft lets the present voters commit a change. But two of three are not a majority of the two or four that come next, and
-// recovery needs every committed entry to be on one. So a change from an odd number waits for a majority of the next
-// voters, which always includes a majority of the present ones.
-func (r Roster) Deciding(next Roster, leader uint64) Roster {
+// Raft goes by the present voters until then. But two of three are not a majority of the two or four that come next, so a
+// survey of those could miss what they have committed, or whom they have elected. A change from an odd number therefore
+// counts at once. That is only stricter, since a majority of the next voters includes one of the present ones.
+func (r Roster) Deciding(next Roster, self uint64) Roster {
 	switch {
-	case next.Index <= r.Index || r.Voters()%2 == 0 || next.Voters() == r.Voters():
+	case next.Index <= r.Index || r.Voters()%2 == 0 || next.Voters() == r.Voters() || !r.Votes(self):
 		return r
-	case !next.Votes(leader):
-		// Raft has a leader with no vote step down. One more voter, which acknowledges nothing, cancels its vote instead.
+	case !next.Votes(self):
+		// Raft lets nobody lead without a vote. One more voter, which never answers, cancels this one's vote instead.
 		r.Seats = append(slices.Clip(r.Seats), Seat{Member: Member{Name: "\x00"}})
 		return r
 	}
 	r.Seats = slices.Clone(r.Seats)
 	for i, s := range r.Seats {
-		r.Seats[i].Learner = !next.Votes(s.ID())
+		r.Seats[i].Learner, r.Seats[i].Demoted = !next.Votes(s.ID()), false
 	}
 	return r
 }

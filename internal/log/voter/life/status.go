@@ -115,7 +115,7 @@ func (m *Machine) describeWait(s findings) string {
 // missingFrom names a roster's other voters that do not answer.
 func (m *Machine) missingFrom(r Roster) (names []string) {
 	for _, s := range r.Seats {
-		if !s.Learner && s.ID() != m.id && !m.healthy(m.peer(s.ID())) {
+		if s.Voting() && s.ID() != m.id && !m.healthy(m.peer(s.ID())) {
 			names = append(names, s.Name)
 		}
 	}

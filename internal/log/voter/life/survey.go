@@ -41,6 +41,7 @@ func (m *Machine) believes(p *peer) bool { return !p.said.Diverged && !m.disbeli
 // gather collects what a roster's voters have said lately.
 func (m *Machine) gather(r Roster) findings {
 	s := recovery.Survey{Self: m.ownReport(), Voters: r.Voters(), IsVoter: r.Votes(m.id)}
+	_, s.OneDemoted = r.demoted()
 	for _, p := range m.witnesses(r) {
 		known := p.said.Roster
 		if m.disbelieves(known.Cluster) {
@@ -140,9 +141,10 @@ func (m *Machine) awaited() (names []string) {
 	if !m.startsCold() {
 		return nil
 	}
+	voters := m.roster.Restored() // The survey itself allows for a demoted voter.
 	for _, p := range m.peers {
 		mayVoteNow := m.lists(p.Name) || m.roster.Has(p.id) || m.view.Now-p.activeAt < unseatedTime
-		if p.said == nil && !m.roster.Votes(p.id) && mayVoteNow {
+		if p.said == nil && !voters.Votes(p.id) && mayVoteNow {
 			names = append(names, p.Name)
 		}
 	}

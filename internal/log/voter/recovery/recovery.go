@@ -54,6 +54,8 @@ type Survey struct {
 	// Voters is the size of the group, and IsVoter whether the suspect is counted in it.
 	Voters  int
 	IsVoter bool
+	// OneDemoted is set if the group has one more member, which has lost its vote for a while.
+	OneDemoted bool
 }
 
 // Verdict is what a survey allows.
@@ -126,10 +128,11 @@ func (s Survey) unaccounted() int {
 	return s.Voters - s.Present() + max(lossy, min(lossy+suspects, s.losable()))
 }
 
-// losable returns the number of disks that may be old or empty at once: a minority, or one of two.
+// losable returns the number of disks that may be old or empty at once: a minority, or one of two. A demoted voter
+// counts, so that two of five may be old though only four vote.
 func (s Survey) losable() int {
-	if s.Voters == 2 {
-		return 1
+	if s.Voters == 2 || s.OneDemoted {
+		return s.Voters / 2
 	}
 	return (s.Voters - 1) / 2
 }

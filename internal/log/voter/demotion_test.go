@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+func (g *group) raiseFormat(level format.Level) {
+	g.Helper()
+	time.Sleep(6 * time.Second)
+	_, err := g.hosts[0].Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(level)}}})
+	g.must(err)
+}
+
+// demoted returns the hosts that a host takes to be demoted.
+func (g *group) demoted(judge *host) []*host {
+	return slices.DeleteFunc(slices.Clone(g.hosts), func(h *host) bool {
+		return !slices.ContainsFunc(judge.Status().Peers, func(p Peer) bool { return p.Name == h.member.Name && p.Demoted })
+	})
+}
+
+// withOutage runs a test against a log that has had a bare majority for 35 s. The first of the dead is demoted.
+func withOutage(t *testing.T, voters int, test func(g *group, alive, dead []*host)) {
+	t.Run(fmt.Sprint(voters), func(t *testing.T) {
+		withGroup(t, voters, func(g *group) {
+			g.raiseFormat(format.Level4)
+			alive, dead := g.hosts[:voters/2+1], slices.Clone(g.hosts[voters/2+1:])
+			g.kill(dead...)
+			time.Sleep(life.DemotionTime + 5*time.Second)
+			demoted := g.demoted(alive[0])
+			if len(demoted) != 1 || !slices.Contains(dead, demoted[0]) {
+				g.Fatalf("the members are %+v", alive[0].Status().Peers)
+			}
+			if dead[0] != demoted[0] {
+				slices.Reverse(dead)
+			}
+			test(g, alive, dead)
+		})
+	})
+}
+
+func TestABareMajorityResumesAfterEachRestart(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		withOutage(t, voters, func(g *group, alive, _ []*host) {
+			for _, disk := range []string{"own", "old", "empty"} {
+				for i, h := range alive {
+					id, old := fmt.Sprint(disk, i), h.copyDisk()
+					revision := g.write(h, id)
+					switch g.kill(h); disk {
+					case "old":
+						h.disk = old
+					case "empty":
+						wipe(h)
+					}
+					time.Sleep(time.Duration(i) * 3 * time.Second)
+					began := time.Now()
+					g.start(h)
+					if g.mustHold(h, revision, id); time.Since(began) > 5*time.Second {
+						g.Errorf("%s took %v to resume with its %s disk", h.member.Name, time.Since(began), disk)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestADemotedVoterGetsItsVoteBackWhileAnotherIsDown(t *testing.T) {
+	withOutage(t, 5, func(g *group, alive, dead []*host) {
+		g.start(dead[0])
+		g.eventually("it votes", func() bool { return dead[0].Status().Ready() && len(g.demoted(alive[1])) == 0 })
+		g.kill(alive[0])
+		g.mustHold(dead[0], g.write(alive[1], "kept"), "kept")
+	})
+}
+
+// Two of five disks may be old, although only four voters vote.
+func TestADemotedVoterCountsAmongThoseWhoseDisksMayBeOld(t *testing.T) {
+	withOutage(t, 5, func(g *group, alive, dead []*host) {
+		old := []*vfs.MemFS{alive[0].copyDisk(), alive[1].copyDisk()}
+		revision := g.write(alive[0], "kept")
+		g.kill(alive...)
+		alive[0].disk, alive[1].disk = old[0], old[1]
+		g.start(alive[0], alive[1], dead[0], dead[1])
+		g.mustStayDown(alive[0], alive[1], dead[0], dead[1])
+		g.start(alive[2])
+		g.mustHold(alive[0], revision, "kept")
+	})
+}
+
+func TestAnEmptyDiskEndsTheWaitOfADemotedVoterThatReturnsTooLate(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		withOutage(t, voters, func(g *group, alive, dead []*host) {
+			revision := g.write(alive[0], "kept")
+			g.kill(alive[0])
+			g.start(dead[0])
+			time.Sleep(5 * time.Second)
+			g.mustStayDown(alive[1], dead[0])
+			wipe(alive[0])
+			g.start(alive[0])
+			g.mustHold(dead[0], revision, "kept")
+		})
+	}
+}
+
+func TestAnyVoterCanBeSwappedWhileOneIsDemoted(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		for _, leaver := range []int{0, voters - 2, voters - 1} {
+			withOutage(t, voters, func(g *group, alive, dead []*host) {
+				old, judge := slices.Concat(alive, dead)[leaver], alive[(leaver+1)%2]
+				fresh := g.addHost("fresh", old.member.Region)
+				g.members[slices.Index(g.members, old.member)] = fresh.member
+				g.start(fresh)
+				done := make(chan error, 1)
+				admin, ctx := g.admin(), g.within(time.Minute)
+				go func() { done <- admin.Reseat(ctx, Reseat{Add: &fresh.member, Remove: old.member.Name}) }()
+				for ; len(done) == 0; time.Sleep(5 * time.Millisecond) {
+					peers := judge.Status().Peers
+					bothVote := len(peers) > voters && old != dead[0] && !slices.ContainsFunc(peers, func(p Peer) bool { return p.Learner })
+					if bothVote && slices.ContainsFunc(peers, func(p Peer) bool { return p.Demoted }) {
+						g.Fatalf("a minority of the regions is a majority of %+v", peers)
+					}
+				}
+				g.must(<-done)
+				g.mustHold(fresh, g.write(judge, "kept"), "kept")
+			})
+		}
+	}
+}
+
+func TestNobodyIsDemoted(t *testing.T) {
+	for name, c := range map[string]struct {
+		voters int
+		level  format.Level
+	}{"at an old format": {3, format.Level3}, "of an even number": {4, format.Level4}, "with one to spare": {5, format.Level4}} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, c.voters, func(g *group) {
+				g.raiseFormat(c.level)
+				g.kill(g.hosts[1])
+				if time.Sleep(2 * life.DemotionTime); g.hosts[0].Status().Reseated {
+					g.Errorf("the members have changed to %+v", g.hosts[0].Status().Peers)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,87 @@
+package life
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/recovery"
+)
+
+// Say that c is down, of the voters a, b and c. If b restarts, a cannot vouch for it: b and c may have committed without
+// a, and b's disk may be a copy from before that. So a leader that has long heard only a bare majority *demotes* one
+// silent voter, which keeps its seat and loses its vote. A majority of two is still two, but now each includes a.
+//
+// The price is that c cannot stand in for b until it has its vote again. No rule has both: see journal/demotion.md.
+
+// DemotionTime is how long voters must have been silent, and the members unchanged, before one is demoted.
+const DemotionTime = 30 * time.Second
+
+// tendMembers proposes the change of members that a leader owes, if there is one.
+func (m *Machine) tendMembers(demotedKeepsUp bool) {
+	members := m.view.Members
+	if demoted, found := members.demoted(); found {
+		if p := m.peer(demoted.ID()); m.follows(p) && demotedKeepsUp {
+			m.say(slog.LevelInfo, "a demoted voter has caught up, and gets its vote back", "voter", p.Name)
+			m.do(Propose{members.Restored().Seats})
+		}
+	} else if p := m.dueForDemotion(); p != nil {
+		m.say(slog.LevelWarn, "demoting a silent voter, so that the others can restart without it", "voter", p.Name)
+		m.do(Propose{members.withDemoted(p.Name).Seats})
+	}
+}
+
+// follows reports whether a peer answers, has recovered, and has this voter's history.
+func (m *Machine) follows(p *peer) bool {
+	return m.healthy(p) && p.said.Standing == recovery.Sound && m.believes(p)
+}
+
+// dueForDemotion returns the voter that has been silent for longest, if only a bare majority is left.
+func (m *Machine) dueForDemotion() *peer {
+	members := m.view.Members
+	// A majority of an even number would shrink, and is enough for a restart as it is.
+	if members.Voters()%2 == 0 || m.view.Now-m.rosterAt < DemotionTime {
+		return nil
+	}
+	var silent []*peer
+	for _, p := range m.peers {
+		if members.Votes(p.id) && m.view.Now-p.heardAt >= DemotionTime {
+			silent = append(silent, p)
+		}
+	}
+	swapping := slices.ContainsFunc(members.Seats, func(s Seat) bool { return members.Replacing(s.ID()) })
+	if swapping || len(silent) == 0 || members.Voters()-len(silent) != members.Quorum() {
+		return nil
+	}
+	return slices.MinFunc(silent, func(a, b *peer) int { return cmp.Compare(a.heardAt, b.heardAt) })
+}
+
+// demoted returns the one member that is, if any.
+func (r Roster) demoted() (_ Seat, found bool) {
+	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Demoted }); i >= 0 {
+		return r.Seats[i], true
+	}
+	return Seat{}, false
+}
+
+// withDemoted returns the roster in which only the named voter is demoted.
+func (r Roster) withDemoted(name string) Roster {
+	r.Seats = slices.Clone(r.Seats)
+	for i := range r.Seats {
+		r.Seats[i].Demoted = name != "" && r.Seats[i].Name == name
+	}
+	return r
+}
+
+// Restored returns the roster in which nobody is demoted.
+func (r Roster) Restored() Roster { return r.withDemoted("") }
+
+// Toward returns the next step to the seats that an operator wants. A demoted voter gets its vote back before any other
+// vote changes, even if it is down. Otherwise the two voters of one region in a swap could be a majority of three.
+func (r Roster) Toward(wanted []Seat) []Seat {
+	if _, found := r.demoted(); found && (Roster{Seats: wanted}).Voters() != r.Voters() {
+		return r.Restored().Seats
+	}
+	return wanted
+}

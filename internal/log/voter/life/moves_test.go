@@ -1,0 +1,296 @@
+package life
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// hostSet has a bit for each host.
+type hostSet uint8
+
+func (s hostSet) has(i int) bool        { return s>>i&1 == 1 }
+func (s hostSet) size() int             { return bits.OnesCount8(uint8(s)) }
+func (s hostSet) first() int            { return bits.TrailingZeros8(uint8(s)) }
+func (s hostSet) without(i int) hostSet { return s &^ (1 << i) }
+
+func (s hostSet) each(yield func(int) bool) {
+	for s != 0 && yield(s.first()) {
+		s = s.without(s.first())
+	}
+}
+
+func (s hostSet) String() (names string) {
+	for i := range s.each {
+		names += string(rune('a' + i))
+	}
+	return names
+}
+
+// budget bounds the moves that make a search deeper. Pings, appends, timeouts and cuts are not bounded.
+type budget struct {
+	Writes, Elections, Changes, LostAcks, Overrides int8
+	// Demotions counts the changes that a leader makes by itself, in either direction.
+	Demotions int8
+	// Restarts keep their disks. Losses restart with an empty or an old one, and Twins start beside a voter that lives on.
+	Restarts, Losses, Twins int8
+	// Forgetful is how many voters may have lost a disk and not yet recovered. It is not used up.
+	Forgetful int8
+}
+
+var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Losses: 99, Twins: 99, Demotions: 99, Forgetful: 99}
+
+func spend(left *int8) bool {
+	*left--
+	return *left >= 0
+}
+
+// move is one thing that happens in a world. Whoever it does not name is cut off from it, or frozen. In a script:
+//
+//	a hears bc       a's timeouts pass, it pings b and c, and it ticks
+//	a wins bc        b and c elect a
+//	a writes         the leader a appends a batch
+//	a sends b 4      b takes a's entries through the fourth, and acknowledges them
+//	a leaks b 4      the same, but the acknowledgement is lost
+//	a promotes d     a proposes that the learner d votes
+//	a removes c      a proposes that c leaves
+//	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
+//	a restarts       with its disk
+//	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
+//	a doubles 3 2    a new host starts under a's name with such a disk, while a lives on
+//	a overrides b    a hears b, and the operator tells it to go on without accepting a loss
+type move struct {
+	verb            string
+	who             int
+	others          hostSet
+	entries, commit int
+}
+
+func (m move) String() string {
+	text := fmt.Sprint(hostSet(1<<m.who), " ", m.verb, " ", m.others, " ", m.entries, " ", m.commit)
+	return strings.Join(slices.DeleteFunc(strings.Fields(text), func(word string) bool { return word == "0" }), " ")
+}
+
+func parseMove(line string) move {
+	words := strings.Fields(line)
+	m := move{who: int(words[0][0] - 'a'), verb: words[1]}
+	numbers := []*int{&m.entries, &m.commit}
+	for _, word := range words[2:] {
+		if n, err := strconv.Atoi(word); err == nil {
+			*numbers[0], numbers = n, numbers[1:]
+			continue
+		}
+		for _, name := range word {
+			m.others |= 1 << (name - 'a')
+		}
+	}
+	return m
+}
+
+// play makes a move, and reports whether it was possible. If not, the world is of no further use.
+func (w *world) play(m move) bool {
+	possible := w.attempt(m)
+	if possible && w.gossip == instant {
+		w.spreadNews()
+	}
+	return possible
+}
+
+func (w *world) spreadNews() {
+	for i, h := range w.hosts {
+		for j, other := range w.hosts {
+			if own := h.machine.Claim(); i != j && other.machine.held(Cluster{1}, own.Voter) != own {
+				w.link(i, j)
+			}
+		}
+	}
+}
+
+func (w *world) attempt(m move) bool {
+	h := w.hosts[m.who]
+	switch m.verb {
+	case "hears":
+		before := h.progress()
+		w.hear(m.who, m.others)
+		return w.gossip == free || w.hosts[m.who].progress() != before
+	case "tends":
+		return spend(&w.left.Demotions) && w.tend(m)
+	case "wins":
+		return spend(&w.left.Elections) && w.elect(m.who, m.others)
+	case "writes":
+		if !h.inOffice() || h.members().PausesWritesFor(lastRoster(h.log)) {
+			return false
+		}
+		w.extend(m.who, nil)
+		return spend(&w.left.Writes)
+	case "sends":
+		return m.entries <= len(h.log) && w.replicate(m.who, m.others.first(), m.entries, true)
+	case "leaks":
+		return m.entries <= len(h.log) && spend(&w.left.LostAcks) && w.replicate(m.who, m.others.first(), m.entries, false)
+	case "promotes", "removes":
+		return spend(&w.left.Changes) && w.reseat(m)
+	case "restarts":
+		w.start(m.who, w.listFor(h))
+		return spend(&w.left.Restarts)
+	case "forgets":
+		return spend(&w.left.Losses) && w.forget(m.who, m)
+	case "doubles":
+		twin := *h
+		twin.Addr = hostSet(1 << len(w.hosts)).String()
+		w.hosts = append(w.hosts, &twin)
+		return spend(&w.left.Twins) && w.forget(len(w.hosts)-1, m)
+	case "overrides":
+		w.hear(m.who, m.others)
+		refusal := w.step(m.who, w.hosts[m.who].view(), Override{})
+		w.tell(m.who, Tick{Idle: true})
+		return spend(&w.left.Overrides) && refusal == nil
+	}
+	panic("no such move: " + m.verb)
+}
+
+func (h *host) progress() [8]any {
+	m := &h.machine
+	return [...]any{m.phase, m.floor, m.roster.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited())}
+}
+
+func (w *world) tend(m move) bool {
+	h := w.edit(m.who)
+	h.now += time.Minute
+	if m.entries > 0 {
+		if p := h.machine.peer(w.hosts[m.entries-1].ID()); p != nil {
+			p.heardAt = h.now
+		}
+	}
+	w.hear(m.who, m.others)
+	entries := len(h.log)
+	w.tell(m.who, Tick{MayDemote: h.mayPropose(), DemotedKeepsUp: true})
+	return len(h.log) > entries
+}
+
+// listFor returns the shortest list that a host's config may have: the members on its disk, or else the present ones.
+func (w *world) listFor(h *host) (listed []Member) {
+	r := h.members()
+	if r.Index == 0 {
+		r = lastRoster(w.committed)
+	}
+	for _, s := range r.Seats {
+		listed = append(listed, s.Member)
+	}
+	return listed
+}
+
+func (w *world) forget(i int, m move) bool {
+	h := w.edit(i)
+	if m.entries > len(h.log) || m.commit > h.commit {
+		return false
+	}
+	old := disk{log: h.log[:m.entries], commit: m.commit}
+	if m.entries > 0 {
+		old.term, old.note = old.last().Term, h.firstNote
+	}
+	h.disk, h.forgot = old, true
+	w.start(i, w.listFor(h))
+	return w.hostsWhere(func(h *host) bool { return h.forgot }).size() <= int(w.left.Forgetful)
+}
+
+func (w *world) hostsWhere(holds func(*host) bool) (set hostSet) {
+	for i, h := range w.hosts {
+		if holds(h) {
+			set |= 1 << i
+		}
+	}
+	return set
+}
+
+// reseat proposes an operator's change. It asks less of a learner than package voter does: only that it has recovered.
+func (w *world) reseat(m move) bool {
+	leader, subject := w.hosts[m.who], w.hosts[m.others.first()]
+	seats := slices.Clone(leader.members().Seats)
+	switch i := slices.IndexFunc(seats, func(s Seat) bool { return s.Name == subject.Name }); {
+	case i < 0 || !leader.mayPropose():
+		return false
+	case m.verb == "promotes" && seats[i].Learner && subject.machine.Sound():
+		seats[i].Learner = false
+	case m.verb == "removes" && leader.members().Restored().Voters() > 2:
+		seats = slices.Delete(seats, i, i+1)
+	default:
+		return false
+	}
+	w.propose(m.who, leader.members().Toward(seats))
+	return true
+}
+
+// moves lists what may be possible next.
+func (w *world) moves() (all []move) {
+	for i, h := range w.hosts {
+		offer := func(left int8, m move) {
+			if m.who = i; left > 0 {
+				all = append(all, m)
+			}
+		}
+		offer(w.left.Restarts, move{verb: "restarts"})
+		for _, old := range w.oldDisks(h) {
+			offer(w.left.Losses, move{verb: "forgets", entries: len(old.log), commit: old.commit})
+			offer(w.left.Twins, move{verb: "doubles", entries: len(old.log), commit: old.commit})
+		}
+		if h.leads {
+			w.offerAsLeader(i, offer)
+		}
+		quorum := h.counted().Quorum()
+		for others := hostSet(1); others < 1<<len(w.hosts) && h.machine.phase != Stopped; others++ {
+			switch {
+			case others.has(i):
+				continue
+			case !h.machine.Sound():
+				offer(1, move{verb: "hears", others: others})
+				offer(w.left.Overrides, move{verb: "overrides", others: others})
+			case others.size() == 1 && w.mayLearn(h, w.hosts[others.first()]): // One that has recovered counts no witnesses.
+				offer(1, move{verb: "hears", others: others})
+			}
+			for silent := range w.hosts {
+				if h.leads && others.size()+1 == quorum && silent != i && !others.has(silent) {
+					offer(w.left.Demotions, move{verb: "tends", others: others, entries: silent + 1})
+				}
+			}
+			if h.machine.MayStand() && others.size()+1 == quorum {
+				offer(w.left.Elections, move{verb: "wins", others: others})
+			}
+		}
+	}
+	return all
+}
+
+// mayLearn rules out most of the pings that play would, which is cheaper than trying them.
+func (w *world) mayLearn(recovered, other *host) bool {
+	newest := max(recovered.machine.roster.Index, other.machine.roster.Index)
+	return w.gossip != instant || newest > uint64(recovered.commit)
+}
+
+func (w *world) offerAsLeader(i int, offer func(left int8, m move)) {
+	h := w.hosts[i]
+	offer(w.left.Writes, move{verb: "writes"})
+	for j := range w.hosts {
+		offer(w.left.Demotions, move{verb: "tends", others: 1 << j})
+		offer(w.left.Changes, move{verb: "promotes", others: 1 << j})
+		offer(w.left.Changes, move{verb: "removes", others: 1 << j})
+		for through := max(commonPrefix(h.log, w.hosts[j].log), 2); through <= len(h.log) && j != i; through++ {
+			offer(1, move{verb: "sends", others: 1 << j, entries: through})
+			offer(w.left.LostAcks, move{verb: "leaks", others: 1 << j, entries: through})
+		}
+	}
+}
+
+// oldDisks returns an empty disk, and each earlier length of a host's log, with its last entry committed and not.
+// An override promises nothing if a disk is old, so a world that may have one has only empty disks.
+func (w *world) oldDisks(h *host) []disk {
+	disks := []disk{{}}
+	for entries := 2; entries <= len(h.log) && w.left.Overrides == 0 && w.left.Losses+w.left.Twins > 0; entries++ {
+		for commit := min(max(entries-1, 2), h.commit); commit <= min(entries, h.commit); commit++ {
+			disks = append(disks, disk{log: h.log[:entries], commit: commit})
+		}
+	}
+	return disks
+}
