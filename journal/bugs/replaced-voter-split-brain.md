@@ -9,7 +9,7 @@ Two leaders acknowledged writes with one token, and status said that nothing was
 
 **Cause.** A greeting was accepted from any process with the name. Runs had random ids with no order, so a voter could tell that a run was new to it, but not which of two was the later.
 
-**Fix.** Each run makes a claim to its name, and claims are ordered (`voter/identity.go`). A voter syncs a claim before it vouches for that run, tells the others of it ahead of any vote or acknowledgement, and refuses earlier runs.
+**Fix.** Each run makes a claim to its name, and claims are ordered (`voter/life/identity.go`). A voter syncs a claim before it vouches for that run, tells the others of it ahead of any vote or acknowledgement, and refuses earlier runs.
 A run that is outranked claims again if nobody has vouched for it yet, and otherwise stops. A process at another address is refused while the holder answers, so an old machine that boots cannot unseat its replacement.
 The cluster's name is now checked for as long as a stream is open, and not only in its greeting. Status reports two leaders, and voters of two clusters.
 

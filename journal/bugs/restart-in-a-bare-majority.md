@@ -1,6 +1,6 @@
 # With a bare majority left, one voter's restart stops the log
 
-State: no fix possible for a crash; open for a clean stop. X30.
+State: fixed once the outage has lasted for 30 s, by [demotion](../demotion.md). Before that the wait remains. X30.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -14,8 +14,10 @@ Found by earlier tests and a reading of the journal and documents.
 If A and B resumed in the first they would in the second, and lose an acknowledged write with only one old disk of three. Five voters are the same, with two in C's place.
 Nodes cannot settle it, since a write is acknowledged before any node that A can reach need have it.
 
-**What could be done.** A voter that stops cleanly could tell the others where its log ends, and be believed if it returns with just that. It is a new protocol, which helps no crash, and was not tried.
+**Fix.** The leader takes the vote of C. The second run is then impossible, so A can vouch for B.
+
+**What could be done about the first 30 s.** A voter that stops cleanly could tell the others where its log ends, and be believed if it returns with just that. It is a new protocol, which helps no crash, and was not tried.
 
 **How to avoid it.** Restart a voter only when `pemba status --can-stop` allows it. Replace a lost voter soon, or remove it, and prefer five voters to three.
 
-**Test.** `TestBareMajorityResumesAfterARestart` shows it, and is marked as expected to fail. `TestWhetherAVoterCanStop` checks that status foretells it and names the override, and `TestForgetfulVoterCannotHelpLoseAWrite` that the wait keeps a write.
+**Test.** `TestABareMajorityResumesAfterEachRestart` and `TestOutageSeeds` hold the fix to 5 s. `TestBareMajorityResumesAfterARestart` restarts a voter at once, and is marked as expected to fail. `TestWhetherAVoterCanStop` checks that status foretells it and names the override, and `TestForgetfulVoterCannotHelpLoseAWrite` that the wait keeps a write.

@@ -8,7 +8,7 @@ State: fixed. It is what [three](outage-in-swap-drops-trail.md) [earlier](health
 
 **Cause.** A copy that makes no progress for 15 s no longer holds up the swap, so that it cannot do so for good. Below format 3 any failure is taken for a voter that does not know the call.
 
-**Fix.** A copy ends only with a try that meets no error, or at `pemba voter skip-copy` (`voter/handon.go`). After 5 s of failures, status gives the cause and that command. The same mistake was in four more places, each of which lost data in a test:
+**Fix.** A copy ends only with a try that meets no error, or at `pemba voter skip-copy` (`voter/copier.go`). After 5 s of failures, status gives the cause and that command. The same mistake was in four more places, each of which lost data in a test:
 
 - A new voter that was short of space took its copy for complete.
 - A voter that had not yet listed its own copied pages, or could not, answered that it had none.

@@ -9,7 +9,7 @@ One of them lost its disk, and started empty beside the first two. They vouched 
 
 **Cause.** A survey counted by the newest members that anybody had applied. Of four, one missing voter and one empty one are no quorum. Of three they are.
 
-**Fix.** A voter reports the changes of members that it holds and has not applied, and a suspect needs enough witnesses by each of those too (`voter/unapplied.go`). A committed change is on a quorum of the old members, so some witness has it.
+**Fix.** A voter reports the changes of members that it holds and has not applied, and a suspect needs enough witnesses by each of those too (`voter/life/survey.go`). A committed change is on a quorum of the old members, so some witness has it.
 
 **Considered.** Waiting for every voter while a change is unapplied would block the commonest swap, that of a dead voter.
 

@@ -1,0 +1,48 @@
+# The voter's life as one state machine
+
+## The problem
+
+Whether a voter might vote depended on six flags of its core, which were set in seven files beside its disk and its links. Most of the known losses of writes came from that code.
+Each was found by running whole clusters through one scenario that somebody had thought of.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A separate model, as in TLA+ | It would check the design and not the code, and several of the losses were in details. Not built |
+| Search the real core with the real Raft library | Neither can be copied, so each state would need a replay. Not built |
+| **Move the decisions into a pure package, and search that around a small model of Raft** | Chosen |
+
+Package `life` has six phases and one `Step`, which takes an event and a view of the log, and returns actions. The core makes none of those decisions itself. The move changed nothing that is stored or sent.
+
+## What the search covers
+
+A world is a few real machines, each with a disk. A move is a restart, a lost disk, a second process under a name, a round of pings, an election, an append or a change of members. Each names who takes part, so every cut and every frozen process is covered.
+An old disk is any earlier length of the log. A budget bounds the faults, writes and elections, and the search tries every order within it. It fails if a leader lacks a committed entry, or commits a second at one index.
+
+It leaves these to the simulation:
+
+- A survey and an election each happen in one move. The only messages that outlast their sender are acknowledgements that a leader has counted.
+- Writes are synced at once, and there are no snapshots.
+- There is one cluster and one epoch, so hearsay and divergence are not searched. Nor are declared moves and accepted losses.
+- Raft is a model. The core's use of the real library is tested on real voters.
+
+News of restarts makes most of the states, so each search says how it spreads: with any ping (*free*), only with moves that do something else (*sparse*), or to everyone at once (*instant*).
+
+## What it found
+
+Two losses that every earlier test had missed, each with one lost disk, in its first run with a change of members: [a change from an odd number](bugs/change-from-odd-number-loses-writes.md), and [a voter that does not know of its vote](bugs/unaware-new-voter-loses-writes.md).
+It then broke the first fix of the former.
+
+`TestTheSearchFindsEachLossWithoutItsFix` withholds from the machines what an earlier fix gave them.
+
+| Fix taken out | Moves in the counterexample |
+|---|---|
+| [A part-filled disk is noted as such](bugs/half-refilled-voter.md) | 8 |
+| [Claims to a name are ordered](bugs/replaced-voter-split-brain.md) | 6 |
+| [Changes that are not applied count in a survey](bugs/unheard-removal-loses-writes.md) | 6, after 3 that are given |
+
+## Wrong guesses
+
+- **Three voters were expected to be small.** One write, election, restart and lost disk made 796,000 states. Ending each path once no second leader can commit made that 112,000.
+- **The first model had three faults of its own.** A candidate kept a vote that it had been told to discount, which gave a false loss. One round of pings could void its own answers, and a new disk had the same number as the old, both of which hid states. Reading the scripts' output showed those two.
