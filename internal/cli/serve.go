@@ -91,7 +91,7 @@ func runNode(
 		return err
 	}
 	defer func() { err = errors.Join(err, scheduler.Close()) }()
-	c.Processors = scheduler
+	c.Processors, c.Reserve = scheduler, scheduler.Reserve
 	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
 		return err

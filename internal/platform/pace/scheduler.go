@@ -3,31 +3,31 @@ package pace
 import (
 	"errors"
 	"os"
-	"runtime"
-	"runtime/metrics"
-	"sync"
 	"syscall"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/reserve"
 )
 
 // Scheduler is the Processors of Go's runtime. It needs a real clock.
 type Scheduler struct {
+	// Reserve holds the processors that are not needed. Paced work may have them.
+	Reserve *reserve.Reserve
+
 	reader, writer *os.File
 	raw            syscall.RawConn
 	tokens         [64]byte
-
-	mu      sync.Mutex // guards samples
-	samples []metrics.Sample
 }
 
-// OpenScheduler takes two file descriptors.
+// OpenScheduler takes five file descriptors.
 func OpenScheduler() (*Scheduler, error) {
-	s := &Scheduler{samples: []metrics.Sample{
-		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
-	}}
+	s := new(Scheduler)
 	var err error
-	if s.reader, s.writer, err = os.Pipe(); err != nil {
+	if s.Reserve, err = reserve.Open(); err != nil {
 		return nil, err
+	}
+	if s.reader, s.writer, err = os.Pipe(); err != nil {
+		return nil, errors.Join(err, s.Reserve.Close())
 	}
 	if s.raw, err = s.reader.SyscallConn(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -36,15 +36,12 @@ func OpenScheduler() (*Scheduler, error) {
 }
 
 // Close frees the descriptors.
-func (s *Scheduler) Close() error { return errors.Join(s.reader.Close(), s.writer.Close()) }
+func (s *Scheduler) Close() error {
+	return errors.Join(s.reader.Close(), s.writer.Close(), s.Reserve.Close())
+}
 
 // Idle spares a lone worker the trip through the network poller.
-func (s *Scheduler) Idle() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	metrics.Read(s.samples)
-	return int(s.samples[0].Value.Uint64()+s.samples[1].Value.Uint64()) < runtime.GOMAXPROCS(0)
-}
+func (s *Scheduler) Idle() bool { return s.Reserve.Spare() }
 
 // Await sends itself a byte, and waits for it in the network poller, as the reader of a socket would.
 // An error can only be the deadline or Close, and either means that no processor was found.

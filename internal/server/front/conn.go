@@ -64,6 +64,8 @@ type conn struct {
 	lastReadBytes int
 	inlined       int
 	overdue       bool
+	// gathers is set once a stream's message has been served inline. Such a client keeps a tick of its own.
+	gathers bool
 	// wasRead is false if the connection is in its slice only to be written.
 	wasRead bool
 	// work is what the connection added to its last slice. expectedWork is that of a read, and falls only slowly, since pings come between calls.

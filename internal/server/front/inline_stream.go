@@ -57,6 +57,8 @@ func (s *stream) offerMessages(data []byte) []byte {
 		if !handled {
 			break
 		}
+		c.gathers = true
+		c.inlined++
 		s.taken(end)
 		data = data[end:]
 	}

@@ -42,7 +42,9 @@ type loop struct {
 	// newPoller is called once a connection could use one.
 	newPoller func() (poller, error)
 	turns     *turns
-	running   sync.WaitGroup
+	// reserve may be nil.
+	reserve Reserve
+	running sync.WaitGroup
 
 	mu     sync.Mutex // Guards the rest, and the loopState of every connection.
 	poller poller
@@ -77,8 +79,8 @@ type loopState struct {
 	next  *conn
 }
 
-func newLoop(newBatch func() Batch, t *turns) *loop {
-	l := &loop{newBatch: newBatch, newPoller: newPoller, turns: t, poller: newSleeper(), maxWorkers: runtime.GOMAXPROCS(0)}
+func newLoop(newBatch func() Batch, t *turns, r Reserve) *loop {
+	l := &loop{newBatch: newBatch, newPoller: newPoller, turns: t, reserve: r, poller: newSleeper(), maxWorkers: runtime.GOMAXPROCS(0)}
 	l.parked.L = &l.mu
 	return l
 }
@@ -171,6 +173,9 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.mu.Unlock()
 	found, slept := p.poll(delay)
 	now := time.Now()
+	if slept && l.reserve != nil {
+		l.reserve.Rested(now)
+	}
 	l.mu.Lock()
 	l.watched, l.interrupted = false, false
 	l.ticker.update(l.polledAt, l.calls)
@@ -186,7 +191,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 
 func (l *loop) serveSlice(w *worker) {
 	began := time.Now()
-	w.ticking = l.ticker.on
+	w.ticking, w.gathered = l.ticker.on, false
 	l.superviseSoon()
 	spare := l.watched || l.parkedWorkers > 0 || l.workers < l.maxWorkers
 	helped := false
@@ -198,10 +203,8 @@ func (l *loop) serveSlice(w *worker) {
 		if c.loopState.events != writable {
 			expected += c.expectedWork
 		}
-		helped = spare && l.wantsHelp(w, expected)
-		if helped {
-			l.recruit()
-		}
+		w.gathered = w.gathered || c.gathers
+		helped = spare && l.callHelp(w, expected)
 		l.read(w, c)
 	}
 	if !helped && (w.full() || !l.ready.empty() || began.Sub(w.restedAt) > tick) {
@@ -218,12 +221,21 @@ func (l *loop) serveSlice(w *worker) {
 	l.usage.busy += time.Since(began)
 }
 
-// wantsHelp reports whether a worker should call another before it goes on with a slice of so much work.
-func (l *loop) wantsHelp(w *worker, expected time.Duration) bool {
-	if w.ticking { // A tick's work arrives all at once, and the connections that are left should not wait for this slice.
-		return expected >= sliceTime && !l.ready.empty()
+// callHelp recruits another worker, if a slice of so much work needs that. It reports whether it did.
+func (l *loop) callHelp(w *worker, expected time.Duration) (called bool) {
+	if w.ticking || w.gathered {
+		// Such work arrives all at once, and the connections that are left should not wait for this slice.
+		called = expected >= sliceTime && !l.ready.empty()
+	} else {
+		called = expected >= spreadTime && l.usage.cores > spreadCores
+		if called && l.reserve != nil {
+			l.reserve.Spare()
+		}
 	}
-	return expected >= spreadTime && l.usage.cores > spreadCores
+	if called {
+		l.recruit()
+	}
+	return called
 }
 
 // superviseSoon has supervise run after stuckTime.

@@ -68,6 +68,16 @@ type Config struct {
 	Other grpc.StreamHandler
 	// HTTP serves the requests that are not gRPC.
 	HTTP http.Handler
+	// Reserve, if set, is told how many processors the port needs.
+	Reserve Reserve
+}
+
+// Reserve keeps the process on one thread for as long as the port keeps up: see package reserve.
+type Reserve interface {
+	// Rested says that the port had nothing to do until now.
+	Rested(now time.Time)
+	// Spare frees a processor for another worker, and reports whether there was one.
+	Spare() bool
 }
 
 // Batch holds work that inline handlers have put off. It mixes connections and clients, and is flushed before their replies are written.
@@ -115,7 +125,7 @@ type Server struct {
 // New returns a server with no methods.
 func New(c Config) *Server {
 	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webConns: map[*greeted]struct{}{}, webGate: newGate(), turns: newTurns()}
-	s.loop = newLoop(c.NewBatch, s.turns)
+	s.loop = newLoop(c.NewBatch, s.turns, c.Reserve)
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
 	s.files, s.anonymous = make(chan struct{}, files), newAnonymousSockets(min(maxAnonymous, files/4))

@@ -20,6 +20,8 @@ type worker struct {
 	batch Batch
 	// ticking is the loop's state as the slice began.
 	ticking bool
+	// gathered is set if the slice has a connection whose client gathers its calls.
+	gathered bool
 	// raw takes a read from a socket, and plain a connection's frames if they are not whole in raw.
 	raw, plain []byte
 	// slice holds the connections that have been read and not yet written, and work their cost.

@@ -58,6 +58,8 @@ type Config struct {
 	Thresholds   check.Thresholds
 	// Processors tells the governor when checks leave time for other work. Nil means always.
 	Processors pace.Processors
+	// Reserve is the client port's, and may be nil.
+	Reserve front.Reserve
 	// SlowCheck and Tracer are as in api.
 	SlowCheck time.Duration
 	Tracer    trace.Tracer
@@ -98,7 +100,7 @@ func (n *Node) start(c Config, hold time.Duration) (*Node, error) {
 	for end := time.Now().Add(hold); time.Now().Before(end) && !n.API.Serving() && n.ctx.Err() == nil; {
 		time.Sleep(time.Millisecond)
 	}
-	n.serve(c.Listener)
+	n.serve(c.Listener, c.Reserve)
 	return n, nil
 }
 
@@ -224,8 +226,8 @@ func (c Config) expiries() console.Expiries {
 	return found
 }
 
-func (n *Node) serve(listener net.Listener) {
-	n.server = n.API.Port(n.HTTP, TLSOf(listener))
+func (n *Node) serve(listener net.Listener, reserve front.Reserve) {
+	n.server = n.API.Port(n.HTTP, TLSOf(listener), reserve)
 	n.run(func(context.Context) error { return n.server.Serve(listener) })
 	n.closeAtEnd(func() { n.server.Stop(n.ctx) })
 }
