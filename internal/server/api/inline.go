@@ -89,17 +89,21 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		m.calls.Put(c)
 		return false
 	}
-	items := c.message.Items
 	c.call, c.started = call, call.ReadAt()
+	batch := call.Batch().(*portBatch)
+	batch.calls = append(batch.calls, c)
+	return true
+}
+
+func (c *inlineCall) startChecks(batch *check.Batch) {
+	items := c.message.Items
 	c.outcomes = append(c.outcomes[:0], make([]check.Outcome, len(items))...)
 	c.awaited.Store(int32(len(items)) + 1)
-	batch := call.Batch().(*check.Batch)
 	for i := range items {
-		c.request = requestOf(&items[i], call.Client())
+		c.request = requestOf(&items[i], c.call.Client())
 		batch.Start(c.snapshot, &c.request, c, i)
 	}
 	c.countDown()
-	return true
 }
 
 func requestOf(item *wire.Check, client string) check.Request {

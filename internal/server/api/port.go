@@ -23,7 +23,7 @@ import (
 func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserve) *front.Server {
 	port := front.New(front.Config{
 		Identify: s.Identify, Describe: Classify, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
-		NewBatch: func() front.Batch { return s.Checker.NewBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
+		NewBatch: func() front.Batch { return s.newPortBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 		Refused:  func(method string, code codes.Code, calls int) { s.Meter.Method(method).Refused(code, calls) },
 		Draining: func() bool { return s.draining.Err() != nil },
 		CutOff:   func() bool { return !s.Replica.Fresh() },

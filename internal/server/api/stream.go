@@ -26,6 +26,8 @@ const (
 	openCheckBytes = 256
 	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
 	checksPerTurn = 256
+	// maxInlineQueries is more than a full message has, unless its names are very short.
+	maxInlineQueries = 1024
 )
 
 func checkStreamService() *grpc.ServiceDesc {
@@ -61,9 +63,8 @@ type checkStream struct {
 	placement atomic.Uint64
 	// waiting counts the checks that wait, as for a token, in memory that the node can spare. They never keep the stream from being read.
 	waiting atomic.Int32
-	// batch is for whichever of the loop and the reader has the current message.
-	batch *check.Batch
 	// Only the reader uses these.
+	batch     *check.Batch
 	takeTurn  func() (end func())
 	sinceTurn int
 }
@@ -119,8 +120,8 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	}
 }
 
-// serveInline starts a message's checks without waiting for anything, or leaves it to read, which also makes every refusal.
-func (c *checkStream) serveInline(encoded string) (taken bool) {
+// serveInline adds a message to a worker's batch without waiting for anything, or leaves it to read, which also makes every refusal.
+func (c *checkStream) serveInline(encoded string, batch front.Batch) (taken bool) {
 	message, ok := checkstream.Unwrap(encoded)
 	if !ok || c.ctx.Err() != nil || c.isFull() {
 		return false
@@ -129,13 +130,13 @@ func (c *checkStream) serveInline(encoded string) (taken bool) {
 	if err != nil {
 		return false
 	}
-	if len(b.queries) > checksPerTurn || c.grant.Spare(len(b.queries)*openCheckBytes) != nil {
+	if len(b.queries) > maxInlineQueries || c.grant.Spare(len(b.queries)*openCheckBytes) != nil {
 		b.release()
 		return false
 	}
-	if err := b.start(); err != nil {
-		c.end(err)
-	}
+	c.replies.beginBatch(len(b.queries))
+	shared := batch.(*portBatch)
+	shared.messages = append(shared.messages, b)
 	return true
 }
 
@@ -171,7 +172,11 @@ func (c *checkStream) serve(message string) error {
 		c.sinceTurn = 0
 		defer c.takeTurn()()
 	}
-	return b.start()
+	c.replies.beginBatch(len(b.queries))
+	b.startChecks(c.batch)
+	c.batch.Flush()
+	b.sendReady()
+	return nil
 }
 
 // checkNode returns an error if this node may no longer answer on the stream.

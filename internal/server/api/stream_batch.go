@@ -65,12 +65,17 @@ func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 	return b, nil
 }
 
-// start starts the valid checks that need not wait at the node's head, without a goroutine.
-// CheckPermission gets all others, as it does from inline.go. Only a bug makes it fail.
-func (b *streamBatch) start() (err error) {
+// startChecks starts the valid checks that need not wait at the node's head, without a goroutine.
+// CheckPermission gets all others, as it does from inline.go. The caller flushes the batch, and then calls sendReady.
+func (b *streamBatch) startChecks(batch *check.Batch) {
 	c, key := b.checkStream, b.key
-	defer c.finish(checkstream.Method, &err)
-	c.replies.beginBatch(len(b.queries))
+	var bug error
+	defer func() {
+		if bug != nil {
+			c.end(bug)
+		}
+	}()
+	defer c.finish(checkstream.Method, &bug)
 	fresh := c.Replica.Fresh()
 	head := c.Checker.Snapshot(c.Replica.Head(), 0)
 	b.arrived, b.token = time.Now(), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
@@ -84,15 +89,17 @@ func (b *streamBatch) start() (err error) {
 			b.refuse(q, err)
 		} else if fresh && !q.FullyConsistent && ready && inReach(reach, q.Subject) && prepare(&item) {
 			request := requestOf(&item, c.client)
-			c.batch.Start(head, &request, b, i)
+			batch.Start(head, &request, b, i)
 		} else {
 			b.startSlowly(q)
 		}
 	}
-	c.batch.Flush()
-	c.replies.endBatch(len(b.queries) == 0)
+}
+
+// sendReady sends the replies of the checks that did not have to wait.
+func (b *streamBatch) sendReady() {
+	b.replies.endBatch(len(b.queries) == 0)
 	b.release()
-	return nil
 }
 
 func (b *streamBatch) refuse(q *checkstream.Query, err error) {

@@ -41,8 +41,8 @@ type streamReplies struct {
 	growing   streamMessage
 	lastToken string // in growing
 	backlog   []streamMessage
-	// starting is set while a batch is being started.
-	starting bool
+	// starting counts the batches that are being started.
+	starting int
 	// timer sends the growing message, and runs while delaying is set.
 	timer    *time.Timer
 	delaying bool
@@ -70,8 +70,7 @@ func (r *streamReplies) beginBatch(checks int) {
 	defer r.mu.Unlock()
 	r.open += checks
 	r.unanswered += checks
-	r.starting = true
-	r.read++
+	r.starting++
 }
 
 // endBatch sends the replies that are ready. A batch of no checks is a ping, and gets a message of no replies.
@@ -79,7 +78,8 @@ func (r *streamReplies) beginBatch(checks int) {
 func (r *streamReplies) endBatch(isPing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.starting = false
+	r.starting--
+	r.read++
 	switch {
 	case isPing, len(r.growing.bytes) > 0:
 		r.beginMessage()
@@ -109,9 +109,9 @@ func (r *streamReplies) add(reply *checkstream.Reply) {
 	r.growing.replies++
 	r.unanswered--
 	switch {
-	case len(r.growing.bytes) >= checkstream.BatchBytes, !r.starting && r.unanswered == 0:
+	case len(r.growing.bytes) >= checkstream.BatchBytes, r.starting == 0 && r.unanswered == 0:
 		r.flush()
-	case !r.starting:
+	case r.starting == 0:
 		r.delay()
 	}
 }

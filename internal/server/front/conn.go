@@ -2,6 +2,7 @@ package front
 
 import (
 	"bytes"
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -29,7 +30,8 @@ const (
 
 var errDismissed error = http2.ConnectionError(http2.ErrCodeNo)
 
-// conn is one HTTP/2 connection. One of the loop's workers at a time reads it, and runs its inline handlers.
+// conn is one HTTP/2 connection. One of the loop's workers at a time reads it, and runs its inline handlers. Several
+// may be flushing what they have read, so one busy connection can use every core.
 type conn struct {
 	server *Server
 	socket *socket
@@ -66,19 +68,21 @@ type conn struct {
 	overdue       bool
 	// gathers is set once a stream's message has been served inline. Such a client keeps a tick of its own.
 	gathers bool
-	// wasRead is false if the connection is in its slice only to be written.
-	wasRead bool
 	// work is what the connection added to its last slice. expectedWork is that of a read, and falls only slowly, since pings come between calls.
 	work, expectedWork time.Duration
 	backlog            backlog
 	refusals           refusals
 	limit              streamLimit
-	readErr            error
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
 	output
-	calls map[uint32]*Call
-	spare []*Call
+	// slices counts those that the connection is in, and batchCost is what its reads have lately cost their batches.
+	slices    int
+	batchCost cost
+	// readErr is set once the connection is no longer read. It ends with the last of its slices.
+	readErr error
+	calls   map[uint32]*Call
+	spare   []*Call
 	// cancelled counts those of the calls that the client has given up.
 	cancelled int
 	// Only the worker sets lastStream.
@@ -174,37 +178,62 @@ func (c *conn) awaitEmptied() bool {
 	}
 }
 
+// beginSlice holds back the connection's output until endSlice.
+func (c *conn) beginSlice(isDismissed bool) (mayRead bool, batchCost cost) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.slices++
+	c.flushDue = true
+	if isDismissed {
+		c.readErr = cmp.Or(c.readErr, errDismissed)
+	}
+	return c.readErr == nil, c.batchCost
+}
+
 // beginRead prepares for the frames of one read.
 func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
 	c.batch, c.readAt, c.inlined, c.overdue = batch, now, 0, overdue
 	c.lastReadBytes = sizeBytes
-	ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current())
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.flushDue = true
-	if ping {
+	if ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current()); ping {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		_ = c.framer.WritePing(false, backlogPing)
 	}
 }
 
-// endSlice sends what there is to send, once the worker's batch has been flushed.
-func (c *conn) endSlice() {
+// endRead takes the error that a read ended with, if any.
+func (c *conn) endRead(err error) {
 	c.reportRefusals()
+	c.limit.inlined += c.inlined
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.readErr = cmp.Or(c.readErr, err)
 	// This cannot wait for the next read, since a client that is at its limit sends nothing.
 	if limit := c.limit.update(c.readAt); limit > 0 {
 		_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: limit})
 	}
 	c.awaitRequests()
+}
+
+// endSlice sends what there is to send, once the worker's batch has been flushed.
+func (c *conn) endSlice(p portion, batchCost cost) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.batchCost.add(cost{batchCost.of(p.sizeBytes), p.sizeBytes})
 	c.wrote(c.socket.drain())
-	c.flushDue = false
+	c.slices--
+	c.flushDue = c.slices > 0
 	c.flush()
-	c.socket.discard()
-	if err := c.chargeUnread(); c.readErr == nil {
-		c.readErr = err
+	if p.owned {
+		c.socket.discard()
 	}
-	if c.readErr != nil {
+	c.readErr = cmp.Or(c.readErr, c.chargeUnread())
+	switch {
+	case c.readErr == nil || c.slices > 0:
+	case c.flushing: // The last replies wait for another goroutine's write.
+		c.notify(writable)
+	default:
+		c.flush() // Another slice may have ended during this one's write.
 		select {
 		case c.ended <- c.readErr:
 		default: // An earlier slice has told it.

@@ -3,6 +3,7 @@ package front
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/grpc"
 )
@@ -22,7 +23,7 @@ func InlineStream(ctx context.Context) *Stream {
 // Offer has each whole message go first to a function, if it arrives while the handler waits in RecvMsg. The
 // function runs as an inline handler does, and returns false to leave the message to RecvMsg. Messages stay in
 // order. It may still be running when the end of the stream's context has made RecvMsg return.
-func (s *Stream) Offer(handle func(message string) bool) {
+func (s *Stream) Offer(handle func(message string, batch Batch) bool) {
 	c := s.stream.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -43,16 +44,38 @@ func (s *Stream) TrySend(message []byte) bool {
 	return true
 }
 
+// offerable returns the size, with its prefix, of the message that some data begins with. It is zero unless that may be offered.
+func (s *stream) offerable(data []byte) (sizeBytes int) {
+	awaited := s.offer != nil && s.reading && s.betweenMessages && s.failure == nil
+	if !awaited || len(data) < prefixBytes || data[0] != 0 {
+		return 0
+	}
+	if length := binary.BigEndian.Uint32(data[1:]); length <= maxInlineBytes {
+		return prefixBytes + int(length)
+	}
+	return 0
+}
+
+// isGathering reports whether all that has arrived is the start of a message to be offered.
+func (s *stream) isGathering() bool {
+	return !s.call.requestEnded && s.offerable(s.call.received) > len(s.call.received)
+}
+
 // offerMessages returns the data that is left. The caller holds the connection's lock, which is released meanwhile.
 func (s *stream) offerMessages(data []byte) []byte {
 	call, c := s.call, s.call.conn
-	for s.offer != nil && s.reading && s.betweenMessages && len(call.received) == 0 && len(data) >= prefixBytes && data[0] == 0 {
-		handle, end := s.offer, prefixBytes+int(binary.BigEndian.Uint32(data[1:]))
-		if end > len(data) {
+	if s.isGathering() && s.offerable(call.received) <= len(call.received)+len(data) {
+		data = slices.Concat(call.received, data)
+		call.received = call.received[:0]
+		s.dropBuffer()
+	}
+	for len(call.received) == 0 {
+		handle, end := s.offer, s.offerable(data)
+		if end == 0 || end > len(data) {
 			break
 		}
 		c.mu.Unlock()
-		handled := handle(string(data[prefixBytes:end]))
+		handled := handle(string(data[prefixBytes:end]), c.batch)
 		c.mu.Lock()
 		if !handled {
 			break

@@ -35,7 +35,7 @@ const stuckTime = 10 * time.Millisecond
 //
 // Waking a thread costs as much as several checks, and so does a packet. So under load the loop looks at its
 // sockets once a tick, and serves all that are ready in slices: it reads each, flushes their one batch, and
-// writes each once. One worker at a time watches the poller. The others are parked, until one that has
+// writes each once. A connection may be read again while that batch is being flushed. One worker at a time watches the poller. The others are parked, until one that has
 // more than a slice to do calls for help.
 type loop struct {
 	newBatch func() Batch
@@ -207,18 +207,28 @@ func (l *loop) serveSlice(w *worker) {
 		helped = spare && l.callHelp(w, expected)
 		l.read(w, c)
 	}
-	if !helped && (w.full() || !l.ready.empty() || began.Sub(w.restedAt) > tick) {
+	l.release(w, false)
+	overworked := !helped && (w.full() || began.Sub(w.restedAt) > tick)
+	if overworked || !l.ready.empty() {
 		l.recruit()
 	}
 	l.mu.Unlock()
-	served := w.finishSlice()
+	w.finishSlice()
 	l.mu.Lock()
-	for _, c := range served {
-		c.loopState.claimed, c.loopState.owner = false, c.client
-		l.enqueue(c, 0)
-	}
-	clear(served)
+	l.release(w, true)
+	clear(w.slice)
+	w.slice, w.work = w.slice[:0], 0
 	l.usage.busy += time.Since(began)
+}
+
+// release lets other workers have the connections of a slice that are owned, or those that are not.
+func (l *loop) release(w *worker, owned bool) {
+	for _, p := range w.slice {
+		if c := p.conn; p.owned == owned {
+			c.loopState.claimed, c.loopState.owner = false, c.client
+			l.enqueue(c, 0)
+		}
+	}
 }
 
 // callHelp recruits another worker, if a slice of so much work needs that. It reports whether it did.

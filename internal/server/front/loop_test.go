@@ -335,7 +335,7 @@ func TestAnInlineStreamKeepsItsOrder(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message string) bool {
+			inline.Offer(func(message string, _ Batch) bool {
 				handled := !strings.HasSuffix(message, "7") && inline.TrySend([]byte(message))
 				if handled {
 					inlined.Add(1)

@@ -44,7 +44,9 @@ func (s *stream) receive(data []byte, ended bool) {
 			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
 		}
 	}
-	pause.Wake(s.arrived)
+	if !s.isGathering() {
+		pause.Wake(s.arrived)
+	}
 }
 
 // Read takes what has arrived of the request, and waits if that is nothing.
@@ -72,12 +74,19 @@ func (s *stream) Read(p []byte) (int, error) {
 	n := copy(p, call.received)
 	s.betweenMessages = false
 	call.received = call.received[n:]
-	if len(call.received) == 0 && !s.reserved {
-		s.grant.Return(s.bufferBytes)
-		call.received, s.bufferBytes = nil, 0
+	if len(call.received) == 0 {
+		s.dropBuffer()
 	}
 	s.taken(n)
 	return n, nil
+}
+
+// dropBuffer gives back the memory of a request that has all been taken, unless the stream has reserved it.
+func (s *stream) dropBuffer() {
+	if !s.reserved {
+		s.grant.Return(s.bufferBytes)
+		s.call.received, s.bufferBytes = nil, 0
+	}
 }
 
 // taken lets the client send as much again as the handler has taken.

@@ -8,7 +8,8 @@ import (
 
 const (
 	readBytes = 32 << 10
-	// A slice ends once it holds sliceTime of work: what its reads took, and writeTime for each connection's replies.
+	// A slice ends once it holds sliceTime of work: what its reads took, what flushing them is likely to take, and
+	// writeTime for each connection's replies.
 	sliceTime = 750 * time.Microsecond
 	writeTime = 8 * time.Microsecond
 	// Only a connection that brings a few calls each tick gains by peeking: see socket.take.
@@ -25,10 +26,18 @@ type worker struct {
 	// raw takes a read from a socket, and plain a connection's frames if they are not whole in raw.
 	raw, plain []byte
 	// slice holds the connections that have been read and not yet written, and work their cost.
-	slice []*conn
+	slice []portion
 	work  time.Duration
 	// restedAt is when it last slept, and yieldedAt when it last let Go look for other work.
 	restedAt, yieldedAt time.Time
+}
+
+// portion is one connection's part of a slice.
+type portion struct {
+	conn *conn
+	// owned is set if the worker keeps the connection until it is written. Otherwise another may read it meanwhile.
+	owned     bool
+	sizeBytes int
 }
 
 func newWorker(batch Batch) *worker {
@@ -44,41 +53,60 @@ func (w *worker) full() bool { return w.work >= sliceTime }
 // read adds a connection to the slice. It returns the events that one read did not settle, and how many inline calls it brought.
 func (w *worker) read(c *conn, e events, overdue bool) (left events, calls int) {
 	began := time.Now()
-	defer func() {
-		c.work = time.Since(began) + writeTime
-		w.slice, w.work = append(w.slice, c), w.work+c.work
-	}()
-	if e&dismissed != 0 && c.readErr == nil {
-		c.readErr = errDismissed
-	}
-	c.wasRead = e != writable && c.readErr == nil
-	if !c.wasRead {
+	mayRead, batchCost := c.beginSlice(e&dismissed != 0)
+	if !mayRead || e == writable {
+		w.add(portion{conn: c}, writeTime)
 		return 0, 0
 	}
 	data, fed, err := c.socket.take(w.raw, w.ticking && c.lastReadBytes < peekBytes && began.Sub(c.readAt) < 4*tick)
 	c.beginRead(w.batch, began, len(data), overdue)
-	c.readErr = c.consume(w, data, err)
-	if fed && c.readErr == nil {
+	err = c.consume(w, data, err)
+	c.endRead(err)
+	if fed && err == nil {
 		pause.Wake(c.socket.emptied)
 	}
-	if len(data) == readBytes || e&hungUp != 0 && len(data) > 0 {
+	endsAfterMore := e&hungUp != 0 && len(data) > 0
+	if len(data) == readBytes || endsAfterMore {
 		left = e
 	}
-	c.limit.inlined += c.inlined
+	w.add(portion{conn: c, owned: len(c.socket.peeked) > 0, sizeBytes: len(data)}, time.Since(began)+batchCost.of(len(data))+writeTime)
+	c.expectedWork = max(c.work, c.expectedWork*3/4)
 	return left, c.inlined
 }
 
-// finishSlice answers the calls that were read, and returns their connections.
-func (w *worker) finishSlice() []*conn {
-	served, began := w.slice, time.Now()
+func (w *worker) add(p portion, work time.Duration) {
+	p.conn.work = work
+	w.slice = append(w.slice, p)
+	w.work += work
+}
+
+// finishSlice answers the calls that were read.
+func (w *worker) finishSlice() {
+	began := time.Now()
 	w.batch.Flush()
-	share := time.Since(began) / time.Duration(len(served))
-	for _, c := range served {
-		if c.wasRead {
-			c.expectedWork = max(c.work+share, c.expectedWork*3/4)
-		}
-		c.endSlice()
+	batchCost := cost{took: time.Since(began)}
+	for _, p := range w.slice {
+		batchCost.sizeBytes += p.sizeBytes
 	}
-	w.slice, w.work = w.slice[:0], 0
-	return served
+	for _, p := range w.slice {
+		p.conn.endSlice(p, batchCost)
+	}
+}
+
+// cost is how long the calls in some bytes took to flush.
+type cost struct {
+	took      time.Duration
+	sizeBytes int
+}
+
+// of returns what other bytes are likely to take.
+func (c cost) of(sizeBytes int) time.Duration {
+	return c.took * time.Duration(sizeBytes) / time.Duration(max(c.sizeBytes, 1))
+}
+
+// add takes in the latest flush, and lets earlier ones fade.
+func (c *cost) add(latest cost) {
+	if latest.sizeBytes > 0 {
+		*c = cost{c.took*3/4 + latest.took, c.sizeBytes*3/4 + latest.sizeBytes}
+	}
 }
