@@ -51,8 +51,8 @@ type loop struct {
 	ready  readyQueue
 	ticker ticker
 	usage  usage
-	// polledAt is when the poller was last looked at.
-	polledAt time.Time
+	// polledAt is when the poller was last looked at, and tickAt when it is next due to be. A look in between does not put that off.
+	polledAt, tickAt time.Time
 	// calls counts all the inline calls that have been read.
 	calls int
 	// watched is set while a worker is in the poller, and interrupted once that one has been told to return.
@@ -142,7 +142,7 @@ func (l *loop) work() {
 func (l *loop) await(w *worker) bool {
 	for !l.closed {
 		now := time.Now()
-		untilTick := tick - now.Sub(l.polledAt)
+		untilTick := l.tickAt.Sub(now)
 		switch idle := l.ready.empty(); {
 		case idle && l.watched:
 			l.parkedWorkers++
@@ -180,6 +180,9 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.watched, l.interrupted = false, false
 	l.ticker.update(l.polledAt, l.calls)
 	l.polledAt = now
+	if delay == untilReady || !now.Before(l.tickAt) {
+		l.tickAt = now.Add(l.ticker.length())
+	}
 	l.usage.update(now)
 	if slept {
 		w.rested(now)

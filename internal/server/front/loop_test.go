@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -14,11 +15,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/lab/must"
@@ -41,7 +44,8 @@ func shareTicked(arrivals func(ticking bool) int) float64 {
 }
 
 func TestTicksAreOnlyForCallsThatArriveRegardless(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
+	source := rand.NewPCG(1, 2)
+	random := rand.New(source)
 	poisson := func(mean float64) func(bool) int {
 		return func(bool) (n int) {
 			for sum := random.ExpFloat64(); sum < mean; sum += random.ExpFloat64() {
@@ -58,17 +62,33 @@ func TestTicksAreOnlyForCallsThatArriveRegardless(t *testing.T) {
 			return callers * callsEach
 		}
 	}
+	slowed := func(mean, share float64) func(bool) int {
+		return func(ticking bool) int {
+			if ticking {
+				return poisson(mean * (1 - share))(ticking)
+			}
+			return poisson(mean)(ticking)
+		}
+	}
+	step := 0.0
+	swelling := func(ticking bool) int {
+		step++
+		return poisson(50 + 10*math.Sin(step/100))(ticking)
+	}
 	for name, c := range map[string]struct {
 		arrivals    func(bool) int
 		least, most float64
 	}{
-		"1,000 calls a second":  {poisson(1), 0, 0},
-		"8,000 calls a second":  {poisson(8), 0.95, 1},
-		"50,000 calls a second": {poisson(50), 0.95, 1},
-		"one caller":            {waiting(1, 8), 0, 0.01},
-		"four callers":          {waiting(4, 5), 0, 0.01},
-		"64 callers":            {waiting(64, 2), 0, 0.01},
+		"1,000 calls a second":        {poisson(1), 0, 0},
+		"8,000 calls a second":        {poisson(8), 0.95, 1},
+		"50,000 calls a second":       {poisson(50), 0.95, 1},
+		"one caller":                  {waiting(1, 8), 0, 0.01},
+		"four callers":                {waiting(4, 5), 0, 0.01},
+		"callers that lose a tenth":   {slowed(50, 0.1), 0, 0.5},
+		"a load that swells and ebbs": {swelling, 0.8, 1},
+		"64 callers":                  {waiting(64, 2), 0, 0.01},
 	} {
+		source.Seed(1, 2)
 		if share := shareTicked(c.arrivals); share < c.least || share > c.most {
 			t.Errorf("%s: ticks for %.3f of the time, want %v to %v", name, share, c.least, c.most)
 		}
@@ -225,6 +245,71 @@ func TestAWorkerThatIsHeldUpDoesNotHoldUpOtherConnections(t *testing.T) {
 	})
 }
 
+// flushingSlowly returns a server whose batches take as long as their requests say.
+func flushingSlowly() *echoServer {
+	server := newEchoServer()
+	server.loop.maxWorkers = 3
+	server.RegisterInline(echoMethod, func(call *Call, message string) bool {
+		batch := call.Batch().(*replies)
+		*batch = append(*batch, func() {
+			time.Sleep(must.Get(time.ParseDuration(message[2:])))
+			call.Reply(nil)
+		})
+		return true
+	})
+	return server
+}
+
+func TestOneConnectionCanUseSeveralWorkers(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		const cost, calls = 2 * tick, 100
+		p := d.servePeers(t, flushingSlowly())()
+		for i := range uint32(calls) {
+			p.open(2*i+1, echoMethod)
+			p.say(2*i+1, cost.String(), true)
+			time.Sleep(tick)
+		}
+		p.expect(2*cost, slices.Repeat([]string{"grpc-status: 0"}, calls)...)
+	})
+}
+
+func TestAConnectionThatEndsFirstAnswersWhatOtherWorkersHold(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		p := d.servePeers(t, flushingSlowly())()
+		p.open(1, echoMethod)
+		p.say(1, "1s", true)
+		p.expect(tick)
+		p.open(2, echoMethod) // A client's streams are odd.
+		p.await("grpc-status: 0")
+	})
+}
+
+// notedReserve counts what a Reserve is told.
+type notedReserve struct{ rests atomic.Int32 }
+
+func (r *notedReserve) Rested(time.Time) { r.rests.Add(1) }
+func (*notedReserve) Spare() bool        { return true }
+
+func TestALoopThatCannotKeepUpDoesNotSayThatItRests(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		server, reserve := flushingSlowly(), new(notedReserve)
+		server.loop.maxWorkers, server.loop.reserve, server.loop.ticker = 1, reserve, ticker{on: true, since: time.Now().Add(time.Hour)}
+		p, stream := d.servePeers(t, server)(), uint32(1)
+		restsBeside := func(cost time.Duration) int32 {
+			for range 20 {
+				p.open(stream, echoMethod)
+				p.say(stream, cost.String(), true)
+				stream += 2
+				time.Sleep(tick)
+			}
+			return reserve.rests.Swap(0)
+		}
+		if light, heavy := restsBeside(tick/10), restsBeside(2*tick); light < 19 || heavy > 2 {
+			t.Errorf("it rested %d times beside light calls, and %d beside heavy ones", light, heavy)
+		}
+	})
+}
+
 // chopped writes in pieces of random sizes, so that records and frames are split anywhere.
 type chopped struct{ net.Conn }
 
@@ -364,6 +449,35 @@ func TestAnInlineStreamKeepsItsOrder(t *testing.T) {
 		}
 		if err := errors.Join(stream.CloseSend(), stream.RecvMsg(&got)); !errors.Is(err, io.EOF) || inlined.Load() == 0 {
 			t.Errorf("%d messages were inline, and the end was %v", inlined.Load(), err)
+		}
+	})
+}
+
+func TestAMessageThatSpansFramesIsStillInline(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		server := newEchoServer()
+		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
+			inline := InlineStream(stream.Context())
+			inline.Offer(func(message string, _ Batch) bool {
+				var got text
+				must.Do(proto.Unmarshal([]byte(message), &got))
+				return inline.TrySend(must.Get(proto.Marshal(wrapperspb.String(fmt.Sprint("inline ", strings.Count(got.Value, "x"))))))
+			})
+			return chat(nil, stream)
+		}
+		client := d.serve(t, server).grpc(t)
+		stream := must.Get(client.NewStream(withKey(t.Context()), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, chatMethod))
+		sizes := []int{1, maxFrameBytes - 9, maxFrameBytes - 8, maxFrameBytes - 7, 3 * maxFrameBytes, maxInlineBytes, maxInlineBytes - 4}
+		for _, size := range slices.Repeat(sizes, 4) { // Together they are more than a window.
+			synctest.Wait()
+			var got text
+			sent, want := strings.Repeat("x", size), fmt.Sprint("inline ", size)
+			if size == maxInlineBytes {
+				want = sent
+			}
+			if err := errors.Join(stream.SendMsg(wrapperspb.String(sent)), stream.RecvMsg(&got)); err != nil || got.Value != want {
+				t.Fatalf("%d bytes: got %.20q, %v", size, got.Value, err)
+			}
 		}
 	})
 }

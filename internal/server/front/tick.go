@@ -6,49 +6,63 @@ import (
 )
 
 const (
-	tick = time.Millisecond
+	// A tick is as long as it takes for tickCalls to arrive, between shortestTick and tick. More would save little for their wait.
+	tick, shortestTick = time.Millisecond, 500 * time.Microsecond
+	tickCalls          = 100
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
-	// The rate is measured without ticks for sampleTime, and that is believed for trustTime.
+	// The rate is measured without ticks for at least sampleTime. Ticks are then on trial for trialTime, and last for trustTime.
 	sampleTime = 20 * time.Millisecond
+	trialTime  = 100 * time.Millisecond
 	trustTime  = 2 * time.Second
-	// Ticks may cost callers this share of their rate.
-	toleratedLoss = 0.2
+	// The trial fails if the rate falls by trialLoss. Ticks end at any time if it falls by clearLoss, beyond chance.
+	trialLoss, clearLoss = 0.03, 0.2
 )
 
 // ticker decides whether the loop waits for ticks.
 //
-// Calls that arrive whatever happens lose half a millisecond each to a tick, and cost a fraction of the CPU. But callers
+// Calls that arrive whatever happens lose half a tick each, and cost a fraction of the CPU. But callers
 // that each wait for an answer would make one call a tick. The two look alike until a tick is tried, so it is
 // tried, and given up as soon as it lowers the rate of calls.
 type ticker struct {
-	on bool
+	on, onTrial bool
 	// The present state began at since, after callsBefore calls.
 	since       time.Time
 	callsBefore int
 	// freeRate is the calls a second before the ticks began.
 	freeRate float64
-	// After a try that failed, the next waits for backoff, until retryAt.
+	// After a trial that failed, the next waits for backoff, until retryAt. One that passes may have been lucky, so it only shortens backoff.
 	backoff time.Duration
 	retryAt time.Time
 }
 
+// length returns the time between ticks.
+func (t *ticker) length() time.Duration {
+	if t.freeRate*tick.Seconds() <= tickCalls {
+		return tick
+	}
+	return max(time.Duration(tickCalls/t.freeRate*float64(time.Second)), shortestTick)
+}
+
 // update takes the number of inline calls that had arrived by a time.
 func (t *ticker) update(now time.Time, total int) {
-	elapsed := now.Sub(t.since)
-	calls, expected := float64(total-t.callsBefore), t.freeRate*elapsed.Seconds()
+	elapsed, calls := now.Sub(t.since), float64(total-t.callsBefore)
+	expected := t.freeRate * elapsed.Seconds()
+	clearlySlowed := calls < (1-clearLoss)*expected-3*math.Sqrt(expected) // Three deviations of random arrivals.
 	switch {
 	case !t.on && elapsed >= sampleTime:
 		t.freeRate = calls / elapsed.Seconds()
 		t.on = t.freeRate >= minTickRate && !now.Before(t.retryAt)
-	case t.on && calls < (1-toleratedLoss)*expected-3*math.Sqrt(expected): // Three deviations of random arrivals.
-		t.backoff = min(2*t.backoff+sampleTime/2, trustTime)
-		if elapsed > 5*sampleTime { // The load has changed.
-			t.backoff = 0
+		t.onTrial = t.on
+	case t.onTrial && (clearlySlowed || elapsed >= trialTime):
+		t.onTrial = false
+		if calls >= (1-trialLoss)*expected {
+			return
 		}
+		t.backoff = min(2*t.backoff+sampleTime/2, trustTime)
 		t.on, t.retryAt = false, now.Add(t.backoff)
-	case t.on && elapsed >= trustTime:
-		t.on, t.backoff = false, 0
+	case t.on && (clearlySlowed || elapsed >= trustTime):
+		t.on, t.backoff = false, t.backoff/4
 	default:
 		return
 	}
