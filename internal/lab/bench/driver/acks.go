@@ -13,8 +13,9 @@ import (
 const (
 	freshFor = time.Second
 	// An old token is one of the oldTokens newest that are past history.MaxStaleness.
-	oldTokens = 1 << 16
-	keptAcks  = 1 << 19
+	oldTokens   = 1 << 16
+	keptAcks    = 1 << 19
+	acksInChunk = 1024
 )
 
 // ack is an acknowledged write. It is immutable.
@@ -31,6 +32,9 @@ type ack struct {
 type acks struct {
 	ring [keptAcks]atomic.Pointer[ack]
 	last atomic.Uint64
+	// room and tokens hold many acks in each allocation, which shortens the collector's marking.
+	room   []ack
+	tokens texts
 }
 
 func newAcks(start history.Snapshot) *acks {
@@ -41,12 +45,18 @@ func newAcks(start history.Snapshot) *acks {
 
 func (a *acks) get(n uint64) *ack { return a.ring[n%keptAcks].Load() }
 
-// add must not be called concurrently.
-func (a *acks) add(next *ack) {
-	last := a.last.Load()
-	next.newest = max(next.Revision, a.get(last).newest)
+// add returns the new ack. It must not be called concurrently.
+func (a *acks) add(written history.Snapshot, at time.Duration, probe workload.Query) *ack {
+	if len(a.room) == 0 {
+		a.room = make([]ack, acksInChunk)
+	}
+	next, last := &a.room[0], a.last.Load()
+	a.room = a.room[1:]
+	written.Token = a.tokens.add([]byte(written.Token))
+	*next = ack{Snapshot: written, at: at, probe: probe, newest: max(written.Revision, a.get(last).newest)}
 	a.ring[(last+1)%keptAcks].Store(next)
 	a.last.Store(last + 1)
+	return next
 }
 
 // window is one sender's place in the acks: up to old they are old, and after stale they are fresh.

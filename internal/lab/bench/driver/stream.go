@@ -3,7 +3,6 @@ package driver
 import (
 	"cmp"
 	"context"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,14 +23,10 @@ type streamChannel struct {
 	// contexts holds each of the workload's caveat contexts.
 	contexts    []map[string]any
 	outstanding atomic.Int64
-	// ids holds the text of the latest checks' ids, so that hundreds share one allocation.
-	ids strings.Builder
+	ids         texts
 	// spare holds the streamCalls that have ended.
 	spare sync.Pool
 }
-
-// idChunkBytes is the size of one allocation of ids.
-const idChunkBytes = 16 << 10
 
 // streamCall is a check in flight.
 type streamCall struct {
@@ -81,13 +76,7 @@ func (s *streamChannel) check(c *call) client.Check {
 }
 
 func (s *streamChannel) name(o workload.Object) client.Object {
-	id := s.traffic.AppendID(make([]byte, 0, 64), o)
-	if s.ids.Len()+len(id) > s.ids.Cap() {
-		s.ids.Reset()
-		s.ids.Grow(idChunkBytes)
-	}
-	s.ids.Write(id)
-	return client.Object{Type: s.traffic.Type(o), ID: s.ids.String()[s.ids.Len()-len(id):]}
+	return client.Object{Type: s.traffic.Type(o), ID: s.ids.add(s.traffic.AppendID(make([]byte, 0, 64), o))}
 }
 
 // Start leaves a late check to the client's own time limit, which spares a timer for each, and counts it as overdue.

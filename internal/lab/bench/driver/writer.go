@@ -198,7 +198,5 @@ func (w *writer) end(a *attempt, snapshot history.Snapshot, code codes.Code) *ac
 	entry.Revision = snapshot.Revision
 	w.record.Writes = append(w.record.Writes, entry)
 	w.meter.Answered(w.place(a), entry.Done, 1, 0)
-	done := &ack{Snapshot: snapshot, at: entry.Done, probe: a.Probe}
-	w.acks.add(done)
-	return done
+	return w.acks.add(snapshot, entry.Done, a.Probe)
 }

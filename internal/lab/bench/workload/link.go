@@ -67,6 +67,12 @@ type list struct {
 // crossable is how many of a list's first positions may cross; every division has more candidates.
 const crossable = 32
 
+// leavesEmpty makes only the first draw of World.list, which for most links says that the list is empty.
+func (l *link) leavesEmpty(o Object) bool { return !new(l.draws(o)).chance(l.size.chance) }
+
+// draws returns the random numbers behind an object's list.
+func (l *link) draws(o Object) random { return random(mix(uint64(o)) ^ l.salt) }
+
 func (w *World) list(o Object, l *link) list {
 	own := pool{division: o.division(), n: l.to.in(o.division())}
 	s := list{link: l, pool: own}
@@ -76,13 +82,13 @@ func (w *World) list(o Object, l *link) list {
 	if s.pool.n == 0 {
 		return s
 	}
-	r := random(mix(uint64(o)) ^ l.salt)
+	r := l.draws(o)
 	if r.chance(l.size.chance) {
 		tail := l.size.tail * (1/math.Sqrt(1-r.unit()) - 1)
 		s.count = min(s.pool.n, l.size.least+int(l.size.ofPool*float64(s.pool.n))+int(tail))
 	}
 	if l.like != nil {
-		r = random(mix(uint64(o)) ^ l.like.salt)
+		r = l.like.draws(o)
 	}
 	r = ^r
 	u := r.unit()

@@ -66,7 +66,7 @@ func (w *World) step(r *random, o Object, want mask) (Object, mask, bool) {
 	walks := w.kinds[o.kind()].walks
 	for range min(tries, tries*len(walks)) {
 		l := walks[r.below(len(walks))]
-		if l.grants&want == 0 {
+		if l.grants&want == 0 || l.leavesEmpty(o) {
 			continue
 		}
 		if s := w.list(o, l); s.count > 0 {
