@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"time"
 
 	"google.golang.org/grpc"
@@ -67,12 +68,11 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 
 // messageOf makes a new message, because gRPC's interceptors and statistics may keep it.
 func (l *link) messageOf(queries []byte, now time.Time) *wrapperspb.BytesValue {
-	const clockBytes = 10
-	message := make([]byte, 0, clockBytes+len(queries))
+	var clock []byte
 	if l.level2 {
-		message = checkstream.AppendClock(message, l.clockAt(now))
+		clock = checkstream.AppendClock(nil, l.clockAt(now))
 	}
-	return wrapperspb.Bytes(append(message, queries...))
+	return wrapperspb.Bytes(bytes.Join([][]byte{clock, queries}, nil)) // Unlike make, Join does not clear the memory first.
 }
 
 // takeUnsent returns the batches to send, in exchange for the last ones, and a time after all their checks began.
@@ -160,17 +160,5 @@ func (l *link) take(message checkstream.NodeMessage) error {
 	if message.Directory != nil {
 		return l.node.router.learn(l, message.Directory)
 	}
-	return checkstream.ReadReplies(message.Replies, func(reply *checkstream.Reply) {
-		l.mu.Lock()
-		k := l.pending.answered(reply.ID)
-		l.mu.Unlock()
-		if k == nil {
-			return
-		}
-		l.held.Add(-1)
-		if reply.Outcome != checkstream.Failed {
-			l.node.noteAnswer(k, now)
-		}
-		l.node.router.settle(k, l.node, reply)
-	})
+	return l.takeReplies(message.Replies, now)
 }

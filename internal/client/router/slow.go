@@ -7,28 +7,41 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
-// noteAnswer times a check that a node has answered, and compares the nodes if that is due.
-func (n *node) noteAnswer(k *Check, now time.Time) {
-	if k.Query.FullyConsistent {
-		return // It takes as long as the log does.
+// noteAnswers times the checks that a node has answered, and compares the nodes if that is due.
+func (n *node) noteAnswers(answers []answer, now time.Time) {
+	example, timely := n.timeAnswers(answers, now)
+	if example == nil {
+		return
 	}
-	timely := n.noteWait(now.Sub(k.sent))
 	r := n.router
 	last := r.comparedAt.Load()
 	if now.Sub(*last) >= speedPeriod && r.comparedAt.CompareAndSwap(last, new(now)) {
 		for _, slow := range r.findSlowNodes() {
 			if timely {
-				slow.audition(k.Query, now)
+				slow.audition(example.Query, now)
 			}
 		}
 	}
 }
 
-// noteWait counts a wait for the node, and reports whether that was within its limit.
-func (n *node) noteWait(took time.Duration) bool {
+// timeAnswers counts the waits for some answers. It returns the last check that it counted, or nil, and whether
+// its wait was within the node's limit. A fully consistent check is left out, since it takes as long as the log does.
+func (n *node) timeAnswers(answers []answer, now time.Time) (last *Check, timely bool) {
 	n.speedMu.Lock()
 	defer n.speedMu.Unlock()
-	return n.speed.period.add(took, n.speed.limit)
+	for i := range answers {
+		if a := &answers[i]; a.check != nil && a.reply.Outcome != checkstream.Failed && !a.check.Query.FullyConsistent {
+			last, timely = a.check, n.speed.period.add(now.Sub(a.check.sent), n.speed.limit)
+		}
+	}
+	return last, timely
+}
+
+// noteWait counts a wait for the node that no answer has ended.
+func (n *node) noteWait(took time.Duration) {
+	n.speedMu.Lock()
+	defer n.speedMu.Unlock()
+	n.speed.period.add(took, n.speed.limit)
 }
 
 // findSlowNodes ends a period for the nodes at home. Those elsewhere are slower only because they are far.

@@ -12,6 +12,9 @@ func One[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Pointer(p)) }
 // Two prefetches the starts of two values, for the price of one call.
 func Two[T, U any](p *T, q *U) { lines(unsafe.Pointer(p), unsafe.Pointer(q)) }
 
+// Whole prefetches all of a value.
+func Whole[T any](p *T) { span(unsafe.Pointer(p), int(unsafe.Sizeof(*p))) }
+
 // Slice prefetches the first elements of a slice, up to so many bytes.
 func Slice[T any](s []T, maxBytes int) {
 	span(unsafe.Pointer(unsafe.SliceData(s)), min(len(s)*int(unsafe.Sizeof(*new(T))), maxBytes))
