@@ -8,7 +8,8 @@
 # With no argument it only loads the data, which WORK keeps. Set SCENARIOS empty for plain traffic,
 # and PEMBA_ROUTING_KEY empty for a client that has to learn owners from the nodes' hints.
 # PROFILE lists any of node, voter, local (the links) and bench. The TOP lines of their CPU profiles are printed, with all
-# processes of a kind added up, and PPROF holds flags such as -cum. The last run's profiles stay in WORK/profiles.
+# processes of a kind added up, and PPROF holds flags such as -cum. The last run's profiles stay in WORK/profiles,
+# its report in WORK/report.json, and every run's in WORK/reports.json.
 # REGIONS, CELLS, TUPLES, CAP, MEMORY, THREADS and the cores are as in cluster.sh.
 set -euo pipefail
 here=$(dirname "$0")
@@ -27,6 +28,7 @@ if [[ -n ${PROFILE:-} ]]; then
 	export PEMBA_PROFILES=$WORK/profiles
 	rm -rf "$PEMBA_PROFILES"
 	mkdir -p "$PEMBA_PROFILES"
+	go tool -n pprof >/dev/null # Go builds the tool on first use, which must not be during a run.
 fi
 
 # profile COMMAND prints the share of its processes' time that each function took by itself, and with what it calls.
@@ -45,7 +47,7 @@ done
 		echo "$line"
 		continue
 	fi
-	echo "$line" >"$WORK/report.json"
+	tee -a "$WORK/reports.json" <<<"$line" >"$WORK/report.json"
 	for command in ${PROFILE:+${PROFILE//,/ }}; do profile "$command" || echo "no profile"; done
 	jq -r -f "$here/peak.jq" "$WORK/report.json"
 done
