@@ -37,6 +37,7 @@ const (
 	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.
 	//   - the demotion of a silent voter, in the log's lists of members.
 	//   - segments without lists, in copies of slots.
+	//   - reads of the relationships of many subjects at once, which covers need.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.
 	//   - subproblems and their results, and requests for many lists at once, from which nodes make their halos.

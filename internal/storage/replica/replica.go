@@ -105,6 +105,7 @@ func Open(config Config) (*Replica, error) {
 	}
 	mesh.Handle(config.Endpoint, echoMethod, serveEcho)
 	mesh.Handle(config.Endpoint, scanMethod, r.serveScan)
+	mesh.Handle(config.Endpoint, linksMethod, r.serveLinks)
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, sizesMethod, r.sizesLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.serveImported)

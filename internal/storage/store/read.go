@@ -170,6 +170,18 @@ func scanStart(cluster *ident.Cluster, f tuple.Filter) []byte {
 // after the given position, until visit returns false. Expired ones are included. A position is valid
 // only during its visit, and only with the same filter; an empty one is the start.
 func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(row.Position, tuple.Tuple) bool) error {
+	var t tuple.Tuple
+	return s.examine(ctx, f, slots, at, after, func(c *cursor, e *row.Edge) bool {
+		if !mayMatch(e, &f) {
+			return true
+		}
+		e.Overwrite(&t)
+		return !f.Matches(t.Key) || visit(c.position, t)
+	})
+}
+
+// examine visits every row in the range that holds what a filter selects, until visit returns false.
+func (s *Store) examine(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(*cursor, *row.Edge) bool) error {
 	start := scanStart(&s.head.Load().Cluster, f)
 	from := start
 	if len(after) > 0 && bytes.Compare(after, start) >= 0 {
@@ -185,17 +197,12 @@ func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, a
 		return err
 	}
 	var e row.Edge
-	var t tuple.Tuple
 	c.seek(from)
 	for examined := 1; ctx.Err() == nil && c.next() && !c.stop(e.Decode(c.position, c.value)); examined++ {
 		if examined%rowsPerPace == 0 {
 			step()
 		}
-		if !mayMatch(&e, &f) {
-			continue
-		}
-		e.Overwrite(&t)
-		if f.Matches(t.Key) && !visit(c.position, t) {
+		if !visit(c, &e) {
 			break
 		}
 	}
