@@ -59,20 +59,20 @@ func (b *bounds) findSufficient() {
 }
 
 // decide returns the truth of the permission for the subject that is in exactly the given leaves.
-func (b *bounds) decide(hits []leafHit) truth {
+func (b *bounds) decide(hits []leafHit) Truth {
 	named := slices.ContainsFunc(hits, func(l leafHit) bool { return b.gates[l.gate].role&hinders != 0 })
 	if !named && slices.ContainsFunc(hits, func(l leafHit) bool { return !l.conditional && b.suffices[l.gate] }) {
-		return isTrue
+		return True
 	}
 	b.subject++
 	b.spread(mayExclude, hits)
 	switch {
 	case b.spread(surely, hits):
-		return isTrue
+		return True
 	case b.spread(possibly, hits):
-		return isUnknown
+		return Unknown
 	}
-	return isFalse
+	return False
 }
 
 // spread marks the gates that hold in a pass, and reports whether the permission does. It goes in depth, and stops there.

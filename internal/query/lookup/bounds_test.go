@@ -22,7 +22,7 @@ func TestAMemberThatNoBanNamesIsNotFollowedThroughEachLevel(t *testing.T) {
 	}
 	b := newBounds(circuit)
 	for _, l := range leaves {
-		if got := b.decide([]leafHit{{gate: l.gate}}); got != isTrue || slices.Max(b.marks[surely]) != 0 {
+		if got := b.decide([]leafHit{{gate: l.gate}}); got != True || slices.Max(b.marks[surely]) != 0 {
 			t.Fatalf("%v gave %v, and was followed up: %v", l.filter, got, slices.Max(b.marks[surely]) != 0)
 		}
 	}

@@ -79,7 +79,7 @@ func (p *plan) add(m schema.Member) (inputs []schema.Member) {
 		return inputs
 	}
 	narrowest := func(e *schema.Expr) int {
-		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !p.public(m.Type, arg) }))
+		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !isPublic(p.schema, p.order, m.Type, arg) }))
 	}
 	operands(relation.Expr, wholeAnswer, narrowest, func(e *schema.Expr, r role) {
 		switch e.Op {
@@ -108,25 +108,29 @@ func appendNew(rules []rule, r rule) []rule {
 	return append(rules, r)
 }
 
-// public reports whether an expression names a relation that allows a wildcard, or follows an arrow to nothing
+// Public reports whether an expression names a relation that allows a wildcard, or follows an arrow to nothing
 // but wildcards. It then probably holds for far more resources than the rest of an intersection does.
-func (p *plan) public(typeName string, e *schema.Expr) (found bool) {
+func Public(s *schema.Schema, typeName string, e *schema.Expr) bool {
+	return isPublic(s, byLevel, typeName, e)
+}
+
+func isPublic(s *schema.Schema, o order, typeName string, e *schema.Expr) (found bool) {
 	e.Walk(func(e *schema.Expr) {
 		switch {
 		case e.Op == schema.OpRef:
-			allowed := p.schema.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
+			allowed := s.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
 			found = found || slices.ContainsFunc(allowed, func(a schema.Allowed) bool { return a.Wildcard })
-		case e.Op == schema.OpArrow && p.order >= pruned:
-			found = found || !slices.ContainsFunc(p.schema.Targets(typeName, e), p.namesSubjects)
+		case e.Op == schema.OpArrow && o >= pruned:
+			found = found || !slices.ContainsFunc(s.Targets(typeName, e), func(m schema.Member) bool { return namesSubjects(s, m) })
 		}
 	})
 	return found
 }
 
 // namesSubjects reports whether a relation behind m can name a subject.
-func (p *plan) namesSubjects(m schema.Member) bool {
-	return slices.ContainsFunc(p.schema.Sources(m), func(source schema.Member) bool {
-		return slices.ContainsFunc(p.schema.Member(source).Allowed, func(a schema.Allowed) bool { return !a.Wildcard && a.Relation == "" })
+func namesSubjects(s *schema.Schema, m schema.Member) bool {
+	return slices.ContainsFunc(s.Sources(m), func(source schema.Member) bool {
+		return slices.ContainsFunc(s.Member(source).Allowed, func(a schema.Allowed) bool { return !a.Wildcard && a.Relation == "" })
 	})
 }
 

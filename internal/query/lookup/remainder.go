@@ -111,37 +111,43 @@ func (n *narrowing) narrow(e *schema.Expr) *schema.Expr {
 	return rest
 }
 
-// truth is an answer that may be unknown. A union takes the greatest of its operands', and an intersection the least.
-type truth int8
+// Truth is an answer that may be unknown. A union takes the greatest of its operands', and an intersection the least.
+type Truth int8
 
+// The three truths.
 const (
-	isFalse truth = iota - 1
-	isUnknown
-	isTrue
+	False Truth = iota - 1
+	Unknown
+	True
 )
 
+// Combine returns the truth of a union, an intersection or an exclusion of two operands.
+func (t Truth) Combine(op schema.Op, next Truth) Truth {
+	switch op {
+	case schema.OpUnion:
+		return max(t, next)
+	case schema.OpIntersect:
+		return min(t, next)
+	default:
+		return min(t, -next)
+	}
+}
+
 // evaluate returns an expression's truth, given those of the remainder's operands.
-func (r *remainder) evaluate(e *schema.Expr, operands []truth) truth {
+func (r *remainder) evaluate(e *schema.Expr, operands []Truth) Truth {
 	switch {
 	case e == anyone:
-		return isTrue
+		return True
 	case e == unasked || e.Op == schema.OpSelf || e.Op == schema.OpArrowAll:
-		return isUnknown
+		return Unknown
 	case e.Op == schema.OpNil:
-		return isFalse
+		return False
 	case e.Op == schema.OpRef || e.Op == schema.OpArrow:
 		return operands[slices.Index(r.operands, e)]
 	}
 	t := r.evaluate(e.Args[0], operands)
 	for _, arg := range e.Args[1:] {
-		switch next := r.evaluate(arg, operands); e.Op {
-		case schema.OpUnion:
-			t = max(t, next)
-		case schema.OpIntersect:
-			t = min(t, next)
-		default:
-			t = min(t, -next)
-		}
+		t = t.Combine(e.Op, r.evaluate(arg, operands))
 	}
 	return t
 }
@@ -158,11 +164,11 @@ func (a *ascent) answer(ctx context.Context, c *call, at *replica.Snapshot, ques
 	var unknown []int
 	for i, q := range questions {
 		switch truths[i] {
-		case isTrue:
+		case True:
 			outcomes[i].Answer = check.Yes
-		case isFalse:
+		case False:
 			outcomes[i].Answer = check.No
-		case isUnknown:
+		case Unknown:
 			requests, unknown = append(requests, a.request(c, at, q.set)), append(unknown, i)
 		}
 	}
@@ -177,7 +183,7 @@ func (a *ascent) answer(ctx context.Context, c *call, at *replica.Snapshot, ques
 }
 
 // checkRemainders returns the truth of each question's remainder, with one round of reads and one of checks.
-func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []question) ([]truth, error) {
+func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []question) ([]Truth, error) {
 	var u unions
 	// operands has, for each question, where its operands' truths begin.
 	operands := make([]int, len(questions))
@@ -192,7 +198,7 @@ func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []quest
 	if err := u.resolve(ctx, c, a); err != nil {
 		return nil, err
 	}
-	truths := make([]truth, len(questions))
+	truths := make([]Truth, len(questions))
 	for i, q := range questions {
 		if r := a.plan.remainderOf(q); r != nil {
 			truths[i] = r.evaluate(r.expr, u.truths[operands[i]:])
@@ -203,7 +209,7 @@ func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []quest
 
 // unions finds the truths of operands. Each is the union of some usersets: of one, or of those that an arrow leads to.
 type unions struct {
-	truths []truth
+	truths []Truth
 	terms  []term
 	// arrows are the lists that lead to more terms, for the operands in arrowOf.
 	arrows  []*list
@@ -213,15 +219,15 @@ type unions struct {
 type term struct {
 	operand int
 	set     tuple.Subject
-	// atMost is isUnknown behind a condition.
-	atMost truth
+	// atMost is Unknown behind a condition.
+	atMost Truth
 }
 
 func (u *unions) add(s *schema.Schema, object tuple.Object, e *schema.Expr) {
 	operand := len(u.truths)
-	u.truths = append(u.truths, isFalse)
+	u.truths = append(u.truths, False)
 	if e.Op == schema.OpRef {
-		u.terms = append(u.terms, term{operand, tuple.Subject{Object: object, Relation: e.Name}, isTrue})
+		u.terms = append(u.terms, term{operand, tuple.Subject{Object: object, Relation: e.Name}, True})
 		return
 	}
 	for _, l := range arrowLists(s, object, e) {
@@ -235,12 +241,12 @@ func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
 	}
 	for i, l := range u.arrows {
 		if l.more != "" {
-			u.truths[u.arrowOf[i]] = isUnknown
+			u.truths[u.arrowOf[i]] = Unknown
 		}
 		for _, r := range l.rows {
-			t := term{u.arrowOf[i], tuple.Subject{Object: l.far(r), Relation: l.leads}, isTrue}
+			t := term{u.arrowOf[i], tuple.Subject{Object: l.far(r), Relation: l.leads}, True}
 			if r.condition != "" {
-				t.atMost = isUnknown
+				t.atMost = Unknown
 			}
 			u.terms = append(u.terms, t)
 		}
@@ -260,7 +266,7 @@ func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
 		return err
 	}
 	for _, t := range u.terms {
-		found, err := truthOf(outcomes[requestOf[t.set]])
+		found, err := TruthOf(outcomes[requestOf[t.set]])
 		if err != nil {
 			return err
 		}
@@ -269,16 +275,16 @@ func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
 	return nil
 }
 
-// truthOf takes a failure that any node would meet for unknown, since the whole check may not depend on it.
-func truthOf(o check.Outcome) (truth, error) {
+// TruthOf takes a failure that any node would meet for unknown, since the whole check may not depend on it.
+func TruthOf(o check.Outcome) (Truth, error) {
 	switch code := status.Code(o.Err); {
 	case code == codes.InvalidArgument || code == codes.FailedPrecondition:
 	case o.Err != nil:
-		return isUnknown, o.Err
+		return Unknown, o.Err
 	case o.Answer == check.Yes:
-		return isTrue, nil
+		return True, nil
 	case o.Answer == check.No:
-		return isFalse, nil
+		return False, nil
 	}
-	return isUnknown, nil
+	return Unknown, nil
 }

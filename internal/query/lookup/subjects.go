@@ -195,16 +195,16 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 			item.result = new(check.Result)
 			s.answers[string(seen.class)] = item.result
 			s.classBytes += seenBytes + len(seen.class)
-			found := isUnknown
+			found := Unknown
 			if !m.singly {
 				found = s.bounds.decide(seen.leaves)
 			}
 			switch found {
-			case isTrue:
+			case True:
 				item.result.Answer = check.Yes
-			case isFalse:
+			case False:
 				item.result.Answer = check.No
-			case isUnknown:
+			case Unknown:
 				requests, unchecked = append(requests, s.request(item.id)), append(unchecked, item.result)
 			}
 		}

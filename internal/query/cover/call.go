@@ -1,0 +1,136 @@
+package cover
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/lookup"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// ticksPerStep is how many small pieces of work, such as a search of a set, lie between two calls of the governor.
+	ticksPerStep = 256
+	// maxNesting bounds the walks that wait for each other, as when a ban is itself a permission with bans.
+	maxNesting  = 8
+	checkChunk  = 1024
+	stringBytes = 16
+)
+
+// call is the making of one cover. One goroutine at a time uses it.
+type call struct {
+	*Engine
+	Query
+	at *replica.Snapshot
+
+	// sets holds the operands that have been listed, and walking those that are being listed.
+	sets    map[operand]*set
+	walking []operand
+	// doubts counts the objects whose answers have depended on an operand, and tried is the largest allowance that was too small for it.
+	doubts, tried map[operand]int
+	relations     map[tuple.Filter]*relation
+	// lastCondition is kept with its truth, since relationships in a row often have the same.
+	lastCondition tuple.Payload
+	lastTruth     lookup.Truth
+
+	memory    budget.Part
+	heldBytes int
+	step      func()
+	ticks     int
+}
+
+// tick gives way to checks now and then.
+func (c *call) tick() {
+	if c.ticks++; c.ticks%ticksPerStep == 0 {
+		c.step()
+	}
+}
+
+// charge adds to the memory that the cover holds until its call ends. It also fails if that has ended.
+func (c *call) charge(ctx context.Context, sizeBytes int) error {
+	c.step()
+	if c.heldBytes += sizeBytes; c.heldBytes > c.sizes.memoryBytes {
+		return fault.New(codes.ResourceExhausted, "",
+			"the cover passes through more objects than fit in %d MiB; name more relations in `through`, or ask for a narrower permission", c.sizes.memoryBytes>>20)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return c.memory.Resize(ctx, budget.Excess(c.heldBytes))
+}
+
+// tryList is list for an operand that the cover can do without. It returns nil if that is too wide, or depends on itself.
+func (c *call) tryList(ctx context.Context, o operand, allowance int) (*set, error) {
+	if allowance < 2*c.tried[o] || len(c.walking) == maxNesting || slices.Contains(c.walking, o) {
+		return c.sets[o], nil
+	}
+	found, err := c.list(ctx, o, allowance)
+	if errors.Is(err, errTooWide) {
+		c.tried[o], err = allowance, nil
+	}
+	return found, err
+}
+
+// listForDoubts lists an operand on which so many more objects depend, if that costs less than checking them would.
+// A subject's bans are few, and settle any number of folders. The grants that have some role may be millions.
+func (c *call) listForDoubts(ctx context.Context, o operand, count int) (*set, error) {
+	if c.doubts[o] += count; c.doubts[o] < c.sizes.fewDoubts {
+		return c.sets[o], nil
+	}
+	return c.tryList(ctx, o, c.doubts[o]*c.sizes.linksPerCheck)
+}
+
+// settle replaces each unknown truth by that of a check. One that is conditional or undefined stays unknown.
+func (c *call) settle(ctx context.Context, m schema.Member, ids []string, truths []lookup.Truth) error {
+	var unknown []int
+	for i, truth := range truths {
+		if truth == lookup.Unknown {
+			unknown = append(unknown, i)
+		}
+	}
+	for some := range slices.Chunk(unknown, checkChunk) {
+		c.step()
+		requests := make([]check.Request, len(some))
+		for j, i := range some {
+			requests[j] = check.Request{Resource: tuple.Object{Type: m.Type, ID: ids[i]}, Permission: m.Name, Subject: c.Subject, Context: c.Context, Client: c.Client}
+		}
+		outcomes, err := c.checker.CheckAll(ctx, c.at, requests)
+		for j := 0; err == nil && j < len(outcomes); j++ {
+			truths[some[j]], err = lookup.TruthOf(outcomes[j])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// condition returns Unknown for a condition that fails or lacks context.
+func (c *call) condition(ctx context.Context, p *tuple.Payload) lookup.Truth {
+	if p.Caveat == c.lastCondition.Caveat && p.Context == c.lastCondition.Context {
+		return c.lastTruth
+	}
+	pause := func() error {
+		c.step()
+		return ctx.Err()
+	}
+	c.step()
+	c.lastCondition = *p
+	switch outcome, err := c.at.Schema.Caveat(p.Caveat).Compiled.EvalPausing(pause, p.Context, c.Context); {
+	case err != nil || len(outcome.Missing) > 0:
+		c.lastTruth = lookup.Unknown
+	case outcome.Holds:
+		c.lastTruth = lookup.True
+	default:
+		c.lastTruth = lookup.False
+	}
+	return c.lastTruth
+}

@@ -1,0 +1,95 @@
+// Package cover describes the resources on which a subject has a permission, in terms that an application's own
+// database can evaluate: those whose parent is one of these, and these ids, except those ids.
+//
+// The permission is a formula over leaves, such as viewer, parent->view and banned (formula.go). A walk lists the objects on
+// which one leaf holds (walk.go). For a leaf that goes through one of the application's relations, it stops at the parents.
+// Resources then fall into two classes (draft.go):
+//
+//   - Those on which a listed leaf holds, by a direct share or a ban, are decided one by one.
+//   - All others are decided by their parents, and are never read.
+//
+// Invariant: a cover holds every resource whose check allows, or is conditional. An exact one holds only those that are
+// allowed. Whatever is not known is Unknown, which widens the cover and makes it inexact.
+package cover
+
+import (
+	"context"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/query/lookup"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Graph reads relationships. *replica.Replica implements it.
+type Graph interface {
+	LinksTo(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, subjectIDs []string, visit replica.LinkVisitor) error
+	LinksIn(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, slots ident.SlotSet, visit replica.LinkVisitor) error
+}
+
+// Engine makes covers. It is safe for concurrent use, and keeps nothing between calls.
+type Engine struct {
+	graph   Graph
+	checker lookup.Checker
+	busy    func() bool
+	sizes   sizes
+}
+
+// sizes are the engine's tuning, which tests shrink.
+type sizes struct {
+	memoryBytes int
+	// maxBans is how many relationships are followed to list the resources that one leaf excludes.
+	maxBans int
+	// Under fewDoubts objects are checked without trying to list what they depend on. A check costs about as much as linksPerCheck links.
+	fewDoubts, linksPerCheck int
+	// Under fewSeeks subjects are sought without a thought of sweeping. Each makes it worth sweeping rowsPerSeek more rows,
+	// up to maxSweptRows. That is about twice what a seek costs, since a wide walk usually goes on.
+	fewSeeks, rowsPerSeek, maxSweptRows int
+}
+
+// New returns an engine. busy reports whether the node has checks to leave its cores to.
+func New(graph Graph, checker lookup.Checker, busy func() bool) *Engine {
+	return &Engine{graph: graph, checker: checker, busy: busy, sizes: sizes{
+		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 128, maxSweptRows: 8 << 20,
+	}}
+}
+
+// Query asks for a cover.
+type Query struct {
+	lookup.ResourcesQuery
+	// Through names the relations of the type that the application has a copy of.
+	Through []string
+	// Client is as in check.Request.
+	Client string
+}
+
+// Cover holds each resource that matches one of Through or is in IDs, unless it is in ExceptIDs.
+type Cover struct {
+	Exact          bool
+	Through        []Through
+	IDs, ExceptIDs []string
+}
+
+// Through matches each resource whose relation names one of some objects.
+type Through struct {
+	Relation, ObjectType string
+	IDs                  []string
+}
+
+// Cover returns the cover at a snapshot, under whose schema the query must be valid. The cluster must have reached format.Level4.
+// The cover's memory stays charged to the context's grant.
+func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cover, error) {
+	c := &call{
+		Engine: e, Query: q, at: at, memory: budget.Part{Grant: budget.FromContext(ctx)}, step: pace.Pacer(ctx),
+		sets: map[operand]*set{}, doubts: map[operand]int{}, tried: map[operand]int{}, relations: map[tuple.Filter]*relation{},
+	}
+	d := newDraft(c)
+	for _, step := range []func(context.Context) error{d.listGrants, d.listOthers, d.chooseParents, d.decideNamed} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return &d.cover, nil
+}

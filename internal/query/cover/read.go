@@ -1,0 +1,200 @@
+package cover
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+const (
+	// maxWorkers read at once on a node that is not busy.
+	maxWorkers = 4
+	// subjectsPerRead bounds one request to the holders.
+	subjectsPerRead = 256
+	// sampleSlots are read to estimate the size of a table. Objects are spread evenly over the slots.
+	sampleSlots = 16
+	// linkBytes estimates a link's memory without its strings.
+	linkBytes = 64
+)
+
+var errTooLarge = errors.New("the table is not worth sweeping")
+
+// relation is what a cover knows of the relationships that match one filter, such as those between folders and their parents.
+//
+// They are first sought by subject. That takes a block from the disk for each folder, even for one without subfolders, and
+// costs as much as passing over dozens of rows. So once a walk is wide enough, the cover sweeps the resources' whole table
+// instead, and goes on in memory.
+type relation struct {
+	// sought counts the subjects that have been asked for.
+	sought int
+	// tableRows estimates what a sweep would examine. It is zero until that matters.
+	tableRows int
+
+	swept     bool
+	links     []*replica.Link
+	bySubject chains
+}
+
+// read visits the relationships that match a filter and name one of the subjects, one at a time.
+func (c *call) read(ctx context.Context, filter tuple.Filter, subjects []string, visit func(*replica.Link) error) error {
+	if len(subjects) == 0 {
+		return nil
+	}
+	r := c.relations[filter]
+	if r == nil {
+		r = new(relation)
+		c.relations[filter] = r
+	}
+	r.sought += len(subjects)
+	if err := c.sweepIfCheaper(ctx, filter, r); err != nil {
+		return err
+	}
+	if !r.swept {
+		return c.seek(ctx, filter, subjects, visit)
+	}
+	for _, id := range subjects {
+		c.tick()
+		for i := r.bySubject.first(hashOf(id)); i >= 0; i = r.bySubject.next(i) {
+			if c.tick(); r.links[i].SubjectID != id {
+				continue
+			}
+			if err := visit(r.links[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *call) seek(ctx context.Context, filter tuple.Filter, subjects []string, visit func(*replica.Link) error) error {
+	shares := slices.Collect(slices.Chunk(subjects, subjectsPerRead))
+	read := func(ctx context.Context, share int, take replica.LinkVisitor) error {
+		return c.graph.LinksTo(ctx, c.at, filter, shares[share], take)
+	}
+	return c.readShares(ctx, len(shares), read, func(links []replica.Link, _ int) error {
+		for i := range links {
+			if err := visit(&links[i]); err != nil {
+				return err
+			}
+		}
+		return c.charge(ctx, sizeOf(links))
+	})
+}
+
+func (c *call) sweepIfCheaper(ctx context.Context, filter tuple.Filter, r *relation) (err error) {
+	holdsCovered := filter.ResourceType == c.Type && filter.SubjectType != c.Type
+	if r.swept || r.sought < c.sizes.fewSeeks || holdsCovered {
+		return nil
+	}
+	if r.tableRows == 0 {
+		r.tableRows, err = c.estimateRows(ctx, filter)
+	}
+	if worthRows := r.sought * c.sizes.rowsPerSeek; err == nil && r.tableRows <= worthRows {
+		err = c.sweep(ctx, filter, r, 2*worthRows)
+	}
+	if errors.Is(err, errTooLarge) {
+		r.tableRows, err = math.MaxInt, nil
+	}
+	return err
+}
+
+// sweepBytes is the memory that a sweep may take. It only saves time, so it leaves most for what the cover needs.
+func (c *call) sweepBytes() int { return c.sizes.memoryBytes/4 - c.heldBytes }
+
+func (c *call) estimateRows(ctx context.Context, filter tuple.Filter) (int, error) {
+	rows := 1
+	err := c.graph.LinksIn(ctx, c.at, filter, slotRange(0, sampleSlots), func(_ []replica.Link, examined int) error {
+		if rows += examined * ident.Slots / sampleSlots; rows > c.sizes.maxSweptRows {
+			return errTooLarge
+		}
+		return nil
+	})
+	return rows, err
+}
+
+// sweep reads all of a relation. It gives up after so many rows, since a sample can miss a few huge objects.
+func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxRows int) error {
+	var pages [][]replica.Link
+	rows, count, sizeBytes, shares := 0, 0, 0, c.workers()
+	read := func(ctx context.Context, share int, take replica.LinkVisitor) error {
+		return c.graph.LinksIn(ctx, c.at, filter, slotRange(ident.Slots*share/shares, ident.Slots*(share+1)/shares), take)
+	}
+	err := c.readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
+		pages = append(pages, links)
+		rows, count, sizeBytes = rows+examined, count+len(links), sizeBytes+sizeOf(links)
+		if rows > maxRows || sizeBytes > c.sweepBytes() || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
+			return errTooLarge
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.swept, r.links = true, make([]*replica.Link, 0, count)
+	r.bySubject.grow(count)
+	for _, page := range pages {
+		for i := range page {
+			c.tick()
+			r.links = append(r.links, &page[i])
+			r.bySubject.add(hashOf(page[i].SubjectID))
+		}
+	}
+	return c.charge(ctx, sizeBytes)
+}
+
+func (c *call) workers() int {
+	if c.busy() {
+		return 1
+	}
+	return maxWorkers
+}
+
+// readShares makes so many reads, several at once if the node has cores to spare. It takes one page at a time.
+func (c *call) readShares(ctx context.Context, shares int, read func(context.Context, int, replica.LinkVisitor) error, take replica.LinkVisitor) (err error) {
+	if shares == 1 || c.workers() == 1 {
+		for share := 0; share < shares && err == nil; share++ {
+			err = read(ctx, share, take)
+		}
+		return err
+	}
+	turn := make(chan struct{}, 1) // Its holder may sleep, which under a mutex would stop a simulated clock.
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(maxWorkers)
+	for share := range shares {
+		readers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return read(ctx, share, func(links []replica.Link, examined int) error {
+				turn <- struct{}{}
+				defer func() { <-turn }()
+				return take(links, examined)
+			})
+		})
+	}
+	return readers.Wait()
+}
+
+func slotRange(from, to int) (slots ident.SlotSet) {
+	for slot := from; slot < to; slot++ {
+		slots.Add(ident.Slot(slot))
+	}
+	return slots
+}
+
+func sizeOf(links []replica.Link) (sizeBytes int) {
+	for i := range links {
+		sizeBytes += linkBytes + len(links[i].ResourceID) + len(links[i].SubjectID)
+		if condition := links[i].Condition; condition != nil {
+			sizeBytes += linkBytes + len(condition.Caveat) + len(condition.Context)
+		}
+	}
+	return sizeBytes
+}
