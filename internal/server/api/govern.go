@@ -8,12 +8,15 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
 // classOf returns the governor's class for the calls of a method that are not answered inline.
 func classOf(method string) pace.Class {
-	if method == v1.PermissionsService_CheckBulkPermissions_FullMethodName || method == v1.ExperimentalService_BulkCheckPermission_FullMethodName {
+	switch method {
+	case v1.PermissionsService_CheckBulkPermissions_FullMethodName, v1.ExperimentalService_BulkCheckPermission_FullMethodName,
+		listing.ListService_Filter_FullMethodName:
 		return pace.LongChecks
 	}
 	switch kind, _ := Classify(method); kind {

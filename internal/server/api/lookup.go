@@ -7,10 +7,8 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -21,8 +19,7 @@ import (
 
 // LookupResources streams the resources on which a subject has a permission, each once and with a cursor.
 func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.ServerStreamingServer[v1.LookupResourcesResponse]) error {
-	q := lookup.ResourcesQuery{Type: req.GetResourceObjectType(), Permission: req.GetPermission(), Subject: wire.SubjectOf(req.GetSubject())}
-	err := invalid(cmp.Or(tuple.ValidateType("resource type", q.Type), tuple.ValidateRelation("permission", q.Permission), q.Subject.Validate()))
+	q, err := resourcesQueryOf(req)
 	if err != nil {
 		return err
 	}
@@ -32,15 +29,8 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 		return err
 	}
 	defer v.close()
-	if err := reachOf(stream.Context(), v.Schema).CheckSubject(q.Subject.Type, q.Subject.Relation); err != nil {
+	if err := checkResourcesQuery(stream.Context(), v.Schema, q); err != nil {
 		return err
-	}
-	if err := v.Schema.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation); err != nil {
-		return err
-	}
-	if q.Subject.ID == tuple.Wildcard {
-		return fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED", "the subject of a lookup cannot be a wildcard; name one subject").
-			With("field", "subject.object_id")
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
 	if v.resumes != 0 {

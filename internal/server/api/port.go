@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -43,7 +44,7 @@ func Classify(method string) (kind budget.Kind, public bool) {
 	}
 	switch method {
 	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
-		v1.ExperimentalService_BulkCheckPermission_FullMethodName, checkstream.Method:
+		v1.ExperimentalService_BulkCheckPermission_FullMethodName, checkstream.Method, listing.ListService_Filter_FullMethodName:
 		return budget.Checks, false
 	case v1.PermissionsService_WriteRelationships_FullMethodName, v1.PermissionsService_DeleteRelationships_FullMethodName,
 		v1.SchemaService_WriteSchema_FullMethodName:
@@ -52,7 +53,7 @@ func Classify(method string) (kind budget.Kind, public bool) {
 		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
 		return budget.Imports, false
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
-		v1.PermissionsService_ExpandPermissionTree_FullMethodName:
+		v1.PermissionsService_ExpandPermissionTree_FullMethodName, listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:
 		return budget.Lookups, false
 	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
 		return budget.Exports, false

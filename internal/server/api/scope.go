@@ -32,7 +32,7 @@ func permit(key *auth.Key, method string, request any) error {
 		return requireTypes(key, r.GetItems(), resourceType)
 	case *v1.BulkCheckPermissionRequest:
 		return requireTypes(key, r.GetItems(), resourceType) //nolint:staticcheck // The deprecated call is still served.
-	case *v1.LookupResourcesRequest:
+	case resourcesMessage:
 		return key.RequireType(r.GetResourceObjectType())
 	case *v1.ReadRelationshipsRequest:
 		return key.RequireType(r.GetRelationshipFilter().GetResourceType())

@@ -30,7 +30,9 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -76,11 +78,13 @@ type Server struct {
 	v1.UnimplementedPermissionsServiceServer
 	v1.UnimplementedSchemaServiceServer
 	v1.UnimplementedWatchServiceServer
+	listing.UnimplementedListServiceServer
 
 	Config
 	writer    *write.Writer
 	trail     *audit.Trail
 	lookups   *lookup.Engine
+	covers    *cover.Engine
 	helpers   helpers
 	slow      slowLog
 	turns     schemaTurns
@@ -104,6 +108,7 @@ func New(cfg Config) *Server {
 	s.stretches = newStretches(cfg.Budget.Open("all watchers", budget.Watches))
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
+	s.covers = cover.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
@@ -124,6 +129,7 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterSchemaServiceServer(guarded, s)
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
+	listing.RegisterListServiceServer(guarded, s)
 	reflection.Register(guarded)
 	describeOwnServices()
 	for _, service := range ownServices() {

@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
@@ -68,9 +69,10 @@ func Needs(method string) Calls {
 	case checkstream.Method:
 		return 0 // The Go client finds its nodes through it, whatever else it calls. Each check on it needs Check.
 	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
-		v1.ExperimentalService_BulkCheckPermission_FullMethodName:
+		v1.ExperimentalService_BulkCheckPermission_FullMethodName, listing.ListService_Filter_FullMethodName:
 		return Check
-	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName:
+	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
+		listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:
 		return Lookup
 	case v1.PermissionsService_ReadRelationships_FullMethodName, v1.PermissionsService_ExpandPermissionTree_FullMethodName,
 		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName:

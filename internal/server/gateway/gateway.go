@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
 const healthPath = "/healthz"
@@ -57,6 +58,7 @@ func New(cfg Config) http.Handler {
 	_ = v1.RegisterSchemaServiceHandlerClient(ctx, mux, v1.NewSchemaServiceClient(conn))
 	_ = v1.RegisterWatchServiceHandlerClient(ctx, mux, v1.NewWatchServiceClient(conn))
 	_ = v1.RegisterExperimentalServiceHandlerClient(ctx, mux, v1.NewExperimentalServiceClient(conn))
+	_ = listing.RegisterListServiceHandlerClient(ctx, mux, listing.NewListServiceClient(conn))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != healthPath {
@@ -119,5 +121,6 @@ func apiFiles() []protoreflect.FileDescriptor {
 	return []protoreflect.FileDescriptor{
 		v1.File_authzed_api_v1_permission_service_proto, v1.File_authzed_api_v1_schema_service_proto,
 		v1.File_authzed_api_v1_watch_service_proto, v1.File_authzed_api_v1_experimental_service_proto,
+		listing.File_pemba_v1_list_service_proto,
 	}
 }

@@ -62,7 +62,8 @@ func (m *marshaler) layoutOf(message protoreflect.MessageDescriptor) *layout {
 	}
 	l := &layout{}
 	m.layouts[message.FullName()] = l
-	plain := message.ParentFile().Package() == "authzed.api.v1" && message.Fields().Len() <= 64
+	ofAPI := slices.Contains([]protoreflect.FullName{"authzed.api.v1", "pemba.v1"}, message.ParentFile().Package())
+	plain := ofAPI && message.Fields().Len() <= 64
 	for i := 0; plain && i < message.Fields().Len(); i++ {
 		d := message.Fields().Get(i)
 		f := field{number: d.Number(), kind: d.Kind(), list: d.IsList(), key: strconv.Quote(d.JSONName()) + ":"}
