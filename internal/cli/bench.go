@@ -58,7 +58,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (er
 		return err
 	}
 	if f.sample > 0 {
-		if err := s.Load(ctx, f.scenarios, f.part.Part, f.streams); err != nil {
+		if err := s.Load(ctx, f.scenarios, f.part, f.streams); err != nil {
 			return err
 		}
 	}
@@ -89,7 +89,7 @@ func newBenchLoadCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.withSession(cmd, func(s *bench.Session) error {
-				return s.Load(cmd.Context(), f.scenarios, f.part.Part, f.streams)
+				return s.Load(cmd.Context(), f.scenarios, f.part, f.streams)
 			})
 		},
 	}

@@ -37,7 +37,7 @@ type benchFlags struct {
 	scenarios []string
 	state     string
 	streams   int
-	part      partFlag
+	part      target.Part
 
 	rate, writeRate, consistent float64
 	flood, lookupRate           float64
@@ -293,18 +293,4 @@ func (f *benchFlags) print(cmd *cobra.Command, r *report.Report) error {
 		return errors.Join(err, r.Verification.Err())
 	}
 	return err
-}
-
-// partFlag is a flag of the form 2/8.
-type partFlag struct{ target.Part }
-
-func (p *partFlag) String() string { return fmt.Sprintf("%d/%d", p.Index+1, p.Of) }
-func (p *partFlag) Type() string   { return "N/OF" }
-
-func (p *partFlag) Set(text string) error {
-	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &p.Index, &p.Of); err != nil || p.Index < 1 || p.Index > p.Of {
-		return errors.New("a part is N/OF, with N from 1 to OF")
-	}
-	p.Index--
-	return nil
 }

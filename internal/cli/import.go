@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/archive"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 func newImportCommand() *cobra.Command {
@@ -133,6 +135,7 @@ func (f *importFlags) register(cmd *cobra.Command) {
 	f.nodesFlags.register(cmd)
 	f.report = importReport
 	cmd.Flags().IntVar(&f.importer.Streams, "streams", 8, "chunks to send at once")
+	cmd.Flags().Var(&f.importer.Member, "part", "this machine's part, such as 2/8, of a load that several machines share and commit as one")
 	cmd.Flags().BoolVar(&f.importer.Resume, "resume", false, "take up an earlier run of this command, and change nothing if that has finished")
 }
 
@@ -145,6 +148,7 @@ func (f *importFlags) run(cmd *cobra.Command, rows int, do func(*archive.Importe
 		bar, start := newRowsBar(cmd.ErrOrStderr(), "importing", rows), time.Now()
 		f.importer.Nodes, f.importer.LedgerDir = nodes, notesDir()
 		f.importer.Progress = func(t archive.Totals) { _ = bar.Set(t.Rows) }
+		f.importer.Waiting = reportWaiting(cmd.ErrOrStderr(), f.importer.Member.Of)
 		f.importer.Report = func(t archive.Totals) error {
 			_ = bar.Finish()
 			_, err := io.WriteString(cmd.OutOrStdout(), f.report(t, time.Since(start).Round(100*time.Millisecond)))
@@ -165,6 +169,27 @@ func importReport(t archive.Totals, took time.Duration) string {
 		report += fmt.Sprintf("An earlier run had staged %d of them.\n", t.Resumed)
 	}
 	return report
+}
+
+// reportWaiting returns what tells the user which of a load's parts are awaited, whenever that has changed, but not too often.
+func reportWaiting(w io.Writer, parts int) func(missing []int) {
+	const leastGap, mostNamed = 10 * time.Second, 10
+	var last string
+	var lastAt time.Time
+	return func(missing []int) {
+		line := "All the parts are staged, and the cluster is sorting them."
+		if len(missing) > 0 {
+			var names []string
+			for _, index := range missing[:min(len(missing), mostNamed)] {
+				names = append(names, loading.Member{Index: index, Of: parts}.String())
+			}
+			line = fmt.Sprintf("This part is staged. Waiting for %d more, such as %s.", len(missing), strings.Join(names, ", "))
+		}
+		if line != last && time.Since(lastAt) >= leastGap {
+			last, lastAt = line, time.Now()
+			fmt.Fprintln(w, line)
+		}
+	}
 }
 
 // notesDir is where imports note their progress. A user with no home, as in the image, has only the working directory.

@@ -47,6 +47,10 @@ type Importer struct {
 	// Resume takes up an unfinished run with the same cluster and ID. With no ID, it takes up the last run with the same
 	// file names, and fails unless LedgerDir has a note of one that fits the rows.
 	Resume bool
+	// Member says which of several machines this is, if they share the load. They must all have the same ID, or backup.
+	Member loading.Member
+	// Waiting, if set, is told now and then which of those machines have yet to stage their rows.
+	Waiting func(missing []int)
 	// LedgerDir is where runs note their progress.
 	LedgerDir string
 	// Progress, if set, is given the totals so far after each chunk, one call at a time.
@@ -113,6 +117,9 @@ type run struct {
 
 // Import imports the files at one revision, or not at all.
 func (im *Importer) Import(ctx context.Context, files ...File) (Totals, error) {
+	if im.isShared() && im.ID == "" {
+		return Totals{}, errors.New("--part needs --id, with the same name on every machine")
+	}
 	r := &run{Importer: im, files: files}
 	cluster, err := r.readSchema(ctx)
 	if err != nil {
@@ -136,6 +143,11 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 	totals, err := r.load(ctx)
 	stop()
 	keeper.Wait()
+	if r.outOfRoom.Load() || errors.Is(err, loading.ErrOtherRows) { // Its parts would keep the room from smaller imports for a day.
+		parts := r.ledger.parts()
+		r.keep(ctx, loading.Keep{Abandoned: parts})
+		err = errors.Join(err, r.ledger.noteLost(parts))
+	}
 	if err == nil {
 		err = r.report(totals)
 	}
@@ -163,18 +175,13 @@ func (im *Importer) report(totals Totals) error {
 func (r *run) load(ctx context.Context) (totals Totals, _ error) {
 	for passes := 1; ; passes++ {
 		p, err := r.stageFiles(ctx)
-		if r.outOfRoom.Load() { // Its other parts would keep the room from smaller imports for a day.
-			parts := r.ledger.parts()
-			r.keep(ctx, loading.Keep{Abandoned: parts})
-			return Totals{}, errors.Join(err, r.ledger.noteLost(parts))
-		}
 		if err != nil {
 			return Totals{}, err
 		}
 		if passes == 1 {
 			totals = p.totals
 		}
-		outcome, err := r.commit(ctx, p)
+		outcome, err := r.commit(ctx, p, passes == 1 && r.rewind())
 		lost := outcome.Lost
 		if totals.Repeated = outcome.Repeated; err != nil || len(lost) == 0 {
 			return totals, err

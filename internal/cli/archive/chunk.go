@@ -6,7 +6,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	"hash/crc32"
+	"hash/maphash"
 	"iter"
+	"math/bits"
 )
 
 const (
@@ -23,6 +25,8 @@ type chunk struct {
 	number int
 	// last is set if the end of the files cut the chunk short.
 	last bool
+	// repeat is the error of a row that repeats another of the chunk, once it is settled.
+	repeat error
 }
 
 // rowSum identifies some rows in any order, and however they are cut into chunks. It is the sum of their hashes.
@@ -48,20 +52,30 @@ func (s *rowSum) add(other rowSum) {
 
 func (s *rowSum) text() string { return fmt.Sprintf("%016x", *s) }
 
-// settle keeps only the last row of each relationship, if rows may overwrite. It returns the digest that
-// identifies the chunk by its content.
+// parseSum reverses text.
+func parseSum(text string) (sum rowSum, _ error) {
+	_, err := fmt.Sscanf(text, "[%x %x %x %x]", &sum[0], &sum[1], &sum[2], &sum[3])
+	return sum, err
+}
+
+// settle keeps only the last row of each relationship if rows may overwrite, and otherwise notes the first repeat.
+// It returns the digest that identifies the chunk by its content.
 func (c *chunk) settle(overwrite bool) string {
-	if overwrite {
-		index, distinct := make(map[string]int, len(c.rows)), c.rows[:0]
-		for _, row := range c.rows {
-			if i, repeated := index[row.key()]; repeated {
-				distinct[i] = row
-			} else {
-				index[row.key()], distinct = len(distinct), append(distinct, row)
+	index, distinct := newRowIndex(len(c.rows)), c.rows[:0]
+	for _, row := range c.rows {
+		switch i := index.find(distinct, row.key()); {
+		case i == len(distinct):
+			distinct = append(distinct, row)
+		case overwrite:
+			distinct[i] = row
+		default:
+			distinct = append(distinct, row)
+			if c.repeat == nil {
+				c.repeat = row.repeats(distinct[i])
 			}
 		}
-		c.rows = distinct
 	}
+	c.rows = distinct
 	hash := sha256.New()
 	var line []byte
 	for _, r := range c.rows {
@@ -69,6 +83,30 @@ func (c *chunk) settle(overwrite bool) string {
 		hash.Write(line)
 	}
 	return hex.EncodeToString(hash.Sum(nil)[:16])
+}
+
+// rowIndex is a hash table of the places of rows, each plus one. It takes a fifth of a map's memory, and has no pointers.
+type rowIndex struct {
+	seed   maphash.Seed
+	places []uint32
+}
+
+func newRowIndex(rows int) rowIndex {
+	return rowIndex{maphash.MakeSeed(), make([]uint32, 4<<bits.Len(uint(rows)))}
+}
+
+// find returns the place of the row that has a key. If there is none, it notes and returns the place after the last.
+func (x rowIndex) find(rows []row, key string) int {
+	for hash := maphash.String(x.seed, key); ; hash++ {
+		place := &x.places[hash&uint64(len(x.places)-1)]
+		if *place == 0 {
+			*place = uint32(len(rows) + 1)
+			return len(rows)
+		}
+		if rows[*place-1].key() == key {
+			return int(*place - 1)
+		}
+	}
 }
 
 // readChunks cuts rows into chunks of about the given number of rows, until emit returns false. There is at least one.

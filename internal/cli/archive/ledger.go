@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -49,12 +50,16 @@ type ledger struct {
 	original []string
 	// staged maps the digest of each chunk to its part.
 	staged map[string]loading.ID
+	// piles has that of each part, which is zero for one that was sorted alone. pile is the last that any was added to, or a new one.
+	piles map[loading.ID]loading.ID
+	pile  loading.ID
 }
 
 // entry is a line of a ledger, in JSON. It changes what it sets.
 type entry struct {
 	Nonce   string       `json:"nonce,omitempty"`
 	Since   string       `json:"since,omitempty"`
+	Pile    loading.ID   `json:"pile,omitzero"`
 	InDoubt *bool        `json:"in_doubt,omitempty"`
 	Load    loading.ID   `json:"load,omitzero"`
 	Digest  string       `json:"digest,omitempty"`
@@ -89,7 +94,7 @@ func readLedger(file *os.File) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &ledger{file: file, stale: time.Since(info.ModTime()) > ledgerLife, staged: map[string]loading.ID{}}
+	l := &ledger{file: file, stale: time.Since(info.ModTime()) > ledgerLife, staged: map[string]loading.ID{}, piles: map[loading.ID]loading.ID{}, pile: randomID()}
 	text, err := io.ReadAll(file)
 	for line := range strings.Lines(string(text)) {
 		if e := (entry{}); json.Unmarshal([]byte(line), &e) == nil { // A crash may have cut a line short.
@@ -104,7 +109,7 @@ func (l *ledger) restart(began string) error {
 	if err := l.setDoubtAside(); err != nil {
 		return err
 	}
-	l.load, l.inDoubt, l.original, l.staged = loading.ID{}, false, nil, map[string]loading.ID{}
+	l.load, l.pile, l.inDoubt, l.original, l.staged = loading.ID{}, randomID(), false, nil, map[string]loading.ID{}
 	return errors.Join(l.file.Truncate(0), l.note(entry{Nonce: rand.Text(), Since: began}), syncDir(filepath.Dir(l.path)))
 }
 
@@ -127,7 +132,7 @@ func (l *ledger) apply(e entry) {
 	case e.InDoubt != nil:
 		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":
-		l.staged[e.Digest] = e.Part
+		l.staged[e.Digest], l.piles[e.Part], l.pile = e.Part, e.Pile, cmp.Or(e.Pile, l.pile)
 		if !e.TakenUp {
 			l.original = append(l.original, e.Digest)
 		}
@@ -149,8 +154,8 @@ func (l *ledger) note(e entry) error {
 	return l.file.Sync()
 }
 
-func (l *ledger) noteStaged(digest string, part loading.ID) error {
-	return l.note(entry{Digest: digest, Part: part, TakenUp: l.takenUp})
+func (l *ledger) noteStaged(digest string, pile, part loading.ID) error {
+	return l.note(entry{Digest: digest, Part: part, Pile: pile, TakenUp: l.takenUp})
 }
 
 func (l *ledger) noteLost(parts []loading.ID) error { return l.note(entry{Lost: parts}) }
@@ -159,11 +164,23 @@ func (l *ledger) noteDoubt(load loading.ID, inDoubt bool) error {
 	return l.note(entry{InDoubt: &inDoubt, Load: load})
 }
 
-func (l *ledger) part(digest string) (loading.ID, bool) {
+func randomID() (id loading.ID) {
+	_, _ = rand.Read(id[:]) // It never fails.
+	return id
+}
+
+func (l *ledger) lastPile() loading.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.pile
+}
+
+// part returns the one that holds a chunk, if it is in the pile.
+func (l *ledger) part(digest string, pile loading.ID) (loading.ID, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	part, staged := l.staged[digest]
-	return part, staged
+	return part, staged && l.piles[part] == pile
 }
 
 func (l *ledger) parts() []loading.ID {

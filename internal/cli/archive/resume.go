@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"strings"
@@ -35,8 +34,8 @@ func (r *run) isNamed() bool { return r.ID != "" || r.backup != "" }
 // nameLoad returns a commit that has only its names. The cluster commits a name at most once.
 func (r *run) nameLoad(ctx context.Context, p *pass) (names loading.Commit, err error) {
 	switch {
-	case r.backup != "":
-		names.Load = loading.LoadID(string(r.backup), "") // For the ledger alone: the cluster knows a restore by its backup.
+	case r.backup != "", r.isShared():
+		names.Load = r.sharedLoad() // For the ledger alone: the cluster knows a restore by its backup, and a shared load by all its rows.
 	case r.ID != "":
 		names.Load, names.RecordAs = loading.NamedLoad(r.ID, p.sum.text())
 		if r.ledger.nonce == "" {
@@ -110,10 +109,8 @@ func (r *run) checkSameRows(ctx context.Context, recorded loading.ID) error {
 // committedAt returns the token of a load's commit, if it has had one. It asks by a commit that cannot succeed,
 // since nobody has staged its part.
 func (r *run) committedAt(ctx context.Context, load loading.ID) (token string, _ error) {
-	var missing loading.ID
-	_, _ = rand.Read(missing[:]) // It never fails.
 	err := retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error {
-		outcome, err := loading.Client{Conn: node}.Commit(ctx, loading.Commit{Load: load, Parts: []loading.ID{missing}})
+		outcome, err := loading.Client{Conn: node}.Commit(ctx, loading.Commit{Load: load, Parts: []loading.ID{randomID()}})
 		token = outcome.WrittenAt
 		return err
 	})

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -22,10 +24,6 @@ import (
 )
 
 const (
-	// A message holds as many rows as a write may, and fewer if they are large.
-	messageRows  = 1000
-	messageBytes = 1 << 20
-
 	maxAttempts = 8
 	retryPause  = 500 * time.Millisecond
 )
@@ -39,7 +37,20 @@ func isPassing(err error) bool {
 func isRefusal(err error) bool {
 	return slices.Contains([]codes.Code{
 		codes.AlreadyExists, codes.InvalidArgument, codes.FailedPrecondition, codes.PermissionDenied, codes.Unauthenticated, codes.Unimplemented,
-	}, status.Code(err))
+	}, status.Code(err)) || lacksRoom(err)
+}
+
+// lacksRoom reports whether a node has refused a commit for lack of space.
+func lacksRoom(err error) bool { return infoOf(err).GetMetadata()[loading.FullNode] != "" }
+
+// infoOf returns the details of a server's error, or nil.
+func infoOf(err error) *errdetails.ErrorInfo {
+	for _, detail := range status.Convert(err).Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok {
+			return info
+		}
+	}
+	return nil
 }
 
 // retry calls one node after another, from the given one, until a failure is not a passing one.
@@ -56,12 +67,14 @@ func retry(ctx context.Context, nodes []grpc.ClientConnInterface, first int, cal
 }
 
 // stage returns the part that holds a chunk, which it sends unless an earlier run has.
-func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.ID, resumed bool, _ error) {
-	if part, staged := r.ledger.part(digest); staged {
+func (r *run) stage(ctx context.Context, pile loading.ID, c *chunk, digest string) (part loading.ID, resumed bool, _ error) {
+	if part, staged := r.ledger.part(digest, pile); staged {
 		return part, true, nil
 	}
 	err := retry(ctx, r.Nodes, c.number, func(node grpc.ClientConnInterface) (err error) {
-		part, err = loading.Client{Conn: node}.Stage(ctx, func(send func([]*v1.Relationship) error) error { return r.inMessages(c.rows, send) })
+		part, err = loading.Client{Conn: node, Pile: pile}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
+			return cmp.Or(r.eachParsed(c.rows, add), c.repeat)
+		})
 		return err
 	})
 	if status.Code(err) == codes.ResourceExhausted {
@@ -70,15 +83,17 @@ func (r *run) stage(ctx context.Context, c *chunk, digest string) (part loading.
 	if err != nil {
 		return part, false, explain(err, slices.Values(c.rows))
 	}
-	return part, false, r.ledger.noteStaged(digest, part)
+	return part, false, r.ledger.noteStaged(digest, pile, part)
 }
 
 // commit commits what a pass has staged, or returns the parts that must be staged again.
-func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ error) {
+func (r *run) commit(ctx context.Context, p *pass, resending bool) (outcome loading.Outcome, _ error) {
 	var small []byte
-	err := r.inMessages(p.small, func(relationships []*v1.Relationship) (err error) {
-		// Encoded messages add up to the message with all their items.
-		small, err = proto.MarshalOptions{}.MarshalAppend(small, &v1.ImportBulkRelationshipsRequest{Relationships: relationships})
+	err := r.eachParsed(p.small, func(t *tuple.Tuple) error {
+		relationship, err := wire.Relationship(*t)
+		if err == nil { // Encoded messages add up to the message with all their items.
+			small, err = proto.MarshalOptions{}.MarshalAppend(small, &v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{relationship}})
+		}
 		return err
 	})
 	empty := len(p.small)+len(p.parts) == 0
@@ -93,6 +108,7 @@ func (r *run) commit(ctx context.Context, p *pass) (outcome loading.Outcome, _ e
 		return outcome, err
 	}
 	request.Parts, request.Small, request.Overwrite = p.parts, small, r.Overwrite
+	request.Pile, request.Resending = p.pile, resending
 	return r.sendCommit(ctx, p, request)
 }
 
@@ -102,31 +118,46 @@ func (r *run) sendCommit(ctx context.Context, p *pass, request loading.Commit) (
 	if err := r.ledger.noteDoubt(request.Load, true); err != nil {
 		return outcome, err
 	}
-	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		if client := (loading.Client{Conn: node}); r.backup == "" {
-			outcome, err = client.Commit(ctx, request)
-		} else {
-			outcome, err = client.FinishRestore(ctx, loading.FinishRestore{Backup: r.backup, Parts: p.parts})
-		}
-		doubted = doubted || err != nil && !isRefusal(err)
-		return err
-	})
+	if r.isShared() {
+		outcome, doubted, err = r.commitTogether(ctx, p, request)
+	} else {
+		outcome, doubted, err = r.commitAlone(ctx, request)
+	}
+	if lacksRoom(err) {
+		r.outOfRoom.Store(true)
+	}
 	if outcome.WrittenAt != "" {
 		used := p.parts
 		if outcome.Repeated {
 			used = nil
 		}
 		r.keep(ctx, loading.Keep{Abandoned: r.ledger.partsBut(used)})
-		if outcome.Repeated && request.RecordAs != (loading.ID{}) {
-			err = r.checkSameRows(ctx, request.RecordAs)
-		}
-		outcome.Repeated = outcome.Repeated && !doubted // Or else the earlier call may have been this run's.
 		return outcome, err
 	}
 	if err != nil {
 		err = explain(err, r.rowsOf(p))
 	}
 	return outcome, errors.Join(err, r.ledger.noteDoubt(request.Load, doubtedBefore || doubted), r.ledger.noteLost(outcome.Lost))
+}
+
+// commitAlone sends a commit until it has an answer. It reports whether one of its calls may have taken effect unreported.
+func (r *run) commitAlone(ctx context.Context, request loading.Commit) (outcome loading.Outcome, doubted bool, err error) {
+	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
+		if client := (loading.Client{Conn: node}); r.backup == "" {
+			outcome, err = client.Commit(ctx, request)
+		} else {
+			outcome, err = client.FinishRestore(ctx, loading.FinishRestore{Backup: r.backup, Parts: request.Parts, Pile: request.Pile, Resending: request.Resending})
+		}
+		if err != nil && !isRefusal(err) {
+			doubted = true
+		}
+		return err
+	})
+	if outcome.Repeated && request.RecordAs != (loading.ID{}) {
+		err = r.checkSameRows(ctx, request.RecordAs)
+	}
+	outcome.Repeated = outcome.Repeated && !doubted // Or else the earlier call may have been this run's.
+	return outcome, doubted, err
 }
 
 // rowsOf reads the rows of a pass again, as far as that is possible.
@@ -144,27 +175,18 @@ func (r *run) rowsOf(p *pass) iter.Seq[row] {
 	}
 }
 
-// inMessages parses rows, checks them against the schema, and passes them on in groups that fit a message.
-func (r *run) inMessages(rows []row, send func([]*v1.Relationship) error) error {
-	var message []*v1.Relationship
-	sizeBytes := 0
-	for i, row := range rows {
-		relationship, err := r.parse(row)
-		if err != nil {
-			return err
-		}
-		message, sizeBytes = append(message, relationship), sizeBytes+len(row.text)
-		if len(message) == messageRows || sizeBytes >= messageBytes || i == len(rows)-1 {
-			if err := send(message); err != nil {
-				return err
-			}
-			message, sizeBytes = nil, 0
+// eachParsed parses rows, checks them against the schema, and passes them on.
+func (r *run) eachParsed(rows []row, add func(*tuple.Tuple) error) (err error) {
+	var t tuple.Tuple
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if t, err = r.parse(rows[i]); err == nil {
+			err = add(&t)
 		}
 	}
-	return nil
+	return err
 }
 
-func (r *run) parse(row row) (*v1.Relationship, error) {
+func (r *run) parse(row row) (tuple.Tuple, error) {
 	t, err := tuple.Parse(row.text)
 	if err == nil {
 		err = r.schema.CheckUpdate(tuple.Update{Tuple: t})
@@ -172,17 +194,16 @@ func (r *run) parse(row row) (*v1.Relationship, error) {
 	if err == nil && len(t.Context) > tuple.MaxContextBytes {
 		err = fmt.Errorf("the caveat's context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
 	}
-	var relationship *v1.Relationship
-	if err == nil {
-		relationship, err = wire.Relationship(t)
+	if err == nil && t.Context != "" && r.backup == "" { // A restore may bring any nesting that was once stored.
+		var arguments *structpb.Struct
+		if arguments, err = tuple.DecodeContext(t.Context); err == nil {
+			err = wire.CheckNesting("the caveat context", arguments)
+		}
 	}
-	if err == nil && r.backup == "" { // A restore may bring any nesting that was once stored.
-		err = wire.CheckNesting("the caveat context", relationship.GetOptionalCaveat().GetContext())
+	if err = cmp.Or(err, wire.CheckExpiry(t)); err != nil {
+		return t, row.wrap(plain(err))
 	}
-	if err != nil {
-		return nil, row.wrap(plain(err))
-	}
-	return relationship, nil
+	return t, nil
 }
 
 // explain adds to a server's error the line, or the lines, that it is about.
@@ -194,12 +215,7 @@ func explain(err error, rows iter.Seq[row]) error {
 	if s.Code() == codes.Unimplemented {
 		return fmt.Errorf("the node runs an older release than this program; upgrade the cluster first (%s)", s.Message())
 	}
-	var key string
-	for _, detail := range s.Details() {
-		if info, ok := detail.(*errdetails.ErrorInfo); ok {
-			key = info.GetMetadata()["relationship"]
-		}
-	}
+	key := infoOf(err).GetMetadata()["relationship"]
 	if key == "" {
 		return plain(err)
 	}

@@ -131,7 +131,7 @@ func (s *Session) load(ctx context.Context, l target.Load) error {
 		_ = bar.Set64(min(sent.Add(int64(tuples)), bar.GetMax64()-1))
 	}
 	began := time.Now()
-	err := s.Target.Import(ctx, l)
+	err := s.Target.LoadAtOnce(ctx, l)
 	_ = bar.Finish()
 	if errors.Is(err, target.ErrLoadedBefore) {
 		s.state.Loading = false

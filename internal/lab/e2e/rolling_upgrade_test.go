@@ -84,6 +84,8 @@ type loadedUpgrade struct {
 	rows []string
 	// steady is odd while every process is up. A call that begins and ends in one such time may not be refused.
 	steady atomic.Int64
+	// mixed is set while a cluster that keeps the old format is exercised. It may then refuse large imports, and nothing else.
+	mixed atomic.Bool
 }
 
 func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
@@ -169,6 +171,9 @@ func (u *loadedUpgrade) interceptStream(
 
 // judge fails the test if a call that began when steady had the given value should not have been refused.
 func (u *loadedUpgrade) judge(began int64, conn *grpc.ClientConn, method string, err error) error {
+	if u.mixed.Load() && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName {
+		return err
+	}
 	if refused(err) && began%2 == 1 && u.steady.Load() == began {
 		u.owner.Errorf("with every process up, %s refused %s: %v", conn.Target(), method, err)
 	}
@@ -181,8 +186,10 @@ func (u *loadedUpgrade) steadily(do func()) {
 	do()
 }
 
-// exercise shows that a mixed cluster does all its work, and keeps the old format.
+// exercise shows that a mixed cluster does all its work but large imports, and keeps the old format.
 func (u *loadedUpgrade) exercise() {
+	u.mixed.Store(true)
+	defer u.mixed.Store(false)
 	u.steadily(u.useEveryNode)
 	if r := u.status(); r.Format != lastRelease.format || !strings.Contains(r.Upgrade, fmt.Sprint("keeps format ", lastRelease.format)) {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)

@@ -147,6 +147,9 @@ func (m *moving) keepLoading(ctx context.Context, client loading.Client) {
 		}
 		commit := loading.Commit{Overwrite: true}
 		binary.BigEndian.PutUint64(commit.Load[:], uint64(n))
+		if m.piles {
+			client.Pile, commit.Pile = commit.Load, commit.Load
+		}
 		part, err := client.Stage(ctx, func(send func([]*v1.Relationship) error) error { return send(rows) })
 		if err != nil {
 			continue

@@ -63,6 +63,8 @@ type world struct {
 	began  time.Time
 	// alwaysAsks makes checks copy no lists, some owners trail the log, and one more client check every document.
 	alwaysAsks bool
+	// piles makes each load add its parts to a pile, where they would be sorted alone.
+	piles bool
 	// storage is nil unless the run is aimed at the stores.
 	storage *storage
 	// mesh is nil unless the run is aimed at the skeleton.

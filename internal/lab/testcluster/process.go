@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"net"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -171,12 +173,14 @@ func (p *Process) CutPower(unsynced vfs.CrashCloneCfg) *vfs.MemFS {
 }
 
 // Stagings counts the files of a running node that are no layer of its store: shares, finished or not, and any that have leaked.
+// It counts each pile too.
 func (p *Process) Stagings() int {
 	files, err := storefault.Segments(p.Disk, Dir)
-	if err != nil {
+	piles, listErr := p.Disk.List(p.Disk.PathJoin(Dir, "store", "piles"))
+	if err := errors.Join(err, disk.IgnoreNotExist(listErr)); err != nil {
 		p.cluster.t.Fatal(err)
 	}
-	return len(files) - p.Node.Replica.Store().Layers().Len()
+	return len(piles) + len(files) - p.Node.Replica.Store().Layers().Len()
 }
 
 // CopyDisk returns what would be on the process's disk after a crash now.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -27,6 +28,8 @@ type fanOut struct {
 	// index is that of the last frame, and cuts are made from it. Relays all take every slot, so one cut serves them.
 	index store.SlotRuns
 	cuts  map[ident.SlotSet]*cut
+	// heard counts the times that a branch has said that it is working.
+	heard atomic.Uint64
 }
 
 type cut struct {
@@ -41,8 +44,11 @@ type branch struct {
 	// The stream is closed when ctx ends.
 	ctx    context.Context
 	giveUp context.CancelCauseFunc
+	// stall gives the branch up, unless its present step ends first.
+	stall *time.Timer
 	// heldUp is how long it has kept the others waiting.
-	heldUp  time.Duration
+	heldUp time.Duration
+	// receipt has a nil Staged until it has arrived.
 	receipt receipt
 	err     error
 }
@@ -54,18 +60,10 @@ func (f *fanOut) open(ctx context.Context, endpoint *mesh.Endpoint, orders []ord
 		if f.cuts[slots] == nil {
 			f.cuts[slots] = new(cut)
 		}
-		b := &branch{order: o, cut: f.cuts[slots]}
-		b.ctx, b.giveUp = context.WithCancelCause(ctx)
-		f.branches = append(f.branches, b)
+		b := newBranch(ctx, o)
+		b.cut, f.branches = f.cuts[slots], append(f.branches, b)
 	}
-	f.step(func(b *branch) (err error) {
-		first := b.order.Targets[0]
-		if b.stream, err = endpoint.OpenStream(b.ctx, mesh.Named(first.Name, first.Addr), stageService); err != nil {
-			return err
-		}
-		context.AfterFunc(b.ctx, b.stream.Close)
-		return b.stream.SendValue(b.order)
-	})
+	f.step(func(b *branch) error { return b.open(endpoint, stageService, b.order) })
 }
 
 // send fails only for a malformed frame.
@@ -86,7 +84,7 @@ func (f *fanOut) send(frame []byte) (err error) {
 
 // finish waits until each branch has its receipt or its error.
 func (f *fanOut) finish() []*branch {
-	f.step(func(b *branch) error { return b.stream.RecvValue(&b.receipt) })
+	f.step(func(b *branch) error { return b.awaitReceipt(func() { f.heard.Add(1) }) })
 	return f.branches
 }
 
@@ -139,8 +137,43 @@ func (f *fanOut) awaitStraggler(stragglers []*branch, done <-chan *branch) *bran
 	return next
 }
 
+func newBranch(ctx context.Context, o order) *branch {
+	b := &branch{order: o}
+	b.ctx, b.giveUp = context.WithCancelCause(ctx)
+	return b
+}
+
+// open sends a request to the branch's first target.
+func (b *branch) open(endpoint *mesh.Endpoint, service string, request any) (err error) {
+	first := b.order.Targets[0]
+	if b.stream, err = endpoint.OpenStream(b.ctx, mesh.Named(first.Name, first.Addr), service); err != nil {
+		return err
+	}
+	context.AfterFunc(b.ctx, b.stream.Close)
+	return b.stream.SendValue(request)
+}
+
+// awaitReceipt is a step that lasts for as long as the target says that it is working.
+func (b *branch) awaitReceipt(working func()) error {
+	for {
+		var r receipt
+		switch err := b.stream.RecvValue(&r); {
+		case err != nil:
+			return err
+		case r.Failure != "":
+			return errors.New(r.Failure)
+		case !r.Working:
+			b.receipt.add(r)
+			return nil
+		}
+		b.stall.Reset(b.order.patience())
+		working()
+	}
+}
+
 func (b *branch) step(do func(*branch) error) {
-	defer time.AfterFunc(b.order.patience(), func() { b.giveUp(errStalled) }).Stop()
+	b.stall = time.AfterFunc(b.order.patience(), func() { b.giveUp(errStalled) })
+	defer b.stall.Stop()
 	if b.err = do(b); b.err != nil && b.ctx.Err() != nil {
 		b.err = context.Cause(b.ctx)
 	}

@@ -16,22 +16,6 @@ import (
 
 var errVoided = errors.New("the schema changed, or another import was committed")
 
-// form is a row without its ids, its context and the time of its expiry. A schema admits all rows of a form or none,
-// as long as their caveat keeps its parameters.
-type form tuple.Tuple
-
-func formOf(t *tuple.Tuple) form {
-	f := form(*t)
-	f.Resource.ID, f.Context = "", ""
-	if f.Subject.ID != tuple.Wildcard {
-		f.Subject.ID = ""
-	}
-	if f.Expires != 0 {
-		f.Expires = 1
-	}
-	return f
-}
-
 // checkRecords carries the validation past some records, at a cost that does not grow with the load. If it began
 // again at each schema or import, a steady series of them would outrun a long load for ever.
 func (a *validator) checkRecords(ctx context.Context, records []change.Record) error {
@@ -111,12 +95,7 @@ func (a *validator) checkWritten(k tuple.Key) error {
 	if !a.relations[schema.Member{Type: k.Resource.Type, Name: k.Relation}] {
 		return nil
 	}
-	slot := a.Replica.Cluster().Of(k.Resource).Slot()
-	i := slices.IndexFunc(a.shards, func(s *shard) bool { return s.slots.Has(slot) })
-	if i < 0 {
-		return nil
-	}
-	found, err := a.shards[i].index.has(store.ScanPosition(a.Replica.Cluster(), tuple.Filter{}, k))
+	found, err := a.isRow(k)
 	if found {
 		return refusalError{write.AlreadyExists(k)}
 	}

@@ -20,16 +20,25 @@ const (
 	keepMethod  = "bulk.keep"
 	keepTimeout = 10 * time.Second
 
-	// partLife is how long a part lasts after it was staged or kept, in log time. Keeping it adds renewalStep
-	// more, so that its manifest is rewritten no oftener than that.
-	partLife    = 24 * time.Hour
-	renewalStep = time.Hour
+	// partLife is how long a part lasts after it was staged or kept, in log time. That of a stream has streamLife,
+	// since nobody can resume it.
+	partLife   = 24 * time.Hour
+	streamLife = 20 * time.Minute
 )
+
+// expiry returns when a part that is staged or kept now expires. It adds some to its life, so that its manifest is seldom rewritten.
+func expiry(now tuple.Time, life time.Duration) tuple.Time {
+	return after(now, life+min(life/2, time.Hour))
+}
 
 // keeping tells a node which parts are wanted at a revision, and which are not.
 type keeping struct {
 	At               tuple.Revision
 	Parts, Abandoned []store.ImportID
+	// Pile names the one that the parts are in. It is zero for shares.
+	Pile store.ImportID `cbor:",omitzero"`
+	// Life is zero from the fourth release, which means partLife.
+	Life time.Duration
 	// Renewal is set if no commit will count on the reply.
 	Renewal bool
 }
@@ -53,45 +62,16 @@ func (im *Importer) Keep(ctx context.Context, parts, abandoned []store.ImportID)
 		return err
 	}
 	routes := im.Replica.Routes()
-	answered := newHolding(routes)
-	im.keepEverywhere(ctx, routes, keeping{At: snap.Revision, Parts: parts, Abandoned: abandoned, Renewal: true}, func(name string, _ inventory) bool {
-		answered.holders[name] = routes.Placement.Slots(name)
-		return answered.checkDurable() == nil
-	})
+	im.keepEverywhere(ctx, routes, keeping{At: snap.Revision, Parts: parts, Abandoned: abandoned, Life: partLife, Renewal: true}, majority[inventory](routes))
 	return nil
 }
 
-// keepEverywhere passes each node's reply to take. Once that has had enough, the rest are awaited only briefly.
-// Their calls go on, so that a slow node still renews and removes its parts.
+// keepEverywhere passes each node's reply to take. A slow node still renews and removes its parts after that has had enough.
 func (im *Importer) keepEverywhere(ctx context.Context, routes *replica.Routes, k keeping, take func(name string, reply inventory) (enough bool)) {
-	type result struct {
-		name  string
-		reply inventory
-		err   error
-	}
-	members := slices.DeleteFunc(slices.Clone(routes.Placement.Members()), func(m *placement.Member) bool { return m.State == placement.Failed })
-	results, began := make(chan result, len(members)), time.Now()
-	for _, m := range members {
-		go func() {
-			reply, err := im.keepAt(context.WithoutCancel(ctx), m, k)
-			results <- result{m.Name, reply, err}
-		}()
-	}
-	var overdue <-chan time.Time
-	for range members {
-		select {
-		case r := <-results:
-			if r.err != nil {
-				im.Logger.Warn("import: a node did not say which parts it holds", "node", r.name, "error", r.err)
-			} else if enough := take(r.name, r.reply); enough && overdue == nil {
-				overdue = time.After(allowance(time.Since(began), 0, true))
-			}
-		case <-overdue:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
+	askEverywhere(ctx, im.Logger, routes, question[inventory]{
+		about: "say which parts it holds", take: take,
+		ask: func(m *placement.Member) (inventory, error) { return im.keepAt(context.WithoutCancel(ctx), m, k) },
+	})
 }
 
 func (im *Importer) keepAt(ctx context.Context, m *placement.Member, k keeping) (inventory, error) {
@@ -106,11 +86,11 @@ func (im *Importer) keepAt(ctx context.Context, m *placement.Member, k keeping) 
 
 // survey renews the parts and finds who holds them all. It fails unless they are durable together: a node that
 // lacks one part cannot serve the others, or give them to anyone, until it has fetched that one.
-func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []store.ImportID) (holding, error) {
+func (im *Importer) survey(ctx context.Context, k keeping) (holding, error) {
 	routes := im.Replica.Routes()
 	held, possible := newHolding(routes), newHolding(routes)
 	lacking := map[store.ImportID]bool{}
-	im.keepEverywhere(ctx, routes, keeping{At: snap.Revision, Parts: parts}, func(name string, node inventory) bool {
+	im.keepEverywhere(ctx, routes, k, func(name string, node inventory) bool {
 		placed := routes.Placement.Slots(name)
 		held.holders[name], possible.holders[name] = node.Whole.Intersect(placed), node.Served.Intersect(placed)
 		held.partly[name] = len(node.Lacking)+len(node.Unstaged) > 0
@@ -119,11 +99,12 @@ func (im *Importer) survey(ctx context.Context, snap *replica.Snapshot, parts []
 		}
 		return held.checkDurable() == nil
 	})
+	held.lacking = slices.Collect(maps.Keys(lacking))
 	if err := possible.checkDurable(); err != nil {
 		return held, againError{err}
 	}
 	if held.checkDurable() != nil {
-		return held, &LostError{Parts: slices.Collect(maps.Keys(lacking))}
+		return held, &LostError{Parts: held.lacking}
 	}
 	return held, nil
 }
@@ -133,7 +114,7 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 	if err != nil {
 		return inventory{}, err
 	}
-	now := im.Store.Checkpoint().Time
+	now, life := im.Store.Checkpoint().Time, cmp.Or(k.Life, partLife)
 	// An abandoned part may be in a commit that is on its way. That commit has surveyed this node, so its
 	// snapshot is no later than now, and the grace outlasts it.
 	for _, id := range k.Abandoned {
@@ -142,8 +123,8 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 		}
 	}
 	renewed := func(expires tuple.Time) tuple.Time {
-		if expires < after(now, partLife) {
-			return after(now, partLife+renewalStep)
+		if expires < after(now, life) {
+			return expiry(now, life)
 		}
 		return expires
 	}
@@ -157,7 +138,7 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 	placed := routes.Placement.Slots(routes.Self.Name)
 	reply := inventory{Name: routes.Self.Name, Served: served, Whole: served}
 	for _, id := range k.Parts {
-		slots, err := im.Store.Keep(id, renewed)
+		slots, err := im.keepPart(k.Pile, id, renewed)
 		if err != nil {
 			return inventory{}, err
 		}
@@ -168,4 +149,11 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 		}
 	}
 	return reply, nil
+}
+
+func (im *Importer) keepPart(pile, id store.ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
+	if pile == (store.ImportID{}) {
+		return im.Store.Keep(id, expires)
+	}
+	return im.Store.KeepPiled(pile, id, expires)
 }

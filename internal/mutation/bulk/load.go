@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -26,6 +27,7 @@ const proposalsPerValidation = 16
 // The node that commits it keeps nothing between calls, and sends the log nothing for each row:
 //
 //  1. Survey (keep.go). Every node says for which slots it holds all the parts. Each slot needs a majority of regions.
+//     Parts that lie in a pile are then sorted (sort.go), and the survey is repeated for the share that they make.
 //  2. Validate (validation.go). For each slot, one node checks that the schema admits the rows, and that none repeats
 //     or exists. From then on it checks each write, import and schema that the log commits against them (follow.go).
 //  3. Reserve. Once the validators have caught up with the log, its leader is asked to hold back writes to the
@@ -35,8 +37,18 @@ const proposalsPerValidation = 16
 // The claims make it safe, and the reservation only lets it finish under steady writes. The record also conflicts
 // with any other import since that point, and the validators report one of the same load before it. So a second commit
 // of a load, however it races with the first, has to start again, and then finds the first in the store.
+//
+// A stream is short enough to be listed: its proposal has a fingerprint of each row, by which the log itself finds
+// the writes that race with it. So it reserves nothing, and neither holds back writes nor conflicts with other streams.
 type Load struct {
-	store.Load
+	// ID is zero for a stream and for a restore.
+	ID store.ImportID
+	// Where Parts repeat a relationship, the last one's row counts.
+	Parts []store.ImportID
+	// Pile names the one that has all the parts. If it is zero, each has been sorted alone.
+	Pile store.ImportID
+	// Resending is set if the client would rather stage a part again than have any node fetch the whole load.
+	Resending bool
 	// Named is set if the ID comes from loading.NamedLoad, so that a load of any rows under that name counts as this one.
 	Named bool
 	// Since is the revision of loading.Commit's token, or zero.
@@ -62,45 +74,50 @@ type LostError struct{ Parts []store.ImportID }
 
 func (*LostError) Error() string { return "some parts of the import must be staged again" }
 
-// Stage durably stores, as one part of a load, the relationships that next returns before io.EOF.
-func (im *Importer) Stage(ctx context.Context, next func() ([]tuple.Tuple, error)) (part store.ImportID, _ error) {
-	_, err := im.withSpool(ctx, nil, next, false, func(tx *transaction) error {
-		if err := tx.persist(ctx, func() error { return tx.restage(ctx, partLife+renewalStep) }); err != nil {
-			return err
-		}
-		part, tx.staging = tx.staging.id, nil
-		return nil
-	})
-	return part, err
-}
-
 // Commit commits a load unless that has been done, and returns a revision at which it is there.
 func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revision, repeated bool, _ error) {
-	c := committer{Importer: im, load: load, failures: map[string]int{}}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := committer{Importer: im, load: load, life: partLife, failures: map[string]int{}}
 	err := im.persist(ctx, func() (err error) {
 		revision, err = c.attempt(ctx)
 		return err
 	})
-	if err == nil {
-		return revision, c.committedAt != 0, nil
+	if err != nil {
+		// If an earlier call's commit landed meanwhile, that is why the rows exist or the parts are gone.
+		if _, lateErr := c.begin(ctx); c.committedAt == 0 {
+			return 0, false, cmp.Or(lateErr, err)
+		}
+		revision = c.committedAt
 	}
-	// If an earlier call's commit landed meanwhile, that is why the rows exist or the parts are gone.
-	if _, lateErr := c.begin(ctx); c.committedAt == 0 {
-		return 0, false, cmp.Or(lateErr, err)
+	if load.Pile != (store.ImportID{}) {
+		_ = im.Keep(ctx, nil, []store.ImportID{load.Pile}) // Or else it expires.
 	}
-	return c.committedAt, true, nil
+	return revision, c.committedAt != 0, nil
 }
 
-// committer is one call of Commit.
+// committer is one call of Commit, or the commit of one stream.
 type committer struct {
 	*Importer
 	load Load
+	// life is how long the parts are kept after each survey.
+	life time.Duration
+	// creates has the sorted fingerprints of a stream's rows, and named its idempotency key.
+	creates []uint64
+	named   change.Idempotency
+
+	// record names the shares of the present attempt.
+	record store.Load
+	// mayHaveCommitted is set once a proposal has been made that was not certainly rejected.
+	mayHaveCommitted bool
 	// committedAt is set once the load is found in the store.
 	committedAt tuple.Revision
 	// failures counts those of each validator.
 	failures map[string]int
 	ticket   ticket
 }
+
+func (c *committer) isListed() bool { return len(c.creates) > 0 }
 
 // begin returns a current snapshot, and looks for a commit of the load up to it.
 func (c *committer) begin(ctx context.Context) (*replica.Snapshot, error) {
@@ -109,8 +126,8 @@ func (c *committer) begin(ctx context.Context) (*replica.Snapshot, error) {
 		return nil, err
 	}
 	switch {
-	case c.load.Backup == "" && snap.Restoring:
-		return nil, snap.Usable()
+	case c.isListed(), c.load.Backup == "" && snap.Restoring:
+		return snap, snap.Usable()
 	case c.load.Backup == "":
 		return snap, c.lookBack(ctx, snap.Revision)
 	case snap.Lineage != c.load.Backup:
@@ -145,7 +162,15 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	if len(c.load.Parts) == 0 {
 		return writeSmall(ctx, write.New(c.Replica, onceOnly{c.Feed, c}), c.load.Small, write.Request{Metadata: c.load.ID.Metadata()}, c.load.Overwrite)
 	}
-	held, err := c.survey(ctx, snap, c.load.Parts)
+	c.record = store.Load{ID: c.load.ID, Parts: c.load.Parts}
+	if c.load.Pile != (store.ImportID{}) {
+		share, err := c.sort(ctx, snap)
+		if err != nil {
+			return 0, err
+		}
+		c.record.Parts = []store.ImportID{share}
+	}
+	held, err := c.surveyShares(ctx, snap)
 	if err != nil {
 		return 0, err
 	}
@@ -154,6 +179,9 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 		return 0, err
 	}
 	defer validators.close()
+	if c.isListed() {
+		return c.commitListed(ctx, held, snap)
+	}
 	for range proposalsPerValidation {
 		var proposal change.Proposal
 		if proposal, err = c.prepare(ctx, validators); err != nil || c.committedAt != 0 {
@@ -168,13 +196,38 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	return 0, err
 }
 
+// surveyShares surveys what the record names.
+func (c *committer) surveyShares(ctx context.Context, snap *replica.Snapshot) (holding, error) {
+	held, err := c.survey(ctx, keeping{At: snap.Revision, Parts: c.record.Parts, Life: c.life})
+	if c.load.Pile != (store.ImportID{}) && errors.As(err, new(*LostError)) { // The next attempt finds any parts that are lost.
+		return held, againError{errors.New("too few nodes have sorted their rows")}
+	}
+	return held, err
+}
+
+// commitListed proposes a stream as of the snapshot at which its validation began.
+func (c *committer) commitListed(ctx context.Context, held holding, snap *replica.Snapshot) (tuple.Revision, error) {
+	if held.routes.Revision > snap.Revision { // The log would reject it.
+		return 0, againError{errors.New("the placement changed")}
+	}
+	if err := change.Permitted(ctx); err != nil {
+		return 0, err
+	}
+	revision, err := c.commitRecord(ctx, change.Proposal{
+		Idempotency: c.named.In(snap.Format), ReadAt: snap.Revision, Creates: c.creates, Until: after(snap.Time, stagingGrace),
+		Ticket: c.ticket.next(), Body: change.Body{Kind: change.Import, Data: c.record.RecordData()},
+	})
+	c.mayHaveCommitted = !errors.As(err, new(againError))
+	return revision, err
+}
+
 // prepare returns the load's proposal, as of a revision that the validators have reached, unless it finds the load committed.
 func (c *committer) prepare(ctx context.Context, validators *validators) (p change.Proposal, _ error) {
 	snap, err := c.begin(ctx)
 	if err != nil || c.committedAt != 0 {
 		return p, err
 	}
-	held, err := c.survey(ctx, snap, c.load.Parts) // The validation may have taken hours.
+	held, err := c.surveyShares(ctx, snap) // The validation may have taken hours.
 	if err != nil {
 		return p, err
 	}
@@ -182,7 +235,7 @@ func (c *committer) prepare(ctx context.Context, validators *validators) (p chan
 	if snap, err = c.sync(ctx); err != nil {
 		return p, err
 	}
-	p = change.Proposal{ReadAt: snap.Revision, Until: keptUntil, Absent: validators.claims, Body: change.Body{Kind: change.Import, Data: c.load.RecordData()}}
+	p = change.Proposal{ReadAt: snap.Revision, Until: keptUntil, Absent: validators.claims, Body: change.Body{Kind: change.Import, Data: c.record.RecordData()}}
 	if err := validators.catchUp(ctx, p.ReadAt); err != nil {
 		return p, err
 	}

@@ -21,10 +21,12 @@ const stepPatience = 45 * time.Second
 type order struct {
 	ID      store.ImportID
 	Expires tuple.Time
+	// Pile names the one that the rows are added to. If it is zero, they are sorted alone, at once.
+	Pile    store.ImportID `cbor:",omitzero"`
 	Targets []target
 	// At is the revision through which a target must vouch for its slots.
 	At tuple.Revision
-	// SkipsStragglers lets relays give up targets that overrun their allowance. An earlier release ignores it, and waits.
+	// SkipsStragglers lets relays give up targets that overrun their allowance.
 	SkipsStragglers bool `cbor:",omitempty"`
 }
 
@@ -35,6 +37,9 @@ type target struct {
 	// Late is set if it has just failed to stage a share.
 	Late bool `cbor:",omitempty"`
 }
+
+// alone returns an order that goes no further than the target.
+func (t target) alone() order { return order{Targets: []target{t}} }
 
 // groups returns the targets, split wherever their group changes.
 func (o order) groups() (groups [][]target) {

@@ -4,12 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
-	"google.golang.org/grpc/codes"
-
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -18,28 +14,7 @@ import (
 )
 
 // A stage stream carries an order, then the store's frames of rows. The reply is a receipt.
-const stageService = "bulk.stage"
-
-// receipt maps each target that has durably staged its share to the slots that it vouches for.
-type receipt map[string]ident.SlotSet
-
-// readsLoads, after a target's name, is a further key of a receipt. It says that the target can apply the record
-// of a store.Load. Every node can, but one of the fourth release refuses an import in parts without it.
-const readsLoads = "\x00loads"
-
-// hasNoRoom, after a target's name, is the key of one that refused its share for lack of space. The import is then
-// refused: a node that misses an import must fetch it, so going on without it would fill its disk.
-const hasNoRoom = "\x00full"
-
-// checkRoom fails if any of the targets had no room.
-func (r receipt) checkRoom(targets []target) error {
-	for _, t := range targets {
-		if _, full := r[t.Name+hasNoRoom]; full {
-			return fault.New(codes.ResourceExhausted, "", "nothing was imported: node %s has no room for it, and its log says how much it lacks", t.Name)
-		}
-	}
-	return nil
-}
+const stageService = "bulk.deal"
 
 func (im *Importer) serveStage(ctx context.Context, stream *mesh.Stream) {
 	if err := im.relay(ctx, stream); err != nil && ctx.Err() == nil {
@@ -73,13 +48,18 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 		}
 		return out.index.Select(frame[:0], &self.Slots), nil
 	}
+	staging, stop := showProgress(ctx, stream, func() uint64 { return im.Store.SortSteps() + out.heard.Load() })
+	defer stop()
 	var staged receipt
-	switch err := im.Store.Stage(ctx, store.Share{ID: o.ID, Slots: self.Slots, Expires: o.Expires}, next); {
+	var repeat *store.RepeatError
+	switch err := im.store(staging, o, next); {
 	case err == nil:
-		staged = receipt{self.Name: im.vouch(ctx, o.At), self.Name + readsLoads: {}}
+		staged.Staged = map[string]ident.SlotSet{self.Name: im.vouch(ctx, o.At)}
+	case errors.As(err, &repeat):
+		staged.Repeated = &repeat.Key
 	case errors.Is(err, disk.ErrNoRoom):
 		im.Logger.Warn("import: refused", "cause", err)
-		staged = receipt{self.Name + hasNoRoom: {}}
+		staged.Full = self.Name
 		for !ended { // The sender reads the receipt only then.
 			if _, err := next(); err != nil {
 				return err
@@ -93,9 +73,19 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 			im.Logger.Warn("import: a node did not stage its share", "node", b.order.Targets[0].Name,
 				"nodes_behind_it", len(b.order.Targets)-1, "error", b.err)
 		}
-		maps.Copy(staged, b.receipt)
+		staged.add(b.receipt)
 	}
+	stop()
 	return stream.SendValue(staged)
+}
+
+// store keeps the share of an order's first target.
+func (im *Importer) store(ctx context.Context, o order, next func() ([]byte, error)) error {
+	share := store.Share{ID: o.ID, Slots: o.Targets[0].Slots, Expires: o.Expires}
+	if o.Pile == (store.ImportID{}) {
+		return im.Store.Stage(ctx, share, next)
+	}
+	return im.Store.Pile(ctx, o.Pile, share, next)
 }
 
 // vouch returns no slots if this node is too far behind the log to know which it will keep.

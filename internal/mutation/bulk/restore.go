@@ -38,8 +38,8 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 				return nil
 			}
 			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
-		case snap.Format < format.Level2:
-			return fault.Unavailable("a restore needs every voter and node to run this release; finish the upgrade first")
+		case snap.Format < format.Level4:
+			return im.checkUpgraded(snap)
 		}
 		body := change.Origin{Lineage: backup, Restoring: true}.Schema(schemaText)
 		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: body})

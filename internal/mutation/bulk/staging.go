@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,15 +13,13 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const (
-	// A staging may be proposed at snapshots up to stagingLife after it began, in log time. Nodes keep it
-	// for stagingGrace more, which is far longer than the log accepts a proposal after its snapshot.
-	stagingLife  = 20 * time.Minute
+	// stagingGrace is far longer than the log accepts a proposal after its snapshot, in log time. A share that a
+	// commit may count on lasts at least so long.
 	stagingGrace = 10 * time.Minute
 
 	// A node that misses its share serves nothing until it has fetched it, so each gets a second chance.
@@ -40,17 +37,19 @@ type holding struct {
 	holders map[string]ident.SlotSet
 	// partly names the holders that have not staged the rows of all the slots that they are to keep.
 	partly map[string]bool
+	// lacking lists, after a survey, the parts that any of those lacks.
+	lacking []store.ImportID
 }
 
 func newHolding(routes *replica.Routes) holding {
 	return holding{routes: routes, holders: map[string]ident.SlotSet{}, partly: map[string]bool{}}
 }
 
-// staging is one dealing of a stream's rows.
+// staging is one dealing of a part's rows.
 type staging struct {
 	holding
-	id       store.ImportID
-	deadline tuple.Time
+	id, pile store.ImportID
+	expires  tuple.Time
 	// at is where the log was when the staging began.
 	at tuple.Revision
 	// ordered names the nodes that may have been sent a share, whether or not they said that they have it.
@@ -63,23 +62,19 @@ type staging struct {
 	took time.Duration
 }
 
-func newStaging(routes *replica.Routes, deadline tuple.Time) *staging {
-	s := &staging{holding: newHolding(routes), deadline: deadline, ordered: map[string]bool{}}
+func newStaging(routes *replica.Routes, expires tuple.Time) *staging {
+	s := &staging{holding: newHolding(routes), expires: expires, ordered: map[string]bool{}}
 	_, _ = cryptorand.Read(s.id[:]) // It never fails.
 	return s
 }
 
-func (s *staging) isUsable(routes *replica.Routes, snap *replica.Snapshot) bool {
-	return s != nil && s.routes.Revision == routes.Revision && snap.Time <= s.deadline
-}
-
 // stage sends their shares to the nodes that lack them, and fails unless the import is then durable.
-func (tx *transaction) stage(ctx context.Context) error {
-	s := tx.staging
+func (p *part) stage(ctx context.Context) error {
+	s := p.staging
 	if s.dealt {
 		return nil
 	}
-	failures := tx.stragglers.failures(time.Now())
+	failures := p.stragglers.failures(time.Now())
 	if s.patient {
 		clear(failures)
 	}
@@ -88,17 +83,13 @@ func (tx *transaction) stage(ctx context.Context) error {
 		if len(relays) == 0 {
 			break
 		}
-		if err := tx.deal(ctx, relays, failures); err != nil {
-			var repeat *store.RepeatError
-			if errors.As(err, &repeat) {
-				return write.AlreadyExists(repeat.Key)
-			}
+		if err := p.deal(ctx, relays, failures); err != nil {
 			return err
 		}
 	}
 	for name := range s.ordered {
 		_, staged := s.holders[name]
-		tx.stragglers.note(time.Now(), name, staged)
+		p.stragglers.note(time.Now(), name, staged)
 	}
 	if err := s.checkDurable(); err != nil {
 		s.patient = true
@@ -130,7 +121,7 @@ func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []ord
 			for i, t := range targets {
 				targets[i].Late = failures[t.Name] > 0
 			}
-			orders = append(orders, order{ID: s.id, Expires: after(s.deadline, stagingGrace), Targets: targets, At: s.at, SkipsStragglers: !s.patient})
+			orders = append(orders, order{ID: s.id, Pile: s.pile, Expires: s.expires, Targets: targets, At: s.at, SkipsStragglers: !s.patient})
 		}
 	}
 	return orders
@@ -181,32 +172,32 @@ func shuffledBy[T any](items []T, rank func(T) int) []T {
 }
 
 // deal makes one pass over the spool, and notes who has staged their share and who has failed to.
-func (tx *transaction) deal(ctx context.Context, orders []order, failures map[string]int) error {
+func (p *part) deal(ctx context.Context, orders []order, failures map[string]int) error {
 	for _, o := range orders {
 		for _, t := range o.Targets {
-			tx.staging.ordered[t.Name] = true
+			p.staging.ordered[t.Name] = true
 		}
 	}
-	out := &fanOut{began: time.Now().Add(-tx.staging.took)}
-	if !tx.staging.patient {
-		out.suffice = tx.staging.durableWith
+	out := &fanOut{began: time.Now().Add(-p.staging.took)}
+	if !p.staging.patient {
+		out.suffice = p.staging.durableWith
 	}
-	out.open(ctx, tx.Endpoint, orders)
+	out.open(ctx, p.Endpoint, orders)
 	defer out.close()
-	if err := tx.spool.Send(ctx, out.send); err != nil {
+	if err := p.spool.Send(ctx, out.send); err != nil {
 		return err
 	}
 	var refusal error
 	for _, b := range out.finish() {
 		if b.err != nil {
-			tx.Logger.Warn("import: a relay failed", "node", b.order.Targets[0].Name, "error", b.err)
+			p.Logger.Warn("import: a relay failed", "node", b.order.Targets[0].Name, "error", b.err)
 			failures[b.order.Targets[0].Name]++
 			continue
 		}
-		tx.staging.note(b.order.Targets, b.receipt, failures)
-		refusal = cmp.Or(refusal, b.receipt.checkRoom(b.order.Targets))
+		p.staging.note(b.order.Targets, b.receipt, failures)
+		refusal = cmp.Or(refusal, b.receipt.refusal())
 	}
-	tx.staging.took = time.Since(out.began)
+	p.staging.took = time.Since(out.began)
 	return cmp.Or(ctx.Err(), refusal)
 }
 
@@ -215,9 +206,9 @@ func (s *staging) durableWith(branches []*branch) bool {
 	hoped := holding{routes: s.routes, holders: maps.Clone(s.holders)}
 	for _, b := range branches {
 		for _, t := range b.order.Targets {
-			if b.receipt == nil {
+			if b.receipt.Staged == nil {
 				hoped.holders[t.Name] = t.Slots
-			} else if served, staged := b.receipt[t.Name]; staged {
+			} else if served, staged := b.receipt.Staged[t.Name]; staged {
 				hoped.holders[t.Name] = served.Intersect(t.Slots)
 			}
 		}
@@ -227,7 +218,7 @@ func (s *staging) durableWith(branches []*branch) bool {
 
 func (s *staging) note(targets []target, r receipt, failures map[string]int) {
 	for _, t := range targets {
-		served, staged := r[t.Name]
+		served, staged := r.Staged[t.Name]
 		if !staged {
 			failures[t.Name]++
 			continue

@@ -15,9 +15,9 @@ const (
 )
 
 // unstage frees the disk space of a staging that will not be committed. What it misses expires.
-func (tx *transaction) unstage(ctx context.Context) {
-	s := tx.staging
-	if tx.staging = nil; s == nil {
+func (p *part) unstage(ctx context.Context) {
+	s := p.staging
+	if p.staging = nil; s == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unstageTimeout)
@@ -36,7 +36,7 @@ func (tx *transaction) unstage(ctx context.Context) {
 			orders = append(orders, o)
 		}
 	}
-	tx.unstageAt(ctx, orders)
+	p.unstageAt(ctx, orders)
 }
 
 func (im *Importer) serveUnstage(ctx context.Context, o order) (struct{}, error) {

@@ -31,13 +31,15 @@ const validationService = "bulk.audit" // Every release calls it so.
 
 // validation asks whether the rows of a load whose resources are in the slots could be committed.
 type validation struct {
-	// Load is zero for a restore, and from an earlier release. Any schema or import then voids the validation.
+	// Load is zero for a stream and for a restore. Any schema or import then voids the validation.
 	Load      store.ImportID
 	Parts     []store.ImportID
 	Slots     ident.SlotSet
 	Overwrite bool
 	// Limited holds each resource to its limit. A restore is not, since it brings what has been stored before.
 	Limited bool
+	// Listed ends the validation with its first report, since the log checks whatever comes after At.
+	Listed bool
 	// At is a revision to start from at the earliest, and SchemaRevision that of its schema.
 	At, SchemaRevision tuple.Revision
 }
@@ -59,8 +61,8 @@ type refusalError struct{ error }
 type validator struct {
 	*Importer
 	validation
-	// shards divide the slots, so that they are read in parallel.
-	shards []*shard
+	// isRow reports whether a relationship is one of the rows.
+	isRow func(tuple.Key) (bool, error)
 	// followed is the revision through which writes have been checked.
 	followed atomic.Uint64
 	advanced chan struct{}
@@ -73,12 +75,6 @@ type validator struct {
 	relations map[schema.Member]bool
 	forms     map[form]bool
 	touched   *list.Touched
-}
-
-type shard struct {
-	slots ident.SlotSet
-	// index is nil if the load overwrites.
-	index *index
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
@@ -110,18 +106,22 @@ func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
 
 // run reports until the validation fails or the context ends.
 func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send func(any) error) error {
-	closeShards, err := a.openShards()
-	defer closeShards()
-	if err != nil {
-		return err
+	if repeated := a.Store.FindRepeated(a.Parts); repeated != nil && !a.Overwrite {
+		return refusalError{write.AlreadyExists(*repeated)}
 	}
 	snap, err := a.current(ctx)
 	if err != nil {
 		return err
 	}
-	a.admitting, a.touched = snap.Schema, list.NewTouched(snap.Plan, a.Replica.Cluster())
-	if err := a.eachShard(ctx, func(ctx context.Context, s *shard) error { return a.read(ctx, s, snap) }); err != nil {
+	if a.isRow, err = a.Store.StagedSet(a.Parts, a.Slots); err != nil {
 		return err
+	}
+	a.admitting, a.touched = snap.Schema, list.NewTouched(snap.Plan, a.Replica.Cluster())
+	if err := a.eachShard(ctx, func(ctx context.Context, slots ident.SlotSet) error { return a.read(ctx, slots, snap) }); err != nil {
+		return err
+	}
+	if a.Listed {
+		return a.reportOnce(ctx, snap, send)
 	}
 	// The log is followed during the long search for existing rows, so that it need not be kept until that ends.
 	if snap, err = a.current(ctx); err != nil {
@@ -151,36 +151,26 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	return group.Wait()
 }
 
-// openShards leaves half of the node's cores to checks.
-func (a *validator) openShards() (closeAll func(), err error) {
-	closeAll = func() {
-		for _, s := range a.shards {
-			if s.index != nil {
-				if err := s.index.remove(); err != nil {
-					a.Logger.Warn("import: could not remove an index", "error", err)
-				}
-			}
-		}
+func (a *validator) reportOnce(ctx context.Context, snap *replica.Snapshot, send func(any) error) error {
+	if err := a.search(ctx, snap); err != nil {
+		return err
 	}
-	for slots := range slices.Chunk(slices.Collect(a.Slots.All()), 1+a.Slots.Len()/max(1, runtime.GOMAXPROCS(0)/2)) {
-		s := new(shard)
-		for _, slot := range slots {
-			s.slots.Add(slot)
-		}
-		if !a.Overwrite {
-			if s.index, err = newIndex(a.Store); err != nil {
-				return closeAll, err
-			}
-		}
-		a.shards = append(a.shards, s)
-	}
-	return closeAll, nil
+	return cmp.Or(send(report{Touched: a.touched.Encode()}), errors.New("the validation has ended"))
 }
 
-func (a *validator) eachShard(ctx context.Context, do func(context.Context, *shard) error) error {
+// eachShard divides the slots, so that they are read in parallel. A node that answers checks leaves them half of its cores.
+func (a *validator) eachShard(ctx context.Context, do func(context.Context, ident.SlotSet) error) error {
+	workers := runtime.GOMAXPROCS(0)
+	if a.Store.Governor().Busy() {
+		workers = max(1, workers/2)
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, s := range a.shards {
-		group.Go(func() error { return do(ctx, s) })
+	for some := range slices.Chunk(slices.Collect(a.Slots.All()), 1+a.Slots.Len()/workers) {
+		var slots ident.SlotSet
+		for _, slot := range some {
+			slots.Add(slot)
+		}
+		group.Go(func() error { return do(ctx, slots) })
 	}
 	return group.Wait()
 }
@@ -191,30 +181,29 @@ func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 		return nil, err
 	}
 	snap := a.Replica.Head()
-	if a.Load == (store.ImportID{}) && snap.SchemaRevision != a.SchemaRevision {
+	if a.Load == (store.ImportID{}) && !a.Listed && snap.SchemaRevision != a.SchemaRevision {
 		return nil, errVoided
 	}
 	return snap, a.Replica.AwaitDisk(ctx, snap.Revision)
 }
 
-// read checks a shard's rows against the schema and one another, and indexes them.
-func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) error {
+// read checks a shard's rows against the schema and one another.
+func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica.Snapshot) error {
 	var previous row.Position
-	forms, touched := map[form]bool{}, list.NewTouched(snap.Plan, a.Replica.Cluster())
+	admitted, touched := newAdmission(snap.Schema), list.NewTouched(snap.Plan, a.Replica.Cluster())
 	var overwrittenAt tuple.Revision
 	if a.Overwrite {
 		overwrittenAt = snap.Revision
 		defer a.Replica.Pin(overwrittenAt)()
 	}
 	growth := a.Store.NewGrowth(snap.Plan, overwrittenAt)
-	err := a.Store.EachStaged(ctx, a.Parts, s.slots, func(position row.Position, t *tuple.Tuple) error {
-		if err := snap.Schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
+	err := a.Store.EachStaged(ctx, a.Parts, slots, func(position row.Position, t *tuple.Tuple) error {
+		if err := admitted.check(t); err != nil {
 			return refusalError{fault.From(err).With("relationship", t.Key.String())}
 		}
 		if fits, err := growth.Add(position, t); a.Limited && !fits {
 			return cmp.Or[error](err, refusalError{list.Overfull(t.Resource, a.Store.MaxObjectBytes())})
 		}
-		forms[formOf(t)] = true
 		if touched.Add(t.Key); a.Overwrite {
 			return nil
 		}
@@ -222,21 +211,21 @@ func (a *validator) read(ctx context.Context, s *shard, snap *replica.Snapshot) 
 			return refusalError{write.AlreadyExists(t.Key)}
 		}
 		previous = append(previous[:0], position...)
-		return s.index.add(position)
+		return nil
 	})
 	if err != nil {
 		return err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	maps.Copy(a.forms, forms)
+	maps.Copy(a.forms, admitted.forms)
 	if a.touched.Join(touched); a.Overwrite {
 		return nil
 	}
-	for f := range forms {
+	for f := range admitted.forms {
 		a.relations[schema.Member{Type: f.Resource.Type, Name: f.Relation}] = true
 	}
-	return s.index.flush()
+	return nil
 }
 
 // search fails if a row that may not overwrite exists at the snapshot.
@@ -245,8 +234,8 @@ func (a *validator) search(ctx context.Context, snap *replica.Snapshot) error {
 		return nil
 	}
 	defer a.Replica.Pin(snap.Revision)()
-	return a.eachShard(ctx, func(ctx context.Context, s *shard) error {
-		existing, err := a.findExisting(ctx, a.Parts, s.slots, snap.Revision, snap.Time)
+	return a.eachShard(ctx, func(ctx context.Context, slots ident.SlotSet) error {
+		existing, err := a.findExisting(ctx, a.Parts, slots, snap.Revision, snap.Time)
 		if existing != nil {
 			return refusalError{write.AlreadyExists(*existing)}
 		}
@@ -265,4 +254,14 @@ func (a *validator) awaitFollowed(ctx context.Context, asked <-chan tuple.Revisi
 		}
 	}
 	return nil
+}
+
+// findExisting is the store's FindExisting, for slots that are served throughout.
+func (im *Importer) findExisting(ctx context.Context, parts []store.ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
+	routes := im.Replica.Routes()
+	existing, err := im.Store.FindExisting(ctx, parts, slots, at, now)
+	if err == nil && (im.Replica.Routes().Reslotted(routes) || !slots.Minus(routes.Served()).Empty()) {
+		return nil, errors.New("the node's slots have changed")
+	}
+	return existing, err
 }

@@ -5,16 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
+
+// validationTimeout is how long a validator may take for each part, and to catch up.
+const validationTimeout = time.Minute
 
 // validators are the nodes that validate a load, as the node that commits it sees them. They share out the slots.
 type validators struct {
@@ -32,10 +38,10 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 		return nil, err
 	}
 	a := &validators{committer: c, nodes: nodes, streams: make([]*mesh.Stream, len(nodes))}
-	reports, err := a.ask(ctx, time.Duration(len(c.load.Parts))*verifyTimeout, func(i int) any {
+	reports, err := a.ask(ctx, time.Duration(len(c.load.Parts))*validationTimeout, func(i int) any {
 		return validation{
-			Load: c.load.identity(), Parts: c.load.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, Limited: c.load.Backup == "",
-			At: snap.Revision, SchemaRevision: snap.SchemaRevision,
+			Load: c.load.identity(), Parts: c.record.Parts, Slots: nodes[i].Slots, Overwrite: c.load.Overwrite, Limited: c.load.Backup == "",
+			At: snap.Revision, SchemaRevision: snap.SchemaRevision, Listed: c.isListed(),
 		}
 	})
 	if err != nil {
@@ -52,13 +58,13 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 			}
 		}
 	}
-	c.load.Touched = touched.Encode()
+	c.record.Touched = touched.Encode()
 	return a, nil
 }
 
 // catchUp returns once nothing up to the revision has voided the validation.
 func (a *validators) catchUp(ctx context.Context, through tuple.Revision) error {
-	_, err := a.ask(ctx, verifyTimeout, func(int) any { return through })
+	_, err := a.ask(ctx, validationTimeout, func(int) any { return through })
 	return err
 }
 
@@ -106,4 +112,25 @@ func (a *validators) close() {
 			stream.Close()
 		}
 	}
+}
+
+// verifiers gives each slot to one holder: of this region if possible, starting from any one of its cells,
+// and last of all those that have failed.
+func (s holding) verifiers(failures map[string]int) (chosen []target, _ error) {
+	near := s.routes.Region()
+	if len(near) > 0 {
+		cell := near[rand.N(len(near))].Cell
+		near = slices.Concat(near[slices.IndexFunc(near, func(m *placement.Member) bool { return m.Cell == cell }):], near)
+	}
+	members, left := slices.Concat(near, s.routes.Placement.Members()), ident.AllSlots()
+	slices.SortStableFunc(members, func(a, b *placement.Member) int { return failures[a.Name] - failures[b.Name] })
+	for _, m := range members {
+		if slots := left.Intersect(s.holders[m.Name]); !slots.Empty() {
+			chosen, left = append(chosen, target{Name: m.Name, Addr: m.Addr, Slots: slots}), left.Minus(slots)
+		}
+	}
+	if !left.Empty() {
+		return nil, againError{errors.New("no node that serves some of the slots has staged them")}
+	}
+	return chosen, nil
 }

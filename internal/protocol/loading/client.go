@@ -2,27 +2,72 @@ package loading
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const (
+	// rowsMessageBytes is about the size of a message of StageRows.
+	rowsMessageBytes = 128 << 10
+	// maxReplyBytes has room for as many parts as a Commit can list.
+	maxReplyBytes = 20 << 20
 )
 
 // Client calls the service on one node.
-type Client struct{ Conn grpc.ClientConnInterface }
+type Client struct {
+	Conn grpc.ClientConnInterface
+	// Pile, unless it is zero, is the one that parts are added to.
+	Pile ID
+}
 
 // Stage stages as one part the relationships that fill sends, unless fill fails.
 func (c Client) Stage(ctx context.Context, fill func(send func([]*v1.Relationship) error) error) (ID, error) {
+	return c.stage(ctx, StageMethod, func(send func(any) error) error {
+		return fill(func(relationships []*v1.Relationship) error {
+			return send(&v1.ImportBulkRelationshipsRequest{Relationships: relationships})
+		})
+	})
+}
+
+// StageRows stages as one part the relationships that fill adds, unless fill fails.
+func (c Client) StageRows(ctx context.Context, fill func(add func(*tuple.Tuple) error) error) (ID, error) {
+	return c.stage(ctx, StageRowsMethod, func(send func(any) error) error {
+		var message []byte
+		err := fill(func(t *tuple.Tuple) (err error) {
+			if message = tuple.AppendTuple(message, *t); len(message) >= rowsMessageBytes {
+				err = send(wrapperspb.Bytes(message))
+				message = make([]byte, 0, cap(message)) // gRPC may still refer to the last.
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return send(wrapperspb.Bytes(message))
+	})
+}
+
+func (c Client) stage(ctx context.Context, method string, fill func(send func(message any) error) error) (ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, StageMethod)
+	if c.Pile != (ID{}) {
+		ctx = metadata.AppendToOutgoingContext(ctx, PileHeader, hex.EncodeToString(c.Pile[:]))
+	}
+	stream, err := c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, method)
 	if err != nil {
 		return ID{}, err
 	}
 	ended := false
-	err = fill(func(relationships []*v1.Relationship) error {
-		err := stream.SendMsg(&v1.ImportBulkRelationshipsRequest{Relationships: relationships})
+	err = fill(func(message any) error {
+		err := stream.SendMsg(message)
 		ended = errors.Is(err, io.EOF) // The server has failed the stream, and its reply says why.
 		return err
 	})
@@ -52,6 +97,6 @@ func call[Reply any](ctx context.Context, c Client, method string, request any) 
 		if err != nil {
 			return err
 		}
-		return c.Conn.Invoke(ctx, method, message, reply)
+		return c.Conn.Invoke(ctx, method, message, reply, grpc.MaxCallRecvMsgSize(maxReplyBytes))
 	})
 }

@@ -60,6 +60,9 @@ type Inherit struct {
 type FinishRestore struct {
 	Backup token.Lineage `json:"backup"`
 	Parts  []ID          `json:"parts"`
+	// Pile and Resending are as in a Commit.
+	Pile      ID   `json:"pile,omitzero"`
+	Resending bool `json:"resending,omitempty"`
 }
 
 // Backup calls BackupMethod.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -16,6 +17,21 @@ func ObjectOf(ref *v1.ObjectReference) tuple.Object {
 // SubjectOf converts a subject without validating it.
 func SubjectOf(ref *v1.SubjectReference) tuple.Subject {
 	return tuple.Subject{Object: ObjectOf(ref.GetObject()), Relation: ref.GetOptionalRelation()}
+}
+
+// CheckExpiry refuses a relationship whose expiry no message can hold.
+func CheckExpiry(t tuple.Tuple) error {
+	if t.Expires == 0 {
+		return nil
+	}
+	return checkExpiry(t.Key, timestamppb.New(t.Expires.UTC()))
+}
+
+func checkExpiry(k tuple.Key, expires *timestamppb.Timestamp) error {
+	if err := expires.CheckValid(); err != nil {
+		return fmt.Errorf("invalid expiration of %s: %w", k, err)
+	}
+	return nil
 }
 
 // TupleOf converts a relationship and validates its syntax.
@@ -35,8 +51,8 @@ func TupleOf(r *v1.Relationship) (tuple.Tuple, error) {
 		}
 	}
 	if expires := r.GetOptionalExpiresAt(); expires != nil {
-		if err := expires.CheckValid(); err != nil {
-			return t, fmt.Errorf("invalid expiration of %s: %w", t.Key, err)
+		if err := checkExpiry(t.Key, expires); err != nil {
+			return t, err
 		}
 		t.Expires = tuple.Expiry(expires.AsTime())
 	}

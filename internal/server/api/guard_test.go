@@ -45,7 +45,7 @@ func methodNames() (names []string) {
 			names = append(names, "/"+service.ServiceName+"/"+m.StreamName)
 		}
 	}
-	return append(names, loading.StageMethod, loading.KeepMethod, loading.CommitMethod)
+	return append(names, loading.StageMethod, loading.StageRowsMethod, loading.JoinMethod, loading.KeepMethod, loading.CommitMethod)
 }
 
 // callEmpty sends an empty request to any method, and returns the code of the first response.

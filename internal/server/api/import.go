@@ -44,15 +44,21 @@ func (s *Server) batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, erro
 	received := 0
 	return func() ([]tuple.Tuple, error) {
 		var batch v1.ImportBulkRelationshipsRequest
-		switch err := stream.RecvMsg(&batch); {
-		case errors.Is(err, io.EOF):
-			return nil, cmp.Or(front.ConfirmEnd(stream.Context()), err)
-		case err != nil:
+		if err := receiveImported(stream, &batch); err != nil {
 			return nil, err
 		}
 		received += len(batch.GetRelationships())
 		return s.importedTuples(stream.Context(), &batch, received-len(batch.GetRelationships()))
 	}
+}
+
+// receiveImported reads the next message of an import. It returns io.EOF only once the client has confirmed the end.
+func receiveImported(stream grpc.ServerStream, message any) error {
+	err := stream.RecvMsg(message)
+	if errors.Is(err, io.EOF) {
+		return cmp.Or(front.ConfirmEnd(stream.Context()), err)
+	}
+	return err
 }
 
 func (s *Server) importedTuples(ctx context.Context, batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
@@ -77,16 +83,26 @@ func loadingService() *grpc.ServiceDesc {
 		HandlerType: (*any)(nil),
 		Methods: []grpc.MethodDesc{
 			loadingMethod(loading.KeepMethod, (*Server).keepParts),
+			loadingMethod(loading.JoinMethod, (*Server).joinLoad),
 			loadingMethod(loading.CommitMethod, (*Server).commitLoad),
 			loadingMethod(loading.BackupMethod, (*Server).chooseBackup),
 			loadingMethod(loading.BeginRestoreMethod, (*Server).beginRestore),
 			loadingMethod(loading.InheritMethod, (*Server).inherit),
 			loadingMethod(loading.FinishRestoreMethod, (*Server).finishRestore),
 		},
-		Streams: []grpc.StreamDesc{{
-			StreamName: path.Base(loading.StageMethod), ClientStreams: true,
-			Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).stagePart(stream) },
-		}},
+		Streams: []grpc.StreamDesc{
+			stagingStream(loading.StageMethod, (*Server).batchesOf),
+			stagingStream(loading.StageRowsMethod, (*Server).rowsOf),
+		},
+	}
+}
+
+func stagingStream(name string, readerOf func(*Server, grpc.ServerStream) func() ([]tuple.Tuple, error)) grpc.StreamDesc {
+	return grpc.StreamDesc{
+		StreamName: path.Base(name), ClientStreams: true,
+		Handler: func(impl any, stream grpc.ServerStream) error {
+			return impl.(*Server).stagePart(stream, readerOf(impl.(*Server), stream))
+		},
 	}
 }
 
@@ -107,8 +123,12 @@ func loadingMethod[Request, Reply any](name string, handle func(*Server, context
 	}
 }
 
-func (s *Server) stagePart(stream grpc.ServerStream) error {
-	part, err := s.Importer.Stage(stream.Context(), s.batchesOf(stream))
+func (s *Server) stagePart(stream grpc.ServerStream, next func() ([]tuple.Tuple, error)) error {
+	pile, err := s.pileOf(stream.Context())
+	if err != nil {
+		return err
+	}
+	part, err := s.Importer.Stage(stream.Context(), pile, next)
 	if err != nil {
 		return err
 	}
@@ -121,6 +141,31 @@ func (s *Server) stagePart(stream grpc.ServerStream) error {
 		return err
 	}
 	return stream.SendMsg(reply)
+}
+
+// pileOf returns the pile that a call's header names, or zero.
+func (s *Server) pileOf(ctx context.Context) (store.ImportID, error) {
+	header := metadata.ValueFromIncomingContext(ctx, loading.PileHeader)
+	if len(header) == 0 {
+		return store.ImportID{}, nil
+	}
+	var pile loading.ID
+	if len(header) > 1 || pile.UnmarshalText([]byte(header[0])) != nil {
+		return store.ImportID{}, invalidf("the header %s must be 32 hexadecimal digits", loading.PileHeader)
+	}
+	mask, err := s.partMaskOf(ctx)
+	return mask.pile(pile), err
+}
+
+func (s *Server) joinLoad(ctx context.Context, post loading.Post) (loading.Board, error) {
+	if post.Load == (loading.ID{}) || !post.Offer.IsValid() {
+		return loading.Board{}, invalidf("a post needs the name of its load, and an offer from one of at most %d clients", loading.MaxClients)
+	}
+	mask, err := s.partMaskOf(ctx)
+	if err != nil {
+		return loading.Board{}, err
+	}
+	return s.Importer.Join(ctx, mask.pile(post.Load), post)
 }
 
 func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
@@ -141,7 +186,7 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if _, err := callerOf(ctx).ask(&batch); err != nil {
 		return loading.Outcome{}, err
 	}
-	load := bulk.Load{Load: store.Load{ID: store.ImportID(request.Load)}, Overwrite: request.Overwrite}
+	load := bulk.Load{ID: store.ImportID(request.Load), Overwrite: request.Overwrite, Resending: request.Resending}
 	if request.RecordAs != (loading.ID{}) {
 		if request.RecordAs.AnyRun() != request.Load || rows > 0 {
 			return loading.Outcome{}, fault.New(codes.InvalidArgument, "", "only a load of parts can be recorded under another id, and its own must stand for that")
@@ -158,15 +203,15 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if load.Small, err = s.importedTuples(ctx, &batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
-	return s.commit(ctx, load, request.Parts)
+	return s.commit(ctx, load, request.Pile, request.Parts)
 }
 
-func (s *Server) commit(ctx context.Context, load bulk.Load, parts []loading.ID) (loading.Outcome, error) {
+func (s *Server) commit(ctx context.Context, load bulk.Load, pile loading.ID, parts []loading.ID) (loading.Outcome, error) {
 	mask, err := s.partMaskOf(ctx)
 	if err != nil {
 		return loading.Outcome{}, err
 	}
-	load.Parts = mask.stored(parts)
+	load.Pile, load.Parts = mask.pile(pile), mask.stored(parts)
 	rev, repeated, err := s.Importer.Commit(ctx, load)
 	if lost, ok := errors.AsType[*bulk.LostError](err); ok {
 		return loading.Outcome{Lost: mask.shown(lost.Parts...)}, nil

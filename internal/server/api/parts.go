@@ -46,6 +46,14 @@ func (m partMask) stored(parts []loading.ID) []store.ImportID {
 	return masked[store.ImportID](m, parts)
 }
 
+// pile is stored for the name of a pile, where zero means none.
+func (m partMask) pile(name loading.ID) store.ImportID {
+	if name == (loading.ID{}) {
+		return store.ImportID{}
+	}
+	return m.stored([]loading.ID{name})[0]
+}
+
 func masked[To, From ~[16]byte](mask partMask, ids []From) (converted []To) {
 	for _, id := range ids {
 		for i := range mask {

@@ -50,7 +50,8 @@ func Classify(method string) (kind budget.Kind, public bool) {
 		v1.SchemaService_WriteSchema_FullMethodName:
 		return budget.Writes, false
 	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		loading.StageMethod, loading.KeepMethod, loading.CommitMethod, loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
+		loading.StageMethod, loading.StageRowsMethod, loading.JoinMethod, loading.KeepMethod, loading.CommitMethod,
+		loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
 		return budget.Imports, false
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
 		v1.PermissionsService_ExpandPermissionTree_FullMethodName, listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:

@@ -118,5 +118,5 @@ func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestor
 		return loading.Outcome{}, invalidf("a restore needs the snapshot of its backup, and at least one part")
 	}
 	// Nothing else has been written, so no row need be looked for.
-	return s.commit(ctx, bulk.Load{Overwrite: true, Backup: request.Backup}, request.Parts)
+	return s.commit(ctx, bulk.Load{Overwrite: true, Backup: request.Backup, Resending: request.Resending}, request.Pile, request.Parts)
 }

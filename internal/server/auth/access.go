@@ -94,7 +94,7 @@ func Needs(method string) Calls {
 	case v1.PermissionsService_DeleteRelationships_FullMethodName:
 		return Delete
 	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		loading.StageMethod, loading.KeepMethod, loading.CommitMethod:
+		loading.StageMethod, loading.StageRowsMethod, loading.JoinMethod, loading.KeepMethod, loading.CommitMethod:
 		return Import
 	case v1.SchemaService_WriteSchema_FullMethodName:
 		return WriteSchema

@@ -174,11 +174,15 @@ func (n *Node) assemble(c Config) error {
 	return nil
 }
 
+// leastSortBytes sorts about 130,000 relationships at a time. A sort is brief, so its memory is beside that of the caches.
+const leastSortBytes = 16 << 20
+
 // divideMemory returns the store's sizes, and what its lists and the engine's copies share.
 func (c Config) divideMemory() (_ store.Config, listBytes int) {
 	sizes := store.Config{Limits: c.Thresholds.Limits, ColumnBlocks: c.ColumnBlocks, MergeRows: c.MergeRows}
 	sizes.CacheBytes = int(min(c.MemoryBytes/16, store.MaxCacheBytes))
 	sizes.DeltaBytes = int(c.MemoryBytes/16 + min(c.MemoryBytes/16, 128<<20))
+	sizes.SortBytes = int(max(c.MemoryBytes/16, leastSortBytes))
 	listBytes = int(c.MemoryBytes) - sizes.CacheBytes - sizes.DeltaBytes
 	sizes.ListBytes = listBytes - listBytes/8
 	return sizes, listBytes

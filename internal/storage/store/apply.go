@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
 )
 
@@ -78,6 +79,9 @@ func (s *Store) applyAndSave(records []change.Record) error {
 	})
 	if err == nil {
 		s.head.Store(&head)
+	}
+	if imported.Parts != nil {
+		pause.Wake(s.mergeWanted)
 	}
 	return cmp.Or(err, s.discard(imported.unused...))
 }

@@ -49,7 +49,7 @@ func (s *Store) Sync() (tuple.Revision, error) {
 		return 0, err
 	}
 	s.durable.Store(uint64(head.Revision))
-	return head.Revision, s.removeShares(func(share *stagedShare) bool { return head.Time > share.Expires })
+	return head.Revision, s.removeExpired(head.Time)
 }
 
 // save takes the first two steps, and lets fill add to the batch. It names no file that ends by the given offset.

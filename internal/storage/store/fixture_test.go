@@ -61,18 +61,24 @@ func (p *pipe) recv() (frame []byte, _ error) {
 }
 
 func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
+	frames, err := deal(t, s, share, tuples)
+	if err != nil {
+		return err
+	}
+	return s.Stage(t.Context(), share, frames.recv)
+}
+
+// deal returns the frames that bring a node its share of some relationships.
+func deal(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) (*pipe, error) {
 	spool := s.NewSpool(testCluster)
 	defer spool.Close()
 	spool.limit = max(len(tuples)*20, 512)
 	for i := range tuples {
 		if err := spool.Add(&tuples[i]); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	var frames pipe
 	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must.Get(IndexFrame(frame)).Select(nil, &share.Slots)) })
-	if err != nil {
-		return err
-	}
-	return s.Stage(t.Context(), share, frames.recv)
+	return &frames, err
 }

@@ -42,6 +42,8 @@ type layer struct {
 	// ID is the segment's, so that no other file is taken for it. The second release recorded none.
 	ID      uint64 `cbor:"8,keyasint,omitempty"`
 	History bool   `cbor:"9,keyasint,omitempty"`
+	// Final is set for a staged segment that was written as a base would be (promote.go).
+	Final bool `cbor:"10,keyasint,omitempty"`
 
 	segment *segment.Segment
 	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.
@@ -63,6 +65,9 @@ type boundTable struct {
 }
 
 func (l *layer) isBase() bool { return l.First == 0 }
+
+// isPart reports whether the layer is a share, which may be one of several in its import.
+func (l *layer) isPart() bool { return l.Staged && !l.isBase() }
 
 // isAmong reports whether one of the layers has the same file.
 func (l *layer) isAmong(layers []*layer) bool {

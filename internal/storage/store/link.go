@@ -57,11 +57,13 @@ func (s *Store) link(record *change.Record) error {
 		}
 		v.missedImport = v.missedImport.Union(result.missing)
 		for _, share := range parts {
-			l := *share.Layer
-			if l.Slots, l.First, l.Last, l.Part = needing.Intersect(share.Slots), record.Revision, record.Revision, order[share.ID]; l.Slots.Empty() {
-				result.unused = append(result.unused, &l)
-			} else {
-				v.all = append(v.all, l.boundTo(v.plan))
+			for _, staged := range share.layers() {
+				l := *staged
+				if l.Slots, l.First, l.Last, l.Part = needing.Intersect(l.Slots), record.Revision, record.Revision, order[share.ID]; l.Slots.Empty() {
+					result.unused = append(result.unused, &l)
+				} else {
+					v.all = append(v.all, l.boundTo(v.plan))
+				}
 			}
 		}
 	})

@@ -174,13 +174,19 @@ func (s *Store) migrateShare(dir string) error {
 			return disk.IgnoreNotExist(err)
 		}
 	}
-	return s.stage(old.Share, forMigration, func(w *segment.Writer) error {
-		return s.readTables(paths, nil, func(key, value []byte) error {
+	l, err := s.writeSegment(old.Slots, false, forMigration, func(w *segment.Writer) error {
+		w.Brief = true
+		return s.readTables(paths, func(key, value []byte) error {
 			position, _ := row.SplitVersion(key)
 			w.Add(position, value, 0)
 			return w.Err()
 		})
 	})
+	if err != nil {
+		return err
+	}
+	l.Staged = true
+	return s.addShare(old.Share, []*layer{l})
 }
 
 // versionGrouper gives an archiver rows whose versions come one by one.

@@ -58,7 +58,7 @@ func (s *Store) Lacking(slots ident.SlotSet, revisions []tuple.Revision) Gap {
 	layers := slices.DeleteFunc(slices.Clone(s.layers.Load().all), func(l *layer) bool { return l.Last < first || l.Slots.Intersect(slots).Empty() })
 	for _, l := range layers {
 		before, _ := slices.BinarySearch(gap.Revisions, l.First)
-		if gap.Revisions = gap.Revisions[:max(1, before)]; l.First <= first && !l.Staged {
+		if gap.Revisions = gap.Revisions[:max(1, before)]; l.First <= first && !l.isPart() {
 			gap.Slots = gap.Slots.Minus(l.Slots)
 		}
 	}
@@ -81,7 +81,7 @@ func (s *Store) ExportGap(ctx context.Context, gap Gap, send func(frame []byte) 
 	if err != nil {
 		return err
 	}
-	w := s.newFrameWriter(ctx, exportFrameBytes, send)
+	w := s.newFrameWriter(ctx, send)
 	var key []byte
 	pace := s.pacer(needed)
 	c.seek(rowsStart)

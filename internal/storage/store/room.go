@@ -66,17 +66,17 @@ func (s *Store) mergeBytes() int64 {
 	var all, largest int64
 	v := s.layers.Load()
 	for _, l := range v.all {
-		if all += l.segment.SizeBytes; l.isBase() {
+		if all += l.segment.SizeBytes; l.isBase() || l.Final {
 			largest = max(largest, l.segment.SizeBytes)
 		}
 	}
 	return max(2*all/shards, largest) + int64(v.rows.Size(allSlots).FileBytes+2*v.rows.UnwrittenBytes())
 }
 
-// importedBytes measures the segments of imports, staged or committed.
+// importedBytes measures the segments of imports, staged or committed, that are freed only once every shard has been merged.
 func (s *Store) importedBytes() (size int64) {
 	for _, l := range s.openLayers() {
-		if unmerged := l.Staged || !l.isBase(); unmerged && !l.History {
+		if unmerged := l.Staged || !l.isBase(); unmerged && !l.History && !l.Final {
 			size += l.segment.SizeBytes
 		}
 	}

@@ -109,6 +109,9 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 		return unneeded, err
 	}
 	v, applied := s.layers.Load(), s.Applied()
+	if v.promotable(applied) != nil {
+		return needed, s.promote()
+	}
 	backlogs := s.backlogs(v, applied, oldestTime)
 	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.governor.Busy())
 	switch {
@@ -244,10 +247,21 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	for start > 0 && start < end && v.all[start-1].First == v.all[start].First && v.all[start].First != v.all[end-1].Last {
 		start++
 	}
-	if n := end - start; n < 2 || n < idleFanIn && !busy {
+	if n := depthOf(v.all[start:end]); n < 2 || n < idleFanIn && !busy {
 		return nil
 	}
 	return v.all[start:end]
+}
+
+// depthOf returns the most of the layers that one slot has.
+func depthOf(layers []*layer) int {
+	var depths [ident.Slots]int
+	for _, l := range layers {
+		for slot := range l.Slots.All() {
+			depths[slot]++
+		}
+	}
+	return slices.Max(depths[:])
 }
 
 func (v *Layers) mergeable() ident.SlotSet { return v.whole.Minus(v.missedImport) }

@@ -3,10 +3,8 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"sync"
@@ -18,14 +16,12 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
-	"quillhouse.example/pemba/internal/storage/row"
-	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// Share is what one node holds of one part of an import.
+// Share is what one node holds of an import, or of a part of one that was sorted alone.
 //
-// It is staged as a finished segment, which no read sees. The Import record makes that a layer, which takes
-// the same moment whatever its size.
+// It is staged as finished segments, which no read sees. The Import record makes them layers, which takes
+// the same moment whatever their size.
 type Share struct {
 	ID    ImportID      `cbor:"1,keyasint"`
 	Slots ident.SlotSet `cbor:"2,keyasint"`
@@ -36,15 +32,30 @@ type Share struct {
 // stagedShare is stored under shareKey until the batch that applies its Import record.
 type stagedShare struct {
 	Share
-	Layer *layer `cbor:"4,keyasint"`
+	// Layer and More together have its slots. Where they repeat a row, the last counts.
+	Layer *layer   `cbor:"4,keyasint"`
+	More  []*layer `cbor:"5,keyasint,omitempty"`
+	// Pile names the one that it was sorted from, if any.
+	Pile ImportID `cbor:"6,keyasint,omitzero"`
+	// Repeated is a relationship that its sort met twice, if any.
+	Repeated *tuple.Key `cbor:"7,keyasint,omitempty"`
 	// uncounted is set while no commit can be counting on the share. It is not stored, so after a start any may be.
 	uncounted bool
 }
 
+func newShare(share Share, layers []*layer) *stagedShare {
+	return &stagedShare{Share: share, Layer: layers[0], More: layers[1:], uncounted: true}
+}
+
+func (s *stagedShare) layers() []*layer { return append([]*layer{s.Layer}, s.More...) }
+
 // shares are the stagings on this disk that have not been committed.
 type shares struct {
-	mu   sync.Mutex // guards the maps, and when each share expires
+	mu   sync.Mutex // guards the maps, and what is in them
 	byID map[ImportID]*stagedShare
+	// piles are by name, and piled has the parts of them all.
+	piles map[ImportID]*pile
+	piled map[ImportID]*piledPart
 	// unstaged says when each of the last few minutes' Unstage was, since it may overtake its Stage.
 	unstaged map[ImportID]time.Time
 }
@@ -53,48 +64,22 @@ var errNotStaged = errors.New("this node has no such share of the import")
 
 func shareKey(id ImportID) []byte { return append([]byte{byte(stagedShares)}, id[:]...) }
 
-// Stage durably stores the share from the frames of Spool.Send, cut to its slots by SlotRuns.
-func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.gate.leave()
+// enterForShare is enter, for a call that is to add a share or a pile.
+func (s *Store) enterForShare() error {
 	if s.layers.Load().cluster == (ident.Cluster{}) {
 		return errors.New("this node has not yet heard from the log")
 	}
 	if err := s.checkRoomForShare(); err != nil {
 		return err
 	}
-	pace := s.importPacer()
-	return s.stage(share, forImports, func(w *segment.Writer) error {
-		rows := 0
-		_, err := receive(ctx, recv, io.Discard, func(position, value []byte) error {
-			if !row.IsSound(position, value, &share.Slots) || len(value) == 0 {
-				return errBadTransfer
-			}
-			if rows++; rows%rowsPerPace == 0 {
-				s.noteImport()
-				pace()
-			}
-			w.Add(position, value, 0)
-			return w.Err()
-		})
-		return err
-	})
+	return s.enter()
 }
 
-func (s *Store) stage(share Share, purpose use, fill func(*segment.Writer) error) error {
-	l, err := s.writeSegment(share.Slots, false, purpose, func(w *segment.Writer) error {
-		w.Brief = true
-		return fill(w)
-	})
-	if err != nil {
-		return err
-	}
-	l.Staged = true
-	staged := &stagedShare{Share: share, Layer: l, uncounted: true}
+// addShare durably stores a share. It takes over the files, even if it fails.
+func (s *Store) addShare(share Share, layers []*layer) error {
+	staged := newShare(share, layers)
 	// It is staged already if a reply was lost, but perhaps not yet durably.
-	err = s.saveShare(share.ID, func(present *stagedShare) *stagedShare {
+	err := s.saveShare(share.ID, func(present *stagedShare) *stagedShare {
 		if _, givenUp := s.shares.unstaged[share.ID]; givenUp {
 			staged = nil
 		}
@@ -102,10 +87,10 @@ func (s *Store) stage(share Share, purpose use, fill func(*segment.Writer) error
 		return staged
 	})
 	if staged == nil {
-		return errors.Join(errNotStaged, s.discard(l))
+		return errors.Join(errNotStaged, s.discard(layers...))
 	}
-	if staged.Layer != l {
-		err = errors.Join(err, s.discard(l))
+	if staged.Layer != layers[0] {
+		err = errors.Join(err, s.discard(layers...))
 	}
 	return err
 }
@@ -143,23 +128,24 @@ func (s *Store) Loading() bool {
 	return last != nil && time.Since(*last) < loadGap
 }
 
-// Staged returns the number of shares that wait to be committed.
+// Staged returns the number of shares and piles that wait to be committed.
 func (s *Store) Staged() int {
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
-	return len(s.shares.byID)
+	return len(s.shares.byID) + len(s.shares.piles)
 }
 
 // unstagedMemory is longer than a share can be on its way.
 const unstagedMemory = 5 * time.Minute
 
-// Unstage removes a share of an import that will never be committed, even if it is still arriving.
+// Unstage removes a share or a piled part of an import that will never be committed, even if it is still arriving.
 func (s *Store) Unstage(id ImportID) error {
 	s.shares.mu.Lock()
 	maps.DeleteFunc(s.shares.unstaged, func(_ ImportID, at time.Time) bool { return time.Since(at) > unstagedMemory })
 	s.shares.unstaged[id] = time.Now()
 	s.shares.mu.Unlock()
-	return s.removeShares(func(share *stagedShare) bool { return share.ID == id })
+	_, err := s.unpile(id)
+	return errors.Join(err, s.removeShares(func(share *stagedShare) bool { return share.ID == id }))
 }
 
 // Keep durably replaces the time at which a share expires with what the function makes of it. It returns
@@ -168,18 +154,47 @@ func (s *Store) Keep(id ImportID, expires func(tuple.Time) tuple.Time) (ident.Sl
 	return s.keep(id, true, expires)
 }
 
-// Renew is Keep, for a caller that is not about to commit.
+// Renew is Keep or KeepPiled, for a caller that is not about to commit.
 func (s *Store) Renew(id ImportID, expires func(tuple.Time) tuple.Time) error {
 	_, err := s.keep(id, false, expires)
+	_, pileErr := s.KeepPiled(ImportID{}, id, expires)
+	return errors.Join(err, pileErr)
+}
+
+// Abandon gives up a share, a pile or a piled part, and whatever was sorted from that pile. A share is removed at once
+// if no commit can be counting on it, and otherwise expires by the given time.
+func (s *Store) Abandon(id ImportID, by tuple.Time) error {
+	name, err := s.unpile(id)
+	if err != nil || id == (ImportID{}) {
+		return err
+	}
+	if err := s.removePiles(func(p *pile) bool { return p.name == id }); err != nil {
+		return err
+	}
+	return s.abandonShares(func(share *stagedShare) bool { return share.ID == id || share.Pile == cmp.Or(name, id) }, by)
+}
+
+func (s *Store) abandonShares(selected func(*stagedShare) bool, by tuple.Time) error {
+	var counted []ImportID
+	err := s.removeShares(func(share *stagedShare) bool {
+		if selected(share) && !share.uncounted {
+			counted = append(counted, share.ID)
+		}
+		return selected(share) && share.uncounted
+	})
+	for i := 0; i < len(counted) && err == nil; i++ {
+		_, err = s.keep(counted[i], false, func(expires tuple.Time) tuple.Time { return min(expires, by) })
+	}
 	return err
 }
 
-// Abandon removes a share at once if no commit can be counting on it, and otherwise lets it expire by the given time.
-func (s *Store) Abandon(id ImportID, by tuple.Time) error {
-	if err := s.removeShares(func(share *stagedShare) bool { return share.ID == id && share.uncounted }); err != nil {
-		return err
+func (s *Store) slotsOfShare(id ImportID) ident.SlotSet {
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	if share := s.shares.byID[id]; share != nil {
+		return share.Slots
 	}
-	return s.Renew(id, func(expires tuple.Time) tuple.Time { return min(expires, by) })
+	return ident.SlotSet{}
 }
 
 func (s *Store) keep(id ImportID, counted bool, expires func(tuple.Time) tuple.Time) (slots ident.SlotSet, _ error) {
@@ -210,17 +225,22 @@ func (s *shares) take(selected func(*stagedShare) bool) (taken []*stagedShare) {
 	return taken
 }
 
+func (s *Store) removeExpired(now tuple.Time) error {
+	return errors.Join(s.removePiles(func(p *pile) bool { return now > p.expires }), s.removeShares(func(share *stagedShare) bool { return now > share.Expires }))
+}
+
 // removeShares need not sync: a share whose file is gone counts as never staged.
 func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
 	for _, share := range s.shares.take(selected) {
-		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }), s.discard(share.Layer))
+		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }), s.discard(share.layers()...))
 	}
 	return err
 }
 
-// loadShares opens the shares whose files are there.
+// loadShares opens the shares whose files are there, and the piles.
 func (s *Store) loadShares() error {
 	s.shares.byID, s.shares.unstaged = map[ImportID]*stagedShare{}, map[ImportID]time.Time{}
+	s.shares.piles, s.shares.piled = map[ImportID]*pile{}, map[ImportID]*piledPart{}
 	var stored [][]byte
 	err := s.iterate(within([]byte{byte(stagedShares)}, stagedShares.end()), func(it *pebble.Iterator) {
 		for valid := it.First(); valid; valid = it.Next() {
@@ -232,92 +252,31 @@ func (s *Store) loadShares() error {
 		if err := cbor.Unmarshal(stored[i], share); err != nil || share.Layer == nil {
 			return fmt.Errorf("%w: a staged share is malformed", disk.ErrCorrupt)
 		}
-		l, unnamed := share.Layer, share.Layer.ID == 0
-		if _, err = s.fs.Stat(s.pathOf(l)); errors.Is(err, fs.ErrNotExist) {
-			err = s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
-		} else if err = s.openSegment(l, &s.layers.Load().cluster, true, l.recognize); err == nil {
-			if s.shares.byID[share.ID] = share; unnamed {
-				err = s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(share.ID), share) })
-			}
-		}
+		err = s.openShare(share)
 	}
-	return err
-}
-
-// eachStaged visits, in order, the shares' rows that are stored by resource in the slots. Repeats come side by side.
-func (s *Store) eachStaged(ctx context.Context, ids []ImportID, slots ident.SlotSet, visit func(row.Position, []byte) error) error {
-	var layers []*layer
-	s.shares.mu.Lock()
-	for _, id := range ids {
-		if share := s.shares.byID[id]; share != nil && slots.Minus(share.Slots).Empty() {
-			layers = append(layers, share.Layer)
-		}
-	}
-	s.shares.mu.Unlock()
-	if len(layers) < len(ids) {
-		return errNotStaged
-	}
-	c, err := s.open(selection{slots: &slots, prefix: rowsStart, layers: func(*Layers) []*layer { return layers }})
 	if err != nil {
 		return err
 	}
-	c.seek(c.prefix)
-	pace := s.importPacer()
-	for n, source := 0, c.first(c.prefix); source != nil && err == nil; n, source = n+1, c.first(c.prefix) {
-		if err = visit(source.position, source.Value); n%rowsPerPace == 0 {
-			pace()
-			err = cmp.Or(err, ctx.Err())
-		}
-		source.next()
-		c.moved()
-	}
-	return cmp.Or(c.close(), err)
+	return s.loadPiles()
 }
 
-// EachStaged visits the relationships of staged shares whose resources are in the slots, in the order of
-// ScanPosition for an empty filter. So repeats come side by side. The arguments are valid only during a visit.
-func (s *Store) EachStaged(ctx context.Context, ids []ImportID, slots ident.SlotSet, visit func(row.Position, *tuple.Tuple) error) error {
-	var e row.Edge
-	var t tuple.Tuple
-	return s.eachStaged(ctx, ids, slots, func(position row.Position, value []byte) error {
-		if err := e.Decode(position, value); err != nil {
+func (s *Store) openShare(share *stagedShare) error {
+	layers, unnamed := share.layers(), share.Layer.ID == 0
+	for _, l := range layers {
+		if _, err := s.fs.Stat(s.pathOf(l)); errors.Is(err, fs.ErrNotExist) {
+			return s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
+		}
+	}
+	for i, l := range layers {
+		if err := s.openSegment(l, &s.layers.Load().cluster, true, l.recognize); err != nil {
+			for _, opened := range layers[:i] {
+				opened.segment.Release()
+			}
 			return err
 		}
-		e.Overwrite(&t)
-		return visit(position, &t)
-	})
-}
-
-// FindExisting returns a relationship of the staged shares, among those whose resource is in the slots,
-// that already exists at the revision and has not expired by the time. It returns nil if there is none.
-func (s *Store) FindExisting(ctx context.Context, ids []ImportID, slots ident.SlotSet, at tuple.Revision, now tuple.Time) (*tuple.Key, error) {
-	c, err := s.open(selection{at: at, slots: &slots, snapshot: true, probing: true})
-	if err != nil {
-		return nil, err
 	}
-	var existing *tuple.Key
-	var anchor []byte
-	errFound := errors.New("found")
-	err = s.eachStaged(ctx, ids, slots, func(position row.Position, value []byte) error {
-		// Most imports bring new resources, which the filters rule out. The rows of any other are passed once, in order.
-		if prefix := position[:row.AnchorLen(position)]; !bytes.Equal(prefix, anchor) {
-			anchor = append(anchor[:0], prefix...)
-			c.prefix = anchor
-			c.seek(position)
-		}
-		c.passTo(position)
-		if payload, found := c.payload(position); !found || payload.ExpiredAt(now) {
-			return c.err
-		}
-		t, err := row.DecodeTuple(position, value)
-		existing = &t.Key
-		return cmp.Or(err, errFound)
-	})
-	if errors.Is(err, errFound) {
-		err = nil
+	if s.shares.byID[share.ID] = share; !unnamed {
+		return nil
 	}
-	if err := cmp.Or(c.close(), err); err != nil {
-		return nil, err
-	}
-	return existing, nil
+	return s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(share.ID), share) })
 }

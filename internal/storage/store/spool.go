@@ -1,165 +1,116 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/unsorted"
 )
 
-// spoolBytes is how much of an import is sorted in memory at a time.
-const spoolBytes = 32 << 20
+const (
+	// batchBytes of rows are packed before they are put in order of slot. They fit the processor's cache, and
+	// give each of a hundred owners 10 kB at a time.
+	batchBytes = 1 << 20
+	// spoolBytes is how much of a part is kept in memory: about 700,000 relationships.
+	spoolBytes = 32 << 20
+)
 
-// Spool sorts the rows of an import in bounded memory, on the node that the client sends it to. It is
-// for one goroutine, and must be closed before its store.
-//
-// Each memory-load is written as a table, and reading merges the tables. A row's version is its number
-// in the import, so that a repeated relationship stays two rows, side by side.
+// Spool holds the packed rows of one part of an import, on the node that the client sends it to, so that they can be
+// dealt again if a node fails. It is for one goroutine, and must be closed before its store.
 type Spool struct {
-	store   *Store
-	cluster *ident.Cluster
-	tables  tableWriter
-	added   int
+	store  *Store
+	packer *unsorted.Packer
 	// limit is spoolBytes, except in tests.
 	limit int
-
-	// steps counts rows and comparisons, so that sorting gives way to checks.
-	steps int
+	added int
 	pace  func()
 
-	rows []byte
-	// byType indexes rows by the start of their keys: the side and the anchor's type.
-	byType     map[string]*[]spooledRow
-	key, value []byte
+	frames    []extent
+	heldBytes int
+	// file has the frames that were past the limit. It is nil until there is one.
+	file       vfs.File
+	removeFile func() error
+	fileBytes  int64
+	frame      []byte
 }
-
-// spooledRow keeps enough of the key at hand that most comparisons need not follow the offset.
-type spooledRow struct {
-	anchorHi uint64
-	offset   int
-}
-
-// RepeatError reports a relationship that an import holds twice.
-type RepeatError struct{ Key tuple.Key }
-
-func (e *RepeatError) Error() string { return "the import holds " + e.Key.String() + " twice" }
 
 // NewSpool returns an empty spool.
 func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
-	return &Spool{
-		store: s, cluster: cluster, limit: spoolBytes,
-		tables: tableWriter{store: s},
-		byType: map[string]*[]spooledRow{}, pace: s.importPacer(),
-	}
+	return &Spool{store: s, packer: unsorted.NewPacker(cluster), limit: spoolBytes, pace: s.importPacer()}
 }
 
-func (p *Spool) step() {
-	if p.steps++; p.steps%rowsPerPace == 0 {
+// Add adds a relationship.
+func (p *Spool) Add(t *tuple.Tuple) error {
+	if p.added++; p.added%rowsPerPace == 0 {
 		p.pace()
 	}
-}
-
-// Add adds both copies of a relationship.
-func (p *Spool) Add(t *tuple.Tuple) error {
-	if len(p.rows) >= cap(p.rows)-cap(p.rows)/32 && cap(p.rows) <= p.limit { // Doubling copies far less than append does.
-		p.rows = append(make([]byte, 0, min(max(2*cap(p.rows), 1<<20), p.limit+p.limit/16)), p.rows...)
-	}
-	for _, side := range row.Sides {
-		p.step()
-		anchor, _ := side.Ends(&t.Key)
-		id := p.cluster.Of(*anchor)
-		p.key = row.AppendVersion(row.AppendPosition(p.key[:0], side, id, &t.Key), row.MaxRevision-tuple.Revision(p.added))
-		p.value = row.AppendValue(p.value[:0], side, t)
-		index := p.byType[string(p.key[:row.TableLen(p.key)])]
-		if index == nil {
-			index = new([]spooledRow)
-			p.byType[string(p.key[:row.TableLen(p.key)])] = index
-		}
-		*index = append(*index, spooledRow{anchorHi: id.Hi, offset: len(p.rows)})
-		p.rows = appendRow(p.rows, p.key, p.value)
-	}
-	if p.added++; len(p.rows) < p.limit {
+	if p.packer.Add(t); p.packer.SizeBytes() < min(batchBytes, p.limit) {
 		return nil
 	}
-	return p.spill()
+	return p.endBatch()
 }
 
-// SizeBytes estimates the memory that the rows and their index take.
-func (p *Spool) SizeBytes() int { return cap(p.rows) + cap(p.rows)/4 }
+// SizeBytes estimates the memory that the spool takes.
+func (p *Spool) SizeBytes() int { return p.heldBytes + 4*max(cap(p.frame), p.packer.SizeBytes()) }
 
-func (p *Spool) spill() error {
-	for _, anchorType := range slices.Sorted(maps.Keys(p.byType)) {
-		index := p.byType[anchorType]
-		slices.SortFunc(*index, func(a, b spooledRow) int {
-			if p.step(); a.anchorHi != b.anchorHi {
-				return cmp.Compare(a.anchorHi, b.anchorHi)
-			}
-			keyA, _, _ := row.Cut(p.rows[a.offset:])
-			keyB, _, _ := row.Cut(p.rows[b.offset:])
-			return bytes.Compare(keyA, keyB)
-		})
-		for _, spooled := range *index {
-			p.step()
-			key, value, _, _ := cutRow(p.rows[spooled.offset:])
-			if err := p.tables.add(key, value); err != nil {
-				return err
-			}
-		}
-		*index = (*index)[:0]
+func (p *Spool) endBatch() (err error) {
+	if p.packer.SizeBytes() == 0 {
+		return nil
 	}
-	p.rows = p.rows[:0]
-	return p.tables.finish()
-}
-
-// read visits the rows in order, and gives up the memory that they were sorted in.
-func (p *Spool) read(upper []byte, visit func(row.Position, []byte) error) error {
-	if err := p.spill(); err != nil {
+	p.frame = p.packer.AppendBatch(append(p.frame[:0], frameFormat, frameBundles))
+	if p.heldBytes+len(p.frame) <= p.limit {
+		p.frames, p.heldBytes = append(p.frames, extent{held: slices.Clone(p.frame)}), p.heldBytes+len(p.frame)
+		return nil
+	}
+	if err := p.store.checkRoom(forImports, len(p.frame)); err != nil {
 		return err
 	}
-	p.rows = nil
-	clear(p.byType)
-	return p.store.readTables(p.tables.paths, upper, func(key, value []byte) error {
-		p.step()
-		position, _ := row.SplitVersion(key)
-		return visit(position, value)
-	})
+	if p.file == nil {
+		if p.file, p.removeFile, err = p.store.createScratch(); err != nil {
+			return p.store.failure.Check(err)
+		}
+	}
+	e := extentOf(p.frame, p.fileBytes)
+	p.frames, p.fileBytes = append(p.frames, e), e.end()
+	_, err = p.file.WriteAt(p.frame, e.Offset)
+	return p.store.failure.Check(err)
 }
 
-// Send sends everything added, as frames for IndexFrame and Stage. It stops with a *RepeatError if a
-// relationship was added twice. It may be called again, and send must not keep a frame.
+// Send sends everything added, as frames for IndexFrame, Stage and Pile. It may be called again, and send must
+// neither keep nor change a frame.
 func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
-	w := p.store.newFrameWriter(ctx, importFrameBytes, send)
-	var previous []byte
-	err := p.read(nil, func(position row.Position, value []byte) error {
-		if bytes.Equal(position, previous) {
-			t, err := row.DecodeTuple(position, value)
-			return cmp.Or(err, error(&RepeatError{Key: t.Key}))
-		}
-		previous = append(previous[:0], position...)
-		w.add(position, value)
-		return w.err
-	})
-	if err != nil {
+	if err := p.endBatch(); err != nil {
 		return err
 	}
-	return w.finish(Span{})
-}
-
-// Each visits every relationship added, until visit returns an error.
-func (p *Spool) Each(visit func(tuple.Tuple) error) error {
-	return p.read([]byte{byte(row.BySubject)}, func(position row.Position, value []byte) error {
-		t, err := row.DecodeTuple(position, value)
+	for _, e := range p.frames {
+		frame, err := e.read(p.file, &p.frame)
 		if err != nil {
+			return fmt.Errorf("read the import's rows back: %w", err)
+		}
+		if err := cmp.Or(ctx.Err(), p.store.Err()); err != nil {
 			return err
 		}
-		return visit(t)
-	})
+		if err := send(frame); err != nil {
+			return err
+		}
+	}
+	last := []byte{frameFormat, frameEnd}
+	for _, shape := range p.packer.Shapes() {
+		last = tuple.AppendString(last, shape)
+	}
+	return send(last)
 }
 
-// Close removes the spool's files.
-func (p *Spool) Close() error { return p.tables.discard() }
+// Close removes the spool's file.
+func (p *Spool) Close() error {
+	if p.file == nil {
+		return nil
+	}
+	return p.removeFile()
+}

@@ -55,6 +55,8 @@ type Config struct {
 	Dir string
 	// ListBytes is the budget for the segments' lists, and DeltaBytes that for the delta. Zero means 64 MiB.
 	ListBytes, DeltaBytes int
+	// SortBytes is what the parts that are sorted alone may take together, and the least that a pile may. Zero means 64 MiB.
+	SortBytes int
 	// CacheBytes is the budget for Pebble's block cache and write buffers. Zero means MaxCacheBytes.
 	CacheBytes int
 	// Limits bound lists. The zero value means list.DefaultLimits.
@@ -123,6 +125,12 @@ type Store struct {
 	lastImport atomic.Pointer[time.Time]
 	importing  *semaphore.Weighted
 
+	sortBytes int
+	// partSorting is for the parts that are sorted alone. Piles are sorted one at a time, by the holder of pileTurn.
+	partSorting sortMemory
+	pileTurn    *semaphore.Weighted
+	sortSteps   atomic.Uint64
+
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
@@ -145,6 +153,8 @@ func Open(config Config) (*Store, error) {
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 		governor: cmp.Or(config.Governor, pace.New(nil)),
 	}
+	s.sortBytes, s.pileTurn = cmp.Or(config.SortBytes, defaultBytes), semaphore.NewWeighted(1)
+	s.partSorting = newSortMemory(s.sortBytes)
 	if s.compile == nil {
 		s.compile = Compile
 	}
@@ -211,7 +221,7 @@ func (s *Store) openLayers() []*layer {
 	v := s.layers.Load()
 	layers := slices.Concat(v.all, v.history)
 	for _, share := range s.shares.byID {
-		layers = append(layers, share.Layer)
+		layers = append(layers, share.layers()...)
 	}
 	for _, result := range s.linked {
 		layers = append(layers, result.unused...)

@@ -31,7 +31,7 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 		return Span{}, err
 	}
 	span := Span{Oldest: s.Oldest(), Applied: c.at}
-	w := s.newFrameWriter(ctx, exportFrameBytes, send)
+	w := s.newFrameWriter(ctx, send)
 	var key, value []byte
 	a := archiver{oldest: span.Oldest, history: func(position row.Position, v row.Version) error {
 		key, value = encodeVersion(key[:0], value[:0], position, v)
@@ -51,7 +51,7 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 // ExportTimeline sends the times, schemas and placements of past revisions, as frames for IngestTimeline.
 func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) error) (Span, error) {
 	span := Span{Applied: s.Applied()}
-	w := s.newFrameWriter(ctx, exportFrameBytes, send)
+	w := s.newFrameWriter(ctx, send)
 	err := s.iterate(within(timelineStart, times.end()), func(it *pebble.Iterator) {
 		span.Oldest = s.Oldest()
 		for valid := it.First(); valid && w.err == nil; valid = it.Next() {

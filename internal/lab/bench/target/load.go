@@ -16,6 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -31,7 +32,7 @@ const (
 var ErrLoadedBefore = errors.New("the server already has this data set; use the state directory that it was loaded with, or another seed")
 
 // Part is one of several machines' shares of a load or a run. Index counts from zero.
-type Part struct{ Index, Of int }
+type Part = loading.Member
 
 // Load describes the loading of one body of data.
 type Load struct {
@@ -86,12 +87,18 @@ func outline(text string) string {
 	return fmt.Sprint(names)
 }
 
+// streams returns how many the data is divided into, on all the machines together.
+func (l Load) streams() int {
+	streams := int((l.World.Estimate(l.Scenario) + streamTuples - 1) / streamTuples)
+	if l.FewStreams {
+		return streams
+	}
+	return max(streams, minStreams)
+}
+
 // Import loads data through parallel import streams, spread over the nodes.
 func (t *Target) Import(ctx context.Context, l Load) error {
-	streams := int((l.World.Estimate(l.Scenario) + streamTuples - 1) / streamTuples)
-	if !l.FewStreams {
-		streams = max(streams, minStreams)
-	}
+	streams := l.streams()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.Streams)
 	for stream := l.Part.Index; stream < streams; stream += l.Part.Of {

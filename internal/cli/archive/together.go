@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/protocol/loading"
+)
+
+// isShared reports whether other machines bring the rest of the load.
+func (im *Importer) isShared() bool { return im.Member.Of > 1 }
+
+// sharedLoad returns the name that all the machines know their load by.
+func (r *run) sharedLoad() loading.ID {
+	if r.backup != "" {
+		return loading.LoadID(string(r.backup), "")
+	}
+	load, _ := loading.NamedLoad(r.ID, "")
+	return load
+}
+
+// pile names the one that the run's parts are added to, if there are several.
+func (r *run) pile() loading.ID {
+	if r.isShared() {
+		return r.sharedLoad()
+	}
+	return r.ledger.lastPile()
+}
+
+// commitTogether offers a pass's parts to the load's first machine, which commits them with all the others.
+func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commit) (outcome loading.Outcome, doubted bool, err error) {
+	group := loading.Group{Load: r.sharedLoad(), Waiting: r.Waiting, Call: func(call func(loading.Client) error) error {
+		return retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error { return call(loading.Client{Conn: node}) })
+	}}
+	own := loading.Offer{Member: r.Member, Parts: p.parts, Content: p.sum.text(), Overwrite: r.Overwrite, Resending: request.Resending}
+	outcome, err = group.Commit(ctx, own, func(offers []loading.Offer) (outcome loading.Outcome, err error) {
+		var total rowSum
+		for _, o := range offers {
+			sum, err := parseSum(o.Content)
+			if err != nil {
+				return outcome, status.Errorf(codes.InvalidArgument, "part %v of the load was not sent by pemba import", o.Member)
+			}
+			total.add(sum)
+		}
+		all := request.Of(offers)
+		if r.backup == "" {
+			all.Load, all.RecordAs = loading.NamedLoad(r.ID, total.text())
+		}
+		if outcome, doubted, err = r.commitAlone(ctx, all); errors.Is(err, errIDUsed) {
+			err = status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return outcome, err
+	})
+	failedInDoubt := err != nil && !isRefusal(err) && !errors.Is(err, loading.ErrOtherRows)
+	return outcome, doubted || failedInDoubt, err
+}

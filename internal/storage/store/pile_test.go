@@ -1,0 +1,228 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+func unchangedExpiry(t tuple.Time) tuple.Time { return t }
+
+// pileUp adds parts to a pile, the last first, and returns the order to sort them.
+func pileUp(t testing.TB, s *Store, name ImportID, parts ...[]tuple.Tuple) Sorting {
+	order := Sorting{Pile: name, Parts: make([]ImportID, len(parts))}
+	for i, tuples := range slices.Backward(parts) {
+		order.Parts[i] = name
+		order.Parts[i][8] = byte(i + 1)
+		share := Share{ID: order.Parts[i], Slots: allSlots, Expires: 1 << 40}
+		must.Do(s.Pile(t.Context(), name, share, must.Get(deal(t, s, share, tuples)).recv))
+	}
+	return order
+}
+
+func commitOf(order Sorting) change.Body {
+	return change.Body{Kind: change.Import, Data: Load{Parts: []ImportID{order.Share()}}.RecordData()}
+}
+
+func pileFilesOn(fs vfs.FS) (paths []string) {
+	piles, err := fs.List("data/piles")
+	must.Do(disk.IgnoreNotExist(err))
+	for _, pile := range piles {
+		for _, name := range must.Get(fs.List("data/piles/" + pile)) {
+			paths = append(paths, "data/piles/"+pile+"/"+name)
+		}
+	}
+	return paths
+}
+
+// loadPiled is load for parts that are sorted together, in plenty of memory or in very little.
+func (w *world) loadPiled(paths *tally) {
+	w.applyAll()
+	parts := w.randomParts()
+	order := pileUp(w, w.store, ImportID{1, byte(w.head())}, parts...)
+	sortBytes, listBytes := w.store.sortBytes, w.store.listBytes
+	w.store.sortBytes, w.store.listBytes = pick(w.random, sortBytes, 2000), 0
+	must.Do(w.store.Sort(w.Context(), order, allSlots, 0))
+	w.store.sortBytes, w.store.listBytes = sortBytes, listBytes
+	paths.note("a slot does not fit in memory", depthOf(w.store.shares.byID[order.Share()].layers()) > 1)
+	var updates []tuple.Update
+	for _, t := range slices.Concat(parts...) {
+		updates = append(updates, tuple.Update{Tuple: t})
+	}
+	w.record(commitOf(order), updates)
+}
+
+func TestPiledLoadsMatchTheModel(t *testing.T) {
+	paths := newTally(t)
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, seed, nil)
+			for range 3 {
+				if w.random.IntN(3) == 0 {
+					w.write()
+				}
+				w.loadPiled(paths)
+				pick(w.random, func() {}, w.write, w.reshape, func() { w.loadPiled(paths) })()
+				w.applyAll()
+				paths.note("a load becomes a base", w.store.layers.Load().promotable(w.head()) != nil)
+				must.Do(w.store.promote())
+				paths.note("a load stays above other rows", slices.ContainsFunc(w.store.layers.Load().all, (*layer).isPart))
+				pick(w.random, func() {}, w.crash, w.move, func() { must.Do(w.store.mergeBase(t.Context(), w.slots(), func() {})) })()
+				w.applyAll()
+				w.compare()
+				w.compareLists(w.head())
+			}
+		})
+	}
+}
+
+func TestAFirstLoadIsWrittenOnceAndKeepsNoFileOpenMeanwhile(t *testing.T) {
+	var written atomic.Int64
+	s := newStore(t, beforeEachWrite(vfs.NewMem(), func(path string) error {
+		if strings.HasSuffix(path, segmentSuffix) {
+			written.Add(1)
+		}
+		return nil
+	}))
+	order := pileUp(t, s, ImportID{1}, slices.Collect(slices.Chunk(viewers(5000), 50))...)
+	noStrayFiles(t, s)
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	applyOne(s, commitOf(order))
+	must.Do(s.Abandon(order.Pile, 0))
+	sorted := written.Load()
+	for s.lastImport.Store(nil); must.Get(s.mergeOnce(t.Context(), true)) != unneeded; {
+	}
+	if v := s.layers.Load(); written.Load() != sorted || slices.ContainsFunc(v.all, (*layer).isPart) || len(pileFilesOn(s.fs)) > 0 {
+		t.Errorf("there were %d writes of segments after the sort, or a layer is no base, or %v are left", written.Load()-sorted, pileFilesOn(s.fs))
+	}
+	if n := must.Get(count(t, s)); n != 5000 {
+		t.Errorf("the store has %d relationships", n)
+	}
+}
+
+func TestAPileOutlastsACrashAndDamageLosesOnlyItsParts(t *testing.T) {
+	parts := slices.Collect(slices.Chunk(viewers(5000), 1000))
+	for name, test := range map[string]struct {
+		suffix string
+		damage func(fs vfs.FS, path string) error
+		lost   int
+	}{
+		"no damage":      {"/parts", func(vfs.FS, string) error { return nil }, 0},
+		"a flipped row":  {"/7.unsorted", flipLastByte, 1},
+		"a flipped note": {"/parts", flipLastByte, 1},
+		"a missing file": {"/7.unsorted", vfs.FS.Remove, len(parts)},
+	} {
+		fs := vfs.NewCrashableMem()
+		order := pileUp(t, newStore(t, fs), ImportID{1}, parts...)
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		paths := pileFilesOn(fs)
+		must.Do(test.damage(fs, paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, test.suffix) })]))
+		s := openStore(t, fs)
+		err := s.Sort(t.Context(), order, allSlots, 0)
+		lost := slices.DeleteFunc(slices.Clone(order.Parts), func(id ImportID) bool { return must.Get(s.KeepPiled(order.Pile, id, unchangedExpiry)) == allSlots })
+		if len(lost) != test.lost || (err != nil) != (test.lost > 0) || s.Err() != nil {
+			t.Fatalf("%s: the sort gave %v, and the store %v; %d parts are lost", name, err, s.Err(), len(lost))
+		}
+		// Staging them again under the same IDs adds only those that are lost.
+		must.Do(s.Sort(t.Context(), pileUp(t, s, order.Pile, parts...), allSlots, 0))
+		applyOne(s, commitOf(order))
+		if n := must.Get(count(t, s)); n != 5000 {
+			t.Errorf("%s: the store has %d relationships", name, n)
+		}
+	}
+}
+
+func flipLastByte(fs vfs.FS, path string) error {
+	data, file := must.Get(disk.ReadFile(fs, path)), must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	must.Get(file.WriteAt([]byte{^data[len(data)-1]}, int64(len(data)-1)))
+	return file.Close()
+}
+
+func TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	fs := vfs.NewCrashableMem()
+	s := newStore(t, beforeEachWrite(fs, func(path string) error {
+		if strings.HasSuffix(path, "/50"+segmentSuffix) {
+			stop()
+		}
+		return nil
+	}))
+	order := pileUp(t, s, ImportID{1}, viewers(10_000))
+	s.sortBytes, s.listBytes = 20_000, 0 // One shard at a time.
+	s.fs = &fullOnceFS{FS: s.fs}
+	if err := s.Sort(ctx, order, allSlots, 0); !errors.Is(err, context.Canceled) || len(pileFilesOn(fs)) >= pileFiles {
+		t.Fatalf("the sort gave %v, and left %d files of the pile", err, len(pileFilesOn(fs)))
+	}
+	s = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 0))}))
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	applyOne(s, commitOf(order))
+	if n := must.Get(count(t, s)); n != 10_000 || s.layers.Load().Memory().Depth != 1 {
+		t.Errorf("the store has %d relationships, in %d layers to a slot", n, s.layers.Load().Memory().Depth)
+	}
+}
+
+// fullOnceFS is full at the first look, by which a sort decides whether to keep its pile.
+type fullOnceFS struct {
+	vfs.FS
+	looked atomic.Bool
+}
+
+func (fs *fullOnceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.looked.Swap(true) {
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 100 << 30}, nil
+}
+
+func TestAPileGoesWithItsLastPartOrAtItsExpiry(t *testing.T) {
+	for name, end := range map[string]func(*Store, Sorting){
+		"abandoned": func(s *Store, order Sorting) { must.Do(s.Abandon(order.Parts[1], 0)) },
+		"expired": func(s *Store, _ Sorting) {
+			must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1<<40 + 1, Body: change.Body{Kind: change.Tick}}}))
+		},
+	} {
+		fs := vfs.NewMem()
+		s := newStore(t, fs)
+		order := pileUp(t, s, ImportID{1}, viewers(10), viewers(10))
+		must.Do(s.Sort(t.Context(), order, allSlots, 0))
+		must.Do(s.Unstage(order.Parts[0]))
+		must.Do(s.Close())
+		s = openStore(t, fs)
+		if s.FindRepeated([]ImportID{order.Share()}) == nil || !must.Get(s.KeepPiled(order.Pile, order.Parts[0], unchangedExpiry)).Empty() {
+			t.Errorf("%s: a restart forgot the repeat, or brought a part back", name)
+		}
+		end(s, order)
+		if must.Get(s.Sync()); s.Staged() != 0 || len(pileFilesOn(fs)) != 0 {
+			t.Errorf("%s: %d stagings are left, and the files %v", name, s.Staged(), pileFilesOn(fs))
+		}
+		noStrayFiles(t, s)
+	}
+}
+
+func TestAStagedSetHasExactlyTheRowsOfItsSlots(t *testing.T) {
+	s, slots, tuples := newStore(t, vfs.NewMem()), slotsBelow(2000), viewers(3000)
+	order := pileUp(t, s, ImportID{1}, tuples[:1000])
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	must.Do(stage(t, s, Share{ID: ImportID{2}, Slots: allSlots, Expires: 1 << 40}, tuples[1000:2000]))
+	has := must.Get(s.StagedSet([]ImportID{order.Share(), {2}}, slots))
+	for i, row := range tuples {
+		longer := row.Key
+		longer.Subject.ID += "0"
+		if want := i < 2000 && slots.Has(testCluster.Of(row.Resource).Slot()); must.Get(has(row.Key)) != want || must.Get(has(longer)) {
+			t.Fatalf("%v should be found: %v, and %v should not", row, want, longer)
+		}
+	}
+}
