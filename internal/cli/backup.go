@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -19,6 +20,7 @@ func newBackupCommand() *cobra.Command {
 	var asOfText string
 	keep := config.Duration(24 * time.Hour)
 	var follow bool
+	var part loading.Member
 	var log logFlags
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
@@ -37,6 +39,9 @@ func newBackupCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--as-of: %w", err)
 			}
+			if _, isAge := parseAge(asOfText); isAge && part.Of > 1 {
+				return errors.New("with --part, --as-of must be a time, since an age is another moment on each machine")
+			}
 			if time.Duration(keep) < time.Second {
 				return errors.New("--keep takes a duration of at least a second, such as 12h or 7d")
 			}
@@ -48,7 +53,7 @@ func newBackupCommand() *cobra.Command {
 					return (&archive.Follower{Nodes: nodes, Dir: args[0], Keep: time.Duration(keep), Logger: log.logger(cmd)}).Run(cmd.Context())
 				}
 				bar := newRowsBar(cmd.ErrOrStderr(), "backing up", -1)
-				manifest, err := archive.Backup(cmd.Context(), nodes, args[0], asOf, func(rows int) { _ = bar.Set(rows) })
+				manifest, err := archive.BackUpPart(cmd.Context(), nodes, args[0], asOf, part, func(rows int) { _ = bar.Set(rows) })
 				if _ = bar.Finish(); err != nil {
 					return err
 				}
@@ -61,7 +66,9 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().StringVar(&asOfText, "as-of", "", "save the snapshot of this `TIME`, which has a zone, or of so long ago, such as 20m")
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep the backup current until stopped")
 	cmd.Flags().TextVar(&keep, "keep", keep, "with --follow, the `DURATION` for which earlier moments can be restored, such as 7d")
+	cmd.Flags().Var(&part, "part", "this machine's part, such as 2/8, of a backup that several machines take with the same --as-of")
 	cmd.MarkFlagsMutuallyExclusive("follow", "as-of")
+	cmd.MarkFlagsMutuallyExclusive("follow", "part")
 	log.register(cmd)
 	return cmd
 }
@@ -103,7 +110,7 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--until takes a token, a time or an age: %w", err)
 			}
-			moment, err := archive.Open(args[0], until)
+			moment, err := archive.OpenPart(args[0], until, f.importer.Member)
 			if err != nil {
 				return err
 			}

@@ -109,6 +109,8 @@ type run struct {
 	ledger *ledger
 	// backup is set if the run is a restore.
 	backup token.Lineage
+	// backupParts is the number of parts of a divided backup.
+	backupParts int
 	// replay is set if it restores a continuous backup.
 	replay *replay
 	// outOfRoom is set once the cluster has had no room for a part.

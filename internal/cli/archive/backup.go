@@ -19,6 +19,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/token"
@@ -28,7 +29,9 @@ import (
 
 // A backup is a directory of three files. The manifest is written last.
 const (
-	backupFormat      = 1
+	// A part of a divided backup has partFormat, so that no earlier release takes it for the whole.
+	backupFormat, partFormat = 1, 2
+
 	schemaFile        = "schema.zed"
 	relationshipsFile = "relationships.txt.gz"
 	manifestFile      = "backup.json"
@@ -43,6 +46,8 @@ type Manifest struct {
 	// Lineage is that of the cluster, if it had been restored itself.
 	Lineage       token.Lineage `json:"lineage,omitempty"`
 	Relationships int           `json:"relationships"`
+	// Part is set if this is one part of a divided backup.
+	Part loading.Member `json:"part,omitzero"`
 	// SHA256 maps each of the other files to its checksum.
 	SHA256 map[string]string `json:"sha256"`
 	// Checksum covers the other fields. Earlier releases saved none.
@@ -58,10 +63,12 @@ func (m Manifest) checksum() string {
 // Backup writes the schema and relationships of the last snapshot as of a time, or of the newest if that is zero, to a
 // new directory. It calls progress with the number written so far.
 func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (Manifest, error) {
-	return backUp(ctx, nodes, dir, loading.Backup{AsOf: asOf}, progress)
+	return backUp(ctx, nodes, dir, loading.Backup{AsOf: asOf}, loading.Member{}, progress)
 }
 
-func backUp(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, request loading.Backup, progress func(int)) (_ Manifest, err error) {
+func backUp(
+	ctx context.Context, nodes []grpc.ClientConnInterface, dir string, request loading.Backup, part loading.Member, progress func(int),
+) (_ Manifest, err error) {
 	snapshot, err := chooseSnapshot(ctx, nodes, request)
 	if err != nil {
 		return Manifest{}, explain(err, nil)
@@ -75,6 +82,9 @@ func backUp(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, r
 		}
 	}()
 	m := Manifest{Format: backupFormat, Snapshot: snapshot.Token, Time: snapshot.Time, Lineage: snapshot.Lineage, SHA256: map[string]string{}}
+	if part.Of > 1 {
+		m.Format, m.Part, ctx = partFormat, part, metadata.AppendToOutgoingContext(ctx, loading.PartHeader, part.String())
+	}
 	m.SHA256[schemaFile], err = writeFile(dir, schemaFile, func(w io.Writer) error {
 		_, err := io.WriteString(w, snapshot.Schema)
 		return err
@@ -183,8 +193,8 @@ func readManifest(dir string) (m Manifest, _ error) {
 	if err = cmp.Or(err, json.Unmarshal(text, &m)); err != nil {
 		return m, fmt.Errorf("read the backup's %s: %w", manifestFile, err)
 	}
-	if m.Format != backupFormat {
-		return m, fmt.Errorf("the backup has format %d, and this release reads only %d; restore it with a newer one", m.Format, backupFormat)
+	if m.Format != backupFormat && m.Format != partFormat {
+		return m, fmt.Errorf("the backup has format %d, and this release reads only up to %d; restore it with a newer one", m.Format, partFormat)
 	}
 	if m.Checksum != "" && m.Checksum != m.checksum() {
 		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", manifestFile)

@@ -171,7 +171,7 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 	if err := os.RemoveAll(unfinished); err != nil {
 		return b, err
 	}
-	if b.Manifest, err = backUp(ctx, f.Nodes, unfinished, request, func(int) {}); err != nil {
+	if b.Manifest, err = backUp(ctx, f.Nodes, unfinished, request, loading.Member{}, func(int) {}); err != nil {
 		return b, err
 	}
 	b.revision = token.RevisionOf(b.Snapshot)

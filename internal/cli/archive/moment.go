@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -36,9 +37,11 @@ type Moment struct {
 	// Time is zero for a backup of an early release.
 	Time time.Time
 
-	base    base
-	lineage token.Lineage
-	schema  string
+	base base
+	// moreDirs has the other parts of a divided backup that this machine restores.
+	moreDirs []string
+	lineage  token.Lineage
+	schema   string
 	// The moment holds the changes through end, from the files.
 	end   tuple.Revision
 	files continuous
@@ -49,14 +52,30 @@ type Moment struct {
 }
 
 // Open checks a backup of either kind, and finds a moment in it.
-func Open(dir string, until Until) (*Moment, error) {
-	if _, err := os.Stat(filepath.Join(dir, continuousFile)); errors.Is(err, fs.ErrNotExist) {
-		m, err := momentOf(base{dir: dir})
-		if err == nil && until != (Until{}) {
-			return nil, fmt.Errorf("%s holds only one snapshot; --until needs a backup that was taken with --follow", dir)
+func Open(dir string, until Until) (*Moment, error) { return OpenPart(dir, until, loading.Member{}) }
+
+// OpenPart is Open for one of the machines that share a restore. If there are several, the backup must be a divided one.
+func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err error) {
+	_, err = os.Stat(filepath.Join(dir, continuousFile))
+	switch parts := partsIn(dir); {
+	case len(parts) > 0:
+		m, err = openDivided(dir, parts, machine)
+	case machine.Of > 1:
+		return nil, fmt.Errorf("%s has no parts, or was not divided; --part needs a backup that was taken with --part", dir)
+	case !errors.Is(err, fs.ErrNotExist):
+		return openContinuous(dir, until)
+	default:
+		if m, err = momentOf(base{dir: dir}); err == nil && m.base.Format == partFormat {
+			return nil, fmt.Errorf("%s is only part %v of a backup; name the directory that it is in", dir, m.base.Part)
 		}
-		return m, err
 	}
+	if err == nil && until != (Until{}) {
+		return nil, fmt.Errorf("%s holds only one snapshot; --until needs a backup that was taken with --follow", dir)
+	}
+	return m, err
+}
+
+func openContinuous(dir string, until Until) (*Moment, error) {
 	c, err := listContinuous(dir)
 	if err != nil {
 		return nil, err

@@ -19,16 +19,20 @@ import (
 
 // Restore loads a moment of a backup into a cluster that has no schema, or an unfinished restore. The cluster refuses
 // every other call from now until one commit makes the schema and all the rows appear.
-func (im *Importer) Restore(ctx context.Context, m *Moment) (Totals, error) {
-	file, err := os.Open(filepath.Join(m.base.dir, relationshipsFile))
-	if err != nil {
-		return Totals{}, err
+func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error) {
+	var files []File
+	for _, dir := range append([]string{m.base.dir}, m.moreDirs...) {
+		file, err := os.Open(filepath.Join(dir, relationshipsFile))
+		if err != nil {
+			return Totals{}, err
+		}
+		defer file.Close()
+		files = append(files, File{Name: file.Name(), Reader: file})
 	}
-	defer file.Close()
 	overwriting := *im
 	overwriting.Overwrite = true // As the cluster will, having nothing else.
 	overwriting.Backslashes = Literal
-	r := &run{Importer: &overwriting, files: []File{{Name: file.Name(), Reader: file}}, backup: m.lineage}
+	r := &run{Importer: &overwriting, files: files, backup: m.lineage, backupParts: m.base.Part.Of}
 	if r.schema, err = schema.Load(m.schema); err != nil {
 		return Totals{}, fmt.Errorf("the backup's schema: %w", err)
 	}
@@ -36,7 +40,7 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (Totals, error) {
 		if r.replay, err = newReplay(m, r.schema, r.rows(r.files)); err != nil {
 			return Totals{}, err
 		}
-		if _, err := file.Seek(0, io.SeekStart); err != nil {
+		if _, err := seek(files[0].Reader, io.SeekStart); err != nil {
 			return Totals{}, err
 		}
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"strconv"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -16,8 +17,8 @@ func (im *Importer) isShared() bool { return im.Member.Of > 1 }
 
 // sharedLoad returns the name that all the machines know their load by.
 func (r *run) sharedLoad() loading.ID {
-	if r.backup != "" {
-		return loading.LoadID(string(r.backup), "")
+	if r.backup != "" { // One snapshot may have been divided in two ways, whose parts must not be mixed.
+		return loading.LoadID(string(r.backup), strconv.Itoa(r.backupParts))
 	}
 	load, _ := loading.NamedLoad(r.ID, "")
 	return load

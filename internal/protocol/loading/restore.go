@@ -19,6 +19,9 @@ const (
 	FinishRestoreMethod = "/" + Service + "/FinishRestore"
 )
 
+// PartHeader, such as 2/8, limits an export to one of that many parts, which together have each relationship once.
+const PartHeader = "pemba-part"
+
 // Backup asks for the last snapshot at or before a time or, if that is zero, for the newest.
 type Backup struct {
 	AsOf time.Time `json:"as_of,omitzero"`

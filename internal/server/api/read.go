@@ -9,9 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -46,7 +48,7 @@ func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc
 	defer v.close()
 	values := budget.Part{Grant: budget.FromContext(stream.Context())}
 	defer values.Release()
-	return s.scan(stream.Context(), v, filter, int(req.GetOptionalLimit()), func(t tuple.Tuple) error {
+	return s.scan(stream.Context(), v, filter, ident.AllSlots(), int(req.GetOptionalLimit()), func(t tuple.Tuple) error {
 		if err := values.Resize(stream.Context(), contextValueBytes(t.Context)); err != nil {
 			return err
 		}
@@ -73,6 +75,10 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 			return err
 		}
 	}
+	slots, err := exportedSlots(stream.Context())
+	if err != nil {
+		return err
+	}
 	v, err := s.open(stream.Context(), req.GetConsistency(), req.GetOptionalCursor(), "export", filter.String())
 	if err != nil {
 		return err
@@ -89,7 +95,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 		page, sizeBytes, valueBytes = nil, 0, 0
 		return stream.Send(response)
 	}
-	err = s.scan(stream.Context(), v, filter, 0, func(t tuple.Tuple) error {
+	err = s.scan(stream.Context(), v, filter, slots, 0, func(t tuple.Tuple) error {
 		valueBytes += contextValueBytes(t.Context)
 		if err := values.Resize(stream.Context(), valueBytes); err != nil {
 			return err
@@ -110,9 +116,21 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 	return send()
 }
 
-// scan visits the view's matches of a filter, up to limit unless that is zero. It fetches each page while
+// exportedSlots returns the range of slots of the part that an export asks for.
+func exportedSlots(ctx context.Context) (slots ident.SlotSet, _ error) {
+	var part loading.Member
+	if err := part.Set(cmp.Or(headersOf(ctx)(loading.PartHeader), "1/1")); err != nil {
+		return slots, invalidf("the header %s: %v", loading.PartHeader, err)
+	}
+	for slot := part.Index * ident.Slots / part.Of; slot < (part.Index+1)*ident.Slots/part.Of; slot++ {
+		slots.Add(ident.Slot(slot))
+	}
+	return slots, nil
+}
+
+// scan visits the view's matches of a filter in some slots, up to limit unless that is zero. It fetches each page while
 // it visits the one before.
-func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit int, visit func(tuple.Tuple) error) error {
+func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, slots ident.SlotSet, limit int, visit func(tuple.Tuple) error) error {
 	if err := checkFilter(ctx, v.Schema, filter); err != nil {
 		return err
 	}
@@ -130,7 +148,7 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, limit i
 		if err := pages.expect(ctx, rows); err != nil {
 			return nil, "", err
 		}
-		tuples, after, err := s.Replica.Scan(ctx, v.Snapshot, filter, after, rows)
+		tuples, after, err := s.Replica.ScanSlots(ctx, v.Snapshot, filter, slots, after, rows)
 		if err == nil {
 			err = pages.fetched(ctx, tuples)
 		}

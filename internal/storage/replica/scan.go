@@ -57,6 +57,11 @@ func (r *Replica) ScanHeld(ctx context.Context, snapshot *Snapshot, filter tuple
 // Each holder is first asked for a little more than its even share of the page. The pages are merged in
 // order of position, and only a holder whose page runs out is asked for more, twice as much each time.
 func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Filter, after Cursor, limit int) ([]tuple.Tuple, Cursor, error) {
+	return r.ScanSlots(ctx, snapshot, filter, ident.AllSlots(), after, limit)
+}
+
+// ScanSlots is Scan for the part of the result that some slots give.
+func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tuple.Filter, slots ident.SlotSet, after Cursor, limit int) ([]tuple.Tuple, Cursor, error) {
 	if _, err := r.Await(ctx, snapshot.Revision); err != nil {
 		return nil, "", err
 	}
@@ -66,8 +71,11 @@ func (r *Replica) Scan(ctx context.Context, snapshot *Snapshot, filter tuple.Fil
 	} else {
 		request.Slots = ident.AllSlots()
 		if tables := r.Routes().tables(); len(tables) > 0 {
-			request.Limit = min(request.Limit, request.Limit/len(tables[0].Members())*3/2+8)
+			request.Limit = min(request.Limit, request.Limit/max(min(len(tables[0].Members()), slots.Len()), 1)*3/2+8)
 		}
+	}
+	if request.Slots = request.Slots.Intersect(slots); request.Slots.Empty() {
+		return nil, "", nil
 	}
 	sources, err := r.openSources(ctx, request)
 	inHand := 0

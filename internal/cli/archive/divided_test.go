@@ -1,0 +1,78 @@
+package archive
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/loading"
+)
+
+func (f fixture) backUpPart(dir string, asOf time.Time, index, of int) (Manifest, error) {
+	return BackUpPart(f.Context(), f.Nodes, dir, asOf, loading.Member{Index: index, Of: of}, func(int) {})
+}
+
+// pastMoment returns a time at which all that has been written was there, and which the log's time has passed.
+func pastMoment() time.Time {
+	time.Sleep(5 * time.Second)
+	defer time.Sleep(5 * time.Second)
+	return time.Now()
+}
+
+func TestADividedBackupIsRestoredByOneMachineOrSeveral(t *testing.T) {
+	simulate(t, "", func(f fixture, cluster *testcluster.Cluster) {
+		old, rows, dir, saved := start(f.T, testSchema), viewers(300), f.TempDir(), 0
+		old.mustLoad(rows)
+		asOf := pastMoment()
+		for index := range 5 {
+			saved += must.Get(old.backUpPart(dir, asOf, index, 5)).Relationships
+			old.client.MustWrite(testcluster.Delete(rows[50*index : 50*index+50]...))
+		}
+		if saved != len(rows) {
+			f.Errorf("the parts have %d rows", saved)
+		}
+		start(f.T, "").mustRestore(dir).want(rows)
+		_, errs := together(machines(f.T, cluster), func(_ int, m fixture) (Totals, error) {
+			m.ID, m.Resume = "", false
+			return m.Restore(m.Context(), must.Get(OpenPart(dir, Until{}, m.Member)))
+		})
+		must.Do(errors.Join(errs...))
+		f.want(rows)
+	})
+}
+
+func TestPartsThatAreNotOneWholeBackupAreRefused(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, _ *testcluster.Cluster) {
+		wantError := func(want string, err error) {
+			f.Helper()
+			if err == nil || !strings.Contains(err.Error(), want) {
+				f.Errorf("got %v, want %q", err, want)
+			}
+		}
+		open := func(dir string, index, of int) error {
+			_, err := OpenPart(dir, Until{}, loading.Member{Index: index, Of: of})
+			return err
+		}
+		first, second, dir, otherDir := loading.Member{Of: 2}, loading.Member{Index: 1, Of: 2}, f.TempDir(), f.TempDir()
+		must.Get(f.backUpPart(dir, pastMoment(), 0, 2))
+		wantError("part-2-of-2 is not a finished backup", open(dir, 0, 1))
+		wantError("only part 1/2", open(partDir(dir, first), 0, 1))
+		wantError("at most 2 machines", open(dir, 0, 3))
+		wantError("was not divided", open(f.backup(), 0, 2))
+
+		f.mustLoad(viewers(5))
+		_, err := f.backUpPart(dir, time.Now().Add(time.Second), 1, 2)
+		wantError("before the cluster's", err)
+		_, err = f.backUpPart(dir, pastMoment(), 1, 2)
+		wantError("different backups", err)
+		must.Get(f.backUpPart(otherDir, pastMoment(), 1, 2))
+		must.Do(os.Rename(partDir(otherDir, second), partDir(dir, second)))
+		wantError("different backups", open(dir, 0, 1))
+		must.Do(os.Rename(partDir(dir, first), partDir(otherDir, second)))
+		wantError("does not hold part 2/2", open(otherDir, 1, 2))
+	})
+}
