@@ -114,10 +114,11 @@ func (r *run) commit(ctx context.Context, p *pass, resending bool) (outcome load
 
 // sendCommit has the ledger in doubt for as long as the commit may have taken effect unreported.
 func (r *run) sendCommit(ctx context.Context, p *pass, request loading.Commit) (outcome loading.Outcome, err error) {
-	doubtedBefore, doubted := r.ledger.inDoubt, false
+	doubtedBefore := r.ledger.inDoubt
 	if err := r.ledger.noteDoubt(request.Load, true); err != nil {
 		return outcome, err
 	}
+	var doubted bool
 	if r.isShared() {
 		outcome, doubted, err = r.commitTogether(ctx, p, request)
 	} else {

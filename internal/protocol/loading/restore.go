@@ -19,7 +19,7 @@ const (
 	FinishRestoreMethod = "/" + Service + "/FinishRestore"
 )
 
-// PartHeader, such as 2/8, limits an export to one of that many parts, which together have each relationship once.
+// PartHeader limits an export to one part, such as 2/8. Together the parts have each relationship once.
 const PartHeader = "pemba-part"
 
 // Backup asks for the last snapshot at or before a time or, if that is zero, for the newest.

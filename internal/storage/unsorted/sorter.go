@@ -131,7 +131,8 @@ func anchorType(table []byte) []byte { return table[1 : len(table)-1] }
 func (s *Sorter) Add(part int, b Bundle) error {
 	ranks, table := s.catalog.ranks[part], -1
 	var r packedRow
-	for rest, ok := b.packed, true; len(rest) > 0; {
+	var ok bool
+	for rest := b.packed; len(rest) > 0; {
 		s.step()
 		offset := len(s.rows) + len(b.packed) - len(rest)
 		if rest, ok = r.cut(rest); !ok || r.shape >= uint64(len(ranks)) {
