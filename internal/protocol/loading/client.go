@@ -14,12 +14,8 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-const (
-	// rowsMessageBytes is about the size of a message of StageRows.
-	rowsMessageBytes = 128 << 10
-	// maxReplyBytes has room for as many parts as a Commit can list.
-	maxReplyBytes = 20 << 20
-)
+// rowsMessageBytes is about the size of a message of StageRows.
+const rowsMessageBytes = 128 << 10
 
 // Client calls the service on one node.
 type Client struct {
@@ -97,6 +93,6 @@ func call[Reply any](ctx context.Context, c Client, method string, request any) 
 		if err != nil {
 			return err
 		}
-		return c.Conn.Invoke(ctx, method, message, reply, grpc.MaxCallRecvMsgSize(maxReplyBytes))
+		return c.Conn.Invoke(ctx, method, message, reply)
 	})
 }
