@@ -245,3 +245,13 @@ func TestChecksThatWaitForATokenHoldUpNoOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestARoutingKeyThatIsAddedLaterServesTheKeysAlreadyInUse(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 4, Cells: 1}, "later", func(w *world) {
+		w.saveKeys(keyFile + "later route later\n")
+		time.Sleep(3 * time.Second)
+		if missed := w.missedOwners(); missed > 0 || w.metric("knows_owners") != 1 {
+			w.Errorf("%d first checks missed their owners", missed)
+		}
+	})
+}

@@ -27,8 +27,9 @@ func (r *Router) admit(l *link) error {
 		}
 		*d = newDirectory()
 	}
-	if d.history != l.history {
-		go r.group.gather(r, l.history)
+	learnsOwners := d.hasher == nil && l.hasher != nil
+	if d.history != l.history || learnsOwners {
+		go r.group.tellSiblings(r, l.greeting)
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
 	d.hasher, d.routingRefusal = cmp.Or(l.hasher, d.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)

@@ -57,16 +57,27 @@ func (r *Router) knowledge() (directory, map[string]string) {
 	return r.directory, regions
 }
 
-// gather has the routers that are not in a history greet their nodes again, so that they follow the one that has moved to it.
-func (g *Group) gather(moved *Router, history string) {
-	for _, r := range slices.DeleteFunc(g.siblings(), func(r *Router) bool { return r == moved }) {
-		r.mu.Lock()
-		for l := range r.links {
-			if l.history != history {
-				l.sever(errOtherCluster)
-			}
+// tellSiblings passes on a greeting that was news to one router.
+func (g *Group) tellSiblings(of *Router, news greeting) {
+	for _, r := range g.siblings() {
+		if r != of {
+			r.hear(news)
 		}
-		r.mu.Unlock()
+	}
+}
+
+// hear has a router that is in another history greet its nodes again, so that all keys move together.
+// One in the same history takes the hash key, which it lacks if the routing key was added after its own greetings.
+func (r *Router) hear(news greeting) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.directory.history != news.history {
+		for l := range r.links {
+			l.sever(errOtherCluster)
+		}
+	} else if r.directory.hasher == nil && news.hasher != nil {
+		r.directory.hasher = news.hasher
+		r.reroute()
 	}
 }
 

@@ -58,6 +58,8 @@ type Config struct {
 	Tuples                int64
 	// Rate and WriteRate are the benchmark's checks and writes a second.
 	Rate, WriteRate float64
+	// Proxied sends single checks through a proxy in each region, whatever the seed.
+	Proxied bool
 	// SafetyOnly excuses what slow faults cost, for a machine that is itself too busy to keep time.
 	SafetyOnly bool
 	// Progress gets notes.
@@ -68,6 +70,9 @@ type Config struct {
 func (c Config) load() driver.Config {
 	seconds := int(c.Length.Seconds())
 	way := []report.Settings{{Client: driver.Stream}, {Client: driver.Lean}, {Client: driver.Lean, Bulk: 5}}[c.Seed%3]
+	if c.Proxied {
+		way = report.Settings{Client: driver.Lean}
+	}
 	return driver.Config{
 		Settings: report.Settings{
 			Scenarios: []string{workload.NewEnemy, workload.Deep}, Client: way.Client, Bulk: way.Bulk, Connections: 1,
@@ -100,7 +105,7 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 	cluster, err := local.Start(ctx, local.Options{
 		Dir: c.Dir, Regions: c.Regions, Nodes: c.Nodes, Cells: c.Cells, BasePort: c.BasePort, Memory: memory, Threads: 2,
 		CarryAll: true, Skewable: true, SlowDisks: true, History: witness.History, LogTail: logTail, DeadAfter: nemesis.DeadAfter,
-		Logger: slog.New(slog.NewTextHandler(c.Progress, nil)),
+		RoutingKey: routingKey, Logger: slog.New(slog.NewTextHandler(c.Progress, nil)),
 	})
 	if err != nil {
 		return nil, err
@@ -194,6 +199,14 @@ func (t *Trial) Drive(ctx context.Context, faults func(ctx context.Context, orig
 	)
 	load := c.load()
 	load.Changes = observer.Changes
+	if c.Proxied {
+		proxies, stop, err := startProxies(ctx, t.Target, c.Progress)
+		defer stop()
+		if err != nil {
+			return newReport(c.Seed, nil), err
+		}
+		load.Proxies = proxies.Nodes
+	}
 	load.Beside = func(ctx context.Context, origin time.Time) {
 		var calling sync.WaitGroup
 		converged := make(chan struct{})

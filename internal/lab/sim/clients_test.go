@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -110,6 +111,7 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 			}
 		})
 	}
+	running.Go(func() { w.checkThroughProxy(ctx) })
 	w.startRepeaters(ctx, running)
 	running.Go(func() { w.loadNowAndThen(ctx) })
 	if w.storage != nil {
@@ -329,4 +331,11 @@ func randomQuery(random *rand.Rand) reference.Query {
 
 func filterOf(f *tuple.Filter) *v1.RelationshipFilter {
 	return &v1.RelationshipFilter{ResourceType: f.ResourceType, OptionalResourceId: f.ResourceID, OptionalResourceIdPrefix: f.ResourceIDPrefix, OptionalRelation: f.Relation}
+}
+
+func (w *world) checkThroughProxy(ctx context.Context) {
+	random := rand.New(rand.NewPCG(w.seed, math.MaxUint64))
+	for pause.For(ctx, between(random, time.Millisecond, 300*time.Millisecond)) {
+		w.checkSomething(random, w.proxied)
+	}
 }

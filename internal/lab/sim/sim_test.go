@@ -76,6 +76,8 @@ type world struct {
 
 	// clients has one for each of the first nodes.
 	clients []*testcluster.Client
+	// proxied calls through a proxy in the first region.
+	proxied *testcluster.Client
 	log     *logRecord
 	record  *clientRecord
 	// fullDisk names the node whose disk refuses writes.
@@ -141,6 +143,7 @@ func (w *world) startCluster() {
 	for _, p := range w.Nodes {
 		w.clients = append(w.clients, p.Client())
 	}
+	w.proxied = w.StartProxy("proxy", w.Nodes[0], "").Client(testcluster.Key)
 	for i, p := range w.Voters {
 		w.log.follow(p)
 		if w.alwaysAsks && i%2 == 0 {

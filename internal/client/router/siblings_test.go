@@ -1,0 +1,47 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+)
+
+func TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, first *testcluster.Cluster) {
+		second := testcluster.Start(t, testcluster.Options{})
+		first.Nodes[0].Client().MustWriteSchema("definition first {}")
+		second.Nodes[0].Client().MustWriteSchema("definition second {}")
+		var behindBalancer atomic.Pointer[testcluster.Process]
+		dial := grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != "balancer:1" {
+				return nil, errors.New("no route to host")
+			}
+			return behindBalancer.Load().Dial(ctx, addr)
+		})
+		group := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, DialOptions: []grpc.DialOption{dial}}))
+		var routers []*router.Router
+		for i, name := range []string{"first", "second"} {
+			behindBalancer.Store([]*testcluster.Cluster{first, second}[i].Nodes[0])
+			routers = append(routers, group.Open("Bearer "+testcluster.Key))
+			t.Cleanup(routers[i].Close)
+			time.Sleep(time.Second)
+			for j, r := range routers {
+				reply, err := v1.NewSchemaServiceClient(r).ReadSchema(t.Context(), &v1.ReadSchemaRequest{})
+				if !strings.Contains(reply.GetSchemaText(), name) {
+					t.Errorf("router %d is not with the %s cluster: %v, %v", j, name, reply, err)
+				}
+			}
+		}
+	})
+}
