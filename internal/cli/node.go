@@ -43,12 +43,24 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			c := node.Config{Host: host, Self: self, Initial: initial, Voters: votersOf(file)}
+			c := node.Config{Host: host, Self: self, Initial: initial, Voters: votersOf(file), ListedVoters: f.listedVoters}
 			return runNode(cmd.Context(), node.Start, c, f.bindAddress(self.API), f.overrideServing(file))
 		},
 	}
 	f.register(cmd)
 	return cmd
+}
+
+// listedVoters returns nothing while the config file is not valid, as in the middle of an edit.
+func (f *nodeFlags) listedVoters() (addrs []string) {
+	file, err := f.cluster()
+	if err != nil {
+		return nil
+	}
+	for _, v := range file.Voters {
+		addrs = append(addrs, v.Address)
+	}
+	return addrs
 }
 
 func (f *nodeFlags) register(cmd *cobra.Command) {

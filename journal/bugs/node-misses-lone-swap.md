@@ -1,6 +1,6 @@
 # A node that was away during a lone voter's swap never found the new voter
 
-State: fixed while the old voter has run since it left. Open if it has stopped or restarted since: a fix for each was tried, and undone.
+State: fixed while the old voter has run since it left, and otherwise once the node's config file lists the new one. A node with no such file needs a restart.
 
 **Found by** an independent tester (a model), working on the log. A second showed the restarts.
 
@@ -17,9 +17,9 @@ The second also asked the other nodes. That [could lose writes](peer-leads-node-
 - The node probes the new addresses, and takes the members only from a voter that confirms its history. One that confirms another history neither moves the node nor stops it.
 - A node that has not yet reached the log has no cluster's name to give, so it is told only by a voter that has recovered and left, as before.
 
-**What is left.** If the old voters have stopped, or restarted after they left, no process that the node can trust has the new address. Only the config file could say, which is read once, at the start, and need not change before the next one.
-Reading it again, or having voters call nodes, was not tried. A restart of the node with the new file ends it, and nothing is lost.
+**A second fix.** If the old voters have stopped, or restarted after they left, no process that the node can trust has the new address. Only the operator can declare it, so a node with no healthy voter reads its config file each second.
+It probes only addresses that it has never known, so an outdated file cannot send it back to a voter that has left. Having voters call nodes was ruled out, since a copy of the cluster would call the real nodes.
 
 **Cost.** The answer to a standing probe has one more number, which earlier releases skip. While a node has no healthy voter, it makes one more small call to each voter four times a second. Earlier releases refuse those calls.
 
-**Tests.** One case of `TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne` fails with only the first fix. `TestOnlyALaterChangeOfTheAskersOwnVotersIsTold` and `TestALeadToAnotherClusterNeitherMovesNorStopsANode` fail without their guards. `TestANodeFindsTheNewVoterAfterTheOldHasStopped` and `TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted` are expected to fail.
+**Tests.** One case of `TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne` fails with only the first fix. `TestOnlyALaterChangeOfTheAskersOwnVotersIsTold` and `TestALeadToAnotherClusterNeitherMovesNorStopsANode` fail without their guards. `TestANodeFindsTheNewVoterAfterTheOldHasStopped` and `TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted` failed before the second fix, and now list the new voter while the node runs.

@@ -27,6 +27,8 @@ type Config struct {
 	Region   string
 	// Voters are addresses to start from, nearest first. The rest are learned from any that answers.
 	Voters []string
+	// Listed, if set, returns the addresses that the config has now.
+	Listed func() []string
 	Logger *slog.Logger
 }
 
@@ -81,6 +83,9 @@ func Connect(config Config) *Client {
 	c.running.Go(c.keepStandby)
 	c.running.Go(c.coverStalls)
 	c.running.Go(c.keepLanes)
+	if config.Listed != nil {
+		c.running.Go(func() { c.followList(config.Voters, config.Listed) })
+	}
 	for _, l := range c.lanes {
 		c.running.Go(l.run)
 	}

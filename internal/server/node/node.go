@@ -45,6 +45,8 @@ type Config struct {
 	// Initial lists the nodes to start with, if the cluster is new.
 	Initial []placement.Member
 	Voters  []voter.Member
+	// ListedVoters, if set, reads the voters' addresses from the config file again.
+	ListedVoters func() []string
 	// Listener accepts clients. The node closes it, even if it fails to start.
 	Listener net.Listener
 	Keys     *auth.Keyring
@@ -111,7 +113,7 @@ func (n *Node) assemble(c Config) error {
 	}
 	endpoint.SetName(c.Self.Name)
 	n.Feed = feed.Connect(feed.Config{
-		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Logger: c.Logger,
+		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
 	n.failWith(n.Feed.Done(), n.Feed.Err)

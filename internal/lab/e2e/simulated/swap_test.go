@@ -1,18 +1,21 @@
 package simulated
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // missedSwap is what else happens while the first node is cut off, and the only voter is swapped.
 type missedSwap struct {
 	nodes                             int
 	restartBefore, restartAfter, stop bool
+	// relist puts the new voter in the config file of the running node.
+	relist bool
 }
 
 func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) {
@@ -25,11 +28,11 @@ func TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne(t *testing.T) {
 }
 
 func TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted(t *testing.T) {
-	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", missedSwap{nodes: 1, restartAfter: true}.run)
+	missedSwap{nodes: 1, restartAfter: true, relist: true}.run(t)
 }
 
 func TestANodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
-	knownbug.Expect(t, "node-misses-lone-swap", "the node to serve", missedSwap{nodes: 1, stop: true}.run)
+	missedSwap{nodes: 1, stop: true, relist: true}.run(t)
 }
 
 // What the other node has followed may as well be a copy of the voter's disk, which was started and swapped elsewhere.
@@ -51,7 +54,11 @@ func (s missedSwap) run(t *testing.T) {
 }
 
 func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
-	testcluster.Simulate(t, testcluster.Options{Nodes: s.nodes, Cells: s.nodes, LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+	var listed atomic.Pointer[[]string]
+	listed.Store(new([]string))
+	options := testcluster.Options{Nodes: s.nodes, Cells: s.nodes, LogLevel: quiet}
+	options.Configure = func(c *node.Config) { c.ListedVoters = func() []string { return *listed.Load() } }
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		away, old := cluster.Nodes[0], cluster.Voters[0]
 		restartIf := func(wanted bool, p *testcluster.Process) {
 			if wanted {
@@ -73,6 +80,9 @@ func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluste
 		restartIf(s.restartAfter, old)
 		if s.stop {
 			old.Stop()
+		}
+		if s.relist {
+			listed.Store(&[]string{fresh.Addr})
 		}
 		heal()
 		test(t, cluster)
