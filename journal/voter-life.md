@@ -24,7 +24,7 @@ It leaves these to the simulation:
 
 - A survey and an election each happen in one move. The only messages that outlast their sender are acknowledgements that a leader has counted.
 - Writes are synced at once, and there are no snapshots.
-- There is one cluster and one epoch, so hearsay and divergence are not searched. Nor are declared moves and accepted losses.
+- There is one cluster and one epoch, so hearsay and divergence are not searched. Nor are declared moves, declared rollbacks and accepted losses.
 - Raft is a model. The core's use of the real library is tested on real voters.
 
 News of restarts makes most of the states, so each search says how it spreads: with any ping (*free*), only with moves that do something else (*sparse*), or to everyone at once (*instant*).

@@ -65,6 +65,6 @@ func newVoterCommand() *cobra.Command {
 	cmd.Flags().StringVar(&skewFile, local.SkewFlag, "", "for fault tests: `FILE` that says how wrong the wall clock is")
 	cmd.Flag(local.SkewFlag).Hidden = true
 	cmd.AddCommand(newVoterAddCommand(), newVoterRemoveCommand(), newVoterOverrideCommand())
-	cmd.AddCommand(newVoterMoveCommand(), newVoterSkipCopyCommand())
+	cmd.AddCommand(newVoterMoveCommand(), newVoterRollbackCommand(), newVoterSkipCopyCommand())
 	return cmd
 }

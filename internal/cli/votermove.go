@@ -27,3 +27,16 @@ func newVoterMoveCommand() *cobra.Command {
 		return fmt.Sprintf("The log runs, with new addresses for %s.", strings.Join(moved, ", ")), err
 	})
 }
+
+func newVoterRollbackCommand() *cobra.Command {
+	return adminCommand(&cobra.Command{
+		Use:   "rollback",
+		Short: "Declare that every voter's disk has been put back from a copy",
+		Long: "A voter that starts with a disk from after the copy could stop the others, since they cannot tell that its history\n" +
+			"was discarded. After this command they refuse it. Run it once the log has a leader again. It changes no data.",
+		Example: "  pemba voter rollback --config cluster.yaml",
+		Args:    cobra.NoArgs,
+	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
+		return "The log now refuses any voter whose disk is from after the copy.", admin.Rollback(ctx)
+	})
+}

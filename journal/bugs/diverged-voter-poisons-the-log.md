@@ -1,6 +1,6 @@
 # A voter of a discarded history gave the running log its members, or stopped its voters
 
-State: fixed for members, while most voters of the discarded history have left it. No safe fix is possible for the rest.
+State: fixed for members, while most voters of the discarded history have left it. The rest is fixed from when the operator declares the rollback, and no safe fix is possible before that.
 
 **Found by** an independent tester (a model), working on the voters.
 
@@ -15,8 +15,11 @@ Status lost a real member, a restarted voter never rejoined, and restarts were v
 
 **What stays.** The running voters cannot tell a discarded history from one that goes on out of their reach, if its later disks or its other voters could make a majority. In that second case they are the ones that lose writes.
 So a voter still stops when it hears of a later disk under its name, and voters still take a roster of which they are not a majority. Nothing is lost that the return to the copy had not lost already.
-The manual's steps for that return now begin with deleting the later disks.
+
+**The declaration.** `pemba voter rollback` writes the first record of the present epoch in each voter's note. Greetings and refusals now name their sender's history, and one that parted before that record is not heard.
+The first version was broken by its own test: a voter with an empty disk heard both histories, and passed on the discarded one's claims. Such a voter is now refused until it has taken the declaration, and dropped what it had heard.
+Two kinds of disk are still heard: one that a release before format 4 runs, and one that had applied nothing past the copy.
 
 **Cost.** 12 bytes in each report for each cold start that the log has had.
 
-**Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` is expected to fail. The script passes, but for its mode with new disks.
+**Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` makes no declaration, and is expected to fail. `TestAfterADeclaredRollbackNoLaterDiskStopsAVoter` makes one. The script passes, but for its mode with new disks.

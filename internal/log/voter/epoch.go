@@ -38,7 +38,7 @@ func newEpochID() token.EpochID {
 	return max(token.EpochID(binary.BigEndian.Uint32(random[:])), 1)
 }
 
-func (c *core) history() life.History {
-	epochs := c.machine.Epochs()
-	return life.History{Cluster: c.machine.Cluster.Name, Epochs: epochs, Last: epochs.Stamp(c.machine.Revision)}
+func historyOf(c *change.Checkpoint) life.History {
+	epochs := c.Epochs()
+	return life.History{Cluster: c.Cluster.Name, Epochs: epochs, Last: epochs.Stamp(c.Revision)}
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -197,7 +198,7 @@ func TestAVoterThatWasReplacedWhileItWasCutOffStops(t *testing.T) {
 }
 
 // rollBackPastASwap puts every disk back from before the last voter was swapped, and then starts its successor.
-func (g *group) rollBackPastASwap(beforeTheSwap func()) (successor *host) {
+func (g *group) rollBackPastASwap(beforeTheSwap func(), afterTheRollback ...func()) (successor *host) {
 	members, hosts := slices.Clone(g.members), slices.Clone(g.hosts)
 	_, err := hosts[0].Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}}})
 	g.must(err)
@@ -223,6 +224,9 @@ func (g *group) rollBackPastASwap(beforeTheSwap func()) (successor *host) {
 	g.start(hosts...)
 	g.awaitServing(hosts...)
 	g.write(hosts[0], "kept")
+	for _, step := range afterTheRollback {
+		step()
+	}
 	g.members = later
 	g.start(successor)
 	g.members = members
@@ -257,5 +261,43 @@ func TestAVoterOfADiscardedHistoryStopsNoOther(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			g.must(first.Err())
 		})
+	})
+}
+
+func TestAfterADeclaredRollbackNoLaterDiskStopsAVoter(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		hosts, first := slices.Clone(g.hosts), g.hosts[0]
+		if err := g.admin().Rollback(g.within(time.Minute)); !refused(err) {
+			g.Errorf("in a log that has never stopped, the command gave %v", err)
+		}
+		refill := func(h *host) {
+			g.kill(h)
+			wipe(h)
+			g.start(h)
+			g.awaitServing(h)
+			time.Sleep(2 * time.Second)
+		}
+		var laterDisk *vfs.MemFS
+		g.rollBackPastASwap(func() {
+			refill(first)
+			laterDisk = hosts[1].copyDisk()
+		}, func() {
+			g.must(g.admin().Rollback(g.within(time.Minute)))
+			refill(hosts[2]) // It must learn of the declaration from the others.
+			g.kill(hosts...)
+			g.start(hosts...)
+			g.awaitServing(hosts...)
+		})
+		time.Sleep(5 * time.Second)
+
+		// This disk is at a member's address, and refuses the first voter as one that has been replaced.
+		g.kill(hosts[1])
+		hosts[1].disk = laterDisk
+		g.start(hosts[1])
+		g.mustStayDown(hosts[1])
+		g.must(errors.Join(first.Err(), hosts[2].Err()))
+		revision := g.write(first, "later")
+		refill(hosts[1])
+		g.mustHold(hosts[1], revision, "later")
 	})
 }

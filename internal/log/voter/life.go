@@ -27,7 +27,7 @@ const (
 func (c *core) ask(e life.Event) (refusal error) {
 	view := life.View{
 		Now: c.uptime(), Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
-		History: c.history(), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
+		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
 	}
 	for _, action := range c.life.Step(view, e) {
 		switch a := action.(type) {

@@ -41,7 +41,7 @@ func (l *link) send(e *envelope) bool {
 // keepOpen carries the link's envelopes until the context ends. Each new stream is announced to the core.
 func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting life.Hello, opened func(*core)) {
 	for ok := true; ok; ok = pause.For(ctx, redialInterval) {
-		greeting.Cluster = v.Checkpoint().Cluster.Name
+		greeting.Origin = historyOf(new(v.Checkpoint())).Origin()
 		stream, err := v.dial(ctx, addr, greeting)
 		if err == nil {
 			l.up.Store(true)

@@ -131,7 +131,7 @@ func (c *core) tickPeers() {
 }
 
 func (c *core) ping(p *peer) {
-	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: c.history().Last}
+	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: historyOf(&c.machine.Checkpoint).Last}
 }
 
 func (c *core) answerPing(p *peer, asked ping) {

@@ -31,7 +31,7 @@ const (
 	//   - an import's relationships by their IDs, which nodes send each other for their skeletons.
 	//   - a version of the log's entries at which a voter of the fourth release stops.
 	//   - terms, in the first record of each leader and in tokens.
-	//   - calls by which the operator has a voter skip a copy that it cannot finish, or accept a step of its clock.
+	//   - calls by which the operator has a voter skip a copy that it cannot finish, accept a step of its clock, or note a rollback.
 	//   - the voters' objections to a slow leader, and the trials of their links. A voter that reads it makes them at once,
 	//     since one of the fourth release answers a trial as a ping, and a dismissal as news of a later term.
 	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.

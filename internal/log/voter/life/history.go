@@ -101,3 +101,15 @@ func (m *Machine) OwesEpoch() bool {
 	}
 	return m.loss != nil || 2*warm < m.roster.Voters()
 }
+
+// Origin is the History of a message's sender, as it is sent. A release before format.Level4 gives at most the Cluster.
+type Origin struct {
+	Cluster Cluster
+	Epochs  []byte      `cbor:",omitempty"`
+	Applied token.Stamp `cbor:",omitzero"`
+}
+
+// Origin returns the history as it is sent.
+func (h History) Origin() Origin { return Origin{h.Cluster, []byte(h.Epochs), h.Last} }
+
+func (o Origin) history() History { return History{o.Cluster, token.Epochs(o.Epochs), o.Applied} }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"quillhouse.example/pemba/internal/model/token"
 )
 
 // laterDiskWait is how long a later disk is given to be heard from. A voter that has just started needs a moment.
@@ -70,8 +72,9 @@ type Hello struct {
 	Incarnation uint64
 	// Disk and Generation are those of the sender's claim.
 	Disk, Generation uint64
-	// Cluster is the sender's cluster's name, or zero if it does not know one yet.
-	Cluster Cluster
+	Origin
+	// Rollback is that of the sender's Note.
+	Rollback token.Stamp `cbor:",omitzero"`
 }
 
 func (h Hello) claim() Claim {
@@ -91,7 +94,10 @@ func (h Hello) happen(m *Machine) {
 // Hello returns this run's greeting to a voter.
 func (m *Machine) Hello(to string) Hello {
 	own := m.Claim()
-	return Hello{From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation, Cluster: m.view.History.Cluster}
+	return Hello{
+		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation,
+		Origin: m.view.History.Origin(), Rollback: m.note.Rollback,
+	}
 }
 
 // Refusal answers a hello that is not accepted.
@@ -100,18 +106,27 @@ type Refusal struct {
 	// Later is set if another run has a later claim to the name, and Running if another is being heard from.
 	Later   *Claim
 	Running bool
+	Origin
+	// Rollback is that of the sender's Note.
+	Rollback token.Stamp `cbor:",omitzero"`
 }
 
 func (r *Refusal) Error() string { return r.Reason }
 
 // judge returns why a hello must be refused, or nil.
 func (m *Machine) judge(h Hello) *Refusal {
-	refuse := func(format string, args ...any) *Refusal { return &Refusal{Reason: fmt.Sprintf(format, args...)} }
+	refuse := func(format string, args ...any) *Refusal {
+		return &Refusal{Reason: fmt.Sprintf(format, args...), Origin: m.view.History.Origin(), Rollback: m.note.Rollback}
+	}
 	p, held := m.peer(h.From.ID()), m.rivalOf(h)
 	replaced := h.claim().before(held)
 	switch {
 	case h.To != m.config.Self.Name || h.From.Name == m.config.Self.Name || m.Foreign(h.Cluster):
 		return refuse("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
+	case m.discarded(h.history()):
+		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
+	case h.Cluster == noCluster && m.note.Rollback.Revision != 0 && h.Rollback != m.note.Rollback:
+		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
 	case h.Incarnation == held.Run:
 		return nil
 	case m.healthy(p) && p.Addr != h.From.Addr:
@@ -130,6 +145,10 @@ func (m *Machine) judge(h Hello) *Refusal {
 }
 
 func (r *Refusal) happen(m *Machine) {
+	if m.discarded(r.history()) {
+		return
+	}
+	m.trustRollback(r.Rollback)
 	if r.Later != nil {
 		later := *r.Later
 		if !m.named() {

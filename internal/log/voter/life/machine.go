@@ -110,6 +110,7 @@ func (m *Machine) Step(v View, e Event) []Action {
 	e.happen(m)
 	m.adoptRoster(v.Members)
 	m.settleHearsay()
+	m.settleRollback()
 	m.useDisk()
 	if m.noteChanged || m.shared.Cluster != v.History.Cluster {
 		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay}

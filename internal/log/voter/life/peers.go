@@ -49,6 +49,8 @@ type Testimony struct {
 	NotLeading bool
 	// Awaits names those outside the roster that its cold start waits for.
 	Awaits []string
+	// Rollback is that of its Note.
+	Rollback token.Stamp `cbor:",omitzero"`
 
 	// cluster is the sender's as of the envelope.
 	cluster Cluster
@@ -203,7 +205,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads,
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Roster: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(),
+		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Rollback: m.note.Rollback,
 	}
 }
 
@@ -221,6 +223,7 @@ func (e Answered) happen(m *Machine) {
 	}
 	m.followRosters()
 	m.learnAddresses(t.Roster)
+	m.learnRollback(t.Rollback)
 	if t.Diverged {
 		m.checkHistory()
 	}

@@ -2,6 +2,7 @@ package life
 
 import (
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/token"
 )
 
 // Note is what a voter must still know after a restart, besides its log.
@@ -11,6 +12,8 @@ type Note struct {
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
 	Binding binding
+	// Rollback is a record that came after the last declared rollback, if there was one.
+	Rollback token.Stamp `cbor:",omitzero"`
 }
 
 func (e Started) happen(m *Machine) {

@@ -1,0 +1,66 @@
+package life
+
+import (
+	"log/slog"
+
+	"quillhouse.example/pemba/internal/model/token"
+)
+
+// After every disk has been put back from a copy, a voter's disk from after the copy may still start. The others cannot
+// tell its history from one that goes on out of their reach, so they would yield to its claims and its members. The operator
+// therefore declares the rollback. The note then names a record that came after it, and a history without that is not heard.
+
+// Rollback is the operator's word that every history but the running log's has been discarded.
+type Rollback struct{}
+
+func (Rollback) happen(m *Machine) {
+	switch name, epochs := m.config.Self.Name, m.view.History.Epochs; {
+	case !m.Sound() || !m.warm || m.view.Leader == 0:
+		m.refuse("voter %s follows no leader: start the voters that were put back, and run this again once the log has one", name)
+	case epochs == "":
+		m.refuse("the log of voter %s has never been started cold, so it has not been put back", name)
+	default:
+		m.learnRollback(epochs.Stamp(epochs.Last().First))
+	}
+}
+
+// learnRollback keeps a declaration, once this voter's own history has its record.
+func (m *Machine) learnRollback(first token.Stamp) {
+	own := m.view.History
+	if first.Revision > m.note.Rollback.Revision && first.Revision <= own.Last.Revision && !own.lacks(first) {
+		m.note.Rollback, m.noteChanged = first, true
+		m.say(slog.LevelInfo, "the log has been put back, so voters of another history are refused", "revision", first.Revision)
+	}
+}
+
+// trustRollback has an empty voter take another's word for a declaration. It may have heard from the discarded history,
+// so it drops what it would pass on, and has every peer greet it again.
+func (m *Machine) trustRollback(first token.Stamp) {
+	if m.named() || first.Revision == 0 || first == m.note.Rollback {
+		return
+	}
+	m.note.Rollback, m.noteChanged = first, true
+	if !m.phase.InRaft() {
+		m.note.Hearsay, m.roster = nil, RosterOf(m.config.Listed)
+	}
+	for _, p := range m.peers {
+		m.forgetRun(p)
+		m.do(Connect{p.Member})
+	}
+}
+
+// settleRollback drops a declaration that was taken on trust, if it turns out to be another log's.
+func (m *Machine) settleRollback() {
+	if m.view.History.lacks(m.note.Rollback) {
+		m.note.Rollback, m.noteChanged = token.Stamp{}, true
+	}
+}
+
+// discarded reports whether a history parted from this voter's before a declared rollback.
+func (m *Machine) discarded(other History) bool {
+	kept := History{Epochs: m.view.History.Epochs, Last: m.note.Rollback}
+	// A power cut may have left the note ahead of what is applied, and so of the epochs that are known.
+	knowsEpochs := kept.Last.Revision <= m.view.History.Last.Revision
+	partedEarlier := knowsEpochs && kept.lacks(other.Last)
+	return other.lacks(kept.Last) || partedEarlier
+}
