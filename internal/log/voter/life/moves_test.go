@@ -92,21 +92,16 @@ func parseMove(line string) move {
 
 // play makes a move, and reports whether it was possible. If not, the world is of no further use.
 func (w *world) play(m move) bool {
+	claim := w.hosts[m.who].machine.Claim()
 	possible := w.attempt(m)
-	if possible && w.gossip == instant {
-		w.spreadNews()
-	}
-	return possible
-}
-
-func (w *world) spreadNews() {
-	for i, h := range w.hosts {
-		for j, other := range w.hosts {
-			if own := h.machine.Claim(); i != j && other.machine.held(Cluster{1}, own.Voter) != own {
-				w.link(i, j)
+	if possible && w.gossip == instant && w.hosts[m.who].machine.Claim() != claim {
+		for j := range w.hosts {
+			if j != m.who {
+				w.link(m.who, j)
 			}
 		}
 	}
+	return possible
 }
 
 func (w *world) attempt(m move) bool {
@@ -276,7 +271,13 @@ func (w *world) offerAsLeader(i int, offer func(left int8, m move)) {
 		offer(w.left.Demotions, move{verb: "tends", others: 1 << j})
 		offer(w.left.Changes, move{verb: "promotes", others: 1 << j})
 		offer(w.left.Changes, move{verb: "removes", others: 1 << j})
-		for through := max(commonPrefix(h.log, w.hosts[j].log), 2); through <= len(h.log) && j != i; through++ {
+		least := max(commonPrefix(h.log, w.hosts[j].log), 2)
+		if w.coarse {
+			least = len(h.log)
+		}
+		other := w.hosts[j]
+		idle := w.gossip == instant && other.term == h.term && other.commit == h.commit && h.match[j] == len(h.log)
+		for through := least; through <= len(h.log) && j != i && other.machine.phase.InRaft() && !idle; through++ {
 			offer(1, move{verb: "sends", others: 1 << j, entries: through})
 			offer(w.left.LostAcks, move{verb: "leaks", others: 1 << j, entries: through})
 		}
@@ -289,7 +290,9 @@ func (w *world) oldDisks(h *host) []disk {
 	disks := []disk{{}}
 	for entries := 2; entries <= len(h.log) && w.left.Overrides == 0 && w.left.Losses+w.left.Twins > 0; entries++ {
 		for commit := min(max(entries-1, 2), h.commit); commit <= min(entries, h.commit); commit++ {
-			disks = append(disks, disk{log: h.log[:entries], commit: commit})
+			if !w.coarse || commit == entries {
+				disks = append(disks, disk{log: h.log[:entries], commit: commit})
+			}
 		}
 	}
 	return disks

@@ -16,6 +16,7 @@ type search struct {
 	voters, learners int
 	first            string
 	gossip           gossip
+	coarse           bool
 	budget
 }
 
@@ -27,7 +28,7 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 			t.Fatalf("the move %q is not possible", line)
 		}
 	}
-	w.left, w.flaw, w.gossip = s.budget, without, s.gossip
+	w.left, w.flaw, w.gossip, w.coarse = s.budget, without, s.gossip, s.coarse
 	states, counterexample := explore(w)
 	t.Logf("%d states\n%s", states, counterexample)
 	return counterexample
@@ -51,16 +52,16 @@ var deepSearches = []search{
 	{name: "three, copies and disks", voters: 3, budget: budget{Writes: 1, Elections: 1, Losses: 1, Twins: 1, Forgetful: 1}},
 	{name: "three, copies and restarts", voters: 3, budget: budget{Writes: 1, Elections: 1, Restarts: 1, Twins: 1, Forgetful: 1}},
 	{name: "three, overrides", voters: 3, budget: budget{Writes: 1, Elections: 1, Restarts: 2, Losses: 1, Overrides: 2, Forgetful: 1}},
-	{name: "three, a swap", voters: 3, learners: 1, gossip: instant, budget: budget{Writes: 1, Elections: 1, Changes: 2, Losses: 1, Forgetful: 1}},
+	{name: "three, a swap", voters: 3, learners: 1, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Changes: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a removal and two elections", voters: 3, budget: budget{Writes: 1, Elections: 2, Changes: 1, Losses: 1, Forgetful: 1}},
-	{name: "three, demotions", voters: 3, gossip: instant, budget: budget{Writes: 1, Elections: 1, Demotions: 3, Restarts: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, demotions", voters: 3, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Demotions: 3, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, demotions and two elections", voters: 3, budget: budget{Elections: 2, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
-	{name: "five, a removal", voters: 5, gossip: instant, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
-	{name: "five, a demotion", voters: 5, gossip: instant, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
-	{name: "five, one demoted", voters: 5, gossip: instant, first: demotedOfFive, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
-	{name: "five, a promotion", voters: 5, gossip: instant, first: demotedOfFive, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
+	{name: "five, a removal", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "five, a demotion", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
+	{name: "five, one demoted", voters: 5, gossip: instant, coarse: true, first: demotedOfFive, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
+	{name: "five, a promotion", voters: 5, gossip: instant, coarse: true, first: demotedOfFive, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
 }
 
 func TestNoCommittedEntryIsLost(t *testing.T) {

@@ -24,6 +24,8 @@ type world struct {
 	// broken says which promise has been broken, if any has.
 	broken string
 	gossip gossip
+	// coarse has each append bring the whole log, and each old disk end at a committed entry.
+	coarse bool
 	// flaw takes a fix out, and watch is shown every step.
 	flaw  flaw
 	watch func(h *host, before Phase, actions []Action)
@@ -265,6 +267,16 @@ func (w *world) link(i, j int) bool {
 	return false
 }
 
+// contact is link, after every timeout has passed on the second host. Peers with no news for each other need neither.
+func (w *world) contact(i, j int) bool {
+	a, b := &w.hosts[i].machine, &w.hosts[j].machine
+	if w.gossip == instant && a.peer(b.id) != nil && b.peer(a.id) != nil {
+		return a.phase != Stopped && b.phase != Stopped
+	}
+	w.age(j)
+	return w.link(i, j)
+}
+
 func (w *world) answer(asker, witness int) {
 	m := &w.hosts[witness].machine
 	said := m.Testify(w.hosts[asker].ID(), w.hosts[asker].machine.view.History.Last, format.Newest)
@@ -281,13 +293,10 @@ func (w *world) age(i int) {
 // hear lets every timeout pass on a host, which then pings some others, and ticks.
 func (w *world) hear(i int, others hostSet) {
 	w.age(i)
-	for j := range others.without(i).each {
-		w.age(j)
-	}
 	for range 3 { // One answer may bring news of a run that voids the earlier ones.
 		for j := range others.without(i).each {
 			m := &w.hosts[i].machine
-			if !m.healthy(m.peer(w.hosts[j].ID())) && w.link(i, j) {
+			if !m.healthy(m.peer(w.hosts[j].ID())) && w.contact(i, j) {
 				w.answer(i, j)
 			}
 		}
@@ -304,8 +313,7 @@ func (w *world) reaches(i, j int) bool {
 		return w.hosts[to].machine.Admits(w.hosts[from].ID())
 	}
 	w.age(i)
-	w.age(j)
-	return w.hosts[j].machine.phase.InRaft() && w.link(i, j) && admits(j, i) && admits(i, j)
+	return w.hosts[j].machine.phase.InRaft() && w.contact(i, j) && admits(j, i) && admits(i, j)
 }
 
 // elect makes a host the leader, if it may stand, and some others that make a majority all vote for it.
