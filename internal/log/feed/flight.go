@@ -66,6 +66,7 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 		} else {
 			held.add(p, o.Receipt, nil)
 		}
+		p.recycle()
 	}
 	if a.hold > 0 {
 		time.AfterFunc(a.hold, held.tell)

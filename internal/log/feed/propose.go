@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
@@ -27,15 +28,17 @@ var proposeTimeouts = [voter.Lanes]time.Duration{voter.Small: 15 * time.Second, 
 // The first may come as a change.ConflictError, which says at which revision to try again.
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
 func (c *Client) Submit(proposed *change.Proposal, deadline time.Time, waiter change.Waiter) error {
-	p := &proposal{
-		weightBytes: voter.WeightBytes(proposed), key: proposed.Author, named: proposed.Idempotency,
+	p := idleProposals.Get().(*proposal)
+	*p = proposal{
+		encoded: p.encoded[:0], weightBytes: voter.WeightBytes(proposed), key: proposed.Author, named: proposed.Idempotency,
 		refusable: proposed.Kind == change.Write, isInquiry: proposed.IsInquiry(), waiter: waiter,
 	}
-	p.encoded, p.idAt = change.AppendProposalWithID(nil, proposed)
+	p.encoded, p.idAt = change.AppendProposalWithID(p.encoded, proposed)
 	if err := change.CheckSize(p.encoded); err != nil {
 		return err
 	}
 	if observe := c.observer.Load(); observe != nil {
+		p.watched = true
 		p.waiter = observed{Waiter: waiter, proposed: proposed.Clone(), proposal: p, observe: *observe}
 	}
 	kind := voter.LaneOf(p.weightBytes)
@@ -133,6 +136,20 @@ type proposal struct {
 	sent, copied bool
 	// hedged is set once a second voter has been left a copy. See hedge.go.
 	hedged bool
+	// watched is set if something beside the lane refers to it.
+	watched bool
+}
+
+// idleProposals holds committed ones for their memory, if that is at most idleProposalBytes.
+var idleProposals = sync.Pool{New: func() any { return new(proposal) }}
+
+const idleProposalBytes = 2 << 10
+
+// recycle is told of a proposal that has been committed and has left its lane. A link may still be sending a copy.
+func (p *proposal) recycle() {
+	if !p.copied && !p.watched && cap(p.encoded) <= idleProposalBytes {
+		idleProposals.Put(p)
+	}
 }
 
 // wanted reports whether anybody still waits for the outcome.

@@ -21,6 +21,9 @@ func (l *lane) race(ctx context.Context, addr string, f *flight, p *proposal, en
 	if l.door.lane != voter.Small || !c.raceDue.Swap(false) {
 		return
 	}
+	l.mu.Lock()
+	p.watched = true
+	l.mu.Unlock()
 	time.AfterFunc(raceHandicap, func() {
 		rival := c.voters.next()
 		if ctx.Err() != nil || rival == "" || !c.voters.mayRace(addr) || !l.stillRacing(f, p) {

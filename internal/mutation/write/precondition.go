@@ -33,16 +33,16 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		}
 	}
 	witnesses := make([]*tuple.Tuple, len(preconditions))
-	group, ctx := errgroup.WithContext(ctx)
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentPreconditions)
 	for i, p := range preconditions {
 		group.Go(func() error {
-			err := w.each(ctx, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
+			err := w.each(reading, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
 				witnesses[i] = &t
 				return errStop
 			})
 			if err == nil && p.MustMatch && witnesses[i] != nil {
-				*witnesses[i], err = w.lastingWitness(ctx, a, p.Filter, *witnesses[i])
+				*witnesses[i], err = w.lastingWitness(reading, a, p.Filter, *witnesses[i])
 			}
 			return err
 		})

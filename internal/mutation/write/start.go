@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -23,6 +24,9 @@ type started struct {
 	rejection error
 }
 
+// firstAttempts holds them for their memory. The log keeps nothing of a proposal that it is given.
+var firstAttempts = sync.Pool{New: func() any { return new(attempt) }}
+
 // Start makes the first attempt at a request that depends only on the schema, as most do, and does not wait for it
 // or for anything else. The deadline may be zero. The caller must ask NeedsWrite about the outcome that it is told.
 //
@@ -33,8 +37,10 @@ func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool
 	if len(req.Creates)+len(req.Preconditions) > 0 || !w.graph.KnowsRoom() {
 		return false, nil
 	}
-	a := newAttempt(w.graph.Head(), req.IdempotencyKey.of(req.describe))
-	if distinct(req.Updates) != nil || a.snap.Usable() != nil || w.prepare(context.Background(), &a, req) != nil {
+	a := firstAttempts.Get().(*attempt)
+	defer firstAttempts.Put(a)
+	*a = newAttempt(w.graph.Head(), req.IdempotencyKey.of(req.describe))
+	if distinct(req.Updates) != nil || a.snap.Usable() != nil || w.prepare(context.Background(), a, req) != nil {
 		return false, nil
 	}
 	req.started.measure = w.graph.WorthMeasuring(a.snap, req.Updates)

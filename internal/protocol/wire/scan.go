@@ -58,7 +58,8 @@ func (c *Checks) scanItem(encoded string, first byte) bool {
 
 // ScanWrite reads a WriteRelationshipsRequest as Scan reads a check, and returns its updates and those that are creations.
 // It also reports false for one that has no update, or a precondition, metadata, a caveat or an expiry.
-func ScanWrite(message string) (updates []tuple.Update, creates []tuple.Key, ok bool) {
+// The updates are in the memory of room, if they fit.
+func ScanWrite(message string, room []tuple.Update) (updates []tuple.Update, creates []tuple.Key, ok bool) {
 	const operationTag, create, remove = 1 << 3, 1, 3 // A touch is 2.
 	count := 0
 	for m := (fields{rest: message}); m.rest != ""; count++ {
@@ -66,7 +67,7 @@ func ScanWrite(message string) (updates []tuple.Update, creates []tuple.Key, ok 
 			return nil, nil, false
 		}
 	}
-	updates = make([]tuple.Update, count)
+	updates = append(room[:0], make([]tuple.Update, count)...)
 	for i, m := 0, (fields{rest: message}); i < count; i++ {
 		encoded := m.take(1)
 		if len(encoded) < 2 || encoded[0] != operationTag || encoded[1] < create || encoded[1] > remove {

@@ -80,7 +80,7 @@ func FuzzScanWrite(f *testing.F) {
 	key := tuple.MustParse("doc:" + strings.Repeat("a", 300) + "#viewer@group:eng#member").Key
 	add := func(taken bool) {
 		message, err := proto.Marshal(&request)
-		if _, _, ok := ScanWrite(string(message)); err != nil || ok != taken {
+		if _, _, ok := ScanWrite(string(message), nil); err != nil || ok != taken {
 			f.Fatalf("it was taken (%v): %v, %v", ok, &request, err)
 		}
 		f.Add(message)
@@ -97,7 +97,7 @@ func FuzzScanWrite(f *testing.F) {
 	request.OptionalPreconditions, request.Updates[1].Relationship.OptionalCaveat = nil, &v1.ContextualizedCaveat{}
 	add(false)
 	f.Fuzz(func(t *testing.T, message []byte) {
-		updates, creates, ok := ScanWrite(string(message))
+		updates, creates, ok := ScanWrite(string(message), nil)
 		var want v1.WriteRelationshipsRequest
 		if !ok || slices.ContainsFunc(updates, func(u tuple.Update) bool { return u.Validate() != nil }) {
 			return // The caller looks for bad text.

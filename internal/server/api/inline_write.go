@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/authzed/authzed-go/pkg/requestmeta"
@@ -49,27 +50,42 @@ type inlineWrite struct {
 	call    *front.Call
 	began   time.Time
 	request write.Request
+	// room holds the request's updates, if they are as few as usual.
+	room [4]tuple.Update
+}
+
+// idleWrites holds those that ended without a goroutine. One that had a context may still be reached through that.
+var idleWrites = sync.Pool{New: func() any {
+	w := new(inlineWrite)
+	w.needs = []need{w.requireTypes}
+	return w
+}}
+
+func (w *inlineWrite) recycle() {
+	*w = inlineWrite{caller: caller{needs: w.needs}}
+	idleWrites.Put(w)
 }
 
 func (m inlineWrites) start(call *front.Call, message string) bool {
-	s, began := m.server, time.Now()
+	s := m.server
 	header, head := call.Authorization(), s.Replica.Head()
 	key, err := s.Keys.Authorize(header, writeMethod)
 	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 || !s.inHistory(call.Values(checkstream.HistoryHeader)) ||
 		call.HasHeader(string(requestmeta.RequestServerVersion)) || s.Tracer != nil && call.HasHeader("traceparent") {
 		return false
 	}
-	var request write.Request
+	w := idleWrites.Get().(*inlineWrite)
+	request := &w.request
 	var ok bool
-	request.Updates, request.Creates, ok = wire.ScanWrite(message)
-	if request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key); !ok || err != nil || !permitsAll(key, key.Reach(head.Schema), request.Updates) {
+	request.Updates, request.Creates, ok = wire.ScanWrite(message, w.room[:])
+	request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key)
+	if !ok || err != nil || !permitsAll(key, key.Reach(head.Schema), request.Updates) {
+		w.recycle()
 		return false
 	}
-	w := &inlineWrite{
-		caller:  caller{server: s, header: header, method: writeMethod, notAfter: call.Values(checkstream.NotAfterHeader), permitted: key},
-		keyName: key.Name, meter: m.meter, call: call, began: began, request: request,
-	}
-	w.needs = []need{w.requireTypes}
+	w.server, w.header, w.method, w.notAfter, w.permitted = s, header, writeMethod, call.Values(checkstream.NotAfterHeader), key
+	w.keyName, w.meter, w.call, w.began = key.Name, m.meter, call, time.Now()
+	// Once it has started, another goroutine may end and recycle it at any moment.
 	switch started, err := w.start(); {
 	case err != nil:
 		w.end(0, err)
@@ -113,7 +129,10 @@ func (w *inlineWrite) Settle(receipt change.Receipt, err error) {
 
 // goWrite has a goroutine make as many attempts as it takes.
 func (w *inlineWrite) goWrite() {
-	refusal := w.call.Go(func(ctx context.Context) ([]byte, *status.Status) { return w.outcome(w.write(ctx)) })
+	refusal := w.call.Go(func(ctx context.Context) ([]byte, *status.Status) {
+		revision, err := w.write(ctx)
+		return w.outcome(nil, revision, err)
+	})
 	if refusal != nil {
 		w.meter.Observe(refusal.Code(), time.Since(w.began))
 	}
@@ -126,22 +145,25 @@ func (w *inlineWrite) write(ctx context.Context) (_ tuple.Revision, err error) {
 	return w.server.writer.Write(ctx, w.request)
 }
 
+// end answers a call that has had no goroutine.
 func (w *inlineWrite) end(revision tuple.Revision, err error) {
-	if reply, failure := w.outcome(revision, err); failure != nil {
+	var room [128]byte
+	if reply, failure := w.outcome(room[:0], revision, err); failure != nil {
 		w.call.Fail(failure)
 	} else {
 		w.call.Reply(reply)
 	}
+	w.recycle()
 }
 
 const writtenAtField = 1
 
-// outcome counts the call, and returns its reply or else its status.
-func (w *inlineWrite) outcome(revision tuple.Revision, err error) (reply []byte, failure *status.Status) {
+// outcome counts the call, and returns its reply, appended to room, or else its status.
+func (w *inlineWrite) outcome(room []byte, revision tuple.Revision, err error) (reply []byte, failure *status.Status) {
 	if s := w.server; err == nil {
 		var text, field [128]byte
 		writtenAt := appendField(field[:0], tokenField, s.Replica.Head().Lineage.Append(text[:0], s.Replica.Cluster(), s.stamp(revision)))
-		reply = appendField(nil, writtenAtField, writtenAt)
+		reply = appendField(room, writtenAtField, writtenAt)
 	} else {
 		failure = statusOf(err)
 	}
