@@ -148,7 +148,7 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	session.Bars = showsBars()
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
-	go paceCollector(ctx, generatorBudgetBytes)
+	go paceCollector(ctx, generatorBudgetBytes, alwaysBusy)
 	return use(session)
 }
 

@@ -18,13 +18,17 @@ const (
 	// A collection takes a core for about 50 ms, which shows in a busy node's p99 unless it is this rare.
 	collectionGap = 30 * time.Second
 	paceInterval  = time.Second
+	// A process that nobody is waiting for has quietHeadroomBytes at most, unless it would then collect more than once in paceInterval.
+	quietHeadroomBytes = 256 << 20
 )
 
 // paceCollector sets how far the heap may grow between collections, until ctx ends: by what the node
 // allocates in collectionGap, as far as its budget has room. Go's default of doubling suits neither
 // end: a small heap would be collected many times a second, and a large one, which is nearly all
 // lists that need no scanning, would waste as much memory as it uses.
-func paceCollector(ctx context.Context, budgetBytes int64) {
+//
+// Only a busy process needs that much. The garbage of a start would otherwise earn all the room, and keep it resident.
+func paceCollector(ctx context.Context, budgetBytes int64, busy func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -32,13 +36,17 @@ func paceCollector(ctx context.Context, budgetBytes int64) {
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)
 	defer ticker.Stop()
 	afterEachCollection(ctx, collected)
-	var percent, allocated, wanted int64
+	var percent, allocated, lately, wanted int64
 	for ticked := true; ctx.Err() == nil; {
 		metrics.Read(samples)
 		live, total := max(int64(samples[0].Value.Uint64()), leastHeadroomBytes), int64(samples[1].Value.Uint64())
 		room := min(max(budgetBytes-live, budgetBytes/4), 2<<30)
 		if ticked {
-			wanted, allocated = max((total-allocated)*int64(collectionGap/paceInterval), wanted-wanted/8), total
+			lately, allocated = total-allocated, total
+			wanted = max(lately*int64(collectionGap/paceInterval), wanted-wanted/8)
+		}
+		if !busy() {
+			room = min(room, max(quietHeadroomBytes, lately))
 		}
 		wanted = min(wanted, room)
 		// Setting it stops the world, so small changes are not worth it.
@@ -56,6 +64,8 @@ func paceCollector(ctx context.Context, budgetBytes int64) {
 		}
 	}
 }
+
+func alwaysBusy() bool { return true }
 
 func afterEachCollection(ctx context.Context, collected chan<- struct{}) {
 	runtime.AddCleanup(new(*byte), func(struct{}) {

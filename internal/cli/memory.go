@@ -34,7 +34,6 @@ func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
 	resident := min(limit.Resident(), config.Bytes(debug.SetMemoryLimit(-1))) // That only reads GOMEMLIMIT.
 	c.MemoryBytes, c.VoterBytes, c.RequestBytes = int64(caches), int(voterBytes), config.RequestRoom(resident, caches, voterBytes)
 	go limitHeap(ctx, int64(limit.Resident()))
-	go paceCollector(ctx, int64(caches))
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -97,10 +98,13 @@ func runNode(
 		return err
 	}
 	c.History, c.LogTail, c.DeadAfter = time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)
+	var governor atomic.Pointer[pace.Governor]
+	go paceCollector(ctx, c.MemoryBytes, func() bool { return governor.Load() != nil && governor.Load().Busy() })
 	n, err := start(c)
 	if err != nil {
 		return err
 	}
+	governor.Store(n.Replica.Store().Governor())
 	c.Logger.Info("listening for clients", "address", c.Listener.Addr().String(), "tls", file.Clients.TLSCert != "")
 	return runUntilStopped(ctx, n, c.Logger, func() {
 		n.API.Drain()

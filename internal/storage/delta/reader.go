@@ -63,10 +63,13 @@ const keptBytes = 64 << 10
 func (r *Reader) Close() {
 	r.first.release()
 	r.unload()
-	if r.rows, r.first = nil, nil; cap(r.found)+cap(r.piece)+cap(r.tail) > keptBytes {
+	if r.rows, r.first = nil, nil; r.HeldBytes() > keptBytes {
 		*r = Reader{}
 	}
 }
+
+// HeldBytes returns the size of the reader's buffers.
+func (r *Reader) HeldBytes() int { return cap(r.found) + cap(r.piece) + cap(r.tail) }
 
 // Gather selects rows, in the order of their arrival.
 func (r *Reader) Gather(sel Selection) error {

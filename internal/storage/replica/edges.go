@@ -86,8 +86,14 @@ func (r *Replica) readEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotS
 	ask := func(slots ident.SlotSet, after row.Position) edgesRequest {
 		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: q.Urgent}
 	}
+	var room []byte // One page at a time is read from this node's own disk.
+	local := func(ctx context.Context, request edgesRequest) (rowsPage, error) {
+		page, err := r.edgesInto(ctx, request, room)
+		room = page.Rows
+		return page, err
+	}
 	var edges []list.Edge
-	return readPages(ctx, r, q.Revision, slots, nil, edgesMethod, r.edgesLocal, ask, func(rows []byte, slots *ident.SlotSet) (err error) {
+	return readPages(ctx, r, q.Revision, slots, nil, edgesMethod, local, ask, func(rows []byte, slots *ident.SlotSet) (err error) {
 		if edges, err = appendEdges(edges[:0], rows, q.Kinds, slots); err != nil {
 			return err
 		}
@@ -134,12 +140,21 @@ func appendEdges(edges []list.Edge, rows []byte, kinds []*plan.Kind, slots *iden
 	return edges, d.Finish()
 }
 
-func (r *Replica) edgesLocal(ctx context.Context, request edgesRequest) (page rowsPage, _ error) {
+func (r *Replica) edgesLocal(ctx context.Context, request edgesRequest) (rowsPage, error) {
+	return r.edgesInto(ctx, request, nil)
+}
+
+// edgesInto reads a page into the memory of room.
+func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []byte) (page rowsPage, _ error) {
 	if len(request.Kinds) == 0 {
 		return page, nil
 	}
+	page.Rows = room[:0]
 	var last ident.ID
 	add := func(kind int, resource, subject ident.ID, payload tuple.Payload) bool {
+		if size := len(page.Rows); size > rowsPageBytes/32 { // It will probably fill, and append would copy it twenty times.
+			page.Rows = slices.Grow(page.Rows, rowsPageBytes+rowsPageBytes/32-size)
+		}
 		if resource == last {
 			page.Rows = binary.AppendUvarint(page.Rows, uint64(2*kind))
 		} else {

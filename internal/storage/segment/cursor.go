@@ -49,6 +49,9 @@ func (c *Cursor) Reset(s *Segment) {
 	c.blocks.forget()
 }
 
+// HeldBytes returns the size of the buffers that Reset keeps.
+func (c *Cursor) HeldBytes() int { return cap(c.blocks.buffer) + cap(c.text) + cap(c.value) }
+
 // LimitReadAhead keeps what the cursor reads at once, and so its memory, to so many bytes or to one block.
 func (c *Cursor) LimitReadAhead(sizeBytes int) { c.blocks.limit = max(int64(sizeBytes), 1) }
 

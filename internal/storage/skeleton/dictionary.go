@@ -2,6 +2,7 @@ package skeleton
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -120,13 +121,15 @@ func (g *graph) resize(s *dictionaryShard, size int) (grownBytes int) {
 		old = new(cells)
 	}
 	resized := &cells{all: g.cellCutter.Cut(&g.supply, size+1, g.blockBytes), mask: 1<<bits.Len(uint(4*g.blocks*blockSize-1)) - 1}
-	ids := make([]ident.ID, len(old.all)) // Read apart from settling, their waits overlap.
-	for i := range ids {
-		ids[i] = g.id(Vertex(old.all[i].Load() & old.mask))
-	}
-	for i := range ids {
-		if v := Vertex(old.all[i].Load() & old.mask); v != 0 {
-			resized.settle(ids[i], v)
+	var ids [256]ident.ID // Read apart from settling, their waits overlap.
+	for some := range slices.Chunk(old.all, len(ids)) {
+		for i := range some {
+			ids[i] = g.id(Vertex(some[i].Load() & old.mask))
+		}
+		for i := range some {
+			if v := Vertex(some[i].Load() & old.mask); v != 0 {
+				resized.settle(ids[i], v)
+			}
 		}
 	}
 	s.table.Store(resized)

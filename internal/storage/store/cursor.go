@@ -45,8 +45,9 @@ type cursor struct {
 
 	all  []*source
 	heap sources
-	// spare holds sources for their memory.
-	spare []*source
+	// spare holds sources for their memory, which is spareBytes.
+	spare      []*source
+	spareBytes int
 
 	// What next or gather found. The sources are already past it.
 	position row.Position
@@ -175,12 +176,14 @@ func (c *cursor) addSource(slots *ident.SlotSet) *source {
 	}
 	s := c.spare[len(c.spare)-1]
 	s.rank, s.slots, s.err, s.position, s.lazy = len(c.all), *slots, nil, nil, false
-	c.all, c.spare = append(c.all, s), c.spare[:len(c.spare)-1]
+	c.all, c.spare, c.spareBytes = append(c.all, s), c.spare[:len(c.spare)-1], c.spareBytes-s.heldBytes()
 	return s
 }
 
-// keptSources bounds the memory of a pooled cursor.
-const keptSources = 8
+func (s *source) heldBytes() int { return s.rows.HeldBytes() + s.written.HeldBytes() }
+
+// A pooled cursor keeps the sources that a scan of every shard needs, as far as their buffers fit in readAheadBytes.
+const keptSources = shards + maxDepth
 
 func (c *cursor) closeSources() {
 	for _, s := range c.all {
@@ -191,8 +194,8 @@ func (c *cursor) closeSources() {
 			s.written.Close()
 		}
 		s.layer, s.cursor, s.position, s.Value = nil, nil, nil, nil
-		if len(c.spare) < keptSources {
-			c.spare = append(c.spare, s)
+		if len(c.spare) < keptSources && c.spareBytes+s.heldBytes() <= readAheadBytes {
+			c.spare, c.spareBytes = append(c.spare, s), c.spareBytes+s.heldBytes()
 		}
 	}
 	clear(c.all)
