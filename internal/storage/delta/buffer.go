@@ -5,6 +5,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // buffer holds rows that no file has yet, end to end as they came, and chains those of each slot. So adding one
@@ -53,6 +54,35 @@ func (b *buffer) find(numbers []uint32, slot ident.Slot, bits, mask uint64) []ui
 	}
 	slices.Reverse(numbers)
 	return numbers
+}
+
+// sort returns, in the memory of numbers, the entries of all chains in order of slot and arrival. It reads the entries
+// from end to end, where following each chain would wait for memory at every link.
+func (b *buffer) sort(numbers []uint32) []uint32 {
+	var next, ends [ident.Slots]uint32
+	count := uint32(0)
+	for slot := range b.slots {
+		count += b.slots[slot].rows
+		next[slot], ends[slot] = b.slots[slot].newest, count
+	}
+	numbers = slices.Grow(numbers[:0], int(count))[:count]
+	for n := uint32(len(b.entries)); n > 0; n-- {
+		if e := &b.entries[n-1]; next[e.slot] == n {
+			ends[e.slot]--
+			numbers[ends[e.slot]], next[e.slot] = n, e.previous
+		}
+	}
+	return numbers
+}
+
+// prefetch begins to load what a reader of some entries will soon need: first an entry, and later its row.
+func (b *buffer) prefetch(numbers []uint32) {
+	const ahead = 8
+	if len(numbers) > 2*ahead {
+		n := numbers[2*ahead]
+		prefetch.Two(&b.entries[max(n, 2)-2], &b.entries[n-1])
+		prefetch.Slice(b.row(numbers[ahead]), 256)
+	}
 }
 
 // moveAfter moves the rows that came last, and are past a revision, to an empty buffer.

@@ -183,8 +183,9 @@ func (f *Files) Write(rows *Rows, through tuple.Revision, pace func()) error {
 	rows.draining.moveAfter(through, rows.filling)
 	rows.leftBytes = len(rows.filling.data)
 	rows.mu.Unlock()
-	for slot := range ident.Slot(ident.Slots) {
-		f.encode(rows.draining, slot)
+	f.numbers = rows.draining.sort(f.numbers)
+	for numbers := f.numbers; len(numbers) > 0; {
+		numbers = f.encode(rows.draining, numbers)
 		if len(f.buffer) >= writeBytes {
 			if err := f.writeBuffer(rows); err != nil {
 				return err
@@ -205,13 +206,15 @@ type cut struct {
 	piece
 }
 
-// encode cuts a slot's rows into pieces.
-func (f *Files) encode(from *buffer, slot ident.Slot) {
-	f.numbers = from.find(f.numbers, slot, 0, 0)
-	for numbers := f.numbers; len(numbers) > 0; {
+// encode cuts into pieces the rows of the slot that some sorted entries begin with, and returns the other entries.
+func (f *Files) encode(from *buffer, numbers []uint32) []uint32 {
+	slot := from.entries[numbers[0]-1].slot
+	others := len(numbers) - int(from.slots[slot].rows)
+	for len(numbers) > others {
 		start := f.beginPiece(slot)
 		var p piece
-		for ; len(numbers) > 0 && len(f.buffer)-start-headerBytes < pieceBytes; numbers = numbers[1:] {
+		for ; len(numbers) > others && len(f.buffer)-start-headerBytes < pieceBytes; numbers = numbers[1:] {
+			from.prefetch(numbers)
 			f.buffer = append(f.buffer, from.row(numbers[0])...)
 			f.fingerprints = append(f.fingerprints, from.entries[numbers[0]-1].fingerprint)
 			revision, _ := binary.Uvarint(from.row(numbers[0]))
@@ -221,6 +224,7 @@ func (f *Files) encode(from *buffer, slot ident.Slot) {
 		p.printed = p.rows
 		f.cuts = append(f.cuts, cut{slot, p})
 	}
+	return numbers
 }
 
 func (f *Files) beginPiece(slot ident.Slot) (start int) {

@@ -78,12 +78,22 @@ func (s *Store) writeRows(through tuple.Revision) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, s.pacer(needed)))
+	giveWay, logWaits := s.pacer(needed), s.mustSpill()
+	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, func() {
+		if logWaits = logWaits || s.mustSpill(); !logWaits {
+			giveWay()
+		}
+	}))
+}
+
+// mustSpill reports whether so many rows are in memory that the log waits until they are written.
+func (s *Store) mustSpill() bool {
+	return s.layers.Load().rows.UnwrittenBytes() >= min(s.deltaFileBytes(), s.deltaBytes)/4
 }
 
 // spill bounds the rows that wait in memory for a Sync.
 func (s *Store) spill() error {
-	if s.layers.Load().rows.UnwrittenBytes() < min(s.deltaFileBytes(), s.deltaBytes)/4 {
+	if !s.mustSpill() {
 		return nil
 	}
 	s.syncMu.Lock()
