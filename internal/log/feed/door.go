@@ -14,10 +14,10 @@ import (
 const (
 	// queueTime is how much longer than a probe a proposal may take. It covers syncs and applying, and the rest is a queue.
 	queueTime = 400 * time.Millisecond
+	// A node allows shareTime more for each halving of its share of the log's records, up to maxShareTime.
+	shareTime, maxShareTime = 60 * time.Millisecond, 480 * time.Millisecond
 	// tripCreep is how much each probe may raise the least trip, so that a longer route is learned in a minute or so.
 	tripCreep = time.Millisecond
-	// leastWindowBytes is the window for small proposals of a node that has had none committed lately.
-	leastWindowBytes = 64 << 10
 	// A key may have lightBytes under way even if others have filled the window.
 	lightBytes = 16 << 10
 	// A delivery counts for its weight times windowTime over the time that it took, up to maxGain times.
@@ -27,20 +27,25 @@ const (
 
 	// A key's small writes are refused once it has burstBytes waiting and roomTime's worth, or one has waited for overdueTime.
 	burstBytes  = 4 << 20
-	roomTime    = 2 * time.Second
+	roomTime    = time.Second
 	overdueTime = 4 * time.Second
 	// A burst has become a flood once all of its key's proposals have met a queue beyond the door for standingTime,
 	// or it overflows with one that has waited so long here. The room is then floodRoomTime's worth, or floodRoomBytes,
 	// until nothing has been refused for floodMemory.
 	standingTime   = time.Second
-	floodRoomTime  = time.Second
+	floodRoomTime  = 300 * time.Millisecond
 	floodMemory    = 2 * time.Second
 	floodRoomBytes = 256 << 10
 	// If the rate then falls, a write of the flood that has waited for floodWait is refused after all.
 	floodWait = 2500 * time.Millisecond
-	// A stall of the log adds its length to that room, which shrinks again over recoveryFactor times as long.
+	// A node trails once it has not applied a commit for trailTime. No small write then waits for longer than that.
+	trailTime = time.Second
+	// A stall of the log adds its length to either room, which shrinks again over recoveryFactor times as long.
 	recoveryFactor = 8
 )
+
+// leastWindowBytes is each lane's window on a node that has had none of its proposals committed lately.
+var leastWindowBytes = [voter.Lanes]int{voter.Small: 64 << 10, voter.Medium: 2 << 20, voter.Large: 2 << 20}
 
 // door decides which of one lane's proposals go to the log, which wait, and which are refused. It uses no clock, lock
 // or network.
@@ -49,10 +54,14 @@ const (
 // that is under way is at most the window, which is the least window and what was delivered in the last windowTime.
 // While the log keeps up that is more than is under way, and it grows with each round trip. Once the log or this node
 // is saturated, a proposal takes a little over windowTime and no longer, however many are offered. So a flood waits
-// here, where it delays no probe. The least window is what makes the nodes' shares equal.
+// here, where it delays no probe.
+//
+// All nodes meet one queue in the log, and each shrinks its window until that is as short as it wants. So the node
+// that put up with a few milliseconds more would take the whole log. The smaller its share, the more a node puts up with.
 //
 // The rest wait in a queue for each client key. The queues take turns, so one key's flood keeps no other out.
-// Only small writes are refused. Heavier ones are few, and the memory for requests bounds them.
+// Only small writes are refused on arrival. Heavier ones are few, the memory for requests bounds them, and they are
+// refused if they are still here when their time is nearly up.
 type door struct {
 	lane voter.Lane
 
@@ -70,6 +79,10 @@ type door struct {
 	agedRevision tuple.Revision
 	// plainBytes is recentBytes with every delivery counted for its weight alone.
 	plainBytes float64
+	// ownRecords and allRecords count this lane's deliveries and the log's records, decayed in the same way.
+	ownRecords, allRecords float64
+	// allowance is what the node's share of those adds to windowTime.
+	allowance time.Duration
 	// stalled is how much of the log's recent stalls still adds to the room.
 	stalled time.Duration
 	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
@@ -88,10 +101,10 @@ type keyQueue struct {
 
 // delivery is proposals of one key that were admitted and answered together, and the last of their revisions.
 type delivery struct {
-	queue      *keyQueue
-	bytes      int
-	revision   tuple.Revision
-	admittedAt time.Time
+	queue                  *keyQueue
+	count, bytes           int
+	revision               tuple.Revision
+	admittedAt, answeredAt time.Time
 }
 
 func newDoor(lane voter.Lane) door { return door{lane: lane, queues: map[string]*keyQueue{}} }
@@ -116,18 +129,29 @@ func (d *door) enter(p *proposal) bool {
 
 func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
-	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime, d.recentBytes)) || waited > overdueTime
-	excused := d.stalled + now.Sub(d.agedAt)
+	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
+	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime+excused)) || waited > overdueTime
 	standing := q.lateUntil.Sub(q.lateSince) > standingTime || (refused && waited > standingTime+excused)
 	if !standing && now.Sub(q.floodedAt) > floodMemory {
 		return refused
 	}
-	room := max(floodRoomBytes, d.bytesIn(floodRoomTime+excused, min(d.recentBytes, d.plainBytes)))
+	room := max(floodRoomBytes, d.bytesIn(floodRoomTime+excused))
 	hasItsShare := d.waitingBytes >= room && q.waitingBytes >= room/len(d.turns)
 	if refused || hasItsShare {
 		q.floodedAt = now
 	}
 	return refused || hasItsShare
+}
+
+// sheds reports whether a proposal that waits must be refused because this node trails the log. Other nodes' writes
+// may keep it behind for as long as they last, and its window then hardly opens. The key's next ones count as a flood.
+func (d *door) sheds(p *proposal, now time.Time) bool {
+	trails := len(d.unapplied) > 0 && now.Sub(d.unapplied[0].answeredAt) > trailTime
+	shed := trails && p.refusable && d.lane == voter.Small && now.Sub(p.arrivedAt) > trailTime
+	if shed {
+		p.queue.floodedAt = now
+	}
+	return shed
 }
 
 func (d *door) empty() bool { return len(d.turns) == 0 }
@@ -175,15 +199,15 @@ func (d *door) remove(unwanted func(*proposal) bool) {
 }
 
 // deliver notes that the log has answered a proposal. The revision is zero if it made no record.
-func (d *door) deliver(p *proposal, revision tuple.Revision) {
+func (d *door) deliver(p *proposal, revision tuple.Revision, now time.Time) {
 	if n := len(d.unapplied); n > 0 {
 		if last := &d.unapplied[n-1]; last.queue == p.queue && revision == last.revision+1 &&
 			last.bytes < lightBytes && p.admittedAt.Sub(last.admittedAt).Abs() < frameGap {
-			last.bytes, last.revision = last.bytes+p.weightBytes, revision
+			last.count, last.bytes, last.revision = last.count+1, last.bytes+p.weightBytes, revision
 			return
 		}
 	}
-	d.unapplied = append(d.unapplied, delivery{p.queue, p.weightBytes, revision, p.admittedAt})
+	d.unapplied = append(d.unapplied, delivery{p.queue, 1, p.weightBytes, revision, p.admittedAt, now})
 }
 
 // withhold gives up on a proposal that a voter has turned away, or may still have. Its room is freed only when a
@@ -210,6 +234,7 @@ func (d *door) advance(applied tuple.Revision, now time.Time) {
 		d.countUnderWay(first.queue, -first.bytes)
 		d.recentBytes += float64(first.bytes) * float64(d.windowTime()) / float64(max(took, d.windowTime()/maxGain))
 		d.plainBytes += float64(first.bytes)
+		d.ownRecords += float64(first.count)
 		first.queue.noteDelivery(took > d.leastTrip+queueTime/2, now)
 	}
 	for len(d.withheld) > 0 && now.Sub(d.withheld[0].admittedAt) >= d.windowTime() {
@@ -245,23 +270,27 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 	decay := math.Exp(-float64(elapsed) / float64(d.windowTime()))
 	d.recentBytes *= decay
 	d.plainBytes *= decay
+	halvings := math.Log2(max((d.allRecords+1)/(d.ownRecords+1), 1))
+	d.allowance = min(time.Duration(halvings*float64(shareTime)), maxShareTime)
+	d.ownRecords *= decay
+	if d.agedRevision != 0 && applied > d.agedRevision {
+		d.allRecords += float64(applied - d.agedRevision)
+	}
+	d.allRecords *= decay
 	d.stalled = max(d.stalled-elapsed/recoveryFactor, 0)
 	d.agedAt, d.agedRevision = now, applied
 }
 
 // windowTime is how much work the log is given.
-func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
+func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime + d.allowance }
 
-// bytesIn returns what is delivered in a period, given what is in windowTime.
-func (d *door) bytesIn(period time.Duration, perWindow float64) int {
-	return int(perWindow * float64(period) / float64(d.windowTime()))
+// bytesIn returns what is delivered in a period.
+func (d *door) bytesIn(period time.Duration) int {
+	return int(min(d.recentBytes, d.plainBytes) * float64(period) / float64(d.windowTime()))
 }
 
 func (d *door) fits(bytes int) bool {
-	window := d.lane.WindowBytes()
-	if d.lane == voter.Small {
-		window = min(window, leastWindowBytes+int(d.recentBytes))
-	}
+	window := min(d.lane.WindowBytes(), leastWindowBytes[d.lane]+int(d.recentBytes))
 	return d.underWayBytes == 0 || d.underWayBytes+bytes <= window
 }
 

@@ -54,10 +54,10 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 		}
 		l.unanswered.Add(-1)
 		if o.Err != nil {
-			l.fail(p, o.Err)
+			l.fail(p, o.Err, now)
 			continue
 		}
-		l.door.deliver(p, o.Revision)
+		l.door.deliver(p, o.Revision, now)
 		newest = max(newest, o.Revision)
 		if soon := p.expiry.Sub(now) / 2; soon < a.hold {
 			var hurried settlements
@@ -82,7 +82,7 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 }
 
 // fail acts on a voter's error for a proposal.
-func (l *lane) fail(p *proposal, err error) {
+func (l *lane) fail(p *proposal, err error, now time.Time) {
 	switch {
 	case !definite(err):
 		l.returned = append(l.returned, p)
@@ -93,7 +93,7 @@ func (l *lane) fail(p *proposal, err error) {
 	case errors.Is(err, change.ErrBusy):
 		l.door.withhold(p)
 	default:
-		l.door.deliver(p, 0)
+		l.door.deliver(p, 0, now)
 	}
 	l.due.add(p, change.Receipt{}, p.errRefused(err))
 }

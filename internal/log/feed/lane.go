@@ -213,7 +213,8 @@ func (l *lane) tend() {
 	now := time.Now()
 	l.sweep(now, func(p *proposal) {
 		waiting := p.admittedAt.IsZero()
-		if !p.wanted(now) || (waiting && p.waitedTooLong(now)) {
+		refused := waiting && (p.waitedTooLong(now) || l.door.sheds(p, now))
+		if refused || !p.wanted(now) {
 			l.due.giveUp(p, now)
 		}
 	})
