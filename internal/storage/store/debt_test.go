@@ -130,3 +130,16 @@ func TestImportsWaitForMergesOnlyWhileTheNodeIsBusy(t *testing.T) {
 		must.Get(s.AdmitImport(t.Context()))()
 	}
 }
+
+func TestRowsThatTheLogWaitsForAreWrittenWithoutGivingWay(t *testing.T) {
+	s := groupsStore(t)
+	s.deltaBytes, s.mergeRowsAtLeast = 8<<20, DefaultMergeRows
+	s.governor = pace.New(flooded{}) // A slice that waits begins only once the context has ended.
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = s.governor.Run(ctx) })
+	writeRange(s, viewer, 0, 50_000, false)
+	if _, _, written := s.files.Span(); ctx.Err() != nil || written == 0 {
+		t.Errorf("%d bytes were written, and the wait for a slice ended with: %v", written, ctx.Err())
+	}
+}
