@@ -263,11 +263,11 @@ func (e *Engine) Cold() ident.SlotSet {
 }
 
 // Starting reports whether the node had better be spared its share of the clients, because it has never been warm.
-// It can answer meanwhile, and a node with no peers is needed as soon as its own lists are in memory.
+// It can answer meanwhile, and the only node of a cluster is needed as soon as its own lists are in memory.
 func (e *Engine) Starting() bool {
 	if !e.warmed.Load() && e.Replica.Ready() {
 		warm := !e.warming() && !e.awaitsFirstSubjects()
-		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Region()) == 1
+		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Placement.Members()) == 1
 		e.warmed.Store(warm || needed)
 	}
 	return !e.warmed.Load()
