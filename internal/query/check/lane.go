@@ -20,6 +20,7 @@ const (
 
 // lane counts one client's checks that could not be answered at once.
 type lane struct {
+	// waiting leaves out those that wait for the skeleton. They are no queue: all go on together once it has caught up.
 	waiting atomic.Int32
 	// held counts their memory against grant.
 	held  budget.Tally

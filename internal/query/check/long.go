@@ -19,10 +19,7 @@ const (
 func (t *task) runLong() {
 	e, l, ctx := t.engine, t.lane, t.context()
 	if t.skeleton == (skeleton.View{}) { // It may be reading an import, from which walks of deep groups would take the time.
-		waiting, cancel := context.WithTimeout(ctx, skeleton.ImportWait)
-		t.skeleton = e.skeleton.Await(waiting, t.view.Snapshot)
-		cancel()
-		if t.skeleton != (skeleton.View{}) && t.ahead.pass == nil && t.passAgain() {
+		if t.awaitSkeleton(ctx) {
 			return
 		}
 	}
@@ -43,6 +40,16 @@ func (t *task) runLong() {
 		step()
 		return t.overdue(e.clock())
 	}}, u)
+}
+
+// awaitSkeleton waits for a skeleton that is behind the check's snapshot, and reports whether a quick pass was then enough.
+func (t *task) awaitSkeleton(ctx context.Context) bool {
+	t.lane.waiting.Add(-1)
+	defer t.lane.waiting.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, skeleton.ImportWait)
+	defer cancel()
+	t.skeleton = t.engine.skeleton.Await(ctx, t.view.Snapshot)
+	return t.skeleton != (skeleton.View{}) && t.ahead.pass == nil && t.passAgain()
 }
 
 // owner returns whom a long pass is charged to.

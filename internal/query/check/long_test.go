@@ -1,7 +1,9 @@
 package check_test
 
 import (
+	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +18,14 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
-func TestACheckThatWaitedForAnImportDoesNotQueueForALongPass(t *testing.T) {
+type outcomeChannel chan check.Outcome
+
+func (outcomeChannel) Context() context.Context { return context.Background() }
+
+func (c outcomeChannel) Checked(_ int, o check.Outcome) { c <- o }
+
+// behindAnImport runs a test on a node whose skeleton is reading an import. Ask makes a check that must wait for that.
+func behindAnImport(t *testing.T, test func(engine *check.Engine, ask func())) {
 	options := testcluster.Options{Nodes: 2, Configure: func(c *node.Config) { c.Thresholds.QuickSteps = 32 }}
 	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		asker, writer := cluster.Nodes[0], cluster.Nodes[1].Client()
@@ -48,11 +57,36 @@ func TestACheckThatWaitedForAnImportDoesNotQueueForALongPass(t *testing.T) {
 			t.Fatalf("the skeleton is not waiting for the import: %v", err)
 		}
 
-		asker.Node.Engine.OccupyLongPasses("app")
 		q := tuple.MustParse("group:all#member@user:ana")
-		result, err := asker.Node.Engine.Check(t.Context(), at, check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"})
-		if err != nil || result.Answer != check.No {
-			t.Errorf("the check gave %v, %v", result.Answer, err)
+		test(asker.Node.Engine, func() {
+			batch, ended := asker.Node.Engine.NewBatch(), make(outcomeChannel, 1)
+			batch.Start(at, &check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"}, ended, 0)
+			batch.Flush()
+			if o := <-ended; o.Err != nil || o.Answer != check.No {
+				t.Errorf("the check gave %v, %v", o.Answer, o.Err)
+			}
+		})
+	})
+}
+
+func TestACheckThatWaitedForAnImportDoesNotQueueForALongPass(t *testing.T) {
+	behindAnImport(t, func(engine *check.Engine, ask func()) {
+		engine.OccupyLongPasses("app")
+		ask()
+	})
+}
+
+func TestOverAThousandChecksMayWaitForAnImport(t *testing.T) {
+	behindAnImport(t, func(engine *check.Engine, ask func()) {
+		var askers sync.WaitGroup
+		defer askers.Wait()
+		for range 1100 {
+			askers.Go(ask)
 		}
+		time.Sleep(110 * time.Millisecond)
+		if !engine.Stats().Skeleton.Behind {
+			t.Error("the skeleton has caught up too soon")
+		}
+		ask()
 	})
 }
