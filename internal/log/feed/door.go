@@ -14,8 +14,6 @@ import (
 const (
 	// queueTime is how much longer than a probe a proposal may take. It covers syncs and applying, and the rest is a queue.
 	queueTime = 400 * time.Millisecond
-	// A node allows shareTime more for each halving of its share of the log's records, up to maxShareTime.
-	shareTime, maxShareTime = 60 * time.Millisecond, 480 * time.Millisecond
 	// tripCreep is how much each probe may raise the least trip, so that a longer route is learned in a minute or so.
 	tripCreep = time.Millisecond
 	// A key may have lightBytes under way even if others have filled the window.
@@ -48,16 +46,14 @@ const (
 var leastWindowBytes = [voter.Lanes]int{voter.Small: 64 << 10, voter.Medium: 2 << 20, voter.Large: 2 << 20}
 
 // door decides which of one lane's proposals go to the log, which wait, and which are refused. It uses no clock, lock
-// or network.
+// or network. It is the only place that refuses a write for its rate: the nodes' governors set that, the leader keeps
+// to it, and the window here follows.
 //
 // A proposal is under way from when it is admitted until it is delivered: answered, and applied by this node. The weight
 // that is under way is at most the window, which is the least window and what was delivered in the last windowTime.
 // While the log keeps up that is more than is under way, and it grows with each round trip. Once the log or this node
 // is saturated, a proposal takes a little over windowTime and no longer, however many are offered. So a flood waits
-// here, where it delays no probe.
-//
-// All nodes meet one queue in the log, and each shrinks its window until that is as short as it wants. So the node
-// that put up with a few milliseconds more would take the whole log. The smaller its share, the more a node puts up with.
+// here, where it delays no probe. The least window is what makes the nodes' shares equal.
 //
 // The rest wait in a queue for each client key. The queues take turns, so one key's flood keeps no other out.
 // Only small writes are refused on arrival. Heavier ones are few, the memory for requests bounds them, and they are
@@ -79,10 +75,6 @@ type door struct {
 	agedRevision tuple.Revision
 	// plainBytes is recentBytes with every delivery counted for its weight alone.
 	plainBytes float64
-	// ownRecords and allRecords count this lane's deliveries and the log's records, decayed in the same way.
-	ownRecords, allRecords float64
-	// allowance is what the node's share of those adds to windowTime.
-	allowance time.Duration
 	// stalled is how much of the log's recent stalls still adds to the room.
 	stalled time.Duration
 	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
@@ -95,6 +87,7 @@ type keyQueue struct {
 	waitingBytes, underWayBytes int
 	// Every delivery from lateSince to lateUntil met a queue beyond the door. Both are zero if the last one did not.
 	lateSince, lateUntil time.Time
+	lastTook             time.Duration
 	// floodedAt is when a proposal was last refused as part of a flood.
 	floodedAt time.Time
 }
@@ -102,7 +95,7 @@ type keyQueue struct {
 // delivery is proposals of one key that were admitted and answered together, and the last of their revisions.
 type delivery struct {
 	queue                  *keyQueue
-	count, bytes           int
+	bytes                  int
 	revision               tuple.Revision
 	admittedAt, answeredAt time.Time
 }
@@ -131,7 +124,7 @@ func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
 	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
 	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime+excused)) || waited > overdueTime
-	standing := q.lateUntil.Sub(q.lateSince) > standingTime || (refused && waited > standingTime+excused)
+	standing := q.standing() || (refused && waited > standingTime+excused)
 	if !standing && now.Sub(q.floodedAt) > floodMemory {
 		return refused
 	}
@@ -203,11 +196,11 @@ func (d *door) deliver(p *proposal, revision tuple.Revision, now time.Time) {
 	if n := len(d.unapplied); n > 0 {
 		if last := &d.unapplied[n-1]; last.queue == p.queue && revision == last.revision+1 &&
 			last.bytes < lightBytes && p.admittedAt.Sub(last.admittedAt).Abs() < frameGap {
-			last.count, last.bytes, last.revision = last.count+1, last.bytes+p.weightBytes, revision
+			last.bytes, last.revision = last.bytes+p.weightBytes, revision
 			return
 		}
 	}
-	d.unapplied = append(d.unapplied, delivery{p.queue, 1, p.weightBytes, revision, p.admittedAt, now})
+	d.unapplied = append(d.unapplied, delivery{p.queue, p.weightBytes, revision, p.admittedAt, now})
 }
 
 // withhold gives up on a proposal that a voter has turned away, or may still have. Its room is freed only when a
@@ -234,7 +227,7 @@ func (d *door) advance(applied tuple.Revision, now time.Time) {
 		d.countUnderWay(first.queue, -first.bytes)
 		d.recentBytes += float64(first.bytes) * float64(d.windowTime()) / float64(max(took, d.windowTime()/maxGain))
 		d.plainBytes += float64(first.bytes)
-		d.ownRecords += float64(first.count)
+		first.queue.lastTook = took
 		first.queue.noteDelivery(took > d.leastTrip+queueTime/2, now)
 	}
 	for len(d.withheld) > 0 && now.Sub(d.withheld[0].admittedAt) >= d.windowTime() {
@@ -242,6 +235,9 @@ func (d *door) advance(applied tuple.Revision, now time.Time) {
 		d.withheld = d.withheld[1:]
 	}
 }
+
+// standing reports whether the key's proposals have long been meeting a queue beyond the door.
+func (q *keyQueue) standing() bool { return q.lateUntil.Sub(q.lateSince) > standingTime }
 
 func (q *keyQueue) noteDelivery(late bool, now time.Time) {
 	switch {
@@ -270,19 +266,12 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 	decay := math.Exp(-float64(elapsed) / float64(d.windowTime()))
 	d.recentBytes *= decay
 	d.plainBytes *= decay
-	halvings := math.Log2(max((d.allRecords+1)/(d.ownRecords+1), 1))
-	d.allowance = min(time.Duration(halvings*float64(shareTime)), maxShareTime)
-	d.ownRecords *= decay
-	if d.agedRevision != 0 && applied > d.agedRevision {
-		d.allRecords += float64(applied - d.agedRevision)
-	}
-	d.allRecords *= decay
 	d.stalled = max(d.stalled-elapsed/recoveryFactor, 0)
 	d.agedAt, d.agedRevision = now, applied
 }
 
 // windowTime is how much work the log is given.
-func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime + d.allowance }
+func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
 
 // bytesIn returns what is delivered in a period.
 func (d *door) bytesIn(period time.Duration) int {

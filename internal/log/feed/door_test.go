@@ -1,14 +1,14 @@
 package feed
 
 import (
-	"fmt"
-	"slices"
+	"context"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/log/voter"
-	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/model/change"
 )
 
 // For its first seconds a flood cannot be told from a burst, which may wait.
@@ -33,82 +33,62 @@ func TestALastingFloodIsRefusedRatherThanKeptWaiting(t *testing.T) {
 	}
 }
 
-// floodedNode is a door in front of a log that commits at a fixed rate, first come first served.
-type floodedNode struct {
-	door
-	// lag is how long after its commit the node applies a record. Its probes do not show that.
-	lag     time.Duration
-	applied int
-	// saved counts its commits in the second half of the flood. The others are the longest times to a commit in all of it.
-	saved                      int
-	sinceArrival, sinceSending time.Duration
-}
-
-// floodDoors offers each node as many writes as the log commits, for 12 s.
-func floodDoors(lane voter.Lane, weightBytes, perSecond int, lags ...time.Duration) (nodes []*floodedNode) {
-	const step, period = 10 * time.Millisecond, 12 * time.Second
-	type sent struct {
-		*proposal
-		from *floodedNode
-	}
-	var log []sent
-	var committedAt []time.Time
-	for _, lag := range lags {
-		nodes = append(nodes, &floodedNode{door: newDoor(lane), lag: lag})
-	}
-	for elapsed := step; elapsed < period; elapsed += step {
-		now := time.Unix(0, 0).Add(elapsed)
-		due := int(elapsed.Seconds()*float64(perSecond)) - int((elapsed-step).Seconds()*float64(perSecond))
-		for _, n := range nodes {
-			for n.applied < len(committedAt) && now.Sub(committedAt[n.applied]) > n.lag {
-				n.applied++
-			}
-			n.advance(tuple.Revision(1+n.applied), now)
-			for range due {
-				n.enter(&proposal{weightBytes: weightBytes, refusable: true, arrivedAt: now, expiry: now.Add(time.Hour)})
-			}
-			for p := n.next(now); p != nil; p = n.next(now) {
-				if p.waitedTooLong(now) {
-					n.release(p)
-				} else {
-					log = append(log, sent{p, n})
+// The log heeds no single slow node, so a flood through the others keeps this one behind.
+func TestANodeThatTrailsTheLogRefusesItsWaitingWritesSoon(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		slow := c.nodes[1]
+		slowTheNode(slow)
+		var writers sync.WaitGroup
+		writers.Go(func() { c.offer(c.nodes[:1], "elsewhere", 2*floodCapacity, 2*time.Second, time.Minute) })
+		time.Sleep(2 * time.Second)
+		writers.Go(func() { c.offer(c.nodes[:1], "elsewhere", floodCapacity, 6*time.Second, time.Minute) })
+		var mu sync.Mutex
+		var slowestRefusal time.Duration
+		for range 200 {
+			writers.Go(func() {
+				if took, err := slow.timeWrite(c.Context(), floodBytes); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					slowestRefusal = max(slowestRefusal, took)
 				}
-			}
+			})
 		}
-		for range min(due, len(log)) {
-			p, n := log[0].proposal, log[0].from
-			log, committedAt = log[1:], append(committedAt, now)
-			n.deliver(p, tuple.Revision(1+len(committedAt)), now)
-			n.sinceArrival, n.sinceSending = max(n.sinceArrival, now.Sub(p.arrivedAt)), max(n.sinceSending, now.Sub(p.admittedAt))
-			if elapsed > period/2 {
-				n.saved++
-			}
+		writers.Wait()
+		if slowestRefusal == 0 || slowestRefusal > 2*time.Second {
+			c.Errorf("the slowest refusal took %v", slowestRefusal)
 		}
-	}
-	return nodes
-}
-
-func TestNoNodeIsStarvedInAFloodForApplyingALittleLater(t *testing.T) {
-	const perSecond, ms = 4000, time.Millisecond
-	for _, lags := range [][]time.Duration{{0, 20 * ms}, {0, 40 * ms, 80 * ms}, slices.Repeat([]time.Duration{0, 50 * ms}, 4)} {
-		t.Run(fmt.Sprint(lags), func(t *testing.T) {
-			equalShare := 6 * perSecond / len(lags)
-			for _, n := range floodDoors(voter.Small, floodBytes, perSecond, lags...) {
-				if n.saved < equalShare/3 || n.sinceArrival > 3500*ms {
-					t.Errorf("the node that lags by %v saved %d writes, of an equal %d, and one took %v", n.lag, n.saved, equalShare, n.sinceArrival)
-				}
-			}
-		})
-	}
+	})
 }
 
 // What waits at the door can be refused for sure. What waits at a voter can only time out, with an unknown outcome.
 func TestHeavyWritesWaitAtTheDoorAndNotInASlowLog(t *testing.T) {
-	for _, weightBytes := range []int{100 << 10, 1 << 20, 2 << 20} {
-		for _, n := range floodDoors(voter.LaneOf(weightBytes), weightBytes, 6<<20/weightBytes, 0, 0, 0) {
-			if n.saved == 0 || n.sinceSending > 2500*time.Millisecond {
-				t.Errorf("a node saved %d writes of %d bytes, and one was in the log's queue for %v", n.saved, weightBytes, n.sinceSending)
-			}
+	simulate(t, func(c *cluster) {
+		for _, n := range c.nodes {
+			limitTheLog(n)
 		}
-	}
+		time.Sleep(time.Second)
+		var writers sync.WaitGroup
+		var saved atomic.Int64
+		for range 120 {
+			writers.Go(func() {
+				switch _, err := c.nodes[0].timeWrite(c.Context(), 100<<10); {
+				case err == nil:
+					saved.Add(1)
+				case !strings.Contains(err.Error(), "kept this one waiting"):
+					c.Errorf("a write gave %v", err)
+				}
+			})
+		}
+		writers.Wait()
+		time.Sleep(5 * time.Second)
+		if applied := c.nodes[1].writes.Load(); applied != saved.Load() || applied < 50 {
+			c.Errorf("%d writes were acknowledged, and %d applied", saved.Load(), applied)
+		}
+	})
+}
+
+func (n *node) timeWrite(ctx context.Context, sizeBytes int) (time.Duration, error) {
+	began := time.Now()
+	_, err := n.Commit(ctx, change.Proposal{ReadAt: n.head(), Body: change.Body{Kind: change.Write, Author: "app", Metadata: make([]byte, sizeBytes)}})
+	return time.Since(began), err
 }

@@ -14,6 +14,7 @@ import (
 )
 
 // A proposal waits at the door only until its expiry is leastTripTime away, or half of its time is gone if that is later.
+// While a queue stands in the log, that time is a little more than its key's last delivery took.
 // Otherwise a long queue would send only what is about to time out.
 const leastTripTime = time.Second
 
@@ -158,7 +159,11 @@ func (p *proposal) wanted(now time.Time) bool {
 }
 
 func (p *proposal) waitedTooLong(now time.Time) bool {
-	noTimeForTrip := p.expiry.Sub(now) < min(p.expiry.Sub(p.arrivedAt)/2, leastTripTime)
+	trip := leastTripTime
+	if p.queue.standing() {
+		trip = max(trip, p.queue.lastTook*5/4)
+	}
+	noTimeForTrip := p.expiry.Sub(now) < min(p.expiry.Sub(p.arrivedAt)/2, trip)
 	return noTimeForTrip || (p.inFlood && now.Sub(p.arrivedAt) > floodWait)
 }
 

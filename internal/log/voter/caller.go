@@ -20,6 +20,8 @@ import (
 type Caller struct {
 	voter *Voter
 	ctx   context.Context
+	// unwindowed is set for a single call. Nodes of the previous release send those, and hold back no heavy write for a slow log.
+	unwindowed bool
 	// proposed counts the proposals so far.
 	proposed uint64
 	// settled holds the outcomes of the core's current round. Only the core uses it.

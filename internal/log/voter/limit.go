@@ -72,6 +72,7 @@ func (c *core) grantCredit() {
 }
 
 // overLimit reports whether a write would wait too long behind this voter's others of the same key.
+// It is not asked about a stream, whose node's door has done that.
 func (c *core) overLimit(r request) bool {
 	return c.outboxes[r.lane()].authorsBytes[r.author] > c.bytesIn(maxQueueTime)
 }

@@ -146,7 +146,7 @@ func (c *core) submit(batch []*pending) {
 			c.answer(p, change.Receipt{}, err)
 		case first != nil:
 			p.request, p.copy, first.copy = request{}, first.copy, p
-		case o.pendingBytes+p.footprint() > maxPendingBytes, p.isWrite && c.overLimit(p.request):
+		case o.pendingBytes+p.footprint() > maxPendingBytes, p.isWrite && p.caller.unwindowed && c.overLimit(p.request):
 			c.answer(p, change.Receipt{}, change.ErrBusy)
 		default:
 			p.place, c.submitted = c.submitted, c.submitted+1

@@ -169,6 +169,7 @@ func (v *Voter) Propose(ctx context.Context, p change.Proposal) (change.Receipt,
 // ProposeEncoded is Propose for a proposal that is encoded already, and has an id. It keeps the bytes.
 func (v *Voter) ProposeEncoded(ctx context.Context, encoded []byte) (change.Receipt, error) {
 	caller := v.NewCaller(ctx)
+	caller.unwindowed = true
 	caller.Propose([]Submission{{Encoded: encoded}})
 	return caller.onlyOutcome()
 }
