@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -28,7 +29,17 @@ definition crowd {
 	permission view = (member + parent->view) - banned
 }`
 
+// attachment has an arrow to documents, so a node must add all their relationships to its skeleton.
+const attachment = `
+definition attachment {
+	relation doc: doc
+	permission view = doc->view
+}`
+
 const (
+	// arrowDelay leaves time to begin measuring.
+	arrowDelay = 10 * time.Second
+
 	updatesPerWrite = 1000
 	// Watchers resume so many writes back.
 	resumedWrites = 1000
@@ -52,19 +63,27 @@ var kinds = map[string]struct {
 	"writers":       {plain(writeRows), "rows"},
 	"bulk":          {prepareBulk, "checks in time"},
 	"costly":        {prepareCostly, "checks"},
+	"arrow":         {plain(addArrow), "looks at the schema"},
 }
 
 func plain(each call) func(*grpc.ClientConn) (call, error) {
 	return func(*grpc.ClientConn) (call, error) { return each, nil }
 }
 
-func addDefinition(conn *grpc.ClientConn) error {
+func addDefinition(conn *grpc.ClientConn, name, definition string) error {
 	schemas := v1.NewSchemaServiceClient(conn)
 	schema, err := schemas.ReadSchema(context.Background(), &v1.ReadSchemaRequest{})
-	if err == nil && !strings.Contains(schema.GetSchemaText(), "definition crowd") {
+	if err == nil && !strings.Contains(schema.GetSchemaText(), "definition "+name) {
 		_, err = schemas.WriteSchema(context.Background(), &v1.WriteSchemaRequest{Schema: schema.GetSchemaText() + definition})
 	}
 	return err
+}
+
+func addArrow(ctx context.Context, conn *grpc.ClientConn, progress *atomic.Int64) error {
+	if !pause.For(ctx, arrowDelay) {
+		return ctx.Err()
+	}
+	return count(progress, 1, addDefinition(conn, "attachment", attachment))
 }
 
 // count adds to the progress if there is no error.

@@ -52,7 +52,7 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	if err := addDefinition(conns[0]); err != nil {
+	if err := addDefinition(conns[0], "crowd", definition); err != nil {
 		log.Fatal(err)
 	}
 	each, err := kind.prepare(conns[0])
