@@ -137,4 +137,13 @@ The machine's load was 60 to 80, a CPU profile ran throughout, and answers were 
 Our guess is that verifying the import, staging it and reading its links together leave checks too little of three cores. That was not tested, and nothing was changed.
 Next to try: the same run on three cores with the reason for each refusal, and one budget of cores for those three jobs.
 
-**A node is starting until it has its subjects.** 3be771b reported SERVING once it had the inner links. In the last run above, subjects came 8 s after those. A region's only node still serves at once, since no other could.
+**A node is starting until it has its subjects.** 3be771b reported SERVING once it had the inner links. In the last run above, subjects came 8 s after those. A cluster's only node still serves at once, since no other could.
+
+## A cause of the refusals that needs no overload
+
+Profiles of every 2 s of `onboarding`, on `mesh` at 20 million with three cores, showed that serving checks took *less* time during a commit than before it. So our guess about the cores did not fit that run, in which none failed.
+Checks with a fresh token waited 0.5 to 0.9 s for each part's links, and at 45,000 checks/s that is 2,000 to 4,000 of them. A key's lane takes 1,024 waiting checks, and past that refuses unless one has ended within 100 ms.
+That rule is for queues, where a longer one is only slower. It also refuses checks with no token that must wait for anything else, which fits their having failed too.
+
+Checks that wait for the skeleton all go on together, so they no longer count, and only the budget bounds them. `TestOverAThousandChecksMayWaitForAnImport` fails without that.
+

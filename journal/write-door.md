@@ -114,8 +114,46 @@ Three voters and three nodes on three cores of a busy machine, offered 100,000 w
 
 The machine's other load rose through these runs, so they do not rank the last four.
 
+## Why a flood's writes waited for 9 s
+
+In a flood that saturated the nodes' cores, one node often got its whole share saved while two got next to nothing. Their first writes waited until a second before their deadline.
+
+We had guessed that requests were waiting before the door, and then that the windows were unfair: all nodes meet one queue, so the one that puts up with a little more should take the log. Both guesses were wrong.
+A build that logged each door twice a second showed that the starved nodes had every answer. They had received the log, and were 2 to 3 s behind in *applying* it. Their windows rightly closed, and the node that kept up took the room that this left, which kept them behind.
+
+- The log's apply loop writes the delta's rows to a file once enough have gathered, and it did that as upkeep, giving way to the port. So refusing the flood starved the work that would have ended it. That write no longer gives way once the log waits for it.
+- A node that has not applied a commit for a second refuses what has waited for a second. It cannot know when it will catch up, since the log heeds no single slow node.
+- A burst's room was two seconds of a rate that quick deliveries inflate threefold. It is one second of the plain rate, and a flood's is 300 ms.
+
+Three voters and three nodes on three cores of a busy machine, offered 100,000 writes/s for 10 to 12 s. Each figure is one run, and the times are the worst second's p99.
+
+| Build | Saved a second | A saved write | A refusal |
+|---|---|---|---|
+| Before, with 4 and with 32 connections to a node | 34,300 and 35,800 | 9.5 and 9.4 s | 9.0 and 9.5 s |
+| The smaller rooms, and 60 ms more of queue for each halving of a node's share ("feed: let a node with a small share of the log put up with a longer queue") | 44,900 and 42,200 | 9.9 and 9.9 s | 9.2 and 9.8 s |
+| With the first two changes above too, and 16 connections | 35,000 | 2.0 s | 1.9 s |
+| **The same without the longer queue** ("feed, voter: refuse a write for its rate only at its node's door") | 44,500 | 2.7 s, in the first second, and then 1.9 | 1.6 s |
+
+The first two changes were not run apart. The last three rows also have [cheaper writes](write-garbage.md).
+
+## One door
+
+Six places could turn a write away or hold it. Now one rule does so for its rate: the governors set the nodes' limits, the leader keeps to those, and each door's window follows what is delivered.
+
+| Place | Now |
+|---|---|
+| The node's door | Every lane's window follows its deliveries. The two heavy ones were fixed at 16 MiB, so heavy writes queued at the voter, where they can only time out with an unknown outcome |
+| The voter's `overLimit` | Asked only about single calls. Nodes of 0388a78 send those, and have the fixed windows |
+| The leader's credit | It paces, and refuses nothing. Only the leader sees the sum of all nodes' writes |
+| The voter's 128 MiB for each lane | It bounds the voter's memory, whatever the number of nodes |
+| The connection's tally, and the key's account in the budget | They bound the node's memory, for calls of every kind |
+
+`front/turns.go` was on our list too, but only streams of checks and the port's workers wait there.
+
+With the window alone, 15 of 120 heavy writes on a slow simulated log still timed out after they were sent, against 48 before. The door let them go a second before their deadline, though deliveries took longer. It now leaves them the time that the last one took, and none times out.
+
 ## Left
 
-- **The tail of a flood that saturates the nodes' cores.** Refusals then take seconds too, so requests must be waiting before the door, in sockets or in the generator. One node often got its whole share saved while two got little. We did not find out why.
-- **The voter still refuses** a key that has two seconds of the nodes' limit waiting, so the node's door is not the only one. Nothing else refuses heavier writes, whose windows are fixed, and a test of write-flood demands it.
+- **A slow node's clients lose** while a flood goes through a faster node. They are refused soon, but another key's write there still waits until the node has applied that key's earlier ones, once it has 16 KiB under way.
+- **The first 4 MiB of a flood** are taken for a burst and never refused, so on a very slow log they wait for seconds.
 - **A voter still sends a request again after 8 s,** since a leader of 0388a78 may drop one silently.

@@ -31,7 +31,7 @@ That changed nothing on the wire. Proposals have since moved to streams, and [a 
 In the first set-up 99% of refusals took under 130 ms.
 
 **What is left.** In the second, the nodes' own processors are saturated, and some trail the log by seconds. The checks that failed all carried a fresh token, and timed out. Some of the flood's writes waited 9 s for their refusal, or timed out.
-Work takes no time on the simulated clock, so no test shows that.
+That wait [has since been cut](../write-door.md#why-a-floods-writes-waited-for-9-s) to about 2 s: see `TestANodeThatTrailsTheLogRefusesItsWaitingWritesSoon` and `TestRowsThatTheLogWaitsForAreWrittenWithoutGivingWay`.
 
 **Cost.** A burst of over about 6,000 small writes of one key on one node is refused in part, where it used to wait. A sudden load takes a few round trips to open the window.
 In a flood, the flood's own writes take 4 to 6 s. Under load, a second change of voter within 4 s delays the writes in flight by up to that. Each node has one more connection to its voter.
