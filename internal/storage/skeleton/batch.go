@@ -97,6 +97,7 @@ type Evaluator struct {
 	seeds    []membership
 	// kept holds the links that last until the batch ends, and brief those of one visit.
 	kept, brief scratch
+	memo        memo
 	counts      BatchCounts
 }
 

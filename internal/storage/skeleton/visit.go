@@ -123,7 +123,7 @@ func (e *Evaluator) follow(o *opened) {
 	if o.at.isShort() {
 		links.Plain = o.at.shortEdges(o.words, &o.single)
 	} else {
-		links = e.brief.read(o.words, o.at, e.revision)
+		links = e.memo.read(&e.brief, o.words, o.at, e.revision)
 	}
 	u := &e.table.unions[o.action.index()]
 	for _, edge := range links.Plain {

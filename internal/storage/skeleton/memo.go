@@ -1,0 +1,69 @@
+package skeleton
+
+import (
+	"weak"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// A memo has room for memoSlots vertices, of up to maxShort links each.
+const memoSlots = 128
+
+// memo keeps the links that an evaluator has lately put together from edits. The objects that are checked most are also
+// edited most, so without it their edits would be sorted again for every check.
+//
+// Under one slabTable, the words at a position never change. So an entry stands for the same links at every revision
+// that has all its edits. The zero value is empty.
+type memo struct {
+	// words is the table that the slots are for. It is weak, so that an idle evaluator keeps no slab alive.
+	words weak.Pointer[slabTable]
+	slots [memoSlots]memoSlot
+}
+
+type memoSlot struct {
+	// at is zero in an empty slot, and so is not edited.
+	at entry
+	// since is the revision of its newest edit.
+	since tuple.Revision
+	plain []Edge
+}
+
+// read is scratch.read, at a revision other than ever.
+func (m *memo) read(s *scratch, words *slabTable, at entry, revision tuple.Revision) Links {
+	if !at.edited() {
+		return s.read(words, at, revision)
+	}
+	m.use(words)
+	slot := &m.slots[at.hash()%memoSlots]
+	if slot.at == at && slot.since <= revision {
+		start := len(s.plain)
+		s.plain = append(s.plain, slot.plain...) // The slot may be taken while the caller still has them.
+		return Links{Plain: s.plain[start:]}
+	}
+	links := s.read(words, at, revision)
+	// The payloads of guarded links lie in the slabs.
+	fits := len(links.Guarded) == 0 && len(links.Plain) <= maxShort
+	if since := at.newestEdit(words); fits && since <= revision {
+		*slot = memoSlot{at, since, append(slot.plain[:0], links.Plain...)}
+	}
+	return links
+}
+
+// use empties the memo, unless it is for a table already.
+func (m *memo) use(words *slabTable) {
+	if m.words.Value() == words {
+		return
+	}
+	m.words = weak.Make(words)
+	for i := range m.slots {
+		m.slots[i].at = 0
+	}
+}
+
+func (at entry) newestEdit(words *slabTable) (newest tuple.Revision) {
+	for at.edited() {
+		before, made, _ := at.lastEdit(words)
+		at, newest = before, max(newest, made)
+	}
+	return newest
+}
