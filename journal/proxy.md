@@ -152,6 +152,28 @@ By then the Go client had gained a proof before it sends a key, one history for 
 A request that was sent before the freeze passes, and rightly: staleness is counted from when a check is sent. A new link has no reading, so its node catches up with the log before it greets.
 That is skipped in a process's first second, so that a short program pays no trip between regions. Such a program is as exposed as any other client.
 
+### What was measured
+
+All of this is from four cores of a busy machine, with every run verified. CPU for a check at 50,000 a second, to four nodes in two cells:
+
+| The proxy has | µs |
+|---|---|
+| One core | 8.4, 7.7, 7.8 and 9.3 |
+| Two, one of them the generator's, and sets its processors by its CPU time, as the first build did | 8.8, 8.3 and 8.6 |
+| The same two, and [a reserve](one-tick.md), run alternately with the row above | 10.2, 8.1 and 8.6 |
+
+The reserve was kept: it costs about the same, nodes use it too, and it needs no quarter of a second to notice a burst. The other is in the commit "proxy: serve the whole API on an application's machine".
+The aim was 8 µs, and only two runs met it. System calls are 44% of the time. The proxy wakes for about the same number of packets at any rate over a few thousand, so it took 0.28 cores at 2,000 checks a second and 0.39 at 50,000.
+
+Faults were tried on `pemba local`, with three regions of two cells, at 15,000 checks a second. No check failed. Clients there are as near to other regions as to their own. The p99 in milliseconds, in the second of the fault and in the next:
+
+| Fault | Through the proxy | The Go client |
+|---|---|---|
+| A node is stopped for 3 s | 6, 7 | 4, 3 |
+| It goes on | 8, 3 | 30, 6 |
+| Another is killed | 4, 3 | 6, 6 |
+| The whole region is stopped for 15 s | 305, 3 | 330, 2 |
+
 ### What went wrong
 
 - Passing over a node that is behind starved the test for slow nodes. With a delay of 300 ms the node got one check, was never judged, and later seemed prompt on a new link whose own round trip was 300 ms. The existing test of slow nodes found that in 4 runs of 40 with a warm-up. Lateness is now judged by the node's shortest distance.

@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"os"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/reserve"
 	"quillhouse.example/pemba/internal/proxy"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -16,6 +19,8 @@ import (
 const (
 	// proxyMemoryBytes gives calls in progress a budget that holds the largest request.
 	proxyMemoryBytes = 1 << 30
+	// proxyProcessors is the most that it takes of an application's machine. A reserve does nothing with very many.
+	proxyProcessors = 8
 	// proxyGarbageBytes is how far the heap may grow between collections.
 	proxyGarbageBytes = 128 << 20
 )
@@ -68,13 +73,20 @@ func runProxy(ctx context.Context, c proxy.Config, listen, probes string, own co
 		return err
 	}
 	defer listener.Close()
-	c.TLS = node.TLSOf(listener)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(proxyProcessors, runtime.GOMAXPROCS(0)))
+	}
+	processors, err := reserve.Open()
+	if err != nil {
+		return err
+	}
+	defer processors.Close()
+	c.TLS, c.Reserve = node.TLSOf(listener), processors
 	p, err := proxy.New(c)
 	if err != nil {
 		return err
 	}
 	go paceCollector(ctx, proxyGarbageBytes, alwaysBusy)
-	go fitProcessors(ctx)
 	c.Logger.Info("listening for applications", "address", listener.Addr().String(), "tls", c.TLS != nil)
 	failed := make(chan error, 2)
 	if probes != "" {

@@ -49,7 +49,9 @@ type Config struct {
 	TLS *tls.Config
 	// MemoryBytes sizes the budget for calls in progress, as a node's does.
 	MemoryBytes int64
-	Logger      *slog.Logger
+	// Reserve may be nil.
+	Reserve front.Reserve
+	Logger  *slog.Logger
 }
 
 // Proxy is a running proxy.
@@ -96,7 +98,7 @@ func New(c Config) (*Proxy, error) {
 	p.port = front.New(front.Config{
 		Identify: func(string) (string, bool) { return callers, true }, Describe: api.Classify, MethodOf: gateway.MethodOf, Budget: p.memory,
 		NewBatch: func() front.Batch { return new(router.Batch) }, MaxMessageBytes: api.MaxMessageBytes,
-		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS,
+		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS, Reserve: c.Reserve,
 	})
 	healthpb.RegisterHealthServer(p.port, p.health)
 	for _, service := range api.Services() {
