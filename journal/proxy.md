@@ -160,7 +160,7 @@ All of this is from four cores of a busy machine, with every run verified. CPU f
 |---|---|
 | One core | 8.4, 7.7, 7.8 and 9.3 |
 | Two, one of them the generator's, and sets its processors by its CPU time, as the first build did | 8.8, 8.3 and 8.6 |
-| The same two, and [a reserve](one-tick.md), run alternately with the row above | 10.2, 8.1 and 8.6 |
+| The same two, and a reserve (package `reserve`), run alternately with the row above | 10.2, 8.1 and 8.6 |
 
 The reserve was kept: it costs about the same, nodes use it too, and it needs no quarter of a second to notice a burst. The other is in the commit "proxy: serve the whole API on an application's machine".
 The aim was 8 µs, and only two runs met it. System calls are 44% of the time. The proxy wakes for about the same number of packets at any rate over a few thousand, so it took 0.28 cores at 2,000 checks a second and 0.39 at 50,000.
@@ -179,4 +179,5 @@ Faults were tried on `pemba local`, with three regions of two cells, at 15,000 c
 - Passing over a node that is behind starved the test for slow nodes. With a delay of 300 ms the node got one check, was never judged, and later seemed prompt on a new link whose own round trip was 300 ms. The existing test of slow nodes found that in 4 runs of 40 with a warm-up. Lateness is now judged by the node's shortest distance.
 - Hedges fed an overload. In simulation, offered twice their capacity, two nodes answered 67% of that capacity in time. With no hedges while a link's waits are long, they answer over 90%.
 - 5,000 checks that waited for a token filled their stream, and a check without one took 580 ms. Those that wait in spare memory no longer count against the stream.
+- The history and the clock of an HTTP request were first sent as `Grpc-Metadata-` headers, on the assumption that grpc-gateway passes those on. This version does not, so HTTP had neither protection until a test tried it. The gateway now names both headers.
 - In [five regions](unshipped/five-regions.md), a tenth of a lost region's checks had gone on failing. The first router chose a far node by its distance and the checks that it held, and only then refused the check if that node was overloaded. A node that is given nothing holds nothing, so it stayed the best choice. That is mended. It was found by reading, and is not proved to have been the cause.

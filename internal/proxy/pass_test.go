@@ -81,6 +81,7 @@ func describe(err error) string {
 func TestHTTPIsServedAsAtANode(t *testing.T) {
 	simulate(t, testcluster.Options{}, "", func(w *world) {
 		const check = `{"resource": {"objectType": "doc", "objectId": "0"}, "permission": "%s", "subject": {"object": {"objectType": "user", "objectId": "ana"}}}`
+		const list = `{"resourceObjectType": "doc", "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "ana"}}%s}`
 		for _, request := range []struct{ path, key, body string }{
 			{"/v1/permissions/check", testcluster.Key, fmt.Sprintf(check, "view")},
 			{"/v1/permissions/check", testcluster.Key, fmt.Sprintf(check, "unknown")},
@@ -89,6 +90,8 @@ func TestHTTPIsServedAsAtANode(t *testing.T) {
 			{"/v1/permissions/check", testcluster.Key, "{"},
 			{"/v1/relationships/read", testcluster.Key, `{"relationshipFilter": {"resourceType": "doc"}}`},
 			{"/v1/relationships/read", "writer", `{"relationshipFilter": {"resourceType": "doc"}}`},
+			{"/v1/permissions/cover", testcluster.Key, fmt.Sprintf(list, "")},
+			{"/v1/permissions/filter", testcluster.Key, fmt.Sprintf(list, `, "ids": ["0", "1"]`)},
 			{"/v1/schema/read", testcluster.Key, "{}"},
 			{"/v1/unknown", testcluster.Key, "{}"},
 			{"/", testcluster.Key, ""},

@@ -13,7 +13,7 @@ If it has done so for two periods of 5 s, the node shortens new proofs in propor
 Until a message arrives, such a node is in exactly the state of one that was never frozen, which must answer. Only a trip to another machine for every check could tell them apart, and that is `fully_consistent`.
 
 **The Go client and the proxy** are such another machine. They [tell the node what its clock should show](../proxy.md#a-node-whose-clock-has-stopped), and have it catch up before they use a new connection.
-`TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp` covers a gathered check, a standard one and a read. A simulation has one clock, so the test adds the lost time to the readings that the client sends.
+`TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp` covers a gathered check, a standard one and a read, and `TestANodeWhoseClockStoodStillRefusesHTTPToo` the proxy's HTTP. A simulation has one clock, so they add the lost time to the readings that the client sends.
 
 **Cost.** When the log's time steps forward by over 4 s, a node refuses checks until it has applied the revision of its next probe.
 

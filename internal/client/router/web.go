@@ -58,7 +58,7 @@ func (l *link) tryHTTP(transport http.RoundTripper, request *http.Request) (*htt
 	})()
 	to := l.node.router.group.address(try, request, l.node.addr)
 	for name, values := range metadata.Pairs(l.ties(time.Now())...) {
-		to.Header.Add("Grpc-Metadata-"+name, values[0])
+		to.Header.Add(name, values[0])
 	}
 	response, err := transport.RoundTrip(to)
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {

@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
@@ -102,7 +103,7 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 // that is not ASCII, and a write would then go unprotected.
 func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	md := metadata.MD{}
-	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate"} {
+	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader} {
 		md.Set(name, r.Header.Values(name)...)
 	}
 	return md
