@@ -121,18 +121,20 @@ func TestCallersThatEachWaitForAnAnswerAreNotHeldBack(t *testing.T) {
 	simulate(t, testcluster.Options{}, "", func(w *world) {
 		const callers, trip = 16, 100 * time.Microsecond
 		w.Network.Delay(w.proxy.Name, w.Nodes[0].Name, trip)
-		var took [callers]time.Duration
 		var calling sync.WaitGroup
+		defer calling.Wait()
 		for i := range callers {
 			calling.Go(func() {
-				for range 200 {
-					took[i] = w.check(i)
+				took := make([]time.Duration, 300)
+				for n := range took {
+					took[n] = w.check(i)
+				}
+				// The router needs a window to see that the callers wait, and now and then the port tries its ticks on a few calls.
+				last := slices.Sorted(slices.Values(took[200:]))
+				if usual := last[len(last)*3/4]; usual > 3*trip {
+					w.Errorf("a quarter of a caller's last checks took %v of simulated time, or more", usual)
 				}
 			})
-		}
-		calling.Wait()
-		if shortest := slices.Min(took[:]); shortest > 3*trip {
-			w.Errorf("the last checks took %v of simulated time", took)
 		}
 	})
 }
