@@ -35,6 +35,8 @@ const writeMethod = v1.PermissionsService_WriteRelationships_FullMethodName
 const (
 	// maxStartedUpdates bounds the time for which one write holds a worker of the port.
 	maxStartedUpdates = 32
+	// A write that has room for over maxIdleUpdates is not reused, since the next may be charged for only one.
+	maxIdleUpdates = 12
 	// Beside its message, such a write holds about startedBytes, and startedUpdateBytes for each update.
 	startedBytes, startedUpdateBytes = 1 << 10, 256
 )
@@ -50,8 +52,6 @@ type inlineWrite struct {
 	call    *front.Call
 	began   time.Time
 	request write.Request
-	// room holds the request's updates, if they are as few as usual.
-	room [4]tuple.Update
 }
 
 // idleWrites holds those that ended without a goroutine. One that had a context may still be reached through that.
@@ -62,8 +62,11 @@ var idleWrites = sync.Pool{New: func() any {
 }}
 
 func (w *inlineWrite) recycle() {
-	*w = inlineWrite{caller: caller{needs: w.needs}}
-	idleWrites.Put(w)
+	if updates := w.request.Updates; cap(updates) <= maxIdleUpdates {
+		clear(updates)
+		*w = inlineWrite{caller: caller{needs: w.needs}, request: write.Request{Updates: updates}}
+		idleWrites.Put(w)
+	}
 }
 
 func (m inlineWrites) start(call *front.Call, message string) bool {
@@ -77,7 +80,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	w := idleWrites.Get().(*inlineWrite)
 	request := &w.request
 	var ok bool
-	request.Updates, request.Creates, ok = wire.ScanWrite(message, w.room[:])
+	request.Updates, request.Creates, ok = wire.ScanWrite(message, request.Updates)
 	request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key)
 	if !ok || err != nil || !permitsAll(key, key.Reach(head.Schema), request.Updates) {
 		w.recycle()
