@@ -22,14 +22,15 @@ We had suspected the guards, and the shorter time for which writes are gathered.
 | Object | Bytes | Now |
 |---|---|---|
 | The call, its list of needs and their closure | 440 | Reused, unless the write has had a goroutine, whose context may outlive it |
-| Its updates | 300 | Inside the call, up to four |
+| Its updates | 300 | Reused with the call |
 | The attempt | 350 | Reused. It escaped only because the log is an interface |
 | The proposal and its encoding | 490 | Reused once committed, unless a copy, a race or an observer may still refer to it |
 | The reply, in three pieces, and a captured context | 80 | On the stack |
 
 What is left of the node's part is the message, the grant, and a place in the batch of answers. `pemba serve` also copies each write about eight times between its two halves and into Raft's log, without pointers.
 
-Writing the delta's rows to their file followed each slot's chain through a buffer of many megabytes, and missed the cache at every link: 6% of a flooded node's time. One pass from end to end now sorts them, and the rows are prefetched. That was not timed by itself.
+Writing the delta's rows to their file followed each slot's chain through a buffer of many megabytes, and missed the cache at every link: 6% of a flooded node's time. One pass from end to end now sorts them, and the rows are prefetched. Noting each row's kind in a map of its shard took a tenth of following the log, and is now a store into an array.
+Neither was timed by itself.
 
 ## A start
 

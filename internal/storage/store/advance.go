@@ -5,6 +5,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -100,7 +101,7 @@ func (s *Store) note(v *Layers, record *list.Resolved) {
 			}
 			d := &v.deltas[shardOf(anchor.Slot())]
 			if v.rows.Add(*r); c.Kind != nil {
-				d.written[c.Kind.Tag] = record.Revision
+				s.written.note(c.Kind, shardOf(anchor.Slot()), record.Revision)
 			}
 			if side.Holds(c.Kind) {
 				e := delta.Edit{Revision: record.Revision}
@@ -113,6 +114,29 @@ func (s *Store) note(v *Layers, record *list.Resolved) {
 			s.addEdits(v)
 		}
 	}
+}
+
+// lastWrites has what shardDelta.written has yet to be told, by the indexes of the present plan's kinds. Setting those maps
+// for each row would be a tenth of following the log.
+type lastWrites [][shards]tuple.Revision
+
+func (w *lastWrites) note(kind *plan.Kind, shard int, revision tuple.Revision) {
+	if more := int(kind.Index) + 1 - len(*w); more > 0 {
+		*w = append(*w, make(lastWrites, more)...)
+	}
+	(*w)[kind.Index][shard] = revision
+}
+
+// moveTo must precede a change of the plan.
+func (w *lastWrites) moveTo(v *Layers) {
+	for index := range *w {
+		for shard, revision := range &(*w)[index] {
+			if revision != 0 {
+				v.deltas[shard].written[v.plan.Kinds[index].Tag] = revision
+			}
+		}
+	}
+	*w = nil
 }
 
 // editsAtOnce are added together, so that their waits for memory overlap.
@@ -138,6 +162,7 @@ func (s *Store) replan(record *change.Record) error {
 		return err
 	}
 	s.change(func(v *Layers) {
+		s.written.moveTo(v)
 		v.earlier = v.earlier.With(v.plan)
 		for _, tag := range v.earlier.Moved(p) {
 			for shard := range v.deltas {

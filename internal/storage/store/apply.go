@@ -126,7 +126,7 @@ func (s *Store) empty(start *change.Checkpoint) error {
 		spent, *v = slices.Concat(v.all, v.history), Layers{rows: v.rows.Without(allSlots, delta.Everything), cluster: start.Cluster, limits: v.limits, maxListBytes: v.maxListBytes, plan: p, schemaRevision: start.SchemaRevision}
 		v.resetDeltas()
 	})
-	s.advanced = start.Revision
+	s.advanced, s.written = start.Revision, nil
 	s.headMu.Unlock()
 	s.head.Store(start)
 	s.durable.Store(uint64(start.Revision))

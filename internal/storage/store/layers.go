@@ -63,7 +63,7 @@ type Layers struct {
 type shardDelta struct {
 	*delta.Table
 	since tuple.Revision
-	// written has the last revision that gave the shard a row of each kind, on either side. headMu guards it.
+	// written has the last revision that gave the shard a row of each kind, on either side, but for those in Store.written. headMu guards it.
 	written map[plan.Tag]tuple.Revision
 }
 

@@ -113,6 +113,7 @@ type Store struct {
 	linked    map[tuple.Revision]linked
 	noted     delta.Row
 	edits     []delta.Edit
+	written   lastWrites
 	resolving list.Room
 	shares    shares
 
