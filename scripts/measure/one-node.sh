@@ -57,5 +57,5 @@ for flags in "$@"; do
 	bench --endpoint "127.0.0.1:$PORT" --pid "$pid" $flags
 	if [[ -n $flood ]]; then wait "$flood"; fi
 	if [[ -n $crowd ]]; then kill "$crowd" && wait "$crowd" && tail -n 1 "$scratch/crowd.out"; fi
-	if [[ -n $flood$crowd ]]; then grep VmHWM "/proc/$pid/status"; fi
+	grep VmHWM "/proc/$pid/status"
 done

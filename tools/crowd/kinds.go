@@ -38,7 +38,7 @@ definition attachment {
 
 const (
 	// arrowDelay leaves time to begin measuring.
-	arrowDelay = 10 * time.Second
+	arrowDelay = 15 * time.Second
 
 	updatesPerWrite = 1000
 	// Watchers resume so many writes back.
