@@ -33,12 +33,21 @@ func behindAnImport(t *testing.T, test func(engine *check.Engine, ask func())) {
 			definition group {
 				relation member: user | group#member
 			}`)
+		// The asker holds both ends of the check, so that it waits for no list.
+		own := func(objectType string) tuple.Object {
+			for i, replica := 0, asker.Node.Replica; ; i++ {
+				if o := (tuple.Object{Type: objectType, ID: fmt.Sprint("own", i)}); replica.Routes().Serves(replica.Cluster().Of(o).Slot()) {
+					return o
+				}
+			}
+		}
+		group, user := own("group"), own("user")
 		for i := range 200 {
-			writer.MustWrite(testcluster.Touch(fmt.Sprintf("group:all#member@group:sub%d#member", i)))
+			writer.MustWrite(testcluster.Touch(fmt.Sprintf("%s#member@group:sub%d#member", group, i)))
 		}
 		time.Sleep(10 * time.Second)
 
-		row, err := wire.Relationship(tuple.MustParse("group:new#member@group:all#member"))
+		row, err := wire.Relationship(tuple.MustParse(fmt.Sprintf("group:new#member@%s#member", group)))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -57,7 +66,7 @@ func behindAnImport(t *testing.T, test func(engine *check.Engine, ask func())) {
 			t.Fatalf("the skeleton is not waiting for the import: %v", err)
 		}
 
-		q := tuple.MustParse("group:all#member@user:ana")
+		q := tuple.MustParse(fmt.Sprintf("%s#member@%s", group, user))
 		test(asker.Node.Engine, func() {
 			batch, ended := asker.Node.Engine.NewBatch(), make(outcomeChannel, 1)
 			batch.Start(at, &check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"}, ended, 0)
