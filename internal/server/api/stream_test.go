@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,7 +68,7 @@ func TestTheDirectoryHasTheFormatThatReleasedClientsRead(t *testing.T) {
 }
 
 // A stream's small batches are served on the port's loop, and its large ones by its reader.
-var batchSizes = []int{1, 300}
+var batchSizes = []int{1, 300, 1100}
 
 // openChecks returns the way to send a batch on a new stream, which returns the code of the last reply or of the stream's end.
 func openChecks(t *testing.T, c *testcluster.Client, checks int) (ask func() codes.Code) {
@@ -137,6 +139,47 @@ func TestAStreamSendsNoLateAnswerToAKeyThatWasRemovedMeanwhile(t *testing.T) {
 				r.Errorf("under the keys %q, the stream gave %v", keys, err)
 			}
 			mend()
+		}
+	})
+}
+
+// Each stream sends often enough that the port ticks, and so puts the messages of several in one batch.
+func TestStreamsThatShareABatchEachGetTheirOwnAnswersOnce(t *testing.T) {
+	withKeyFile(t, testcluster.Options{}, "", func(r rekeyed) {
+		const messages, checks = 150, 3
+		r.change("all read-write all\nnotes check:note notes")
+		must.Get(r.as("all").Write(r.Context(), []tuple.Update{{Tuple: tuple.MustParse(anaViews)}}))
+		time.Sleep(time.Second)
+		var running sync.WaitGroup
+		defer running.Wait()
+		for _, c := range slices.Repeat([]struct {
+			secret, check string
+			want          checkstream.Outcome
+		}{{"all", anaViews, checkstream.Allowed}, {"all", anaViews + "bel", checkstream.Denied}, {"notes", anaViews, checkstream.Failed}}, 2) {
+			stream := must.Get(r.as(c.secret).Conn.NewStream(r.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+			var message wrapperspb.BytesValue
+			must.Do(stream.RecvMsg(&message)) // The directory.
+			running.Go(func() {
+				for first := uint64(0); first < messages*checks; first += checks {
+					var batch []byte
+					for i := range uint64(checks) {
+						batch = checkstream.AppendQuery(batch, &checkstream.Query{ID: first + i, Key: tuple.MustParse(c.check).Key})
+					}
+					must.Do(stream.SendMsg(wrapperspb.Bytes(batch)))
+					time.Sleep(500 * time.Microsecond)
+				}
+			})
+			running.Go(func() {
+				for answered := map[uint64]bool{}; len(answered) < messages*checks; {
+					must.Do(stream.RecvMsg(&message))
+					must.Do(checkstream.ReadReplies(message.GetValue()[1:], func(reply *checkstream.Reply) {
+						if reply.Outcome != c.want || answered[reply.ID] {
+							r.Errorf("%s with the key %s got %+v; it had an answer before: %v", c.check, c.secret, *reply, answered[reply.ID])
+						}
+						answered[reply.ID] = true
+					}))
+				}
+			})
 		}
 	})
 }
