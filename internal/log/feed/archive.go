@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -21,11 +23,11 @@ const archiveTimeout = 5 * time.Second
 func (c *Client) Since(ctx context.Context, t tuple.Time) (after tuple.Revision, whole bool, err error) {
 	found := false
 	for _, addr := range c.archives() {
-		var r reply
-		if r, err = c.askArchive(ctx, addr, sinceMethod, request{Proposal: binary.AppendVarint(nil, int64(t))}); err != nil {
+		var r message.Reply
+		if r, err = c.askArchive(ctx, addr, message.SinceMethod, message.Request{Proposal: binary.AppendVarint(nil, int64(t))}); err != nil {
 			continue
 		}
-		if r.number() != 0 {
+		if r.Number() != 0 {
 			return r.Revision, true, nil
 		}
 		if !found || r.Revision < after {
@@ -46,14 +48,14 @@ func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deli
 		if next == len(addrs) {
 			return failure
 		}
-		r, err := c.askArchive(ctx, addrs[next], archiveMethod, request{Revision: after})
+		r, err := c.askArchive(ctx, addrs[next], message.ArchiveMethod, message.Request{Revision: after})
 		if err = change.Restore(err); err != nil {
 			if next++; failure == nil || !errors.Is(err, change.ErrTrimmed) {
 				failure = err
 			}
 			continue
 		}
-		records, err := c.decodeAfter(batch{after: after, last: r.Revision, records: r.Encoded}, after)
+		records, err := c.decodeAfter(relay.Batch{After: after, Last: r.Revision, Records: r.Encoded}, after)
 		if err != nil {
 			return err
 		}
@@ -69,9 +71,9 @@ func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deli
 // Keys returns the idempotency keys of some committed records, in order, or change.ErrTrimmed. It needs format.Level4.
 func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys []sequence.Keyed, failure error) {
 	for _, addr := range c.archives() {
-		r, err := c.askArchive(ctx, addr, keysMethod, request{Revision: after, Number: uint64(through)})
+		r, err := c.askArchive(ctx, addr, message.KeysMethod, message.Request{Revision: after, Number: uint64(through)})
 		if err == nil {
-			return decodeKeys(r.Encoded)
+			return message.DecodeKeys(r.Encoded)
 		}
 		if err = change.Restore(err); failure == nil || !errors.Is(err, change.ErrTrimmed) {
 			failure = err
@@ -80,49 +82,14 @@ func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys 
 	return nil, failure
 }
 
-func (s *Server) archivedKeys(_ context.Context, req request) (r reply, _ error) {
-	keys, err := s.log.ArchivedKeys(req.Revision, tuple.Revision(req.Number))
-	for _, k := range keys {
-		r.Encoded = append(append(r.Encoded, k.Key[:]...), k.Digest[:]...)
-		r.Encoded = binary.AppendUvarint(binary.AppendUvarint(r.Encoded, uint64(k.Revision)), uint64(k.Result))
-	}
-	return r, err
-}
-
-func decodeKeys(encoded []byte) (keys []sequence.Keyed, _ error) {
-	d := tuple.NewDecoder(string(encoded))
-	for d.Len() > 0 && d.Err() == nil {
-		var k sequence.Keyed
-		copy(k.Key[:], d.Fixed(uint64(len(k.Key))))
-		copy(k.Digest[:], d.Fixed(uint64(len(k.Digest))))
-		k.Revision, k.Result = tuple.Revision(d.Uvarint()), uint32(d.Uvarint())
-		keys = append(keys, k)
-	}
-	return keys, d.Finish()
-}
-
 // archives lists the voters, with the one in use first.
 func (c *Client) archives() []string {
 	chosen := c.voters.current().addr
 	return append([]string{chosen}, slices.DeleteFunc(c.Voters(), func(addr string) bool { return addr == chosen })...)
 }
 
-func (c *Client) askArchive(ctx context.Context, addr, method string, req request) (reply, error) {
+func (c *Client) askArchive(ctx context.Context, addr, method string, req message.Request) (message.Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
 	defer cancel()
 	return c.call(ctx, addr, method, req)
-}
-
-func (s *Server) readArchive(ctx context.Context, req request) (reply, error) {
-	records, last, err := s.log.ReadArchive(ctx, req.Revision, batchBytes)
-	return reply{Revision: last, Encoded: records}, err
-}
-
-func (s *Server) since(_ context.Context, req request) (r reply, err error) {
-	t, _ := binary.Varint(req.Proposal)
-	var whole bool
-	if r.Revision, whole, err = s.log.Since(tuple.Time(t)); whole {
-		r.Encoded = encodeNumbers(1)
-	}
-	return r, err
 }

@@ -2,15 +2,14 @@ package feed
 
 import (
 	"context"
-	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// Below format.Level4 a voter may know no streams of proposals, so each proposal is a call. This file is both ends of that.
+// Below format.Level4 a voter may know no streams of proposals, so each proposal is a call. This file is the node's end of that.
 // The copy that races a proposal is always a call.
 
 // SetFormat gives the client a way to tell the cluster's format. Until then it assumes the newest.
@@ -21,35 +20,11 @@ func (c *Client) takesStreams() bool {
 	return inForce == nil || (*inForce)() >= format.Level4
 }
 
-func (s *Server) propose(ctx context.Context, req request) (reply, error) {
-	from := proposer{cluster: req.Cluster, reads: format.Level(req.Number), termFrom: req.Revision}
-	if err := s.confirmOnce(ctx); err != nil {
-		return reply{}, err
-	}
-	if err := s.admitProposer(from); err != nil {
-		return reply{}, err
-	}
-	receipt, err := s.log.ProposeEncoded(ctx, req.Proposal)
-	if err != nil {
-		return reply{}, err
-	}
-	a, err := s.complete(ctx, []voter.Outcome{{Receipt: receipt}}, from.termFrom)
-	if deadline, ok := ctx.Deadline(); ok {
-		a.hold = min(a.hold, time.Until(deadline)/2)
-	}
-	pause.For(ctx, a.hold)
-	r := reply{Cluster: a.cluster, Revision: receipt.Revision, Encoded: encodeNumbers(uint64(receipt.Result))}
-	if len(a.terms) > 0 {
-		r.Checkpoint = &change.Checkpoint{Terms: a.terms}
-	}
-	return r, err
-}
-
 func (c *Client) proposeByCall(ctx context.Context, addr string, p *proposal) (change.Receipt, error) {
 	ctx, cancel := context.WithDeadline(ctx, p.expiry)
 	defer cancel()
-	r, err := c.call(ctx, addr, proposeMethod, request{Revision: c.Terms().Last().First, Number: uint64(format.Newest), Proposal: p.encoded})
-	return change.Receipt{Revision: r.Revision, Result: uint32(r.number())}, change.Restore(err)
+	r, err := c.call(ctx, addr, message.ProposeMethod, message.Request{Revision: c.Terms().Last().First, Number: uint64(format.Newest), Proposal: p.encoded})
+	return change.Receipt{Revision: r.Revision, Result: uint32(r.Number())}, change.Restore(err)
 }
 
 type callLink struct {
@@ -83,16 +58,16 @@ func (k *callLink) call(number uint64, p *proposal) {
 	}
 }
 
-func (k *callLink) receive(last answers) (answers, error) {
+func (k *callLink) receive(last message.Answers) (message.Answers, error) {
 	select {
 	case o := <-k.outcomes:
-		a := answers{outcomes: append(last.outcomes[:0], o)}
+		a := message.Answers{Outcomes: append(last.Outcomes[:0], o)}
 		for range len(k.outcomes) {
-			a.outcomes = append(a.outcomes, <-k.outcomes)
+			a.Outcomes = append(a.Outcomes, <-k.outcomes)
 		}
 		return a, nil
 	case <-k.ctx.Done():
-		return answers{}, k.ctx.Err()
+		return message.Answers{}, k.ctx.Err()
 	}
 }
 

@@ -1,3 +1,12 @@
+// Package feed joins a node to the log. A Client runs in each node, and a publisher.Server beside each voter.
+//
+// Records are pushed: a voter encodes each batch once, and it flows down a tree of nodes in the region (see package
+// relay, and subscriptions). Proposals pass the node's door, and go to a voter in batches, on streams of their own
+// (see door and lane). Everything else is a call straight to a voter: catching up from afar, and the
+// probes that prove a node fresh (see package fresh).
+//
+// Invariant: a follower sees the committed records in order, with no gap and no repeat, whichever
+// voters and relays they came through. Every choice of upstream is therefore only about speed.
 package feed
 
 import (
@@ -8,6 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -44,9 +56,9 @@ type Client struct {
 	voters        *voters
 	subscriptions *subscriptions
 	standby       standby
-	window        window
-	proofs        proofs
-	probes        merger[tuple.Revision]
+	window        relay.Window
+	proofs        fresh.Proofs
+	probes        *fresh.Merger[tuple.Revision]
 	raceDue       atomic.Bool
 	lanes         [voter.Lanes]*lane
 	format        atomic.Pointer[func() format.Level]
@@ -74,9 +86,9 @@ func Connect(config Config) *Client {
 	}
 	c.voters = newVoters(c.ctx, config, c.busy)
 	c.subscriptions = newSubscriptions(c)
-	c.probes.ctx, c.probes.send = c.ctx, c.probeNow
-	c.endpoint.HandleStream(recordsService, c.relay)
-	mesh.Handle(c.endpoint, shunnedMethod, c.voters.serveShunned)
+	c.probes = fresh.NewMerger(c.ctx, c.probeNow)
+	c.endpoint.HandleStream(message.RecordsService, c.relay)
+	mesh.Handle(c.endpoint, message.ShunnedMethod, c.voters.serveShunned)
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.heedRelay)
 	c.running.Go(c.keepProving)
@@ -101,12 +113,12 @@ func (c *Client) Close() {
 // SetBesideVoter says that the log's only voter is in this process.
 func (c *Client) SetBesideVoter() {
 	c.beside.Store(true)
-	c.window.near.Store(true)
+	c.window.SetNear(true)
 }
 
 // Checkpoint returns the log's state at a recent revision. It tries until ctx ends.
 func (c *Client) Checkpoint(ctx context.Context) (change.Checkpoint, error) {
-	r, err := c.insist(ctx, checkpointMethod, request{})
+	r, err := c.insist(ctx, message.CheckpointMethod, message.Request{})
 	if err != nil {
 		return change.Checkpoint{}, err
 	}
@@ -115,12 +127,12 @@ func (c *Client) Checkpoint(ctx context.Context) (change.Checkpoint, error) {
 
 // Trim lets the log forget records through a revision, if the placement is still the one given.
 func (c *Client) Trim(ctx context.Context, through, placement tuple.Revision) error {
-	_, err := c.insist(ctx, trimMethod, request{Revision: through, Number: uint64(placement)})
+	_, err := c.insist(ctx, message.TrimMethod, message.Request{Revision: through, Number: uint64(placement)})
 	return err
 }
 
 // insist calls whichever voter is chosen, until there is a definite answer or ctx ends.
-func (c *Client) insist(ctx context.Context, method string, req request) (reply, error) {
+func (c *Client) insist(ctx context.Context, method string, req message.Request) (message.Reply, error) {
 	for c.ctx.Err() == nil {
 		chosen := c.voters.current()
 		attempt, cancel := context.WithCancel(ctx)
@@ -131,30 +143,30 @@ func (c *Client) insist(ctx context.Context, method string, req request) (reply,
 		if err == nil {
 			return r, nil
 		}
-		if definite(err) {
-			return reply{}, change.Restore(err)
+		if message.Definite(err) {
+			return message.Reply{}, change.Restore(err)
 		}
 		if !pause.For(ctx, retryPause) {
-			return reply{}, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
+			return message.Reply{}, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
 		}
 	}
-	return reply{}, errStopping()
+	return message.Reply{}, errStopping()
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping") }
 
 // call asks one voter, once. A reply is of the node's history.
-func (c *Client) call(ctx context.Context, addr, method string, req request) (reply, error) {
+func (c *Client) call(ctx context.Context, addr, method string, req message.Request) (message.Reply, error) {
 	asked := c.following.current.Load()
 	req.Cluster = asked.name
 	r, err := c.exchange(ctx, addr, method, req)
-	if isForeign(err) && c.inquire(ctx, asked, addr) == nil && req.Cluster != c.clusterName() {
+	if message.IsForeign(err) && c.inquire(ctx, asked, addr) == nil && req.Cluster != c.clusterName() {
 		return c.call(ctx, addr, method, req)
 	}
-	if err != nil || method == pingMethod { // A ping tells of no revision, and is answered during an election.
+	if err != nil || method == message.PingMethod { // A ping tells of no revision, and is answered during an election.
 		return r, err
 	}
-	if method == probeMethod && r.Checkpoint != nil {
+	if method == message.ProbeMethod && r.Checkpoint != nil {
 		c.judge(asked, addr, r)
 	}
 	err = c.admit(ctx, addr, r.Cluster, r.Revision)
@@ -164,17 +176,17 @@ func (c *Client) call(ctx context.Context, addr, method string, req request) (re
 	return r, err
 }
 
-func (c *Client) exchange(ctx context.Context, addr, method string, req request) (reply, error) {
-	var r reply
+func (c *Client) exchange(ctx context.Context, addr, method string, req message.Request) (message.Reply, error) {
+	var r message.Reply
 	var err error
 	switch method {
-	case readMethod, archiveMethod:
-		r, err = mesh.Call[readRequest, reply](ctx, c.endpoint, addr, method, readRequest(req))
-	case probeMethod:
-		req.Proposal = c.window.mark()
-		r, err = mesh.Call[probeRequest, reply](ctx, c.endpoint, addr, method, probeRequest(req))
+	case message.ReadMethod, message.ArchiveMethod:
+		r, err = mesh.Call[message.ReadRequest, message.Reply](ctx, c.endpoint, addr, method, message.ReadRequest(req))
+	case message.ProbeMethod:
+		req.Proposal = c.window.Mark()
+		r, err = mesh.Call[message.ProbeRequest, message.Reply](ctx, c.endpoint, addr, method, message.ProbeRequest(req))
 	default:
-		r, err = mesh.Call[request, reply](ctx, c.endpoint, addr, method, req)
+		r, err = mesh.Call[message.Request, message.Reply](ctx, c.endpoint, addr, method, req)
 	}
 	return r, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/feed/publisher"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -29,7 +30,7 @@ type cluster struct {
 	network *mesh.Memory
 	regions map[string]string // by host
 	voters  map[string]*voter.Voter
-	servers map[string]*Server
+	servers map[string]server
 	kill    map[string]func()
 	nodes   []*node
 	acked   atomic.Uint64 // the highest revision acknowledged
@@ -38,6 +39,13 @@ type cluster struct {
 }
 
 func (c *cluster) trueTime() time.Time { return time.Now().Add(time.Duration(c.missed.Load())) }
+
+// server is a voter's end of the feed.
+type server struct {
+	*publisher.Server
+	endpoint *mesh.Endpoint
+	log      *voter.Voter
+}
 
 // node follows the whole log, and fails the test on a gap or a repeat.
 type node struct {
@@ -58,7 +66,7 @@ func simulate(t *testing.T, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{
 			T: t, network: mesh.NewMemory(),
-			regions: map[string]string{}, voters: map[string]*voter.Voter{}, servers: map[string]*Server{}, kill: map[string]func(){},
+			regions: map[string]string{}, voters: map[string]*voter.Voter{}, servers: map[string]server{}, kill: map[string]func(){},
 		}
 		var members []voter.Member
 		for _, region := range netem.Regions() {
@@ -112,11 +120,11 @@ func (c *cluster) addVoter(region string, members []voter.Member) {
 		Endpoint: endpoint, Clock: c.trueTime, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.must(err)
-	server := Serve(endpoint, v, countBytes)
-	c.voters[region], c.servers[region] = v, server
+	s := server{publisher.Serve(endpoint, v, countBytes), endpoint, v}
+	c.voters[region], c.servers[region] = v, s
 	c.onKill(region, func() {
 		endpoint.Close()
-		server.Close()
+		s.Close()
 		v.Close()
 	})
 }

@@ -7,27 +7,29 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // refuseProposals has a voter answer each proposal, on a stream or in a call, with the error that a function returns.
-func (s *Server) refuseProposals(refuse func(context.Context, []byte) error) {
-	mesh.Handle(s.endpoint, proposeMethod, func(ctx context.Context, req request) (reply, error) {
-		return reply{}, refuse(ctx, req.Proposal)
+func (s server) refuseProposals(refuse func(context.Context, []byte) error) {
+	mesh.Handle(s.endpoint, message.ProposeMethod, func(ctx context.Context, req message.Request) (message.Reply, error) {
+		return message.Reply{}, refuse(ctx, req.Proposal)
 	})
-	s.endpoint.HandleStream(proposalsService, func(ctx context.Context, stream *mesh.Stream) {
+	s.endpoint.HandleStream(message.ProposalsService, func(ctx context.Context, stream *mesh.Stream) {
 		var number uint64
 		for frame, err := stream.Recv(); err == nil; frame, err = stream.Recv() {
-			_, proposals, _ := parseProposals(frame, nil)
-			a := answers{cluster: s.log.Lineage()}
+			_, proposals, _ := message.ParseProposals(frame, nil)
+			a := message.Answers{Cluster: s.log.Lineage()}
 			for _, p := range proposals {
-				a.outcomes = append(a.outcomes, voter.Outcome{Number: number, Err: refuse(ctx, p.Encoded)})
+				a.Outcomes = append(a.Outcomes, voter.Outcome{Number: number, Err: refuse(ctx, p.Encoded)})
 				number++
 			}
-			_ = stream.Send(appendAnswers(nil, a)) // The next Recv fails too.
+			_ = stream.Send(message.AppendAnswers(nil, a)) // The next Recv fails too.
 		}
 	})
 }
@@ -53,7 +55,7 @@ func refuseACommittedWrite(c *cluster, refusal error, raced bool) {
 			pause.For(ctx, raceHandicap+raceLead/2)
 		} else if !seen.Swap(true) {
 			_, _ = server.log.ProposeEncoded(ctx, encoded) // The writes are counted below.
-			return server.errNotServing()
+			return fault.Unavailable("the voter is stopping")
 		}
 		return refusal
 	})

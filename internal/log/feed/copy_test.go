@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/feed/publisher"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -67,7 +68,7 @@ func (c *cluster) startVoter(m voter.Member, members []voter.Member, disk vfs.FS
 		Endpoint: endpoint, Clock: c.trueTime, Logger: slog.New(slog.DiscardHandler),
 	})
 	c.must(err)
-	server := Serve(endpoint, v, countBytes)
+	server := publisher.Serve(endpoint, v, countBytes)
 	c.onKill(m.Addr, func() {
 		endpoint.Close()
 		server.Close()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -38,7 +39,7 @@ func (c *cluster) expectStaleWithinFiveSecondsOfACut(n *node) {
 func TestANodeWhoseClockRunsSlowShortensItsProofs(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		c.slowNodesClocks()
-		c.expectFresh(3*driftTime, c.nodes...)
+		c.expectFresh(3*fresh.DriftTime, c.nodes...)
 		c.expectStaleWithinFiveSecondsOfACut(c.nodes[0])
 	})
 }
@@ -62,7 +63,7 @@ func TestANodeThatWasFrozenTrustsNoOldProofOnceItHasProbed(t *testing.T) {
 			c.Error(staleAnswer)
 		}
 		time.Sleep(3 * time.Second)
-		c.expectFresh(3*driftTime, c.nodes...)
+		c.expectFresh(3*fresh.DriftTime, c.nodes...)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -41,12 +42,12 @@ func (l *lane) newFlight() *flight {
 }
 
 // settle acts on a voter's answers. Waiters hear of commits after the hold, or sooner if their deadlines are near.
-func (l *lane) settle(f *flight, a answers) (err error) {
+func (l *lane) settle(f *flight, a message.Answers) (err error) {
 	l.mu.Lock()
 	defer l.unlock()
-	now, held := time.Now(), make(settlements, 0, len(a.outcomes))
+	now, held := time.Now(), make(settlements, 0, len(a.Outcomes))
 	var newest tuple.Revision
-	for _, o := range a.outcomes {
+	for _, o := range a.Outcomes {
 		p := f.answer(o.Number)
 		if p == nil {
 			err = fmt.Errorf("the voter answered proposal %d, which awaits no answer", o.Number)
@@ -59,7 +60,7 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 		}
 		l.door.deliver(p, o.Revision, now)
 		newest = max(newest, o.Revision)
-		if soon := p.expiry.Sub(now) / 2; soon < a.hold {
+		if soon := p.expiry.Sub(now) / 2; soon < a.Hold {
 			var hurried settlements
 			hurried.add(p, o.Receipt, nil)
 			time.AfterFunc(soon, hurried.tell)
@@ -68,8 +69,8 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 		}
 		p.recycle()
 	}
-	if a.hold > 0 {
-		time.AfterFunc(a.hold, held.tell)
+	if a.Hold > 0 {
+		time.AfterFunc(a.Hold, held.tell)
 	} else {
 		l.due = append(held, l.due...)
 	}
@@ -84,7 +85,7 @@ func (l *lane) settle(f *flight, a answers) (err error) {
 // fail acts on a voter's error for a proposal.
 func (l *lane) fail(p *proposal, err error, now time.Time) {
 	switch {
-	case !definite(err):
+	case !message.Definite(err):
 		l.returned = append(l.returned, p)
 		if len(l.returned) == 1 {
 			time.AfterFunc(resendPause(l.returned), l.retry)

@@ -2,10 +2,10 @@ package feed
 
 import (
 	"context"
-	"fmt"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -21,21 +21,21 @@ func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func(
 	defer cancel()
 	decoder := new(change.RecordDecoder)
 	for {
-		b, err := c.batchAfter(ctx, after, catchUpBytes, nil)
+		b, err := c.batchAfter(ctx, after, message.CatchUpBytes, nil)
 		if c.ctx.Err() != nil {
 			return errStopping()
 		}
 		if err != nil {
 			return err
 		}
-		err = b.deliverAfter(after, decoder, func(records []change.Record) error {
+		err = b.DeliverAfter(after, decoder, func(records []change.Record) error {
 			c.learnTermsOf(records)
 			return deliver(records)
 		})
 		if err != nil {
 			return err
 		}
-		after = b.last
+		after = b.Last
 	}
 }
 
@@ -48,7 +48,7 @@ func (c *Client) ReadEncoded(ctx context.Context, after tuple.Revision, mayRead 
 	if c.ctx.Err() != nil {
 		return 0, nil, errStopping()
 	}
-	return len(b.records), func() ([]change.Record, error) { return c.decodeAfter(b, after) }, err
+	return len(b.Records), func() ([]change.Record, error) { return c.decodeAfter(b, after) }, err
 }
 
 // untilClosed returns a context that also ends with the client.
@@ -62,61 +62,16 @@ func (c *Client) untilClosed(ctx context.Context) (context.Context, context.Canc
 }
 
 // batchAfter returns a batch that holds the record after a revision, from memory if that is recent.
-func (c *Client) batchAfter(ctx context.Context, after tuple.Revision, maxBytes int, mayRead func() error) (batch, error) {
-	b, err := c.window.await(ctx, after, min(maxBytes, batchBytes))
-	if err != nil || b.after <= after {
+func (c *Client) batchAfter(ctx context.Context, after tuple.Revision, maxBytes int, mayRead func() error) (relay.Batch, error) {
+	b, err := c.window.Await(ctx, after, min(maxBytes, message.BatchBytes))
+	if err != nil || b.After <= after {
 		return b, err
 	}
 	if mayRead != nil {
 		if err := mayRead(); err != nil {
-			return batch{}, err
+			return relay.Batch{}, err
 		}
 	}
-	r, err := c.insist(ctx, readMethod, request{Revision: after, Number: uint64(maxBytes)})
-	return batch{after: after, last: r.Revision, records: r.Encoded}, err
-}
-
-func (b batch) decodeAfter(after tuple.Revision) ([]change.Record, error) {
-	records, err := change.DecodeRecords(b.records)
-	if err != nil {
-		return nil, fmt.Errorf("decode the log after revision %d: %w", b.after, err)
-	}
-	if len(records) == 0 || records[0].Revision != b.after+1 || tuple.Revision(len(records)) != b.last-b.after {
-		return nil, b.errUnpromised()
-	}
-	return records[after-b.after:], nil
-}
-
-// deliverAfter decodes a few records at a time, so that they are still in the CPU's cache when they are applied, and
-// so that whoever applies them holds its locks briefly.
-func (b batch) deliverAfter(after tuple.Revision, decoder *change.RecordDecoder, deliver func([]change.Record) error) error {
-	for at, rest := b.after, b.records; at < b.last || len(rest) > 0; {
-		var records []change.Record
-		var err error
-		if records, rest, err = decoder.Next(rest); err != nil {
-			return fmt.Errorf("decode the log after revision %d: %w", at, err)
-		}
-		if len(records) == 0 || records[0].Revision != at+1 || tuple.Revision(len(records)) > b.last-at {
-			return b.errUnpromised()
-		}
-		at += tuple.Revision(len(records))
-		if at <= after {
-			continue
-		}
-		if err := deliver(records[len(records)-int(at-after):]); err != nil {
-			return err
-		}
-		after = at
-		if invariants.Enabled { // So that any test shows up a reader that keeps them.
-			for i := range records {
-				clear(records[i].Updates)
-			}
-			clear(records)
-		}
-	}
-	return nil
-}
-
-func (b batch) errUnpromised() error {
-	return fmt.Errorf("the log's records are not the promised revisions %d to %d", b.after+1, b.last)
+	r, err := c.insist(ctx, message.ReadMethod, message.Request{Revision: after, Number: uint64(maxBytes)})
+	return relay.Batch{After: after, Last: r.Revision, Records: r.Encoded}, err
 }

@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
@@ -20,7 +21,7 @@ func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
 		first := true
 		err := n.Follow(c.Context(), n.head(), func(records []change.Record) error {
 			for ; first && n.writes.Load() < 5; time.Sleep(time.Second) {
-				_, err := n.Propose(c.Context(), n.proposal(windowBytes/4))
+				_, err := n.Propose(c.Context(), n.proposal(relay.WindowBytes/4))
 				c.must(err)
 			}
 			first = false
@@ -35,10 +36,8 @@ func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
 		if !errors.Is(err, done) {
 			c.Fatal(err)
 		}
-		n.window.mu.Lock()
-		defer n.window.mu.Unlock()
-		if n.window.bytes > windowBytes {
-			c.Errorf("the window holds %d bytes", n.window.bytes)
+		if n.window.SizeBytes() > relay.WindowBytes {
+			c.Errorf("the window holds %d bytes", n.window.SizeBytes())
 		}
 	})
 }
@@ -46,7 +45,7 @@ func TestASlowFollowerMissesNothingAndHoldsNoMemory(t *testing.T) {
 func TestAnotherClustersLogIsRefused(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		n := c.nodes[0]
-		n.following.current.Store(&history{name: clusterName{1}, cluster: [8]byte{1}})
+		n.following.current.Store(&history{name: message.ClusterName{1}, cluster: [8]byte{1}})
 		time.Sleep(time.Second)
 		head := n.head()
 		time.Sleep(5 * time.Second)
@@ -80,8 +79,8 @@ func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
 				for _, n := range nodes {
 					n.SetRelays(n.name, members)
 				}
-				child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relaysOf(n.name, members) != nil })]
-				relays := relaysOf(child.name, members)
+				child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relay.Upstreams(n.name, members) != nil })]
+				relays := relay.Upstreams(child.name, members)
 				expectPrompt := func(when string) {
 					for range 5 {
 						if revision := c.write(c.nodes[0]); child.head() < revision {
@@ -111,97 +110,28 @@ func TestChildrenBypassAPoorRelayAndReturn(t *testing.T) {
 	}
 }
 
-func TestNoProcessFeedsMoreThanItsShare(t *testing.T) {
-	for _, size := range []int{1, fanOut, fanOut + 1, 200, 700} {
-		var region []string
-		members := map[string]string{}
-		for i := range size {
-			region = append(region, fmt.Sprintf("10.0.%d.%d:7000", i/4, i%4))
-			members[region[i]] = ""
-		}
-		parents, children := map[string]string{}, map[string]int{}
-		for _, self := range region {
-			if relays := relaysOf(self, members); relays != nil {
-				parents[self] = relays[0]
-				if len(slices.Compact(slices.Sorted(slices.Values(relays)))) != relaysPerNode {
-					t.Errorf("%s has the relays %v", self, relays)
-				}
-			}
-			if children[parents[self]]++; children[parents[self]] > fanOut {
-				t.Fatalf("of %d nodes, %q feeds too many", size, parents[self])
-			}
-		}
-		for _, self := range region {
-			if parents[parents[parents[self]]] != theVoter {
-				t.Fatalf("of %d nodes, %s is more than three hops from the voter", size, self)
-			}
-		}
-	}
-}
-
-func TestTheLogCrossesTheNetworkOnceForEachMachine(t *testing.T) {
-	for _, c := range []struct{ machines, nodesEach, crossings int }{{5, 4, 5}, {50, 4, 50}, {300, 2, 300}, {2, 2 * fanOut, 4}} {
-		region := map[string]string{}
-		for i := range c.machines * c.nodesEach {
-			region[fmt.Sprint("node-", i)] = fmt.Sprint("machine-", i/c.nodesEach)
-		}
-		parents, children, crossings := map[string]string{}, map[string]int{}, 0
-		for addr, machine := range region {
-			if relays := relaysOf(addr, region); relays != nil {
-				parents[addr] = relays[0]
-			}
-			if region[parents[addr]] != machine {
-				crossings++
-			}
-			if children[parents[addr]]++; children[parents[addr]] > fanOut+min(c.nodesEach-1, fanOut) {
-				t.Fatalf("%+v: %q feeds too many", c, parents[addr])
-			}
-		}
-		if crossings != c.crossings {
-			t.Errorf("%+v: the log crosses the network %d times", c, crossings)
-		}
-		for addr := range region {
-			if parents[parents[parents[parents[addr]]]] != theVoter {
-				t.Fatalf("%+v: %s is more than four hops from the voter", c, addr)
-			}
-		}
-	}
-}
-
 // countBytes reads a placement that has a byte for each node.
 func countBytes(placement []byte) (int, error) { return len(placement), nil }
 
-func TestThePushGapGrowsWithTheCluster(t *testing.T) {
-	gap := pushGap{countNodes: countBytes}
-	for i, c := range []struct {
-		nodes int
-		want  time.Duration
-	}{{25, shortestPushGap}, {200, 20 * time.Millisecond}, {1000, longestPushGap}, {40, shortestPushGap}} {
-		if gap.follow(change.Checkpoint{PlacementRevision: tuple.Revision(i + 1), Placement: make([]byte, c.nodes)}); gap.get() != c.want {
-			t.Errorf("with %d nodes the gap is %v, want %v", c.nodes, gap.get(), c.want)
-		}
-	}
-}
-
 func FuzzFrame(f *testing.F) {
-	f.Add(appendFrame(nil, clusterName{1}, batch{after: 3, last: 3}))
-	f.Add(appendFrame(nil, clusterName{1}, batch{after: 3, last: 4, records: change.AppendRecord(nil, &change.Record{Revision: 4, Body: change.Body{Kind: change.Tick}})}))
+	f.Add(relay.AppendFrame(nil, message.ClusterName{1}, relay.Batch{After: 3, Last: 3}))
+	f.Add(relay.AppendFrame(nil, message.ClusterName{1}, relay.Batch{After: 3, Last: 4, Records: change.AppendRecord(nil, &change.Record{Revision: 4, Body: change.Body{Kind: change.Tick}})}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		cluster, b, err := parseFrame(frame)
+		cluster, b, err := relay.ParseFrame(frame)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(appendFrame(nil, cluster, b), frame) {
+		if !bytes.Equal(relay.AppendFrame(nil, cluster, b), frame) {
 			t.Fatal("the frame does not encode as it came")
 		}
-		if b.after < b.last {
+		if b.After < b.Last {
 			var c Client
-			c.window.add(b)
-			if records, err := must.Get(c.batchAfter(t.Context(), b.last-1, catchUpBytes, nil)).decodeAfter(b.last - 1); err == nil && len(records) != 1 {
+			c.window.Add(b)
+			if records, err := must.Get(c.batchAfter(t.Context(), b.Last-1, message.CatchUpBytes, nil)).DecodeAfter(b.Last - 1); err == nil && len(records) != 1 {
 				t.Fatalf("got %d records for one revision", len(records))
 			}
 			delivered := 0
-			err := b.deliverAfter(b.last-1, new(change.RecordDecoder), func(records []change.Record) error {
+			err := b.DeliverAfter(b.Last-1, new(change.RecordDecoder), func(records []change.Record) error {
 				delivered += len(records)
 				return nil
 			})
@@ -215,13 +145,13 @@ func FuzzFrame(f *testing.F) {
 func TestASubscriberThatNamesNoRegionIsFed(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		n := c.nodes[0]
-		stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], recordsService)
+		stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], message.RecordsService)
 		c.must(err)
 		defer stream.Close()
-		c.must(stream.Send(appendFrame(nil, clusterName{}, batch{})))
+		c.must(stream.Send(relay.AppendFrame(nil, message.ClusterName{}, relay.Batch{})))
 		revision := c.write(n)
-		for b := (batch{}); b.last < revision; {
-			_, b, err = receiveFrame(stream)
+		for b := (relay.Batch{}); b.Last < revision; {
+			_, b, err = relay.ReceiveFrame(stream)
 			c.must(err)
 		}
 	})

@@ -1,17 +1,13 @@
 package feed
 
 import (
-	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 func TestACutOffRegionRefusesWithinFiveSecondsAndReturns(t *testing.T) {
@@ -116,58 +112,5 @@ func TestFreshMeansAtMostFiveSecondsStale(t *testing.T) {
 		if fresh < 1000 || refused < 10 {
 			c.Errorf("the faults tested too little: %d fresh and %d refused", fresh, refused)
 		}
-	})
-}
-
-func TestAnAskerNeverJoinsAProbeInFlight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var committed, sent atomic.Uint64
-		m := merger[tuple.Revision]{ctx: t.Context(), send: func(context.Context) (tuple.Revision, error) {
-			sent.Add(1)
-			read := committed.Load()
-			time.Sleep(100 * time.Millisecond)
-			return tuple.Revision(read), nil
-		}}
-		var askers sync.WaitGroup
-		const count = 2000
-		for i := range count {
-			want := committed.Add(1)
-			askers.Go(func() {
-				if got, err := m.ask(t.Context(), time.Duration(i%3)*10*time.Millisecond); err != nil || uint64(got) < want {
-					t.Errorf("asked after revision %d and got %d, %v", want, got, err)
-				}
-			})
-			time.Sleep(100 * time.Microsecond)
-		}
-		askers.Wait()
-		if sent.Load() > count/10 {
-			t.Errorf("%d askers sent %d probes", count, sent.Load())
-		}
-	})
-}
-
-func TestAProofCountsFromItsQuestionAndNeedsItsRevision(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var c Client
-		expect := func(applied tuple.Revision, want bool) {
-			t.Helper()
-			if c.Fresh(applied) != want {
-				t.Fatalf("Fresh(%d) is not %v", applied, want)
-			}
-		}
-		expect(100, false)
-		asked := time.Now()
-		time.Sleep(6 * time.Second) // The process was paused before it read the answer.
-		c.proofs.add(proof{asked, 10})
-		expect(100, false)
-
-		c.proofs.add(proof{time.Now(), 20})
-		time.Sleep(3 * time.Second)
-		c.proofs.add(proof{time.Now(), 30})
-		expect(19, false)
-		expect(20, true)
-		time.Sleep(2 * time.Second)
-		expect(29, false)
-		expect(30, true)
 	})
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +9,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -19,7 +20,7 @@ import (
 
 // history is a line of records, as a voter described it with a majority's consent.
 type history struct {
-	name    clusterName
+	name    message.ClusterName
 	cluster [8]byte
 	epochs  token.Epochs
 	// left is closed once the node has gone on to another.
@@ -51,7 +52,7 @@ type following struct {
 // Epochs returns those of the node's history.
 func (c *Client) Epochs() token.Epochs { return c.following.current.Load().epochs }
 
-func (c *Client) clusterName() clusterName { return c.following.current.Load().name }
+func (c *Client) clusterName() message.ClusterName { return c.following.current.Load().name }
 
 // Done is closed once the log has turned out not to be the one that this node holds a part of. The node must then stop.
 func (c *Client) Done() <-chan struct{} { return c.following.lost.Done() }
@@ -61,8 +62,8 @@ func (c *Client) Err() error { return context.Cause(c.following.lost) }
 
 // admit takes note of a revision that an upstream told of, unless that counts another history than the node's.
 // If so, the voter at the address is asked first whether the log has gone on to another.
-func (c *Client) admit(ctx context.Context, voterAddr string, name clusterName, revision tuple.Revision) error {
-	if name == (clusterName{}) {
+func (c *Client) admit(ctx context.Context, voterAddr string, name message.ClusterName, revision tuple.Revision) error {
+	if name == (message.ClusterName{}) {
 		return fault.Unavailable("the log has not begun yet")
 	}
 	own := c.following.current.Load()
@@ -73,12 +74,12 @@ func (c *Client) admit(ctx context.Context, voterAddr string, name clusterName, 
 		return err
 	}
 	if !c.following.tell(name, revision) {
-		return errOutdated()
+		return message.Outdated()
 	}
 	return nil
 }
 
-func (f *following) tell(name clusterName, revision tuple.Revision) bool {
+func (f *following) tell(name message.ClusterName, revision tuple.Revision) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if name != f.current.Load().name {
@@ -92,16 +93,16 @@ func (f *following) tell(name clusterName, revision tuple.Revision) bool {
 // It fails with errForeign if the node cannot take the one that the voter confirmed.
 func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 	answer := c.following.inquiries.DoChan(addr, func() (any, error) {
-		ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(c.ctx, fresh.ProbeTimeout)
 		defer cancel()
 		asked := c.following.current.Load()
-		r, err := c.exchange(ctx, addr, checkpointMethod, request{Proposal: c.window.mark()})
+		r, err := c.exchange(ctx, addr, message.CheckpointMethod, message.Request{Proposal: c.window.Mark()})
 		if err != nil {
 			return nil, fault.Unavailable("the voter at %s could not confirm the log's history: %v", addr, err)
 		}
 		c.judge(asked, addr, r)
 		if stayed := c.following.current.Load() == asked; stayed && asked.name != r.Cluster {
-			err = errForeign(addr)
+			err = message.Foreign(addr)
 		}
 		return nil, err
 	})
@@ -116,7 +117,7 @@ func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 }
 
 // judge acts on a confirmed checkpoint, unless the node's history has changed since it asked for that.
-func (c *Client) judge(asked *history, addr string, r reply) {
+func (c *Client) judge(asked *history, addr string, r message.Reply) {
 	f, voters, name, confirmed := &c.following, c.Voters(), r.Cluster, r.Checkpoint
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -125,12 +126,12 @@ func (c *Client) judge(asked *history, addr string, r reply) {
 	lostTerm := !confirmed.MayHave(ownTerms.Stamp(ownTerms.Last().First))
 	switch {
 	case own != asked || own.name == name:
-	case own.name != clusterName{} && own.cluster != next.cluster:
+	case own.name != message.ClusterName{} && own.cluster != next.cluster:
 		f.estrange(addr, voters, fmt.Errorf("this node's data belongs to cluster %x, but the voters are now those of cluster %x. %s",
 			own.cluster, next.cluster, change.ForeignAdvice))
-	case next.epochs.Through(f.told) != own.epochs || confirmed.Revision < f.told || r.disowns() || lostTerm:
+	case next.epochs.Through(f.told) != own.epochs || confirmed.Revision < f.told || r.Disowns() || lostTerm:
 		f.estrange(addr, voters, fmt.Errorf("this node has been told of revision %d, and the log has lost records up to there. %s", f.told, change.LostAdvice))
-	case own.name != clusterName{} && voter.InEpoch(own.name, own.epochs.Last().ID) != voter.InEpoch(name, next.epochs.Last().ID):
+	case own.name != message.ClusterName{} && voter.InEpoch(own.name, own.epochs.Last().ID) != voter.InEpoch(name, next.epochs.Last().ID):
 		// A loss has been accepted. Before format.Level3 no epoch says where, so only a start can vouch for the disk.
 	default:
 		f.terms.Store(new(confirmed.AllTerms()))
@@ -158,26 +159,4 @@ func (f *following) reassure() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.estranged = nil
-}
-
-// errOutdated refuses a message of another history than the one that the log has just confirmed as the node's.
-func errOutdated() error {
-	return fault.Unavailable("the sender is not on the log's present history, as happens for a moment after the log restarts; if that lasts, see the sender's own messages").With(outdatedKey, "")
-}
-
-// These mark errForeign and errOutdated.
-const foreignKey, outdatedKey = "foreign", "outdated"
-
-func errForeign(addr string) error {
-	return fault.Unavailable("%s belongs to another cluster than the node that called it, or its log has lost records: restart the node", addr).With(foreignKey, "")
-}
-
-func isForeign(err error) bool { return hasMark(err, foreignKey) }
-
-func hasMark(err error, key string) bool {
-	refusal, ok := errors.AsType[*fault.Error](err)
-	if ok {
-		_, ok = refusal.Metadata[key]
-	}
-	return ok
 }

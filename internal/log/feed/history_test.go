@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -20,17 +22,17 @@ func TestAFrameOfAnEarlierEpochIsNoReasonToRestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(c *cluster) {
 				var frames atomic.Int64
-				lineage := func() clusterName {
+				lineage := func() message.ClusterName {
 					if frames.Add(1) <= want.oldFrames {
-						return clusterName{1}
+						return message.ClusterName{1}
 					}
 					return c.voters["us-east"].Lineage()
 				}
 				upstream, own := c.listen("upstream", "us-east"), c.listen("node", "us-east")
 				defer upstream.Close()
 				defer own.Close()
-				upstream.HandleStream(recordsService, func(ctx context.Context, s *mesh.Stream) {
-					push(ctx, s, &c.servers["us-east"].window, lineage, func(context.Context, string) {})
+				upstream.HandleStream(message.RecordsService, func(ctx context.Context, s *mesh.Stream) {
+					relay.Push(ctx, s, &c.nodeIn("us-east").window, lineage, func(context.Context, string) {})
 				})
 				var output strings.Builder
 				client := Connect(Config{Endpoint: own, Region: "us-east", Voters: []string{"us-east"}, Logger: slog.New(slog.NewTextHandler(&output, nil))})

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -178,7 +179,7 @@ func (l *lane) take(f *flight, frame []*proposal) []*proposal {
 	defer l.unlock()
 	now, taken := time.Now(), 0
 	var ids idSource
-	for size := 0; size < batchBytes && taken < len(l.ready); taken++ {
+	for size := 0; size < message.BatchBytes && taken < len(l.ready); taken++ {
 		p := l.ready[taken]
 		if !p.wanted(now) {
 			l.drop(p, now)

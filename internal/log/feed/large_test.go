@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -93,17 +95,17 @@ func TestALargeRecordMovesNoNodeToAnotherSource(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const region = "eu-north"
 		nodes, members := []*node{c.nodeIn(region)}, map[string]string{c.nodeIn(region).name: ""}
-		for i := range fanOut {
+		for i := range relay.FanOut {
 			n := c.addNode(fmt.Sprint(region, "-", i+1), region)
 			nodes, members[n.name] = append(nodes, n), ""
 		}
 		for _, n := range nodes {
 			n.SetRelays(n.name, members)
 		}
-		child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relaysOf(n.name, members) != nil })]
+		child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relay.Upstreams(n.name, members) != nil })]
 		// The record takes over a second to reach the region, and half as long again to reach the child.
 		c.network.Delay(c.leader(), region, 250*time.Millisecond)
-		c.network.Delay(relaysOf(child.name, members)[0], child.name, 50*time.Millisecond)
+		c.network.Delay(relay.Upstreams(child.name, members)[0], child.name, 50*time.Millisecond)
 		time.Sleep(5 * time.Second)
 		chosen := nodes[0].voters.current()
 
@@ -146,7 +148,7 @@ func TestAStandInEndsAtALargeRecord(t *testing.T) {
 		if c.write(n); ctx.Err() != nil {
 			c.Fatalf("it ended at a small one: %v", context.Cause(ctx))
 		}
-		c.writeLarge(n, 2*batchBytes)
+		c.writeLarge(n, 2*message.BatchBytes)
 		if time.Sleep(time.Second); ctx.Err() == nil {
 			c.Error("it carried the record")
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -18,7 +19,7 @@ type link interface {
 	// send does not keep the slice.
 	send([]*proposal) error
 	// receive returns answers of the node's history, once it has the terms that they need. It reuses the memory of the last.
-	receive(last answers) (answers, error)
+	receive(last message.Answers) (message.Answers, error)
 	// outdated reports whether another link to the same voter would be better.
 	outdated() bool
 	// close ends both directions. It may be called again.
@@ -86,7 +87,7 @@ func (l *lane) carry(k link, chosen, entrusted choice) time.Duration {
 }
 
 func (l *lane) receive(k link, f *flight) (err error) {
-	for a := (answers{}); err == nil; {
+	for a := (message.Answers{}); err == nil; {
 		if a, err = k.receive(a); err == nil {
 			err = l.settle(f, a)
 		}
@@ -118,7 +119,7 @@ func (l *lane) open(ctx context.Context, addr string) (link, error) {
 	stream := l.standby.take(addr)
 	if stream == nil {
 		var err error
-		if stream, err = l.client.endpoint.OpenStream(ctx, addr, proposalsService); err != nil {
+		if stream, err = l.client.endpoint.OpenStream(ctx, addr, message.ProposalsService); err != nil {
 			return nil, err
 		}
 	}
@@ -139,7 +140,7 @@ func (c *Client) keepLanes() {
 			case !searching || next == "":
 				l.standby.set("", nil)
 			case l.unanswered.Load() > 0 && c.takesStreams():
-				c.running.Go(func() { l.standby.open(c, next, proposalsService) })
+				c.running.Go(func() { l.standby.open(c, next, message.ProposalsService) })
 			}
 		}
 	}
@@ -153,29 +154,37 @@ type streamLink struct {
 }
 
 func (k *streamLink) send(proposals []*proposal) error {
-	from := proposer{cluster: k.client.clusterName(), reads: format.Newest, termFrom: k.client.Terms().Last().First}
+	from := message.Proposer{Cluster: k.client.clusterName(), Reads: format.Newest, TermFrom: k.client.Terms().Last().First}
 	k.out = appendProposals(k.out[:0], from, proposals, time.Now())
 	err := k.stream.Send(k.out)
-	if cap(k.out) > batchBytes {
+	if cap(k.out) > message.BatchBytes {
 		k.out = nil
 	}
 	return err
 }
 
-func (k *streamLink) receive(last answers) (a answers, err error) {
+func (k *streamLink) receive(last message.Answers) (a message.Answers, err error) {
 	if k.in, err = k.stream.RecvInto(k.in); err != nil {
 		return a, err
 	}
-	if a, err = parseAnswers(k.in, last.outcomes[:0]); err != nil {
+	if a, err = message.ParseAnswers(k.in, last.Outcomes[:0]); err != nil {
 		return a, err
 	}
-	if err := k.client.admit(k.stream.Context(), k.addr, a.cluster, a.newest()); err != nil {
+	if err := k.client.admit(k.stream.Context(), k.addr, a.Cluster, a.Newest()); err != nil {
 		return a, err
 	}
-	k.client.following.learnTerms(a.cluster, a.terms)
+	k.client.following.learnTerms(a.Cluster, a.Terms)
 	return a, nil
 }
 
 func (*streamLink) outdated() bool { return false }
 
 func (k *streamLink) close() { k.stream.Close() }
+
+func appendProposals(frame []byte, from message.Proposer, proposals []*proposal, now time.Time) []byte {
+	frame = message.AppendProposer(frame, from)
+	for _, p := range proposals {
+		frame = message.AppendProposal(frame, p.encoded, p.expiry.Sub(now))
+	}
+	return frame
+}

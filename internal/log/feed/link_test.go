@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"errors"
-	"reflect"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,10 +10,10 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -80,18 +79,18 @@ func TestEachOutcomeOfABatchReachesItsOwnWriter(t *testing.T) {
 			conflict, _ := errors.AsType[change.ConflictError](err)
 			return conflict.Revision >= first.Revision
 		})
-		expect("a proposal of no kind", change.Proposal{}, func(_ change.Receipt, err error) bool { return err != nil && definite(err) })
+		expect("a proposal of no kind", change.Proposal{}, func(_ change.Receipt, err error) bool { return err != nil && message.Definite(err) })
 	})
 }
 
 // proposeAs sends one write on a stream of its own, and returns the error in the answer.
-func (c *cluster) proposeAs(n *node, from proposer) error {
-	stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], proposalsService)
+func (c *cluster) proposeAs(n *node, from message.Proposer) error {
+	stream, err := n.endpoint.OpenStream(c.Context(), c.regions[n.name], message.ProposalsService)
 	c.must(err)
 	defer stream.Close()
 	p := &proposal{encoded: change.AppendProposal(nil, new(n.proposal(0))), expiry: time.Now().Add(time.Minute)}
 	c.must(stream.Send(appendProposals(nil, from, []*proposal{p}, time.Now())))
-	return must.Get(parseAnswers(must.Get(stream.Recv()), nil)).outcomes[0].Err
+	return must.Get(message.ParseAnswers(must.Get(stream.Recv()), nil)).Outcomes[0].Err
 }
 
 func TestAStreamTakesNothingFromANodeOfAnotherHistoryOrAnEarlierFormat(t *testing.T) {
@@ -100,31 +99,18 @@ func TestAStreamTakesNothingFromANodeOfAnotherHistoryOrAnEarlierFormat(t *testin
 		_, err := n.Propose(c.Context(), change.Proposal{ReadAt: n.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Newest)}}})
 		c.must(err)
 		time.Sleep(time.Second)
-		for want, from := range map[string]proposer{
-			"upgrade":         {cluster: n.clusterName(), reads: format.Newest - 1},
-			"another cluster": {cluster: clusterName{1}, reads: format.Newest},
+		for want, from := range map[string]message.Proposer{
+			"upgrade":         {Cluster: n.clusterName(), Reads: format.Newest - 1},
+			"another cluster": {Cluster: message.ClusterName{1}, Reads: format.Newest},
 		} {
 			if err := c.proposeAs(n, from); err == nil || !strings.Contains(err.Error(), want) {
 				c.Errorf("the write of %+v gave %v", from, err)
 			}
 		}
-		c.must(c.proposeAs(n, proposer{cluster: n.clusterName(), reads: format.Newest}))
+		c.must(c.proposeAs(n, message.Proposer{Cluster: n.clusterName(), Reads: format.Newest}))
 		time.Sleep(time.Second)
 		if writes := n.writes.Load(); writes != 1 {
 			c.Errorf("the log has %d writes", writes)
-		}
-	})
-}
-
-func TestAStreamTakesNothingUntilAMajorityHasConfirmedItsVotersHistory(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		const region = "us-east"
-		n := c.nodeIn(region)
-		c.servers[region].confirmed.Store(false)
-		err := c.proposeAs(n, proposer{cluster: n.clusterName(), reads: format.Newest})
-		time.Sleep(time.Second)
-		if writes := n.writes.Load(); err == nil || definite(err) || writes != 0 {
-			c.Errorf("the write gave %v, and the log has %d", err, writes)
 		}
 	})
 }
@@ -174,29 +160,11 @@ func TestANodeMakesCallsUntilTheFormatHasRisen(t *testing.T) {
 	})
 }
 
-func (s *Server) countStreams() *atomic.Int32 {
+func (s server) countStreams() *atomic.Int32 {
 	var streams atomic.Int32
-	s.endpoint.HandleStream(proposalsService, func(ctx context.Context, stream *mesh.Stream) {
+	s.endpoint.HandleStream(message.ProposalsService, func(ctx context.Context, stream *mesh.Stream) {
 		streams.Add(1)
-		s.takeProposals(ctx, stream)
+		s.TakeProposals(ctx, stream)
 	})
 	return &streams
-}
-
-func FuzzProposalFrames(f *testing.F) {
-	f.Add(appendProposals(nil, proposer{clusterName{1}, format.Newest, 5}, []*proposal{{encoded: []byte("one")}, {encoded: make([]byte, 200)}}, time.Time{}))
-	f.Add(appendAnswers(nil, answers{clusterName{1}, token.Terms{{First: 3, Number: 2}}, time.Millisecond, []voter.Outcome{
-		{Number: 1, Receipt: change.Receipt{Revision: 300, Result: 2}}, {Number: 2, Err: change.ConflictError{Revision: 9}},
-		{Number: 3, Err: change.ErrBusy}, {Number: 4, Err: errStopping()},
-	}}))
-	f.Fuzz(func(t *testing.T, frame []byte) {
-		if _, proposals, err := parseProposals(frame, nil); err == nil && 2*len(proposals) > len(frame) {
-			t.Fatalf("the proposals are %v", proposals)
-		}
-		if a, err := parseAnswers(frame, nil); err == nil {
-			if again, err := parseAnswers(appendAnswers(nil, a), nil); err != nil || !reflect.DeepEqual(again, a) {
-				t.Fatalf("%+v became %+v, %v", a, again, err)
-			}
-		}
-	})
 }

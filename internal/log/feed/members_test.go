@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -20,8 +21,8 @@ func TestOnlyALaterChangeOfTheAskersOwnVotersIsTold(t *testing.T) {
 		if own.SeatedAt == 0 {
 			c.Fatal("the node does not know how recent its voters are")
 		}
-		for _, req := range []membersRequest{own, {own.Cluster, own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
-			named, err := mesh.Call[membersRequest, []string](c.Context(), asker.endpoint, "us-east", membersMethod, req)
+		for _, req := range []message.MembersRequest{own, {Cluster: own.Cluster, SeatedAt: own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
+			named, err := mesh.Call[message.MembersRequest, []string](c.Context(), asker.endpoint, "us-east", message.MembersMethod, req)
 			if err != nil || len(named) != 0 {
 				c.Errorf("%+v is answered with %v, %v", req, named, err)
 			}
@@ -33,7 +34,7 @@ func TestALeadToAnotherClusterNeitherMovesNorStopsANode(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const own, foreign = "us-east", "eu-west"
-		c := &cluster{T: t, network: mesh.NewMemory(), regions: map[string]string{}, voters: map[string]*voter.Voter{}, servers: map[string]*Server{}, kill: map[string]func(){}}
+		c := &cluster{T: t, network: mesh.NewMemory(), regions: map[string]string{}, voters: map[string]*voter.Voter{}, servers: map[string]server{}, kill: map[string]func(){}}
 		for _, name := range []string{own, foreign} {
 			c.addVoter(name, []voter.Member{{Name: name, Region: name, Addr: name}})
 		}
@@ -44,7 +45,7 @@ func TestALeadToAnotherClusterNeitherMovesNorStopsANode(t *testing.T) {
 		c.kill[own]()
 		stray := c.listen(own, own)
 		defer stray.Close()
-		mesh.Handle(stray, membersMethod, func(context.Context, membersRequest) ([]string, error) { return []string{foreign}, nil })
+		mesh.Handle(stray, message.MembersMethod, func(context.Context, message.MembersRequest) ([]string, error) { return []string{foreign}, nil })
 		time.Sleep(20 * time.Second)
 		if n.Err() != nil || n.fresh() || !slices.Equal(n.Voters(), []string{own}) {
 			t.Errorf("the node has the voters %v, is fresh: %t, and has stopped with %v", n.Voters(), n.fresh(), n.Err())
@@ -63,7 +64,7 @@ func TestAVoterThatWaitsToRecoverNamesNoMembers(t *testing.T) {
 		asker := c.addNode("node", "us-east")
 		named := func() []string {
 			time.Sleep(10 * time.Second)
-			addrs, err := mesh.Call[membersRequest, []string](c.Context(), asker.endpoint, "us-east", membersMethod, membersRequest{Cluster: asker.knownMembers().Cluster})
+			addrs, err := mesh.Call[message.MembersRequest, []string](c.Context(), asker.endpoint, "us-east", message.MembersMethod, message.MembersRequest{Cluster: asker.knownMembers().Cluster})
 			c.must(err)
 			return addrs
 		}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
 	"quillhouse.example/pemba/internal/log/feed/lag"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -13,17 +16,23 @@ import (
 // probeInterval leaves about 4 s of every lease for an election.
 const probeInterval = 250 * time.Millisecond
 
+// Fresh reports whether a snapshot at the applied revision may stand for the present, as fresh.Proofs.Fresh does.
+func (c *Client) Fresh(applied tuple.Revision) bool { return c.proofs.Fresh(applied) }
+
+// Offset returns the offset of the log's time that puts a snapshot in doubt, as fresh.Proofs.Offset does.
+func (c *Client) Offset(snapshotTime tuple.Time) voter.Offset { return c.proofs.Offset(snapshotTime) }
+
 // Probe returns a revision that covers every write acknowledged before the call. It costs a trip to a quorum.
-func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.ask(ctx, 0) }
+func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.Ask(ctx, 0) }
 
 func (c *Client) probeNow(ctx context.Context) (tuple.Revision, error) {
 	asked := time.Now()
-	r, err := c.insist(ctx, probeMethod, request{})
+	r, err := c.insist(ctx, message.ProbeMethod, message.Request{})
 	if err != nil {
 		return 0, fault.Unavailable("a majority of regions did not confirm the newest revision: %v", err)
 	}
-	if timing := r.timing(); timing.Offset.TooLarge() {
-		c.proofs.accept(asked, r.Revision, timing)
+	if timing := r.Timing(); timing.Offset.TooLarge() {
+		c.proofs.Accept(asked, r.Revision, timing)
 	}
 	return r.Revision, nil
 }
@@ -43,7 +52,7 @@ func (c *Client) keepProving() {
 			}
 		}
 		interval := probeInterval
-		if c.proofs.live.Load() == nil && len(addrs) == 1 {
+		if c.proofs.Empty() && len(addrs) == 1 {
 			interval = retryPause // The only voter may be starting in this very process.
 		}
 		if !pause.For(c.ctx, interval) {
@@ -53,29 +62,29 @@ func (c *Client) keepProving() {
 }
 
 func (c *Client) prove(addr string) {
-	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, fresh.ProbeTimeout)
 	defer cancel()
 	asked := time.Now()
 	c.voters.measure(func(lags *lag.Judge, _ time.Time) { lags.Asked(asked, addr) })
-	r, err := c.call(ctx, addr, probeMethod, request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
+	r, err := c.call(ctx, addr, message.ProbeMethod, message.Request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
-		c.proofs.accept(asked, r.Revision, r.timing())
+		c.proofs.Accept(asked, r.Revision, r.Timing())
 		for _, l := range c.lanes {
 			l.noteTrip(time.Since(asked))
 		}
 		if addr == c.voters.current().addr { // One that is only being compared may be well ahead of this region.
-			c.subscriptions.allowance.Store(int64(r.number()))
+			c.subscriptions.allowance.Store(int64(r.Number()))
 			c.subscriptions.expect(r.Revision)
 		}
 		c.following.reassure()
-		c.voters.learn(addr, r.Voters, r.seatedAt())
+		c.voters.learn(addr, r.Voters, r.SeatedAt())
 	}
 	c.voters.measure(func(lags *lag.Judge, now time.Time) {
 		if err != nil {
 			lags.Failed(addr, asked)
 			return
 		}
-		lags.Excuse(now, time.Duration(r.number()))
+		lags.Excuse(now, time.Duration(r.Number()))
 		lags.Answered(now, addr, asked, r.Revision)
 	})
 	if err == nil || time.Since(asked) <= patience { // A later failure does not say how the voter is now.
@@ -88,8 +97,8 @@ func (c *Client) ping(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, patience)
 	defer cancel()
 	asked := time.Now()
-	r, err := c.call(ctx, addr, pingMethod, request{})
-	c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Excuse(now, time.Duration(r.number())) })
+	r, err := c.call(ctx, addr, message.PingMethod, message.Request{})
+	c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Excuse(now, time.Duration(r.Number())) })
 	c.voters.notePing(addr, time.Since(asked))
 	c.voters.note(addr, reachable, err == nil)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/publisher"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -86,7 +88,7 @@ func TestABurstLengthensTheHold(t *testing.T) {
 			c.must(err)
 			return time.Since(start)
 		}
-		if small, large := took(0), took(followBytesPerSecond/4); large-small < 200*time.Millisecond {
+		if small, large := took(0), took(publisher.FollowBytesPerSecond/4); large-small < 200*time.Millisecond {
 			c.Errorf("in simulated time a small write took %v, and a quarter of a second's worth %v", small, large)
 		}
 	})
@@ -98,7 +100,7 @@ func TestANodeOfAnEarlierReleaseWritesNothingOnceTheFormatHasRisen(t *testing.T)
 		n := c.nodeIn("us-east")
 		proposeAsOld := func(id byte) error {
 			p := change.Proposal{ID: change.RequestID{id}, ReadAt: n.head(), Body: change.Body{Kind: change.Write}}
-			_, err := n.exchange(c.Context(), "us-east", proposeMethod, request{Cluster: c.voters["us-east"].Lineage(), Number: uint64(format.Newest - 1), Proposal: change.AppendProposal(nil, &p)})
+			_, err := n.exchange(c.Context(), "us-east", message.ProposeMethod, message.Request{Cluster: c.voters["us-east"].Lineage(), Number: uint64(format.Newest - 1), Proposal: change.AppendProposal(nil, &p)})
 			return err
 		}
 		c.must(proposeAsOld(1))

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -34,7 +35,7 @@ func (c *Client) heedRelay() {
 func (c *Client) askRelays(relays []string) []string {
 	for _, addr := range relays {
 		ctx, cancel := context.WithTimeout(c.ctx, patience)
-		shunned, err := mesh.Call[struct{}, []string](ctx, c.endpoint, addr, shunnedMethod, struct{}{})
+		shunned, err := mesh.Call[struct{}, []string](ctx, c.endpoint, addr, message.ShunnedMethod, struct{}{})
 		cancel()
 		if err == nil {
 			return shunned

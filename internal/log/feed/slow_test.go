@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -164,14 +165,14 @@ func TestAChildFollowsItsRelayAwayFromAVoterOnANarrowLink(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const region = "eu-north"
 		nodes, members := []*node{c.nodeIn(region)}, map[string]string{c.nodeIn(region).name: ""}
-		for i := range fanOut {
+		for i := range relay.FanOut {
 			n := c.addNode(fmt.Sprint(region, "-", i+1), region)
 			nodes, members[n.name] = append(nodes, n), ""
 		}
 		for _, n := range nodes {
 			n.SetRelays(n.name, members)
 		}
-		child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relaysOf(n.name, members) != nil })]
+		child := nodes[slices.IndexFunc(nodes, func(n *node) bool { return relay.Upstreams(n.name, members) != nil })]
 		c.load(c.nodes[0])
 		stop := c.load(child)
 		time.Sleep(5 * time.Second)

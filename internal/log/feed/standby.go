@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -65,7 +66,7 @@ func (c *Client) keepStandby() {
 		if next := c.voters.next(); next == "" || len(*c.subscriptions.relays.Load()) > 0 {
 			c.standby.set("", nil)
 		} else {
-			c.standby.open(c, next, recordsService)
+			c.standby.open(c, next, message.RecordsService)
 		}
 	}
 }
@@ -82,5 +83,5 @@ func (c *Client) openRecords(ctx context.Context, addr string) (*mesh.Stream, er
 	if stream := c.standby.take(addr); stream != nil {
 		return stream, nil
 	}
-	return c.endpoint.OpenStream(ctx, addr, recordsService)
+	return c.endpoint.OpenStream(ctx, addr, message.RecordsService)
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/feed/lag"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -15,7 +17,7 @@ import (
 
 const (
 	// relayGrace is how far a relay may trail the voter, which may not have pushed its newest records yet.
-	relayGrace = 50*time.Millisecond + longestPushGap
+	relayGrace = 50*time.Millisecond + message.LongestPushGap
 	// settleTime is how long a better upstream must keep up before the spares are dropped.
 	settleTime = 3 * time.Second
 	// maxRedialPause bounds the wait before a lost upstream is tried again.
@@ -65,7 +67,7 @@ func newSubscriptions(c *Client) *subscriptions {
 // SetRelays places this node in its region's tree, given the addresses of the region's nodes, each with the name
 // of its machine if it shares one.
 func (c *Client) SetRelays(self string, region map[string]string) {
-	relays := relaysOf(self, region)
+	relays := relay.Upstreams(self, region)
 	c.subscriptions.relays.Store(&relays)
 	offer(c.subscriptions.changed, struct{}{})
 }
@@ -73,7 +75,7 @@ func (c *Client) SetRelays(self string, region map[string]string) {
 // relay feeds one child.
 func (c *Client) relay(ctx context.Context, s *mesh.Stream) {
 	defer context.AfterFunc(c.ctx, s.Close)()
-	push(ctx, s, &c.window, c.clusterName, func(context.Context, string) {})
+	relay.Push(ctx, s, &c.window, c.clusterName, func(context.Context, string) {})
 }
 
 func (ss *subscriptions) expect(revision tuple.Revision) {
@@ -173,7 +175,7 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		})
 		failedBefore := s.failed.Swap(true)
 		// One outdated frame only shows that an epoch began while it was on its way.
-		if lasting := failedBefore || !hasMark(err, outdatedKey); lasting && !reported && ctx.Err() == nil {
+		if lasting := failedBefore || !message.HasMark(err, message.OutdatedKey); lasting && !reported && ctx.Err() == nil {
 			ss.client.logger.Info("not receiving the log", "from", s.addr, "error", err)
 			reported = true
 		}
@@ -199,30 +201,30 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	if standIn {
-		if err := stream.Send([]byte(standInFrame)); err != nil {
+		if err := stream.Send([]byte(relay.StandInFrame)); err != nil {
 			return err
 		}
 	}
-	head := c.window.head()
-	if err := stream.Send(appendFrame(nil, c.clusterName(), batch{after: head, last: head})); err != nil {
+	head := c.window.Head()
+	if err := stream.Send(relay.AppendFrame(nil, c.clusterName(), relay.Batch{After: head, Last: head})); err != nil {
 		return err
 	}
 	if err := stream.Send([]byte(c.voters.region)); err != nil {
 		return err
 	}
 	for {
-		cluster, b, err := receiveFrame(stream)
+		cluster, b, err := relay.ReceiveFrame(stream)
 		if err != nil {
 			return err
 		}
-		if b.last == 0 {
+		if b.Last == 0 {
 			continue // The upstream has nothing yet.
 		}
-		if err := c.admit(ctx, c.voters.current().addr, cluster, b.last); err != nil {
+		if err := c.admit(ctx, c.voters.current().addr, cluster, b.Last); err != nil {
 			return err
 		}
-		c.window.add(b)
-		c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Delivered(now, addr, b.last) })
-		reached(b.last)
+		c.window.Add(b)
+		c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Delivered(now, addr, b.Last) })
+		reached(b.Last)
 	}
 }

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -11,7 +13,7 @@ import (
 func (c *Client) Terms() token.Terms { return *c.following.terms.Load() }
 
 // learnTerms takes the end of a history's list of terms, which must leave no gap after the node's.
-func (f *following) learnTerms(name clusterName, latest token.Terms) {
+func (f *following) learnTerms(name message.ClusterName, latest token.Terms) {
 	isNews := func() bool { return latest.Last().First > f.terms.Load().Last().First }
 	if !isNews() {
 		return
@@ -25,8 +27,8 @@ func (f *following) learnTerms(name clusterName, latest token.Terms) {
 }
 
 // decodeAfter returns a batch's records after a revision, once the node has the terms that they begin.
-func (c *Client) decodeAfter(b batch, after tuple.Revision) ([]change.Record, error) {
-	records, err := b.decodeAfter(after)
+func (c *Client) decodeAfter(b relay.Batch, after tuple.Revision) ([]change.Record, error) {
+	records, err := b.DecodeAfter(after)
 	c.learnTermsOf(records)
 	return records, err
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -70,7 +71,7 @@ func TestANodeTakesAnEpochOnlyFromALogThatHasItsLastTerm(t *testing.T) {
 				copied.Revision, copied.Placement = epoch.First, change.MarkPlacement(copied.Placement, copied.Epochs().Then(epoch))
 				asked := node.following.current.Load()
 				for _, addr := range node.Voters() {
-					node.judge(asked, addr, reply{Cluster: voter.InEpoch(name, epoch.ID), Checkpoint: &copied})
+					node.judge(asked, addr, message.Reply{Cluster: voter.InEpoch(name, epoch.ID), Checkpoint: &copied})
 				}
 				if taken := node.Epochs().Last() == epoch; taken != hasTerm || (node.Err() == nil) != hasTerm {
 					c.Errorf("the log has the term: %v. The node took the epoch: %v, with the error %v", hasTerm, taken, node.Err())

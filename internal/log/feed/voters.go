@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/feed/lag"
+	"quillhouse.example/pemba/internal/log/feed/message"
 )
 
 const (
@@ -246,7 +247,7 @@ func (v *voters) measure(tell func(lags *lag.Judge, now time.Time)) {
 
 // learn takes the log's membership from a voter that has just confirmed the commit index. The order is
 // taken only from this region's voter, which measures the distances that matter here, and not while it is slow.
-func (v *voters) learn(via string, members []address, seatedAt uint64) {
+func (v *voters) learn(via string, members []message.Address, seatedAt uint64) {
 	if len(members) == 0 {
 		return
 	}
@@ -254,7 +255,7 @@ func (v *voters) learn(via string, members []address, seatedAt uint64) {
 	defer v.mu.Unlock()
 	members[0].Addr = via // This node may know the voter by another address than it knows itself by.
 	if members[0].Region != v.region || v.shuns(via) {
-		place := func(m address) int {
+		place := func(m message.Address) int {
 			switch i := v.index(m.Addr); {
 			case m.Region == v.region:
 				return -1
@@ -264,7 +265,7 @@ func (v *voters) learn(via string, members []address, seatedAt uint64) {
 				return i
 			}
 		}
-		slices.SortStableFunc(members, func(a, b address) int { return place(a) - place(b) })
+		slices.SortStableFunc(members, func(a, b message.Address) int { return place(a) - place(b) })
 	}
 	ranked := make([]*voterState, len(members))
 	for i, m := range members {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/log/feed"
+	"quillhouse.example/pemba/internal/log/feed/publisher"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -96,7 +96,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 		return err
 	}
 	v.closeAtEnd(v.Log.Close)
-	v.closeAtEnd(feed.Serve(endpoint, v.Log, placement.Count).Close)
+	v.closeAtEnd(publisher.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region
 	answerAsSeed(endpoint, region, Settings{History: c.History, LogTail: c.LogTail, DeadAfter: c.DeadAfter}, func() []string {

@@ -1,4 +1,4 @@
-package feed
+package message
 
 import (
 	"encoding/binary"
@@ -20,31 +20,38 @@ import (
 // length. A voter's frame is answers. A voter answers every proposal or else ends the stream, so a node never has to
 // guess that one was lost.
 
-// proposer is what a node says of itself with its proposals.
-type proposer struct {
-	cluster clusterName
-	// reads is the newest format that it reads.
-	reads format.Level
-	// termFrom is where the last term that it knows of began.
-	termFrom tuple.Revision
+// Proposer is what a node says of itself with its proposals.
+type Proposer struct {
+	Cluster ClusterName
+	// Reads is the newest format that it reads.
+	Reads format.Level
+	// TermFrom is where the last term that it knows of began.
+	TermFrom tuple.Revision
 }
 
-const proposerBytes = len(clusterName{}) + 1 + 8
+const proposerBytes = len(ClusterName{}) + 1 + 8
 
-// answers are outcomes, and what the node needs to acknowledge the commits among them.
-type answers struct {
-	cluster clusterName
-	// terms are those that the node lacked.
-	terms token.Terms
-	// hold is how long it should wait first.
-	hold     time.Duration
-	outcomes []voter.Outcome
+const (
+	// MaxHold keeps one very distant region from slowing every write much.
+	MaxHold = 150 * time.Millisecond
+	// MaxBacklog bounds what a burst adds to the hold.
+	MaxBacklog = 500 * time.Millisecond
+)
+
+// Answers are outcomes, and what the node needs to acknowledge the commits among them.
+type Answers struct {
+	Cluster ClusterName
+	// Terms are those that the node lacked.
+	Terms token.Terms
+	// Hold is how long it should wait first.
+	Hold     time.Duration
+	Outcomes []voter.Outcome
 }
 
-// newest returns the highest revision among the receipts.
-func (a *answers) newest() (newest tuple.Revision) {
-	for i := range a.outcomes {
-		newest = max(newest, a.outcomes[i].Revision)
+// Newest returns the highest revision among the receipts.
+func (a *Answers) Newest() (newest tuple.Revision) {
+	for i := range a.Outcomes {
+		newest = max(newest, a.Outcomes[i].Revision)
 	}
 	return newest
 }
@@ -59,29 +66,30 @@ const (
 
 var errMalformed = errors.New("a malformed frame of proposals or answers")
 
-func appendProposals(frame []byte, from proposer, proposals []*proposal, now time.Time) []byte {
-	frame = append(append(frame, from.cluster[:]...), byte(from.reads))
-	frame = binary.BigEndian.AppendUint64(frame, uint64(from.termFrom))
-	for _, p := range proposals {
-		frame = binary.AppendUvarint(frame, uint64(max(p.expiry.Sub(now).Milliseconds(), 0)+1))
-		frame = tuple.AppendString(frame, p.encoded)
-	}
-	return frame
+// AppendProposer begins a node's frame.
+func AppendProposer(frame []byte, from Proposer) []byte {
+	frame = append(append(frame, from.Cluster[:]...), byte(from.Reads))
+	return binary.BigEndian.AppendUint64(frame, uint64(from.TermFrom))
 }
 
-// parseProposals appends parts of the frame to a slice.
-func parseProposals(frame []byte, proposals []voter.Submission) (proposer, []voter.Submission, error) {
+// AppendProposal adds to a node's frame an encoded proposal, which is wanted for so much longer.
+func AppendProposal(frame, encoded []byte, timeout time.Duration) []byte {
+	return tuple.AppendString(binary.AppendUvarint(frame, uint64(max(timeout.Milliseconds(), 0)+1)), encoded)
+}
+
+// ParseProposals appends parts of the frame to a slice.
+func ParseProposals(frame []byte, proposals []voter.Submission) (Proposer, []voter.Submission, error) {
 	if len(frame) < proposerBytes {
-		return proposer{}, nil, errMalformed
+		return Proposer{}, nil, errMalformed
 	}
-	const readsAt = len(clusterName{})
-	from := proposer{clusterName(frame), format.Level(frame[readsAt]), tuple.Revision(binary.BigEndian.Uint64(frame[readsAt+1:]))}
+	const readsAt = len(ClusterName{})
+	from := Proposer{ClusterName(frame), format.Level(frame[readsAt]), tuple.Revision(binary.BigEndian.Uint64(frame[readsAt+1:]))}
 	for rest := frame[proposerBytes:]; len(rest) > 0; {
 		millis, n := binary.Uvarint(rest)
 		rest = rest[max(n, 0):]
 		size, m := binary.Uvarint(rest)
 		if millis == 0 || millis > math.MaxInt32 || m <= 0 || size > uint64(len(rest)-m) {
-			return proposer{}, nil, errMalformed
+			return Proposer{}, nil, errMalformed
 		}
 		proposals = append(proposals, voter.Submission{Encoded: rest[m:][:size], Timeout: time.Duration(millis) * time.Millisecond})
 		rest = rest[m:][size:]
@@ -89,10 +97,11 @@ func parseProposals(frame []byte, proposals []voter.Submission) (proposer, []vot
 	return from, proposals, nil
 }
 
-func appendAnswers(frame []byte, a answers) []byte {
-	frame = binary.AppendUvarint(append(frame, a.cluster[:]...), uint64(a.hold))
-	frame = change.AppendTerms(frame, a.terms)
-	for _, o := range a.outcomes {
+// AppendAnswers encodes a voter's frame.
+func AppendAnswers(frame []byte, a Answers) []byte {
+	frame = binary.AppendUvarint(append(frame, a.Cluster[:]...), uint64(a.Hold))
+	frame = change.AppendTerms(frame, a.Terms)
+	for _, o := range a.Outcomes {
 		frame = binary.AppendUvarint(frame, o.Number)
 		if o.Err == nil {
 			frame = binary.AppendUvarint(binary.AppendUvarint(append(frame, committed), uint64(o.Revision)), uint64(o.Result))
@@ -114,11 +123,12 @@ func appendError(frame []byte, err error) []byte {
 	return tuple.AppendString(append(frame, failed, byte(f.Code)), f.Message)
 }
 
-func parseAnswers(frame []byte, outcomes []voter.Outcome) (a answers, _ error) {
+// ParseAnswers decodes a voter's frame. It appends the outcomes to a slice.
+func ParseAnswers(frame []byte, outcomes []voter.Outcome) (a Answers, _ error) {
 	d := tuple.NewDecoder(string(frame))
-	copy(a.cluster[:], d.Fixed(uint64(len(a.cluster))))
-	a.hold = time.Duration(min(d.Uvarint(), uint64(maxHold+maxBacklog)))
-	a.terms = change.ReadTerms(&d)
+	copy(a.Cluster[:], d.Fixed(uint64(len(a.Cluster))))
+	a.Hold = time.Duration(min(d.Uvarint(), uint64(MaxHold+MaxBacklog)))
+	a.Terms = change.ReadTerms(&d)
 	for d.Len() > 0 && d.Err() == nil {
 		o := voter.Outcome{Number: d.Uvarint()}
 		switch kind := d.Byte(); kind {
@@ -136,6 +146,6 @@ func parseAnswers(frame []byte, outcomes []voter.Outcome) (a answers, _ error) {
 	if d.Err() != nil {
 		return a, errMalformed
 	}
-	a.outcomes = outcomes
+	a.Outcomes = outcomes
 	return a, nil
 }

@@ -1,15 +1,17 @@
-package feed
+package message
 
-import "testing"
+import (
+	"testing"
+)
 
 // A leader of an earlier release tells no timing, and a log that has its first members is seated at a small index.
 func TestNoProbesNumbersPassForADisownedRecord(t *testing.T) {
 	for seatedAt := range uint64(4) {
-		if (reply{Encoded: encodeNumbers(0, 0, 0, 0, seatedAt)}).disowns() {
+		if (Reply{Encoded: EncodeNumbers(0, 0, 0, 0, seatedAt)}).Disowns() {
 			t.Errorf("a voter that was seated at %d seems to disown a record", seatedAt)
 		}
 	}
-	if r := (reply{Encoded: disowned}); !r.disowns() || r.numbers() != (reply{}).numbers() {
+	if r := (Reply{Encoded: Disowned}); !r.Disowns() || r.numbers() != (Reply{}).numbers() {
 		t.Errorf("a reply that disowns a record has the numbers %v", r.numbers())
 	}
 }

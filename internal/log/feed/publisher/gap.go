@@ -1,16 +1,17 @@
-package feed
+package publisher
 
 import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
-	gapPerNode                      = 100 * time.Microsecond
-	shortestPushGap, longestPushGap = 4 * time.Millisecond, 32 * time.Millisecond
+	gapPerNode      = 100 * time.Microsecond
+	shortestPushGap = 4 * time.Millisecond
 )
 
 // pushGap is the least time between two batches. Each batch wakes every node, so what a longer gap saves grows with
@@ -34,6 +35,6 @@ func (g *pushGap) follow(c change.Checkpoint) {
 	g.placed = c.PlacementRevision
 	// A placement that only a later version can read leaves the gap as it was.
 	if nodes, err := g.countNodes(c.Placement); err == nil {
-		g.gap.Store(int64(min(time.Duration(nodes)*gapPerNode, longestPushGap)))
+		g.gap.Store(int64(min(time.Duration(nodes)*gapPerNode, message.LongestPushGap)))
 	}
 }

@@ -1,4 +1,6 @@
-package feed
+// Package fresh decides whether a node's snapshot may stand for the present. Proofs keeps the answers to the node's
+// probes of the log, and a Merger lets many askers share one probe.
+package fresh
 
 import (
 	"math"
@@ -31,8 +33,8 @@ func (p proof) lapsed(now time.Time) bool {
 	return now.Sub(p.asked) >= lease || now.UnixNano()-p.asked.UnixNano() >= int64(lease)
 }
 
-// proofs holds every proof that has not lapsed, since a node that lags can use only an older one.
-type proofs struct {
+// Proofs holds every proof that has not lapsed, since a node that lags can use only an older one.
+type Proofs struct {
 	mu sync.Mutex // guards drift and offsetAsked, and orders the writers of live
 	// live is immutable. Along it, both the moments and the revisions fall.
 	live  atomic.Pointer[[]proof]
@@ -52,7 +54,7 @@ type timeDoubt struct {
 const everySnapshot = tuple.Time(math.MaxInt64)
 
 // noteOffset keeps the snapshots from before a step in doubt once the log has followed it, since they bear the old time.
-func (ps *proofs) noteOffset(timing voter.Timing) {
+func (ps *Proofs) noteOffset(timing voter.Timing) {
 	switch last := ps.doubt.Load(); {
 	case timing.Offset.TooLarge():
 		ps.doubt.Store(&timeDoubt{timing.Offset, everySnapshot})
@@ -61,9 +63,9 @@ func (ps *proofs) noteOffset(timing voter.Timing) {
 	}
 }
 
-// accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
+// Accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
 // must be committing. Proofs are also dated back by what this node's clock has lost, or is likely to.
-func (ps *proofs) accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
+func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	// An earlier release's leader says nothing of time, and a later one says at least its lag.
@@ -82,7 +84,7 @@ func (ps *proofs) accept(asked time.Time, revision tuple.Revision, timing voter.
 	ps.add(proof{asked.Add(-max(timing.Lag-freeLag, 0) - ps.drift.lossIn(lease)), revision})
 }
 
-func (ps *proofs) add(p proof) {
+func (ps *Proofs) add(p proof) {
 	live, now := []proof{p}, time.Now()
 	if old := ps.live.Load(); old != nil {
 		if (*old)[0].asked.After(p.asked) {
@@ -98,7 +100,7 @@ func (ps *proofs) add(p proof) {
 }
 
 // best returns the latest proof that a node at the applied revision can use.
-func (ps *proofs) best(applied tuple.Revision) (proof, bool) {
+func (ps *Proofs) best(applied tuple.Revision) (proof, bool) {
 	if live := ps.live.Load(); live != nil {
 		for _, p := range *live {
 			if p.revision <= applied {
@@ -111,8 +113,8 @@ func (ps *proofs) best(applied tuple.Revision) (proof, bool) {
 
 // Offset returns how far from the voters' clocks the log's time was found, if that keeps a snapshot with the given time
 // from standing for the present, and otherwise zero. It takes no lock.
-func (c *Client) Offset(snapshotTime tuple.Time) voter.Offset {
-	if doubt := c.proofs.doubt.Load(); doubt != nil && snapshotTime < doubt.before {
+func (ps *Proofs) Offset(snapshotTime tuple.Time) voter.Offset {
+	if doubt := ps.doubt.Load(); doubt != nil && snapshotTime < doubt.before {
 		return doubt.offset
 	}
 	return 0
@@ -120,7 +122,10 @@ func (c *Client) Offset(snapshotTime tuple.Time) voter.Offset {
 
 // Fresh reports whether a snapshot at the applied revision holds every write acknowledged more than
 // 5 s before this call, and bears a time no older than that. It takes no lock.
-func (c *Client) Fresh(applied tuple.Revision) bool {
-	p, ok := c.proofs.best(applied)
+func (ps *Proofs) Fresh(applied tuple.Revision) bool {
+	p, ok := ps.best(applied)
 	return ok && !p.lapsed(time.Now())
 }
+
+// Empty reports whether no probe has been answered yet.
+func (ps *Proofs) Empty() bool { return ps.live.Load() == nil }

@@ -1,4 +1,4 @@
-package feed
+package relay
 
 import (
 	"cmp"
@@ -8,18 +8,18 @@ import (
 )
 
 const (
-	// fanOut is how many nodes a voter or relay feeds over the network while all is well, and how many more on its own machine.
-	fanOut = 16
+	// FanOut is how many nodes a voter or relay feeds over the network while all is well, and how many more on its own machine.
+	FanOut = 16
 	// relaysPerNode is how many relays a node tries before it turns to the voter.
 	relaysPerNode = 3
 )
 
-// relaysOf returns the addresses of the relays that feed a node, best first, or none if the voter does.
+// Upstreams returns the addresses of the relays that feed a node, best first, or none if the voter does.
 //
 // In a region that the voter cannot feed alone, the log crosses the network once for each machine. The first node
 // of each has a place in the tree, and feeds the others, whose spares are the relays of that place.
-func relaysOf(self string, region map[string]string) []string {
-	if len(region) <= fanOut {
+func Upstreams(self string, region map[string]string) []string {
+	if len(region) <= FanOut {
 		return nil
 	}
 	// They are shuffled, so that the top of the tree is not all one cell.
@@ -32,7 +32,7 @@ func relaysOf(self string, region map[string]string) []string {
 	for _, addr := range shuffled {
 		machine := region[addr]
 		group := fedBy[machine]
-		if machine == "" || len(group) == 0 || len(group) > fanOut {
+		if machine == "" || len(group) == 0 || len(group) > FanOut {
 			group, firsts = nil, append(firsts, addr)
 		}
 		if fedBy[machine] = append(group, addr); addr == self {
@@ -51,7 +51,7 @@ func relaysOf(self string, region map[string]string) []string {
 func relaysAbove(self string, order []string) []string {
 	var above []string
 	place := slices.Index(order, self)
-	for width := fanOut; place >= width; width *= fanOut {
+	for width := FanOut; place >= width; width *= FanOut {
 		above, order, place = order[:width], order[width:], place-width
 	}
 	if above == nil {

@@ -1,21 +1,18 @@
-package feed
+package publisher
 
 import (
 	"context"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
 	// spreadTime covers a record's way from another voter, down the tree, to a node, once it is pushed.
 	spreadTime = 12 * time.Millisecond
-	// maxHold keeps one very distant region from slowing every write much.
-	maxHold = 150 * time.Millisecond
-	// followBytesPerSecond is about how fast a busy node takes in a burst of records, such as follows an election.
-	followBytesPerSecond = 16 << 20
-	// maxBacklog bounds what a burst adds to the hold.
-	maxBacklog = 500 * time.Millisecond
+	// FollowBytesPerSecond is about how fast a busy node takes in a burst of records, such as follows an election.
+	FollowBytesPerSecond = 16 << 20
 )
 
 // hold waits until a record that this voter has just learned of is pushed. It returns how much longer the farthest
@@ -24,19 +21,19 @@ func (s *Server) hold(ctx context.Context, revision tuple.Revision) time.Duratio
 	if revision == 0 || s.alone() {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxBacklog)
+	ctx, cancel := context.WithTimeout(ctx, message.MaxBacklog)
 	defer cancel()
-	b, err := s.window.await(ctx, revision-1, 0)
+	b, err := s.window.Await(ctx, revision-1, 0)
 	if err != nil {
 		return 0
 	}
-	return max(time.Until(b.appliedBy)+min(s.log.Status().HeadStart+s.gap.get()+spreadTime, maxHold), 0)
+	return max(time.Until(b.AppliedBy)+min(s.log.Status().HeadStart+s.gap.get()+spreadTime, message.MaxHold), 0)
 }
 
 // appliedBy estimates when a node beside the voter will have applied a batch that is pushed now, given that
 // moment for the batch before.
 func appliedBy(previous time.Time, sizeBytes int) time.Time {
 	now := time.Now()
-	backlog := max(previous.Sub(now), 0) + time.Duration(sizeBytes)*time.Second/followBytesPerSecond
-	return now.Add(min(backlog, maxBacklog))
+	backlog := max(previous.Sub(now), 0) + time.Duration(sizeBytes)*time.Second/FollowBytesPerSecond
+	return now.Add(min(backlog, message.MaxBacklog))
 }

@@ -1,4 +1,4 @@
-package feed
+package fresh
 
 import (
 	"context"
@@ -9,22 +9,27 @@ import (
 const (
 	// probeGap is the least time between two merged probes.
 	probeGap = 2 * time.Millisecond
-	// probeTimeout is how long a probe is worth waiting for: after it, the proof would have lapsed.
-	probeTimeout = lease
+	// ProbeTimeout is how long a probe is worth waiting for: after it, the proof would have lapsed.
+	ProbeTimeout = lease
 )
 
-// merger lets many askers share one probe for the commit index.
+// Merger lets many askers share one probe for the commit index.
 //
 // An asker joins only a probe that has not been sent. One in flight may have been answered already,
 // before a write that was acknowledged before the asker came. Probes overlap instead, so that no
 // asker waits for an earlier one to return.
-type merger[T any] struct {
+type Merger[T any] struct {
 	ctx  context.Context
 	send func(context.Context) (T, error)
 
 	mu     sync.Mutex // guards unsent, its due time, and sentAt
 	unsent *sharedProbe[T]
 	sentAt time.Time
+}
+
+// NewMerger returns a merger whose probes are made by a function, and end with a context.
+func NewMerger[T any](ctx context.Context, send func(context.Context) (T, error)) *Merger[T] {
+	return &Merger[T]{ctx: ctx, send: send}
 }
 
 type sharedProbe[T any] struct {
@@ -35,8 +40,8 @@ type sharedProbe[T any] struct {
 	err      error
 }
 
-// ask returns a commit index that was read after ask was called. The probe may be put off by patience.
-func (m *merger[T]) ask(ctx context.Context, patience time.Duration) (T, error) {
+// Ask returns a commit index that was read after ask was called. The probe may be put off by patience.
+func (m *Merger[T]) Ask(ctx context.Context, patience time.Duration) (T, error) {
 	p := m.join(patience)
 	select {
 	case <-p.answered:
@@ -47,7 +52,7 @@ func (m *merger[T]) ask(ctx context.Context, patience time.Duration) (T, error) 
 	}
 }
 
-func (m *merger[T]) join(patience time.Duration) *sharedProbe[T] {
+func (m *Merger[T]) join(patience time.Duration) *sharedProbe[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
@@ -62,13 +67,13 @@ func (m *merger[T]) join(patience time.Duration) *sharedProbe[T] {
 	return m.unsent
 }
 
-func (m *merger[T]) fire() {
+func (m *Merger[T]) fire() {
 	m.mu.Lock()
 	p := m.unsent
 	m.unsent, m.sentAt = nil, time.Now()
 	m.mu.Unlock()
 
-	ctx, cancel := context.WithTimeout(m.ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(m.ctx, ProbeTimeout)
 	defer cancel()
 	p.answer, p.err = m.send(ctx)
 	close(p.answered)

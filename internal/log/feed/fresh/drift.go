@@ -1,4 +1,4 @@
-package feed
+package fresh
 
 import (
 	"time"
@@ -6,8 +6,8 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// driftTime is how long the clocks' rates are compared for. It is long beside a probe's trip.
-const driftTime = 5 * time.Second
+// DriftTime is how long the clocks' rates are compared for. It is long beside a probe's trip.
+const DriftTime = 5 * time.Second
 
 // drift compares this node's clock with the log's time, to find out whether it has stopped or runs slow.
 // It only ever shortens proofs, so safety does not depend on the voters' clocks.
@@ -37,7 +37,7 @@ func (d *drift) note(r reading) (lost time.Duration) {
 	if d.last.logTime == 0 {
 		d.first, d.last = r, r
 	}
-	if period := time.Since(d.first.asked); period >= driftTime {
+	if period := time.Since(d.first.asked); period >= DriftTime {
 		missed := d.first.missedUntil(r)
 		d.first, d.shortfalls = r, [2]float64{d.shortfalls[1], float64(missed) / float64(missed+period)}
 	}

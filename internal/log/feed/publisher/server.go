@@ -1,8 +1,12 @@
-package feed
+// Package publisher is a voter's end of the feed. It pushes committed records to nodes, takes their proposals, and
+// answers their probes and reads.
+package publisher
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -10,6 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
+	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -19,10 +26,10 @@ import (
 )
 
 const (
+	// logRetryPause separates two tries of anything that the log has failed.
+	logRetryPause = 50 * time.Millisecond
 	// gatherTime is how long standing probes wait for each other at the voter.
 	gatherTime = 50 * time.Millisecond
-	// catchUpBytes is larger than a batch, because each read may cost a trip between regions.
-	catchUpBytes = 4 * batchBytes
 	// largeRecordTime is the most that a node can wait for its usual source, and still have time to turn to another.
 	largeRecordTime = 2 * time.Second
 )
@@ -35,10 +42,10 @@ type Server struct {
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 
-	window   window
+	window   relay.Window
 	gap      pushGap
-	probes   merger[voter.Confirmed]
-	standing merger[voter.Confirmed]
+	probes   *fresh.Merger[voter.Confirmed]
+	standing *fresh.Merger[voter.Confirmed]
 	audience audience
 	progress progress
 	// confirmed is set once a majority has confirmed this voter's log.
@@ -49,27 +56,27 @@ type Server struct {
 func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement []byte) (int, error)) *Server {
 	s := &Server{endpoint: endpoint, log: log, gap: pushGap{countNodes: countNodes}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.probes.ctx, s.probes.send = s.ctx, log.ConfirmRecent
-	s.standing.ctx, s.standing.send = s.ctx, log.Confirm
+	s.probes = fresh.NewMerger(s.ctx, log.ConfirmRecent)
+	s.standing = fresh.NewMerger(s.ctx, log.Confirm)
 	s.audience.log = log
-	s.handle(pingMethod, s.ping)
-	s.handle(probeMethod, s.probe)
-	s.handle(readMethod, s.read)
-	s.handle(archiveMethod, s.readArchive)
-	s.handle(sinceMethod, s.since)
-	s.handle(keysMethod, s.archivedKeys)
-	s.handle(checkpointMethod, s.checkpoint)
-	s.handle(trimMethod, s.trim)
-	mesh.Handle(endpoint, membersMethod, s.members)
-	mesh.Handle(endpoint, proposeMethod, s.propose)
-	endpoint.HandleStream(proposalsService, s.takeProposals)
-	endpoint.HandleStream(recordsService, func(ctx context.Context, stream *mesh.Stream) {
+	s.handle(message.PingMethod, s.ping)
+	s.handle(message.ProbeMethod, s.probe)
+	s.handle(message.ReadMethod, s.read)
+	s.handle(message.ArchiveMethod, s.readArchive)
+	s.handle(message.SinceMethod, s.since)
+	s.handle(message.KeysMethod, s.archivedKeys)
+	s.handle(message.CheckpointMethod, s.checkpoint)
+	s.handle(message.TrimMethod, s.trim)
+	mesh.Handle(endpoint, message.MembersMethod, s.members)
+	mesh.Handle(endpoint, message.ProposeMethod, s.propose)
+	endpoint.HandleStream(message.ProposalsService, s.TakeProposals)
+	endpoint.HandleStream(message.RecordsService, func(ctx context.Context, stream *mesh.Stream) {
 		defer context.AfterFunc(s.ctx, stream.Close)()
-		push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
+		relay.Push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
 	})
 	s.running.Go(s.pump)
 	s.running.Go(func() { // So that no proposal need wait for it later.
-		for s.confirmOnce(s.ctx) != nil && pause.For(s.ctx, retryPause) {
+		for s.confirmOnce(s.ctx) != nil && pause.For(s.ctx, logRetryPause) {
 		}
 	})
 	s.running.Go(func() {
@@ -88,26 +95,26 @@ func (s *Server) Close() {
 	s.running.Wait()
 }
 
-func (s *Server) handle(method string, answer func(context.Context, request) (reply, error)) {
-	mesh.Handle(s.endpoint, method, func(ctx context.Context, req request) (reply, error) {
-		if method == trimMethod {
+func (s *Server) handle(method string, answer func(context.Context, message.Request) (message.Reply, error)) {
+	mesh.Handle(s.endpoint, method, func(ctx context.Context, req message.Request) (message.Reply, error) {
+		if method == message.TrimMethod {
 			if err := s.confirmOnce(ctx); err != nil {
-				return reply{}, err
+				return message.Reply{}, err
 			}
 		}
 		cluster := req.Cluster
-		if method == probeMethod {
-			cluster = clusterName{}
+		if method == message.ProbeMethod {
+			cluster = message.ClusterName{}
 		}
 		if err := s.admit(cluster); err != nil {
-			return reply{}, err
+			return message.Reply{}, err
 		}
 		r, err := answer(ctx, req)
 		if r.Checkpoint == nil {
 			r.Cluster = s.log.Lineage() // A probe may have waited through a change of it.
 		}
 		// A node of another history is told of this one with its probe, or a distant one would go two more trips without a proof.
-		if method == probeMethod && err == nil && !follows(req.Cluster, r.Cluster) {
+		if method == message.ProbeMethod && err == nil && !follows(req.Cluster, r.Cluster) {
 			name, confirmed := s.log.History()
 			confirmed.SchemaText = ""
 			r.Cluster, r.Checkpoint = name, &confirmed
@@ -120,12 +127,12 @@ func (s *Server) handle(method string, answer func(context.Context, request) (re
 }
 
 // admit refuses a node of another history.
-func (s *Server) admit(cluster clusterName) error {
+func (s *Server) admit(cluster message.ClusterName) error {
 	switch name := s.log.Lineage(); {
-	case s.ctx.Err() != nil || name == clusterName{}:
+	case s.ctx.Err() != nil || name == message.ClusterName{}:
 		return s.errNotServing()
 	case !follows(cluster, name):
-		return errForeign(s.endpoint.Addr())
+		return message.Foreign(s.endpoint.Addr())
 	}
 	return nil
 }
@@ -135,7 +142,7 @@ func (s *Server) errNotServing() error {
 }
 
 // follows reports whether a node has the log's history, or none yet.
-func follows(node, log clusterName) bool { return node == log || node == clusterName{} }
+func follows(node, log message.ClusterName) bool { return node == log || node == message.ClusterName{} }
 
 // confirmOnce waits for the first leader since this voter started, who may begin an epoch. Until then the voter's
 // lineage does not show whether a node has prepared its request from records that the log has lost.
@@ -143,7 +150,7 @@ func (s *Server) confirmOnce(ctx context.Context) error {
 	if s.confirmed.Load() {
 		return nil
 	}
-	_, err := s.probes.ask(ctx, 0)
+	_, err := s.probes.Ask(ctx, 0)
 	if err == nil {
 		s.confirmed.Store(true)
 	}
@@ -157,29 +164,29 @@ func (s *Server) pump() {
 	var applied time.Time
 	backlogBytes := 0
 	for s.ctx.Err() == nil {
-		after := s.window.head()
+		after := s.window.Head()
 		if after == 0 {
 			after = s.skipToHead()
 		}
 		head := s.log.Checkpoint().Revision // Taken first, so that a good read shows that it is not being withheld.
-		records, last, err := s.log.Read(s.ctx, after, batchBytes)
+		records, last, err := s.log.Read(s.ctx, after, message.BatchBytes)
 		switch {
 		case errors.Is(err, change.ErrTrimmed):
 			s.skipToHead()
-			pause.For(s.ctx, retryPause)
+			pause.For(s.ctx, logRetryPause)
 		case err != nil:
-			pause.For(s.ctx, retryPause)
+			pause.For(s.ctx, logRetryPause)
 		default:
-			s.window.near.Store(s.alone())
+			s.window.SetNear(s.alone())
 			applied = appliedBy(applied, len(records))
-			s.window.add(batch{after: after, last: last, records: records, appliedBy: applied})
-			if backlogBytes += len(records); last >= head || backlogBytes > windowBytes {
+			s.window.Add(relay.Batch{After: after, Last: last, Records: records, AppliedBy: applied})
+			if backlogBytes += len(records); last >= head || backlogBytes > relay.WindowBytes {
 				backlogBytes = 0
-				s.window.add(batch{after: head, last: head})
+				s.window.Add(relay.Batch{After: head, Last: head})
 			}
 			s.gap.follow(s.log.Checkpoint())
 			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
-			if len(records) < batchBytes/2 && !s.alone() {
+			if len(records) < message.BatchBytes/2 && !s.alone() {
 				pause.For(s.ctx, s.gap.get())
 			}
 		}
@@ -190,39 +197,39 @@ func (s *Server) alone() bool { return len(s.log.Status().Peers) <= 1 }
 
 func (s *Server) skipToHead() tuple.Revision {
 	head := s.log.Checkpoint().Revision
-	s.window.add(batch{after: head, last: head})
+	s.window.Add(relay.Batch{After: head, Last: head})
 	return head
 }
 
 // ping fails if this voter will be of no use when an election ends, so that its nodes are with another by then.
-func (s *Server) ping(context.Context, request) (reply, error) {
+func (s *Server) ping(context.Context, message.Request) (message.Reply, error) {
 	status := s.log.Status()
 	if status.Recovering || status.Outpaced {
-		return reply{}, fault.Unavailable("%s", status.Problem)
+		return message.Reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return reply{Encoded: encodeNumbers(excuse(status))}, nil
+	return message.Reply{Encoded: message.EncodeNumbers(excuse(status))}, nil
 }
 
-func (s *Server) probe(ctx context.Context, req request) (reply, error) {
+func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply, error) {
 	if !req.Patient {
-		head, err := s.probes.ask(ctx, 0)
+		head, err := s.probes.Ask(ctx, 0)
 		if head.Offset.TooLarge() { // The node may not have heard yet.
 			return s.fullReply(head), err
 		}
-		return reply{Revision: head.Revision}, err
+		return message.Reply{Revision: head.Revision}, err
 	}
 	if follows(req.Cluster, s.log.Lineage()) {
 		s.progress.note(mesh.PeerOf(ctx), req.Revision, int(min(req.Number, voter.NoLimit)))
 	}
-	head, err := s.standing.ask(ctx, gatherTime)
+	head, err := s.standing.Ask(ctx, gatherTime)
 	return s.fullReply(head), err
 }
 
 // fullReply answers a probe with all that the voter knows of time and of the members.
-func (s *Server) fullReply(head voter.Confirmed) reply {
+func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 	status := s.log.Status()
-	numbers := encodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.SeatedAt)
-	return reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
+	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.SeatedAt)
+	return message.Reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
 }
 
 // excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
@@ -235,7 +242,7 @@ func excuse(status voter.Status) uint64 {
 }
 
 // nearestFirst lists the voter itself and then the others, or nothing if it is no longer a member.
-func nearestFirst(status voter.Status) []address {
+func nearestFirst(status voter.Status) []message.Address {
 	distance := func(p voter.Peer) time.Duration {
 		switch {
 		case p.Name == status.Name:
@@ -252,28 +259,45 @@ func nearestFirst(status voter.Status) []address {
 	if len(peers) == 0 || peers[0].Name != status.Name {
 		return nil
 	}
-	addresses := make([]address, len(peers))
+	addresses := make([]message.Address, len(peers))
 	for i, p := range peers {
-		addresses[i] = address{Region: p.Region, Addr: p.Addr}
+		addresses[i] = message.Address{Region: p.Region, Addr: p.Addr}
 	}
 	return addresses
 }
 
-func (s *Server) read(ctx context.Context, req request) (reply, error) {
-	maxBytes := min(cmp.Or(req.Number, catchUpBytes), catchUpBytes) // The previous release neither sends nor heeds a size.
+func (s *Server) read(ctx context.Context, req message.Request) (message.Reply, error) {
+	maxBytes := min(cmp.Or(req.Number, message.CatchUpBytes), message.CatchUpBytes) // The previous release neither sends nor heeds a size.
 	records, last, err := s.log.Read(ctx, req.Revision, int(maxBytes))
-	return reply{Revision: last, Encoded: records}, err
+	return message.Reply{Revision: last, Encoded: records}, err
 }
 
 // checkpoint first catches up, so that a voter that was cut off cannot start a node in the distant past.
-func (s *Server) checkpoint(ctx context.Context, _ request) (reply, error) {
-	if _, err := s.probes.ask(ctx, 0); err != nil {
-		return reply{}, err
+func (s *Server) checkpoint(ctx context.Context, _ message.Request) (message.Reply, error) {
+	if _, err := s.probes.Ask(ctx, 0); err != nil {
+		return message.Reply{}, err
 	}
 	name, checkpoint := s.log.History()
-	return reply{Cluster: name, Revision: checkpoint.Revision, Checkpoint: &checkpoint}, nil
+	return message.Reply{Cluster: name, Revision: checkpoint.Revision, Checkpoint: &checkpoint}, nil
 }
 
-func (s *Server) trim(ctx context.Context, req request) (reply, error) {
-	return reply{}, s.log.Trim(ctx, req.Revision, tuple.Revision(req.Number))
+func (s *Server) trim(ctx context.Context, req message.Request) (message.Reply, error) {
+	return message.Reply{}, s.log.Trim(ctx, req.Revision, tuple.Revision(req.Number))
+}
+
+// compare has a reply with a checkpoint disown a marked record, if the log has another in its place.
+func (s *Server) compare(ctx context.Context, mark []byte, r *message.Reply) error {
+	number, _ := binary.Uvarint(mark) // Of nothing it is zero.
+	revision := tuple.Revision(number)
+	if revision == 0 || revision > r.Checkpoint.Revision {
+		return nil
+	}
+	record, _, err := s.log.ReadArchive(ctx, revision-1, 1)
+	if err == nil && !bytes.Equal(mark, message.MarkOf(revision, record)) {
+		r.Encoded = message.Disowned
+	}
+	if errors.Is(err, change.ErrTrimmed) {
+		return nil // A node that is so far behind discards its disk.
+	}
+	return err
 }
