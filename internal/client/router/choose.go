@@ -20,6 +20,8 @@ type target struct {
 	// refuser is the last of the nodes that refused the check.
 	refusals int
 	refuser  *node
+	// desperate lets the check go to a node that is slow or stopping.
+	desperate bool
 }
 
 func (t *target) pick() int { return int(t.hash >> 33) }
@@ -29,16 +31,23 @@ func (t *target) linkTo(n *node) *link {
 	if n == nil || n == t.refuser {
 		return nil
 	}
-	if l := n.up(); l != nil && !l.isLastResort() {
-		return l
+	l := n.up()
+	if l != nil && l.isLastResort() && !t.desperate {
+		return nil
 	}
-	return nil
+	return l
 }
 
 // choose returns the best link that is up, or nil. The last try of a check that is refused goes to another region.
 func (r *routes) choose(t *target) *link {
 	if t.refusals < maxRefusals-1 {
-		if l := r.atHome(t); l != nil {
+		l := r.atHome(t)
+		if l != nil && l.progress() == overloaded { // A node that seemed slow may only have been the first to be overloaded.
+			desperate := *t
+			desperate.desperate = true
+			l = r.atHome(&desperate)
+		}
+		if l != nil {
 			return l
 		}
 	}

@@ -52,3 +52,23 @@ func TestAnOlderPlacementIsNeverAdopted(t *testing.T) {
 	current.cancel(errReplaced)
 	learn(released, directoryOf(6, 0), 6)
 }
+
+func TestASlowNodeIsUsedOnlyOnceTheOthersAreOverloaded(t *testing.T) {
+	r := unconnected(t)
+	var usual []*node
+	for range 2 {
+		n := &node{router: r}
+		n.link.Store(newLink(n))
+		usual = append(usual, n)
+	}
+	quick, slow := usual[0], usual[1]
+	slow.slow.Store(true)
+	for state, want := range map[progress]*node{keepingUp: quick, behind: quick, overloaded: slow} {
+		quick.up().lastProgress.Store(int32(state))
+		for pick := range uint64(2) {
+			if got := (&routes{usual: usual}).choose(&target{hash: pick << 33}); got.node != want {
+				t.Errorf("with the quick node in state %d, the slow one was chosen: %v", state, got.node == slow)
+			}
+		}
+	}
+}
