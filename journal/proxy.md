@@ -178,7 +178,7 @@ Faults were tried on `pemba local`, with three regions of two cells, at 15,000 c
 
 - Passing over a node that is behind starved the test for slow nodes. With a delay of 300 ms the node got one check, was never judged, and later seemed prompt on a new link whose own round trip was 300 ms. The existing test of slow nodes found that in 4 runs of 40 with a warm-up. Lateness is now judged by the node's shortest distance.
 - Hedges fed an overload. In simulation, offered twice their capacity, two nodes answered 67% of that capacity in time. With no hedges while a link's waits are long, they answer over 90%.
-- About once in 100 runs of that test, the node that had the larger share was judged slow, and left idle while the other refused checks. They then answered 69%. A slow node is now used once the others are overloaded.
+- About once in 100 runs of that test, the node that had the larger share was judged slow, and left idle while the other refused checks. They then answered 69%. A slow node is now used once the others are overloaded. In 4 of the next 800 runs, the second node took the first's checks until it had a second's queue. A long wait now counts as overload at once if another node is overloaded.
 - 5,000 checks that waited for a token filled their stream, and a check without one took 580 ms. Those that wait in spare memory no longer count against the stream.
 - The history and the clock of an HTTP request were first sent as `Grpc-Metadata-` headers, on the assumption that grpc-gateway passes those on. This version does not, so HTTP had neither protection until a test tried it. The gateway now names both headers.
 - In [five regions](unshipped/five-regions.md), a tenth of a lost region's checks had gone on failing. The first router chose a far node by its distance and the checks that it held, and only then refused the check if that node was overloaded. A node that is given nothing holds nothing, so it stayed the best choice. That is mended. It was found by reading, and is not proved to have been the cause.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +25,20 @@ func (l *link) progress() progress { return progress(l.lastProgress.Load()) }
 
 // noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
 func (l *link) noteRead(read uint16, now time.Time) {
-	l.lastProgress.Store(int32(l.queue.update(read, now, l.node.roundTrip())))
+	p := l.queue.update(read, now, l.node.roundTrip())
+	// This node is getting an overloaded one's checks too, so its wait would be far too long by the time that it had been seen to grow.
+	if waitsLong := l.queue.last.Equal(now); waitsLong && p == behind && l.node.router.routes.Load().anyOverloaded() {
+		p, l.queue.grew = overloaded, true
+	}
+	l.lastProgress.Store(int32(p))
 	l.setAlarm(now)
+}
+
+func (r *routes) anyOverloaded() bool {
+	return slices.ContainsFunc(r.usual, func(n *node) bool {
+		l := n.up()
+		return l != nil && l.progress() == overloaded
+	})
 }
 
 // setAlarm times the oldest message that is unacknowledged. The caller holds l.mu.
