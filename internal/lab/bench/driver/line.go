@@ -54,7 +54,11 @@ func (l *line) open(now time.Duration) bool { return l.usable() && l.health.admi
 
 // senders returns how many goroutines share some lines.
 func (c *Config) senders(lines int) int {
-	return min(lines, 1+int(c.PeakRate()/float64(c.Generators)/checksPerSender), max(1, runtime.GOMAXPROCS(0)/2))
+	threads := runtime.GOMAXPROCS(0)
+	if c.Client != Stream { // These senders write to their own sockets, and would leave no time to read replies.
+		threads = max(1, threads/2)
+	}
+	return min(lines, 1+int(c.PeakRate()/float64(c.Generators)/checksPerSender), threads)
 }
 
 // UsualConnections returns four, as the benchmark's rules ask, or for Stream as few as can send one region's checks:
