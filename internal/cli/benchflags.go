@@ -113,8 +113,9 @@ func (f *benchFlags) stateDir() string {
 	return filepath.Join("pemba-bench", defaultEndpoint)
 }
 
-// generatorBudgetBytes lets a generator collect garbage rarely enough to keep that out of p99.
-const generatorBudgetBytes = 2 << 30
+// generatorBudgetBytes lets a generator collect garbage rarely enough to keep that out of p99. With more, a busy
+// generator would still be touching new pages long after its warm-up.
+const generatorBudgetBytes = 512 << 20
 
 // withSession calls use with the target and the state open.
 func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) error) error {
