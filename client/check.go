@@ -10,7 +10,6 @@ import (
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
@@ -65,7 +64,7 @@ func (c *Client) Start(ctx context.Context, check Check, done func(Result, error
 		done(Result{}, err)
 		return
 	}
-	k := c.newCall()
+	k := idleCalls.Get().(*call)
 	k.check, k.done = router.Check{Query: query, Expires: time.Now().Add(router.CheckTimeout), Context: ctx, Receiver: k}, done
 	c.router.Start(&k.check, nil)
 }
@@ -91,16 +90,6 @@ type call struct {
 }
 
 var idleCalls = sync.Pool{New: func() any { return new(call) }}
-
-// newCall returns an idle call, and starts to fetch the next from the cache of whichever core ended it.
-func (c *Client) newCall() *call {
-	next := idleCalls.Get().(*call)
-	prefetch.Whole(next)
-	if k := c.nextCall.Swap(next); k != nil {
-		return k
-	}
-	return new(call)
-}
 
 func (k *call) Checked(answer *checkstream.Reply, err error) {
 	done := k.done

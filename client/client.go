@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -40,10 +39,7 @@ type Config struct {
 // Client is a connection to a cluster. Make one, and share it between goroutines.
 //
 // It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
-type Client struct {
-	router   *router.Router
-	nextCall atomic.Pointer[call]
-}
+type Client struct{ router *router.Router }
 
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
@@ -57,7 +53,7 @@ func New(config Config) (*Client, error) {
 	if key == "" {
 		return nil, errors.New("pemba: the client needs a key")
 	}
-	return &Client{router: group.Open("Bearer " + key)}, nil
+	return &Client{group.Open("Bearer " + key)}, nil
 }
 
 // Close ends the client's connections. Checks in flight fail.

@@ -51,9 +51,8 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 	r, timer, pace := l.node.router, time.NewTimer(idlePing), pacer{due: time.Now()}
 	defer timer.Stop()
 	var batches [][]byte
-	gathered := false
 	for l.await(l.queued, timer, idlePing) {
-		if wait := pace.wait(time.Now()); !gathered && wait > 0 && r.inFlight.Load() > fewChecks {
+		if wait := pace.wait(time.Now()); wait > 0 && r.inFlight.Load() > fewChecks {
 			l.await(l.hurried, timer, wait)
 		}
 		var now time.Time
@@ -62,11 +61,6 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 		for _, queries := range batches {
 			if stream.SendMsg(l.messageOf(queries, now)) != nil {
 				return // RecvMsg has the cause.
-			}
-		}
-		if gathered = len(batches[0]) >= 2048; gathered {
-			if wait := pace.wait(time.Now()); wait > 0 {
-				l.await(l.hurried, timer, wait)
 			}
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
-	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // streamChannel is one Pemba client, which is given one node and finds the rest of its region by itself.
@@ -86,11 +85,9 @@ func (s *streamChannel) Start(c call, deadline time.Duration) {
 	if k == nil {
 		k = s.newCall()
 	}
-	prefetch.Whole(k) // Another core had it last.
-	check := s.check(&c)
 	k.call, k.deadline = c, deadline
 	s.outstanding.Add(1)
-	s.client.Start(context.Background(), check, k.done)
+	s.client.Start(context.Background(), s.check(&k.call), k.done)
 }
 
 func (s *streamChannel) newCall() *streamCall {
