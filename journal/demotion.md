@@ -40,7 +40,7 @@ So for each voter that is left, a rule can survive its restart or let C stand in
 
 - **A demotion is a change from an odd number of voters,** and the search showed that [such changes could lose writes](bugs/change-from-odd-number-loses-writes.md). That was fixed first.
 - **Swaps.** With C demoted, a swap of B would make A, B and B's successor the voters, and one region a majority. So the demoted voter gets its vote back before any other vote changes.
-- **The count of old disks.** Four voters allow for one by themselves. `TestADemotedVoterCountsAmongThoseWhoseDisksMayBeOld` has two.
+- **The count of old disks.** Four voters allow for one by themselves. `TestADemotedVoterCountsAmongThoseWhoseDisksMayBeOld` has two, and both it and the search fail if the demoted voter is not counted.
 
 The voter stays demoted if the other silent one of five returns. Giving it back its vote then would tolerate no more failures, and would need another 30 s at the next.
 

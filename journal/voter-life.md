@@ -29,6 +29,29 @@ It leaves these to the simulation:
 
 News of restarts makes most of the states, so each search says how it spreads: with any ping (*free*), only with moves that do something else (*sparse*), or to everyone at once (*instant*).
 
+A *coarse* search also sends whole logs, and has only old disks that end at a committed entry.
+
+## The searches
+
+Each of these ran to its end and found nothing. All have one election unless they say otherwise, and `deepSearches` has the budgets. Together they took about nine minutes on four busy cores. Five smaller ones run with the other tests.
+
+| Voters | What may happen | News | States |
+|---|---|---|---|
+| 3 | A write, a restart, a lost disk, a lost acknowledgement | Free | 171,000 |
+| 3 | A write, a restart, a lost disk, two elections | Sparse | 327,000 |
+| 3 | A write, a restart, two lost disks in turn | Sparse | 169,000 |
+| 3 | A write, a second process, and a lost disk; or else a restart | Sparse | 182,000; 217,000 |
+| 3 | A write, two restarts, an empty disk, two overrides | Sparse | 352,000 |
+| 3 | A write, a removal, a lost disk, two elections | Sparse | 750,000 |
+| 3 | Two demotions or promotions, a lost disk, two elections | Sparse | 221,000 |
+| 3 | A write, three demotions or promotions, a restart, a lost disk | Instant, coarse | 856,000 |
+| 3 and a learner | A write, two changes, a lost disk | Instant, coarse | 7,612,000 |
+| 5 | A write, a second process | Sparse | 572,000 |
+| 5 | A write, two lost disks | Instant | 125,000 |
+| 5 | A removal, a lost disk | Instant, coarse | 81,000 |
+| 5 | A demotion, two lost disks | Instant, coarse | 454,000 |
+| 5, one demoted | Two lost disks, and a write; or else the promotion | Instant, coarse | 500,000; 1,340,000 |
+
 ## What it found
 
 Two losses that every earlier test had missed, each with one lost disk, in its first run with a change of members: [a change from an odd number](bugs/change-from-odd-number-loses-writes.md), and [a voter that does not know of its vote](bugs/unaware-new-voter-loses-writes.md).
@@ -42,7 +65,10 @@ It then broke the first fix of the former.
 | [Claims to a name are ordered](bugs/replaced-voter-split-brain.md) | 6 |
 | [Changes that are not applied count in a survey](bugs/unheard-removal-loses-writes.md) | 6, after 3 that are given |
 
+Two more were taken out once, by editing `recovery.Survey.losable`. Allowing for [only one old disk of five](bugs/two-old-voter-disks.md) lost a write in 7 moves. Not counting a [demoted](demotion.md) voter there lost one in 6.
+
 ## Wrong guesses
 
+- **The code was expected to shrink.** The core went from 236 methods to 174, and its package from 6,935 lines to 5,932. But with the new package, the move alone added 569 lines, many of them the events, the actions and their driver.
 - **Three voters were expected to be small.** One write, election, restart and lost disk made 796,000 states. Ending each path once no second leader can commit made that 112,000.
 - **The first model had three faults of its own.** A candidate kept a vote that it had been told to discount, which gave a false loss. One round of pings could void its own answers, and a new disk had the same number as the old, both of which hid states. Reading the scripts' output showed those two.

@@ -220,7 +220,11 @@ func (f *fingerprint) addHost(h *host) {
 		if p == nil {
 			continue
 		}
-		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm))
+		answerMatters := f.gossip != instant || !m.roster.Votes(p.id)
+		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters))
+		if f.gossip == instant {
+			continue
+		}
 		var past, current uint64
 		for _, run := range p.pastRuns {
 			past += run

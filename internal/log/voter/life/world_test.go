@@ -39,7 +39,8 @@ const (
 	sparse gossip = iota
 	// free news also travels with any ping.
 	free
-	// instant news reaches everyone after each start or recovery. Everything else can still be cut off.
+	// instant news reaches everyone after each start or recovery, and a report comes before each message to a voter that
+	// has followed no leader. Everything else can still be cut off.
 	instant
 )
 
@@ -307,7 +308,8 @@ func (w *world) hear(i int, others hostSet) {
 // reaches reports whether two hosts take each other's Raft messages. Neither hears a report unless it must for that.
 func (w *world) reaches(i, j int) bool {
 	admits := func(to, from int) bool {
-		if !w.hosts[to].machine.Admits(w.hosts[from].ID()) {
+		keptInformed := w.gossip == instant && !w.hosts[to].machine.warm
+		if keptInformed || !w.hosts[to].machine.Admits(w.hosts[from].ID()) {
 			w.answer(to, from)
 		}
 		return w.hosts[to].machine.Admits(w.hosts[from].ID())
