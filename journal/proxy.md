@@ -159,6 +159,7 @@ All of this is from four cores of a busy machine, with every run verified. CPU f
 | The proxy has | µs |
 |---|---|
 | One core | 8.4, 7.7, 7.8 and 9.3 |
+| One core, later, with the machine still busier. 7 to 13% of checks were hedged, and the earlier build then took 9.5 | 9.4, 10.6, 9.6 and 10.1 |
 | Two, one of them the generator's, and sets its processors by its CPU time, as the first build did | 8.8, 8.3 and 8.6 |
 | The same two, and a reserve (package `reserve`), run alternately with the row above | 10.2, 8.1 and 8.6 |
 
