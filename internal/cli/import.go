@@ -185,7 +185,7 @@ func reportWaiting(w io.Writer, parts int) func(missing []int) {
 			}
 			line = fmt.Sprintf("This part is staged. Waiting for %d more, such as %s.", len(missing), strings.Join(names, ", "))
 		}
-		if line != last && time.Since(lastAt) >= leastGap {
+		if isDue := len(missing) == 0 || time.Since(lastAt) >= leastGap; isDue && line != last {
 			last, lastAt = line, time.Now()
 			fmt.Fprintln(w, line)
 		}

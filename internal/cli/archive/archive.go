@@ -49,7 +49,8 @@ type Importer struct {
 	Resume bool
 	// Member says which of several machines this is, if they share the load. They must all have the same ID, or backup.
 	Member loading.Member
-	// Waiting, if set, is told now and then which of those machines have yet to stage their rows.
+	// Waiting, if set, is told now and then which of those machines have yet to stage their rows. It is told of
+	// none once a load of several parts is being sorted.
 	Waiting func(missing []int)
 	// LedgerDir is where runs note their progress.
 	LedgerDir string

@@ -143,6 +143,9 @@ func (r *run) sendCommit(ctx context.Context, p *pass, request loading.Commit) (
 
 // commitAlone sends a commit until it has an answer. It reports whether one of its calls may have taken effect unreported.
 func (r *run) commitAlone(ctx context.Context, request loading.Commit) (outcome loading.Outcome, doubted bool, err error) {
+	if r.Waiting != nil && len(request.Parts) > 1 {
+		r.Waiting(nil)
+	}
 	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
 		if client := (loading.Client{Conn: node}); r.backup == "" {
 			outcome, err = client.Commit(ctx, request)

@@ -65,31 +65,28 @@ func (j *sorting) run(ctx context.Context, slots ident.SlotSet, take func(sorted
 	if j.catalog, err = unsorted.NewCatalog(shapes); err != nil {
 		return err
 	}
-	groups, err := j.divide(ctx, slots)
-	if err != nil {
-		return err
-	}
-	queue := make(chan slotGroup, len(groups))
-	for _, group := range groups {
-		queue <- group
-	}
-	close(queue)
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	groups := make(chan slotGroup)
 	work := func() {
-		for group := range queue {
+		for group := range groups {
 			done, err := j.sortGroup(ctx, group)
 			if err == nil {
 				err = take(done)
 			}
 			if err != nil {
-				fail(err)
-				return
+				fail(err) // Each later group then fails at once.
 			}
 		}
 	}
 	var others sync.WaitGroup
-	for range min(j.workers, len(groups)) - 1 {
+	others.Go(func() { // It keeps just ahead of the workers, so a file that it reads is still in the page cache for them.
+		defer close(groups)
+		if err := j.divide(ctx, slots, groups); err != nil {
+			fail(err)
+		}
+	})
+	for range j.workers - 1 {
 		others.Go(work)
 	}
 	work()
@@ -121,31 +118,32 @@ func (j *sorting) sizeOf(slots ident.SlotSet) (size unsorted.Size) {
 
 // divide gives each shard a group, as merges do. It joins shards that are small, and splits those that would
 // take more than a worker's part of the memory.
-func (j *sorting) divide(ctx context.Context, slots ident.SlotSet) (groups []slotGroup, _ error) {
+func (j *sorting) divide(ctx context.Context, slots ident.SlotSet, groups chan<- slotGroup) (err error) {
 	fits := func(size unsorted.Size) bool {
 		return size.SortBytes() <= min(j.memory.sizeBytes/j.workers, unsorted.MaxSortBytes) && size.Rows <= largeFileRows
 	}
+	var group slotGroup
 	for shard := range shardsOf(slots) {
 		own := slots.Intersect(slotsOfShard(shard))
 		pieces := []slotGroup{{own, j.sizeOf(own)}}
 		if own.Len() > 1 && !fits(pieces[0].size) {
-			var err error
 			if pieces, err = j.measureSlots(ctx, own); err != nil {
-				return nil, err
+				return err
 			}
 		}
 		for i, next := range pieces {
-			if len(groups) > 0 {
-				last := &groups[len(groups)-1]
-				if wantsMore := i > 0 || last.size.Rows < j.leastRows; wantsMore && fits(last.size.Plus(next.size)) {
-					last.slots, last.size = last.slots.Union(next.slots), last.size.Plus(next.size)
-					continue
-				}
+			wantsMore := i > 0 || group.size.Rows < j.leastRows
+			if takesNext := wantsMore && fits(group.size.Plus(next.size)); !takesNext && !group.slots.Empty() {
+				groups <- group
+				group = slotGroup{}
 			}
-			groups = append(groups, next)
+			group.slots, group.size = group.slots.Union(next.slots), group.size.Plus(next.size)
 		}
 	}
-	return groups, nil
+	if !group.slots.Empty() {
+		groups <- group
+	}
+	return nil
 }
 
 // measureSlots returns a group for each of some slots of one shard.
