@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sync"
 
@@ -164,7 +165,7 @@ func (w *Writer) copyRow(c *Cursor, from *origin) {
 		w.beginAnchor(c.anchor, c.name, true)
 	}
 	next := c.state
-	next.run = from.runs[next.run-1] + 1
+	next.run, next.revision = from.runs[next.run-1]+1, cmp.Or(next.revision, w.Stamp)
 	w.table.Runs[next.run-1].Unused = false
 	w.addRow(next, c.peer, c.payload)
 }
@@ -179,7 +180,7 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 		if records > 0 {
 			w.Pace()
 		}
-		w.addRecord(anchor, c.record)
+		w.addRecord(anchor, w.stamp(c))
 		for more := true; more; more = len(c.rows.bytes) > 0 && c.parseRow() {
 			r := &w.table.Runs[c.state.run-1]
 			r.Unused = false
@@ -197,4 +198,25 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 	} else {
 		w.endList(anchor)
 	}
+}
+
+// stamp returns the record whose first row the cursor is at. If its rows have no revision, it gives the first one
+// the writer's, which the others then share.
+func (w *Writer) stamp(c *Cursor) record {
+	if c.state.revision != 0 || w.Stamp == 0 {
+		return c.record
+	}
+	b := c.record.bytes
+	f, flagsAt := binary.Uvarint(b) // The cursor has checked all that is read here.
+	flagsAt += form(f).packedBytes()
+	at := flagsAt + 1
+	for _, present := range [...]bool{b[flagsAt]>>runShift == runFollows, b[flagsAt]&hasForm != 0} {
+		if present {
+			_, n := binary.Uvarint(b[at:])
+			at += n
+		}
+	}
+	w.stamped = append(binary.AppendUvarint(append(w.stamped[:0], b[:at]...), uint64(w.Stamp)), b[at:]...)
+	w.stamped[flagsAt] |= hasRevision
+	return record{w.stamped, c.record.text}
 }

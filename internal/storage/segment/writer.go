@@ -66,6 +66,8 @@ type Writer struct {
 	Like *Segment
 	// Brief is set for a file that will soon be merged, and never copied from. Its ids are not worth compressing.
 	Brief bool
+	// Stamp is the revision of the copied rows that have none, since their segment was written before it was known.
+	Stamp tuple.Revision
 	// KeepLists makes in memory, for HandOver, the lists of each table whose like has them there.
 	KeepLists bool
 	// Pace is called now and then, during steps that may be long.
@@ -95,7 +97,7 @@ type Writer struct {
 	state     rowState
 	lister    lister
 
-	last, packed, head, copied []byte
+	last, packed, head, copied, stamped []byte
 }
 
 // record is one of rows, without its sizes.

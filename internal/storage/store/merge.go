@@ -181,7 +181,7 @@ func (c *cursor) markCopyable(oldestTime tuple.Time) (largest *segment.Segment) 
 	most := 0
 	for _, s := range c.all {
 		l := s.layer
-		s.copyable = l != nil && !l.Staged && !l.History && l.Last <= c.at && !l.hasExpired(oldestTime)
+		s.copyable = l != nil && (l.Final || !l.Staged) && !l.History && l.Last <= c.at && !l.hasExpired(oldestTime)
 		if s.copyable && l.rowsIn(s.slots) > most {
 			largest, most = l.segment, l.rowsIn(s.slots)
 		}
@@ -210,6 +210,7 @@ func (c *cursor) copyRows(w *segment.Writer) bool {
 		}
 	}
 	partway := bytes.HasPrefix(c.position, s.position[:row.AnchorLen(s.position)])
+	w.Stamp = s.layer.Last
 	if bytes.Equal(below, s.position) || !w.Copy(&s.rows, below, partway) {
 		return false
 	}
