@@ -25,7 +25,7 @@ type receipt struct {
 	Staged map[string]ident.SlotSet
 	// Full names a node that refused its share for lack of space.
 	Full string `cbor:",omitempty"`
-	// Repeated is a relationship that a part which was sorted alone holds twice.
+	// Repeated is a relationship that a sort has met twice.
 	Repeated *tuple.Key `cbor:",omitempty"`
 	// Failure is why a sort did not finish.
 	Failure string `cbor:",omitempty"`

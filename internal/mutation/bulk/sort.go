@@ -39,6 +39,9 @@ func (c *committer) sort(ctx context.Context, snap *replica.Snapshot) (store.Imp
 			return sorted.checkDurable() == nil
 		},
 	})
+	if c.load.Overwrite {
+		all.Repeated = nil
+	}
 	return order.Share(), all.refusal()
 }
 
@@ -68,7 +71,8 @@ func (im *Importer) serveSort(ctx context.Context, stream *mesh.Stream) {
 	stop()
 	var done receipt
 	switch {
-	case err == nil:
+	case err == nil: // A repeat is reported before any survey counts the share, so that it can be removed at once.
+		done.Repeated = im.Store.FindRepeated([]store.ImportID{order.Share()})
 		im.Logger.Info("import: sorted", "parts", len(order.Parts), "took", time.Since(began).Round(time.Millisecond))
 	case errors.Is(err, disk.ErrNoRoom):
 		im.Logger.Warn("import: refused", "cause", err)

@@ -38,7 +38,12 @@ func (s *Store) link(record *change.Record) error {
 	for i, id := range load.Parts {
 		order[id] = i + 1
 	}
-	parts := s.shares.take(func(share *stagedShare) bool { return order[share.ID] != 0 })
+	parts := s.shares.take(func(share *stagedShare) bool {
+		if p := s.shares.piles[share.Pile]; p != nil && order[share.ID] != 0 {
+			p.committed = true
+		}
+		return order[share.ID] != 0
+	})
 	slices.SortFunc(parts, func(a, b *stagedShare) int { return order[a.ID] - order[b.ID] })
 	result := linked{Load: load}
 	s.change(func(v *Layers) {

@@ -26,6 +26,9 @@ type pile struct {
 	parts   int
 	// users counts the calls that are writing or sorting it.
 	users int
+	// committed is set once its share has been linked in. A sort that went on would then store another under the same
+	// key, and a crash before the record is applied would lose the first.
+	committed bool
 	// removed is set once the store has forgotten it. Its last user then removes the folder.
 	removed bool
 	// ends has the size of each file.
@@ -219,7 +222,7 @@ func (s *Store) unpile(id ImportID) (name ImportID, _ error) {
 func (s *Store) KeepPiled(name, id ImportID, expires func(tuple.Time) tuple.Time) (slots ident.SlotSet, _ error) {
 	err := s.editPile(id, func(part *piledPart) *pileNote {
 		p := part.pile
-		if p.name == name {
+		if p.name == name && !p.committed {
 			slots = part.Slots
 		}
 		next := expires(p.expires)

@@ -226,3 +226,48 @@ func TestAStagedSetHasExactlyTheRowsOfItsSlots(t *testing.T) {
 		}
 	}
 }
+
+func TestASortThatOutlastsItsCommitLeavesTheCountedSlotsDurable(t *testing.T) {
+	fs, tuples := vfs.NewCrashableMem(), viewers(200)
+	s := newStore(t, fs)
+	order := pileUp(t, s, ImportID{1}, tuples)
+	must.Do(s.Sort(t.Context(), order, slotsBelow(2000), 0))
+	records := []change.Record{{Revision: 2, Time: 1, Body: commitOf(order)}}
+	must.Do(s.Advance(records))
+	_ = s.Sort(t.Context(), order, allSlots.Minus(slotsBelow(2000)), 0) // As the rest of the same sort would.
+	s = openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	s.Hold(slotsBelow(2000), slotsBelow(0))
+	must.Do(s.Apply(records))
+	wantBelow(t, s, tuples, 2000)
+}
+
+func TestAMergeCopiesALoadsRowsWithItsRevision(t *testing.T) {
+	var tuples []tuple.Tuple
+	for i := range 6000 { // Some anchors take many records, and a table has more runs than a row's flags can number.
+		id := fmt.Sprintf([]string{"%d", "user_with_a_long_name_%d", "QUJDREVGR0hJSktMTU5P%04d"}[i%3], i)
+		tuples = append(tuples, tuple.MustParse(fmt.Sprintf("doc:%s#relation%d@user:%d", id, i%50, i%2)))
+	}
+	s := newStore(t, vfs.NewMem())
+	for range 200 { // The revision takes two bytes.
+		applyOne(s, change.Body{Kind: change.Tick})
+	}
+	order := pileUp(t, s, ImportID{1}, tuples)
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	applyOne(s, commitOf(order))
+	must.Do(s.promote())
+	loaded := s.Applied()
+	rows := func() (all []string) {
+		c := must.Get(s.open(selection{at: loaded, slots: &allSlots, snapshot: true}))
+		for c.seek(rowsStart); c.gather(); {
+			all = append(all, fmt.Sprintf("%q %d %q", c.position, c.versions[0].Revision, c.versions[0].Value))
+		}
+		must.Do(c.close())
+		return all
+	}
+	want := rows()
+	applyOne(s, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuples[77], Delete: true}}})
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	if got := rows(); len(want) != 2*len(tuples) || !slices.Equal(got, want) {
+		t.Errorf("the %d rows of the load are not the %d that the merge has left", len(want), len(got))
+	}
+}

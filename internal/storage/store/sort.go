@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 
@@ -91,8 +92,7 @@ func (s *Store) Sort(ctx context.Context, order Sorting, slots ident.SlotSet, ot
 		slots = slots.Intersect(part.Slots)
 	}
 	left := slots.Minus(s.slotsOfShare(id))
-	// A load may use what the lists leave of their memory. In a new cluster that is nearly all.
-	memory := newSortMemory(s.sortBytes + max(s.listBytes-s.ResidentBytes(), 0)/2)
+	memory := newSortMemory(s.sortBytes + s.spareBytes()/2)
 	job := sorting{store: s, pile: p, parts: parts, memory: memory, workers: runtime.GOMAXPROCS(0), leastRows: s.leastFileRows(), final: true}
 	spending := s.checkRoom(forImports, 2*job.sizeOf(left).Bytes) != nil
 	var mu sync.Mutex // guards left
@@ -110,6 +110,14 @@ func (s *Store) Sort(ctx context.Context, order Sorting, slots ident.SlotSet, ot
 		return errors.Join(err, s.dropDamaged(ctx, p, parts, left))
 	}
 	return err
+}
+
+// spareBytes is what the lists leave of their memory, which in a new cluster is nearly all. The caches of checks may
+// have grown into that, so it is no more than the heap has left below its limit.
+func (s *Store) spareBytes() int {
+	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return max(min(s.listBytes-s.ResidentBytes(), int(samples[0].Value.Uint64())-int(samples[1].Value.Uint64())), 0)
 }
 
 // leastFileRows is smallFileRows, or less where a test has lowered the rows of a merge.
@@ -134,9 +142,9 @@ func (s *Store) usePile(order Sorting) (*pile, []*piledPart, error) {
 
 // extendShare durably adds some slots to a pile's share. It takes over their files, even if it fails.
 func (s *Store) extendShare(id ImportID, p *pile, group sorted) error {
-	removed := false
+	tooLate := false
 	err := s.saveShare(id, func(share *stagedShare) *stagedShare {
-		if removed = p.removed; removed {
+		if tooLate = p.removed || p.committed; tooLate {
 			return nil
 		}
 		if share == nil {
@@ -147,7 +155,7 @@ func (s *Store) extendShare(id ImportID, p *pile, group sorted) error {
 		share.Pile, share.Slots, share.Repeated = p.name, share.Slots.Union(group.slots), cmp.Or(share.Repeated, group.repeated)
 		return share
 	})
-	if removed {
+	if tooLate {
 		return errors.Join(errNotStaged, s.discard(group.layers...))
 	}
 	return err
