@@ -23,7 +23,7 @@ func (s *Store) ScanEdges(
 	if err != nil {
 		return nil, err
 	}
-	return s.scanEdges(ctx, c, kinds, after, visit, s.pacer(needed), func(e *row.Edge) (found, more bool) {
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, last: at, visit: visit}, after, s.pacer(needed), func(e *row.Edge) (found, more bool) {
 		more = c.next() && !c.stop(e.Decode(c.position, c.value))
 		return more, more
 	})
@@ -42,7 +42,7 @@ func (s *Store) ScanImportedEdges(
 	if urgent {
 		level = overdue
 	}
-	return s.scanEdges(ctx, c.cursor, kinds, after, visit, s.pacer(level), func(e *row.Edge) (found, more bool) {
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c.cursor, kinds: kinds, first: revision, last: revision, visit: visit}, after, s.pacer(level), func(e *row.Edge) (found, more bool) {
 		if !c.step() {
 			return false, false
 		}
@@ -64,8 +64,9 @@ func edgeTable(kinds []tuple.Filter) []byte {
 
 // scanEdges closes the cursor. Step moves that to a row, and decodes the row if it counts.
 func (s *Store) scanEdges(
-	ctx context.Context, c *cursor, kinds []tuple.Filter, after row.Position, visit EdgeVisitor, pace func(), step func(*row.Edge) (found, more bool),
+	ctx context.Context, skimmer *edgeSkimmer, after row.Position, pace func(), step func(*row.Edge) (found, more bool),
 ) (next row.Position, _ error) {
+	c, kinds, visit := skimmer.cursor, skimmer.kinds, skimmer.visit
 	if len(after) > 0 {
 		c.seek(row.Past(bytes.Clone(after)))
 	} else {
@@ -73,7 +74,12 @@ func (s *Store) scanEdges(
 	}
 	var e row.Edge
 	var run []byte
-	for n := 1; next == nil; n++ {
+	for n, paced := 1, 0; next == nil; n++ {
+		skimmed, stoppedAt := skimmer.skim()
+		if n += skimmed; stoppedAt != nil {
+			next = stoppedAt
+			break
+		}
 		found, more := step(&e)
 		if !more {
 			break
@@ -91,13 +97,69 @@ func (s *Store) scanEdges(
 		if !more {
 			next = bytes.Clone(c.position)
 		}
-		if n%rowsPerPace == 0 {
+		if n-paced >= rowsPerPace {
+			paced = n
 			if pace(); ctx.Err() != nil {
 				break
 			}
 		}
 	}
 	return next, cmp.Or(c.close(), ctx.Err())
+}
+
+// edgeSkimmer reads the anchors that only one layer has, as nearly all are, without merging or spelling their rows.
+type edgeSkimmer struct {
+	cursor *cursor
+	kinds  []tuple.Filter
+	// The rows of the revisions from first to last count.
+	first, last tuple.Revision
+	visit       EdgeVisitor
+	// runKinds gives each run of a source's table its kind, or -1.
+	runKinds map[*source][]int
+}
+
+// rowsPerSkim is about 20 µs of skimming.
+const rowsPerSkim = 512
+
+// skim passes some rows, if it can. If a visit ends the scan, it returns that row's position.
+func (k *edgeSkimmer) skim() (passed int, stoppedAt row.Position) {
+	c := k.cursor
+	s := c.first(c.prefix)
+	if s == nil || s.layer == nil || s.layer.History {
+		return 0, nil
+	}
+	runKinds, more := k.kindsOfRuns(s), true
+	var failure error
+	passed = s.rows.Skim(c.endOfFirst(), rowsPerSkim, func(run int) bool {
+		revision := cmp.Or(s.rows.Revision(), s.layer.Last)
+		if runKinds[run] < 0 || revision < k.first || revision > k.last {
+			return true
+		}
+		peer, payload, err := s.rows.Edge()
+		more, failure = err == nil && k.visit(runKinds[run], s.rows.Anchor(), peer, payload), err
+		return more
+	})
+	if c.stop(failure) || !more {
+		return passed, bytes.Clone(s.rows.Position())
+	}
+	if passed > 0 {
+		s.settleLayer(s.rows.Valid())
+		c.moved()
+	}
+	return passed, nil
+}
+
+func (k *edgeSkimmer) kindsOfRuns(s *source) []int {
+	if k.runKinds == nil {
+		k.runKinds = map[*source][]int{}
+	}
+	if k.runKinds[s] == nil {
+		for _, e := range s.rows.RunEdges() {
+			kind, _ := kindOf(&e, k.kinds)
+			k.runKinds[s] = append(k.runKinds[s], kind)
+		}
+	}
+	return k.runKinds[s]
 }
 
 // kindOf returns the index of a row's kind, or -1. It also reports whether a later row of its run may have one.

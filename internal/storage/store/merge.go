@@ -196,12 +196,9 @@ func (l *layer) hasExpired(by tuple.Time) bool {
 	})
 }
 
-// copyRows copies some of the rows that come next, if only one layer has them, and reports whether it did.
-func (c *cursor) copyRows(w *segment.Writer) bool {
-	s := c.first(nil)
-	if s == nil || !s.copyable {
-		return false
-	}
+// endOfFirst returns a key below which the first source, a layer, has all the rows that are left.
+func (c *cursor) endOfFirst() []byte {
+	s := c.heap[0]
 	c.target = row.AppendSlotStart(c.target[:0], s.position, s.nextGap())
 	below := c.target
 	for _, other := range c.heap[1:min(3, len(c.heap))] {
@@ -209,6 +206,16 @@ func (c *cursor) copyRows(w *segment.Writer) bool {
 			below = other.position
 		}
 	}
+	return below
+}
+
+// copyRows copies some of the rows that come next, if only one layer has them, and reports whether it did.
+func (c *cursor) copyRows(w *segment.Writer) bool {
+	s := c.first(nil)
+	if s == nil || !s.copyable {
+		return false
+	}
+	below := c.endOfFirst()
 	partway := bytes.HasPrefix(c.position, s.position[:row.AnchorLen(s.position)])
 	w.Stamp = s.layer.Last
 	if bytes.Equal(below, s.position) || !w.Copy(&s.rows, below, partway) {
