@@ -85,26 +85,30 @@ func (c *chunk) settle(overwrite bool) string {
 	return hex.EncodeToString(hash.Sum(nil)[:16])
 }
 
-// rowIndex is a hash table of the places of rows, each plus one. It takes a fifth of a map's memory, and has no pointers.
+// rowIndex is a hash table of the places of rows. It is smaller than a map, and has no pointers.
 type rowIndex struct {
-	seed   maphash.Seed
-	places []uint32
+	seed  maphash.Seed
+	cells []indexCell
 }
 
+// indexCell has a place plus one, and enough of its row's hash that no other row is looked at.
+type indexCell struct{ place, tag uint32 }
+
 func newRowIndex(rows int) rowIndex {
-	return rowIndex{maphash.MakeSeed(), make([]uint32, 4<<bits.Len(uint(rows)))}
+	return rowIndex{maphash.MakeSeed(), make([]indexCell, 2<<bits.Len(uint(rows)))}
 }
 
 // find returns the place of the row that has a key. If there is none, it notes and returns the place after the last.
 func (x rowIndex) find(rows []row, key string) int {
-	for hash := maphash.String(x.seed, key); ; hash++ {
-		place := &x.places[hash&uint64(len(x.places)-1)]
-		if *place == 0 {
-			*place = uint32(len(rows) + 1)
+	hash := maphash.String(x.seed, key)
+	for i, tag := uint32(hash), uint32(hash>>32); ; i++ {
+		cell := &x.cells[i&uint32(len(x.cells)-1)]
+		if cell.place == 0 {
+			*cell = indexCell{uint32(len(rows) + 1), tag}
 			return len(rows)
 		}
-		if rows[*place-1].key() == key {
-			return int(*place - 1)
+		if cell.tag == tag && rows[cell.place-1].key() == key {
+			return int(cell.place - 1)
 		}
 	}
 }
@@ -124,7 +128,7 @@ func readChunks(rows iter.Seq2[row, error], chunkRows int, emit func(*chunk) boo
 		if !marked && len(c.rows) < 2*chunkRows && c.sizeBytes < maxChunkBytes {
 			continue
 		}
-		next := &chunk{number: c.number + 1}
+		next := &chunk{number: c.number + 1, rows: make([]row, 0, min(chunkRows, len(c.rows))*5/4)}
 		if !emit(c) {
 			return nil
 		}

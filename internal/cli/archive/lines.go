@@ -102,9 +102,24 @@ func (l *lines) nextRow() bool {
 	return false
 }
 
+// indexLineEnd returns the place of the first CR or LF, or -1. It looks a little way at a time, since a file may lack either.
+func indexLineEnd(data []byte) int {
+	const stepBytes = 256
+	for start := 0; start < len(data); start += stepBytes {
+		some := data[start:min(start+stepBytes, len(data))]
+		line, _, hasLF := bytes.Cut(some, []byte("\n"))
+		if cr := bytes.IndexByte(line, '\r'); cr >= 0 {
+			return start + cr
+		} else if hasLF {
+			return start + len(line)
+		}
+	}
+	return -1
+}
+
 // scanLines is bufio.ScanLines, but a CR alone ends a line too.
 func scanLines(data []byte, atEOF bool) (advance int, line []byte, _ error) {
-	switch end := bytes.IndexAny(data, "\r\n"); {
+	switch end := indexLineEnd(data); {
 	case end < 0 || data[end] == '\n' || bytes.HasPrefix(data[end:], []byte("\r\n")):
 		return bufio.ScanLines(data, atEOF)
 	case end == len(data)-1 && !atEOF:

@@ -27,24 +27,36 @@ func (f form) clone() form {
 	return form(d.Tuple())
 }
 
-// admission checks many rows against a schema, and asks it about each form only once.
+// admission checks many rows against a schema, and seldom asks it about a form again.
 type admission struct {
 	schema *schema.Schema
-	// forms are those of the rows that it has admitted.
-	forms map[form]bool
+	// forms are those of the rows that it has admitted, each mapped to itself.
+	forms map[form]form
+	// recent has some of those, each in the place that hint gives it. It spares hashing most rows' names.
+	recent [64]form
 }
 
-func newAdmission(s *schema.Schema) *admission { return &admission{schema: s, forms: map[form]bool{}} }
+func newAdmission(s *schema.Schema) *admission { return &admission{schema: s, forms: map[form]form{}} }
 
 func (a *admission) check(t *tuple.Tuple) error {
 	f := formOf(t)
-	known := a.forms[f]
-	if known && t.Context == "" {
+	recent := &a.recent[f.hint()%len(a.recent)]
+	if f.Relation != "" && *recent == f && t.Context == "" {
 		return nil
 	}
-	err := a.schema.CheckUpdate(tuple.Update{Tuple: *t})
-	if err == nil && !known {
-		a.forms[f.clone()] = true
+	if err := a.schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
+		return err
 	}
-	return err
+	kept, known := a.forms[f]
+	if !known {
+		kept = f.clone()
+		a.forms[kept] = kept
+	}
+	*recent = kept
+	return nil
+}
+
+// hint is a hash that reads none of the names.
+func (f *form) hint() int {
+	return len(f.Resource.Type) + 3*len(f.Relation) + 11*len(f.Subject.Type) + 17*len(f.Subject.Relation) + 29*len(f.Subject.ID) + 7*len(f.Caveat) + 37*int(f.Expires)
 }

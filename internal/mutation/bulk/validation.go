@@ -73,12 +73,12 @@ type validator struct {
 	mu sync.Mutex // guards the fields below while the shards are read
 	// relations is empty if the load overwrites.
 	relations map[schema.Member]bool
-	forms     map[form]bool
+	forms     map[form]form
 	touched   *list.Touched
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
-	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]bool{}}
+	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]form{}}
 	if stream.RecvValue(&a.validation) != nil || a.Slots.Empty() {
 		return
 	}
