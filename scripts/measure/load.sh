@@ -19,6 +19,16 @@ rest() {
 	for ((before = 0, now = $(cpu); now - before > 2 * idle + 300; before = now, now = $(cpu))); do sleep 2; done
 }
 
+# each EXPRESSION divides a total by the rows of all the copies.
+each() { awk "BEGIN { printf \"%.2f\", ($1) / $TUPLES / $REGIONS }"; }
+
+sizes() {
+	local peak written
+	peak=$(for p in $(field pid); do grep VmHWM "/proc/$p/status"; done | sort -k2 -n | awk 'END { print $2 }')
+	written=$(for p in $(field pid); do cat "/proc/$p/io"; done | awk '$1 == "write_bytes:" { sum += $2 } END { printf "%.0f", sum }')
+	echo "largest node $((peak / 1000)) MB; B a row: $(each "$written") written, $(each "$(du -sb "$cluster" 2>/dev/null | cut -f1)") kept"
+}
+
 load() {
 	if [[ -z ${FILE:-} ]]; then
 		bench load --cluster "$cluster" "$@"
@@ -40,15 +50,8 @@ start=$(cpu) began=$SECONDS
 idle=$((start - empty)) TIMEFORMAT='%R %U %S'
 { time load ${1:-} >&3 2>&3; } 3>&1 2>"$scratch/time"
 committed=$(cpu)
-rest
 read -r took user system <"$scratch/time"
-peak=$(for p in $(field pid); do grep VmHWM "/proc/$p/status"; done | sort -k2 -n | awk 'END { print $2 }')
-written=$(for p in $(field pid); do cat "/proc/$p/io"; done | awk '$1 == "write_bytes:" { sum += $2 } END { printf "%.0f", sum }')
-awk -v rows="$TUPLES" -v copies="$REGIONS" -v disk="$(du -sb "$cluster" | cut -f1)" "BEGIN {
-	each = 1000 / rows / copies
-	client = ($user + $system) * 1000 * each
-	printf \"committed in %.1f s, at rest after %d s; µs a row for each copy: client %.2f, nodes %.2f to the commit and %.2f after, %.2f in all\n\",
-		$took, $SECONDS - $began, client, ($committed - $start) * each, ($now - $committed) * each, client + ($now - $start) * each
-	printf \"the largest node peaked at %d MB; B a row for each copy: %.0f written, %.1f kept\n\", $peak / 1000, $written / rows / copies, disk / rows / copies
-}"
+echo "committed in $took s; µs a row for each copy: client $(each "($user + $system) * 1e6"), nodes $(each "($committed - $start) * 1e3"); $(sizes)"
+rest
+echo "at rest after $((SECONDS - began)) s; $(each "($now - $committed) * 1e3") µs more; $(sizes)"
 if [[ -z ${FILE:-} ]] && ((VERIFY)); then bench --cluster "$cluster" --rate 2000 --duration 5s --warmup 2s --brief; fi

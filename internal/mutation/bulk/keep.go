@@ -128,13 +128,13 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 		}
 		return expires
 	}
+	routes := im.Replica.Routes()
 	if k.Renewal {
 		for _, id := range k.Parts {
 			err = cmp.Or(err, im.Store.Renew(id, renewed))
 		}
-		return inventory{}, err
+		return inventory{Name: routes.Self.Name}, err
 	}
-	routes := im.Replica.Routes()
 	placed := routes.Placement.Slots(routes.Self.Name)
 	reply := inventory{Name: routes.Self.Name, Served: served, Whole: served}
 	for _, id := range k.Parts {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 func unchangedExpiry(t tuple.Time) tuple.Time { return t }
@@ -209,6 +211,22 @@ func TestAPileGoesWithItsLastPartOrAtItsExpiry(t *testing.T) {
 			t.Errorf("%s: %d stagings are left, and the files %v", name, s.Staged(), pileFilesOn(fs))
 		}
 		noStrayFiles(t, s)
+	}
+}
+
+func TestAPileGoesAfterItsCommitThoughNobodySaysSo(t *testing.T) {
+	s := newStore(t, vfs.NewMem())
+	order := pileUp(t, s, ImportID{1}, viewers(10))
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	applyOne(s, commitOf(order))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	go func() {
+		defer stop()
+		for s.Staged() > 0 && pause.For(ctx, time.Millisecond) {
+		}
+	}()
+	if err := s.Run(ctx); !errors.Is(err, context.Canceled) || len(pileFilesOn(s.fs)) > 0 {
+		t.Errorf("the store ended with %v, and kept %v", err, pileFilesOn(s.fs))
 	}
 }
 

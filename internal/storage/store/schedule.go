@@ -74,6 +74,9 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) keepMerging(ctx context.Context) error {
 	var rested time.Time
 	for {
+		if err := s.removePiles(func(p *pile) bool { return p.committed }); err != nil {
+			return err
+		}
 		began := time.Now()
 		merged, err := s.mergeOnce(ctx, !began.Before(rested))
 		if errors.Is(err, disk.ErrNoRoom) {
