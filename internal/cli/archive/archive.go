@@ -273,6 +273,9 @@ func (r *run) ledgerPath(cluster []byte) (string, error) {
 	if r.ID != "" {
 		key = []byte(r.ID)
 	}
+	if r.isShared() { // Several parts may run on one machine.
+		key = append(append(key, 0), r.Member.String()...)
+	}
 	return filepath.Join(r.LedgerDir, fmt.Sprintf("%s%.16x", ledgerPrefix, sha256.Sum256(slices.Concat(cluster, key)))), nil
 }
 
