@@ -1,6 +1,6 @@
 # Large imports
 
-This is about one stream. [import-commit.md](import-commit.md) is about committing many as one.
+This is about one stream. [import-commit.md](import-commit.md) is about committing many as one. [sort-once.md](sort-once.md) has since moved the sort to the owners.
 
 ## The problem
 
