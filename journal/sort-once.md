@@ -23,7 +23,7 @@ I listed these before designing anything, from the fixes in `bugs/` and from the
 | A majority of regions, counted once for each node, through moves and returns | settle-loses-import, failed-node-returns, crossed-imports, import-counts-one-node-twice, replay-after-missed-import | The survey, now made of the parts and then of the share |
 | A slow node is left behind | hung-node-disk-stops-imports | The same allowances, for the sort too |
 | A cancelled stream commits nothing, and a keyed one commits once | node-cancel-commits-import, keyed-import-repeat | Unchanged |
-| A resumed run never commits twice | the seven fixes named resume-* | Unchanged |
+| A resumed run never commits twice | the fixes named resume-* | Unchanged |
 | An object's limit | object-past-its-limit | The validators, now for streams too |
 | Watch, the trail, undo, and the voiding of copies | deletion-starved-by-imports, import-turn-starves-watchers | The record has the same encoding |
 

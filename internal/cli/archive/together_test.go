@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -42,8 +43,8 @@ func loadTogether(all []fixture, rows [][]string) ([]Totals, []error) {
 func TestMachinesCommitOneLoadOnceAndOnlyWhenAllHaveStaged(t *testing.T) {
 	simulate(t, banSchema, func(f fixture, cluster *testcluster.Cluster) {
 		all, rows := machines(f.T, cluster), [][]string{viewers(100), nil, {"doc:1#banned@user:ana"}}
-		var awaited []int
-		all[0].Waiting = func(missing []int) { awaited = missing }
+		var awaited [][]int
+		all[0].Waiting = func(missing []int) { awaited = append(awaited, missing) }
 		_, errs := together(all, func(i int, m fixture) (Totals, error) {
 			if i == 2 {
 				time.Sleep(2 * loading.OfferLife)
@@ -51,7 +52,7 @@ func TestMachinesCommitOneLoadOnceAndOnlyWhenAllHaveStaged(t *testing.T) {
 			}
 			return m.load(rows[i])
 		})
-		if err := errors.Join(errs...); err != nil || !slices.Equal(awaited, []int{2}) {
+		if err := errors.Join(errs...); err != nil || !strings.HasSuffix(fmt.Sprint(awaited), "[2] []]") {
 			f.Fatal(err, awaited)
 		}
 		f.want(slices.Concat(rows...))
