@@ -23,6 +23,10 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 	if err != nil {
 		return err
 	}
+	batchSize, err := batchSizeOf(req)
+	if err != nil {
+		return err
+	}
 	v, err := s.openLookup(stream.Context(), req, req.GetOptionalLimit(), &q.Context, lookup.RevisionsSinceFirst,
 		"resources", q.Type, q.Permission, q.Subject.String())
 	if err != nil {
@@ -40,7 +44,13 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 		defer s.Replica.Pin(v.resumes)()
 		v.next.Revision = v.resumes
 	}
-	return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
+	run := func(emit func(lookup.Found) error) error {
+		return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, emit)
+	}
+	if batchSize > 0 {
+		return (&lookupBatcher{stream: stream, view: v, size: batchSize}).send(run)
+	}
+	return run(func(found lookup.Found) error {
 		permissionship, missing := lookupOutcomeOf(found.Result)
 		return stream.Send(&v1.LookupResourcesResponse{
 			LookedUpAt: v.token, ResourceObjectId: found.ID, Permissionship: permissionship, PartialCaveatInfo: missing,

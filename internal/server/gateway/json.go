@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,6 +15,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
 // marshaler is grpc-gateway's default, with a strict way to read requests and a faster way to write the API's replies.
@@ -36,7 +39,17 @@ func newMarshaler(files ...protoreflect.FileDescriptor) *marshaler {
 			m.layoutOf(methods.Get(i).Output())
 		}
 	}
+	m.addLookupBatches()
 	return m
+}
+
+// addLookupBatches has a lookup's reply show its batch, a field that the linked version of authzed-go lacks.
+func (m *marshaler) addLookupBatches() {
+	newer := new(listing.BatchedLookupResponse).ProtoReflect().Descriptor()
+	batched := m.layoutOf(newer).fields[newer.Fields().ByName("batched").Index()]
+	batched.absent = ""
+	linked := m.layoutOf(new(v1.LookupResourcesResponse).ProtoReflect().Descriptor())
+	linked.fields = append(linked.fields, batched)
 }
 
 // layout says how to write one type of message.

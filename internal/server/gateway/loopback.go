@@ -94,6 +94,7 @@ func transfer(into, from any) error {
 			target.Set(field, source.Get(field))
 		}
 	}
+	target.SetUnknown(source.GetUnknown())
 	return nil
 }
 

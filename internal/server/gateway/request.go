@@ -19,6 +19,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
 // No part of a request is ignored. Most fields narrow what a call does, so one that is dropped
@@ -96,10 +97,22 @@ func (d *decoder) unmarshal(text []byte, message any, moreBytes int) error {
 	if err := d.exchange.charge(); err != nil {
 		return err
 	}
-	if err := cmp.Or(protojson.Unmarshal(text, message.(proto.Message)), tuple.CheckIntegers(text)); err != nil {
+	if err := cmp.Or(unmarshalJSON(text, message.(proto.Message)), tuple.CheckIntegers(text)); err != nil {
 		return err
 	}
 	return refuseUnknownEnums(message.(proto.Message).ProtoReflect())
+}
+
+// unmarshalJSON gives a lookup its batch size as gRPC would: as a field that the linked version of authzed-go does not know.
+func unmarshalJSON(text []byte, message proto.Message) error {
+	if _, isLookup := message.(*v1.LookupResourcesRequest); !isLookup {
+		return protojson.Unmarshal(text, message)
+	}
+	newer := new(listing.BatchedLookupRequest)
+	if err := protojson.Unmarshal(text, newer); err != nil {
+		return err
+	}
+	return transfer(message, newer)
 }
 
 func isChange(message any) bool {
