@@ -29,10 +29,11 @@ type Graph interface {
 	LinksIn(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, slots ident.SlotSet, visit replica.LinkVisitor) error
 }
 
-// Engine makes covers. It is safe for concurrent use, and keeps nothing between calls.
+// Engine makes covers. It is safe for concurrent use.
 type Engine struct {
 	graph   Graph
 	checker lookup.Checker
+	cache   *Cache
 	busy    func() bool
 	sizes   sizes
 }
@@ -50,8 +51,8 @@ type sizes struct {
 }
 
 // New returns an engine. busy reports whether the node has checks to leave its cores to.
-func New(graph Graph, checker lookup.Checker, busy func() bool) *Engine {
-	return &Engine{graph: graph, checker: checker, busy: busy, sizes: sizes{
+func New(graph Graph, checker lookup.Checker, cache *Cache, busy func() bool) *Engine {
+	return &Engine{graph: graph, checker: checker, cache: cache, busy: busy, sizes: sizes{
 		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 128, maxSweptRows: 8 << 20,
 	}}
 }

@@ -92,7 +92,7 @@ func (d *draft) parentsOf(l leaf, list func(operand) (*set, error)) (all []paren
 				return nil, err
 			}
 		}
-		all = append(all, parents{column{l.name, p.filter.SubjectType}, found, l.op != schema.OpArrowAll && isCopiedWhole(d.at.Schema, p)})
+		all = append(all, parents{column{l.name, p.filter.SubjectType}, found, l.op != schema.OpArrowAll && isCopiedWhole(d.at.Schema, l.operand, p)})
 	}
 	return all, nil
 }

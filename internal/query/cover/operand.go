@@ -1,6 +1,7 @@
 package cover
 
 import (
+	"cmp"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -35,41 +36,39 @@ type probe struct {
 }
 
 // probesOf returns the ways in which a subject can come to a relation or an arrow. Other operands have none.
+// Each filter fixes all but the ids, so two ids identify a relationship that matches it.
 func probesOf(s *schema.Schema, o operand, subject tuple.Subject) (probes []probe) {
-	filter := tuple.Filter{ResourceType: o.typeName, Relation: o.name}
-	switch o.op {
-	case schema.OpArrow, schema.OpArrowAll:
-		for _, target := range s.Targets(o.typeName, &schema.Expr{Op: o.op, Name: o.name, Target: o.target}) {
-			filter.SubjectType = target.Type
-			probes = append(probes, probe{filter: filter, from: named(target.Type, target.Name)})
-		}
-	case schema.OpRef:
-		seen := map[schema.Allowed]bool{}
-		for _, a := range s.Member(o.member()).Allowed {
-			form := schema.Allowed{Type: a.Type, Relation: a.Relation, Wildcard: a.Wildcard}
-			filter.SubjectType, filter.SubjectRelation, filter.HasSubjectRelation = a.Type, a.Relation, true
-			switch {
-			case seen[form]:
-			case a.Relation != "":
-				probes = append(probes, probe{filter: filter, from: named(a.Type, a.Relation)})
-			case a.Type != subject.Type || subject.Relation != "":
-			case a.Wildcard:
-				probes = append(probes, probe{filter: filter, ids: []string{tuple.Wildcard}})
-			default:
-				probes = append(probes, probe{filter: filter, ids: []string{subject.ID}})
+	if o.op == schema.OpSelf {
+		return nil
+	}
+	seen := map[schema.Allowed]bool{}
+	for _, a := range s.Member(o.member()).Allowed {
+		form := schema.Allowed{Type: a.Type, Relation: a.Relation, Wildcard: a.Wildcard}
+		filter := tuple.Filter{ResourceType: o.typeName, Relation: o.name, SubjectType: a.Type, SubjectRelation: a.Relation, HasSubjectRelation: true}
+		// An arrow goes on to its target, whatever the relation of the subject is.
+		switch from := named(a.Type, cmp.Or(o.target, a.Relation)); {
+		case seen[form]:
+		case from.name != "":
+			if s.Member(from.member()) != nil {
+				probes = append(probes, probe{filter: filter, from: from})
 			}
-			seen[form] = true
+		case a.Type != subject.Type || subject.Relation != "":
+		case a.Wildcard:
+			probes = append(probes, probe{filter: filter, ids: []string{tuple.Wildcard}})
+		default:
+			probes = append(probes, probe{filter: filter, ids: []string{subject.ID}})
 		}
+		seen[form] = true
 	}
 	return probes
 }
 
 // isCopiedWhole reports whether an object's type and id say all that there is to say of the relationships that a probe finds.
 // That is all that an application's copy has. It lacks conditions, expiry, and the relation of a userset.
-func isCopiedWhole(s *schema.Schema, p probe) bool {
+func isCopiedWhole(s *schema.Schema, o operand, p probe) bool {
 	f := p.filter
-	return !slices.ContainsFunc(s.Member(schema.Member{Type: f.ResourceType, Name: f.Relation}).Allowed, func(a schema.Allowed) bool {
-		otherUserset := f.HasSubjectRelation && a.Relation != f.SubjectRelation
+	return !slices.ContainsFunc(s.Member(o.member()).Allowed, func(a schema.Allowed) bool {
+		otherUserset := o.op == schema.OpRef && a.Relation != f.SubjectRelation
 		saysMore := a.Caveat != "" || a.Expiration || otherUserset
 		return a.Type == f.SubjectType && saysMore
 	})

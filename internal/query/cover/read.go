@@ -21,7 +21,8 @@ const (
 	// sampleSlots are read to estimate the size of a table. Objects are spread evenly over the slots.
 	sampleSlots = 16
 	// linkBytes estimates a link's memory without its strings.
-	linkBytes = 64
+	linkBytes       = 64
+	viewedEditBytes = 160
 )
 
 var errTooLarge = errors.New("the table is not worth sweeping")
@@ -30,16 +31,14 @@ var errTooLarge = errors.New("the table is not worth sweeping")
 //
 // They are first sought by subject. That takes a block from the disk for each folder, even for one without subfolders, and
 // costs as much as passing over dozens of rows. So once a walk is wide enough, the cover sweeps the resources' whole table
-// instead, and goes on in memory.
+// instead, and goes on in memory. The cache keeps the result for later covers.
 type relation struct {
 	// sought counts the subjects that have been asked for.
 	sought int
 	// tableRows estimates what a sweep would examine. It is zero until that matters.
 	tableRows int
-
-	swept     bool
-	links     []*replica.Link
-	bySubject chains
+	// view is nil until the whole relation is in memory.
+	view *view
 }
 
 // read visits the relationships that match a filter and name one of the subjects, one at a time.
@@ -56,21 +55,10 @@ func (c *call) read(ctx context.Context, filter tuple.Filter, subjects []string,
 	if err := c.sweepIfCheaper(ctx, filter, r); err != nil {
 		return err
 	}
-	if !r.swept {
+	if r.view == nil {
 		return c.seek(ctx, filter, subjects, visit)
 	}
-	for _, id := range subjects {
-		c.tick()
-		for i := r.bySubject.first(hashOf(id)); i >= 0; i = r.bySubject.next(i) {
-			if c.tick(); r.links[i].SubjectID != id {
-				continue
-			}
-			if err := visit(r.links[i]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return r.view.read(subjects, c.tick, visit)
 }
 
 func (c *call) seek(ctx context.Context, filter tuple.Filter, subjects []string, visit func(*replica.Link) error) error {
@@ -90,8 +78,11 @@ func (c *call) seek(ctx context.Context, filter tuple.Filter, subjects []string,
 
 func (c *call) sweepIfCheaper(ctx context.Context, filter tuple.Filter, r *relation) (err error) {
 	holdsCovered := filter.ResourceType == c.Type && filter.SubjectType != c.Type
-	if r.swept || r.sought < c.sizes.fewSeeks || holdsCovered {
+	if r.view != nil || r.sought < c.sizes.fewSeeks || holdsCovered {
 		return nil
+	}
+	if err := c.useCache(ctx, filter, r); err != nil || r.view != nil {
+		return err
 	}
 	if r.tableRows == 0 {
 		r.tableRows, err = c.estimateRows(ctx, filter)
@@ -105,8 +96,16 @@ func (c *call) sweepIfCheaper(ctx context.Context, filter tuple.Filter, r *relat
 	return err
 }
 
-// sweepBytes is the memory that a sweep may take. It only saves time, so it leaves most for what the cover needs.
-func (c *call) sweepBytes() int { return c.sizes.memoryBytes/4 - c.heldBytes }
+func (c *call) useCache(ctx context.Context, filter tuple.Filter, r *relation) error {
+	t, edits := c.cache.get(filter, c.at.Revision)
+	if t != nil {
+		r.view = newView(t, edits, c.at.Time, c.tick)
+	}
+	return c.charge(ctx, len(edits)*viewedEditBytes)
+}
+
+// sweepBytes is the memory that a sweep may take. It only saves time, so it leaves half for what the cover needs.
+func (c *call) sweepBytes() int { return c.sizes.memoryBytes/2 - c.heldBytes }
 
 func (c *call) estimateRows(ctx context.Context, filter tuple.Filter) (int, error) {
 	rows := 1
@@ -121,14 +120,22 @@ func (c *call) estimateRows(ctx context.Context, filter tuple.Filter) (int, erro
 
 // sweep reads all of a relation. It gives up after so many rows, since a sample can miss a few huge objects.
 func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxRows int) error {
+	done, err := c.cache.awaitTurn(ctx, filter)
+	if err != nil {
+		return err
+	}
+	defer done()
+	if err := c.useCache(ctx, filter, r); err != nil || r.view != nil {
+		return err
+	}
 	var pages [][]replica.Link
-	rows, count, sizeBytes, shares := 0, 0, 0, c.workers()
+	rows, sizeBytes, shares := 0, 0, c.workers()
 	read := func(ctx context.Context, share int, take replica.LinkVisitor) error {
 		return c.graph.LinksIn(ctx, c.at, filter, slotRange(ident.Slots*share/shares, ident.Slots*(share+1)/shares), take)
 	}
-	err := c.readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
+	err = c.readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
 		pages = append(pages, links)
-		rows, count, sizeBytes = rows+examined, count+len(links), sizeBytes+sizeOf(links)
+		rows, sizeBytes = rows+examined, sizeBytes+sizeOf(links)+len(links)*buildingBytes
 		if rows > maxRows || sizeBytes > c.sweepBytes() || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
 			return errTooLarge
 		}
@@ -137,16 +144,10 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 	if err != nil {
 		return err
 	}
-	r.swept, r.links = true, make([]*replica.Link, 0, count)
-	r.bySubject.grow(count)
-	for _, page := range pages {
-		for i := range page {
-			c.tick()
-			r.links = append(r.links, &page[i])
-			r.bySubject.add(hashOf(page[i].SubjectID))
-		}
-	}
-	return c.charge(ctx, sizeBytes)
+	t := newTable(c.at.Revision, pages, c.tick)
+	c.cache.offer(filter, t)
+	r.view = newView(t, nil, c.at.Time, c.tick)
+	return c.charge(ctx, t.sizeBytes)
 }
 
 func (c *call) workers() int {
@@ -192,8 +193,8 @@ func slotRange(from, to int) (slots ident.SlotSet) {
 func sizeOf(links []replica.Link) (sizeBytes int) {
 	for i := range links {
 		sizeBytes += linkBytes + len(links[i].ResourceID) + len(links[i].SubjectID)
-		if condition := links[i].Condition; condition != nil {
-			sizeBytes += linkBytes + len(condition.Caveat) + len(condition.Context)
+		if p := links[i].Payload; p != nil {
+			sizeBytes += payloadBytes + len(p.Caveat) + len(p.Context)
 		}
 	}
 	return sizeBytes

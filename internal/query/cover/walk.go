@@ -199,22 +199,23 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 		if y.to.op == schema.OpArrowAll { // The resource may have others.
 			truth = lookup.Unknown
 		}
+		to.sure = slices.Grow(to.sure, len(ids))
 		err := w.read(ctx, y.filter, ids, func(link *replica.Link) error {
 			if w.allowance--; w.allowance < 0 {
 				return errTooWide
 			}
-			if link.Condition == nil {
+			if link.Payload == nil || link.Payload.Caveat == "" {
 				to.add(link.ResourceID, truth)
 				return nil
 			}
-			to.add(link.ResourceID, min(truth, w.condition(ctx, link.Condition)))
+			to.add(link.ResourceID, min(truth, w.condition(ctx, link.Payload)))
 			return ctx.Err()
 		})
 		if err != nil {
 			return batch{}, err
 		}
 	}
-	return to, nil
+	return to, w.charge(ctx, to.len()*stringBytes)
 }
 
 // decide records the truth of a relation or permission on the objects that are new to it, and returns those on which it may hold.

@@ -40,7 +40,9 @@ type world struct {
 	read map[string]int
 }
 
-func worldOf(c *randomcase.Case) *world {
+func worldOf(c *randomcase.Case) *world { return worldAt(c, now) }
+
+func worldAt(c *randomcase.Case, now tuple.Time) *world {
 	h, revision := c.History(), tuple.Revision(len(c.Steps))
 	w := &world{Evaluator: h.At(revision, now), tuples: h.Tuples(revision, now), bySubject: map[tuple.Object][]tuple.Tuple{}, read: map[string]int{}}
 	w.snapshot = &replica.Snapshot{Revision: revision, Time: now, Schema: w.Schema}
@@ -58,7 +60,7 @@ func caseOf(text string, rows []string) *randomcase.Case {
 	return c
 }
 
-func (w *world) engine() *Engine { return New(w, w, func() bool { return false }) }
+func (w *world) engine() *Engine { return New(w, w, NewCache(nil), func() bool { return false }) }
 
 // engines returns the usual engine, one that lists and sweeps at once, and one that soon gives up listing.
 func (w *world) engines() []*Engine {
@@ -88,8 +90,8 @@ func (w *world) deliver(f tuple.Filter, rows []tuple.Tuple, visit replica.LinkVi
 	var links []replica.Link
 	for _, t := range rows {
 		link := replica.Link{ResourceID: t.Resource.ID, SubjectID: t.Subject.ID}
-		if t.Caveat != "" {
-			link.Condition = new(t.Payload)
+		if t.Payload != (tuple.Payload{}) {
+			link.Payload = new(t.Payload)
 		}
 		if f.Matches(t.Key) {
 			links = append(links, link)

@@ -117,3 +117,27 @@ func TestALimitedKeyNeedsTheTypesThatACoverGoesThrough(t *testing.T) {
 		}
 	})
 }
+
+// The first cover is wide enough for the node to keep the folders' parents in memory.
+func TestLaterCoversReflectWritesAndImports(t *testing.T) {
+	simulate(t, sharded, func(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Client) {
+		admin.MustWriteSchema("definition user {}\ndefinition folder { relation parent: folder\nrelation viewer: user\npermission view = viewer + parent->view }")
+		admin.MustWrite(testcluster.Touch(append(numbered("folder:%d#parent@folder:top", 500), "folder:top#viewer@user:ana", "folder:moved#parent@folder:7")...))
+		c := goClientOf(t, cluster.Nodes[0], testcluster.Key)
+		expect := func(want int) {
+			t.Helper()
+			cover := must.Get(c.Cover(t.Context(), viewedByAna("folder"), "parent"))
+			if got := len(cover.Through[client.Through{Relation: "parent", ObjectType: "folder"}]); got != want {
+				t.Errorf("the cover has %d folders, want %d", got, want)
+			}
+		}
+		expect(502)
+		expect(502)
+		admin.MustWrite(testcluster.Delete("folder:moved#parent@folder:7"))
+		expect(501)
+		admin.MustWrite(testcluster.Touch("folder:moved#parent@folder:8", "folder:new#parent@folder:moved"))
+		expect(503)
+		must.Get(importAll(t, admin, numbered("folder:imported%d#parent@folder:9", 12_000)...))
+		expect(12_503)
+	})
+}

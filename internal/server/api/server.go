@@ -108,7 +108,9 @@ func New(cfg Config) *Server {
 	s.stretches = newStretches(cfg.Budget.Open("all watchers", budget.Watches))
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
-	s.covers = cover.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
+	tables := cover.NewCache(cfg.Budget.Open("all covers", budget.Lookups))
+	cfg.Replica.Observe(tables)
+	s.covers = cover.New(cfg.Replica, cfg.Checker, tables, cfg.Replica.Store().Governor().Busy)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)

@@ -25,8 +25,8 @@ const (
 // Link is a relationship whose types and relation the reader knows. Its strings keep their whole page in memory.
 type Link struct {
 	ResourceID, SubjectID string
-	// Condition is nil if it has none.
-	Condition *tuple.Payload
+	// Payload is nil if it has no condition and no expiry.
+	Payload *tuple.Payload
 }
 
 // LinkVisitor is given a page of unexpired links, which it may keep, and how many rows were examined for it.
@@ -45,7 +45,7 @@ type linksRequest struct {
 }
 
 // LinksTo visits the relationships that match a filter and name one of the subjects, with one call to each holder.
-// The filter has both types and a relation, and no ids.
+// The filter has both types and both relations, and no ids.
 func (r *Replica) LinksTo(ctx context.Context, at *Snapshot, filter tuple.Filter, subjectIDs []string, visit LinkVisitor) error {
 	type subject struct {
 		ident.ID
@@ -83,8 +83,8 @@ func (r *Replica) readLinks(ctx context.Context, at *Snapshot, filter tuple.Filt
 		links := make([]Link, d.Count())
 		for i := range links {
 			links[i].ResourceID, links[i].SubjectID = d.Text(), d.Text()
-			if payload := d.Payload(); payload.Caveat != "" {
-				links[i].Condition = new(payload)
+			if payload := d.Payload(); payload != (tuple.Payload{}) {
+				links[i].Payload = new(payload)
 			}
 		}
 		if err := d.Finish(); err != nil {

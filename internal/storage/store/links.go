@@ -8,15 +8,14 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// ScanRuns is Scan for a filter that selects whole runs: it has both types and a relation, and no resource's id.
+// ScanRuns is Scan for a filter that selects whole runs: it has both types and both relations, and no resource's id.
 // It allocates nothing for a row. Of a run that is not selected it visits only the first row, so that the caller can count its work.
 func (s *Store) ScanRuns(
 	ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(_ row.Position, _ *row.Edge, selected bool) bool,
 ) error {
 	var run []byte
 	return s.examine(ctx, f, slots, at, after, func(c *cursor, e *row.Edge) bool {
-		hasSubjectRelation := !f.HasSubjectRelation || f.SubjectRelation == string(e.SubjectRelation)
-		selected := hasSubjectRelation && mayMatch(e, &f)
+		selected := f.SubjectRelation == string(e.SubjectRelation) && mayMatch(e, &f)
 		more := visit(c.position, e, selected)
 		if more && !selected {
 			run = append(run[:0], c.position[:len(c.position)-len(e.PeerID)-1]...)

@@ -1,0 +1,97 @@
+package cover
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+func recordOf(revision tuple.Revision, kind change.Kind, updates ...tuple.Update) []list.Resolved {
+	return []list.Resolved{{Record: &change.Record{Revision: revision, Body: change.Body{Kind: kind, Updates: updates}}}}
+}
+
+// The cache hears of most writes. Others come as an import, or in a gap. Covers are of recent snapshots, in any order.
+func TestACachedCoverEqualsOneThatSeeks(t *testing.T) {
+	const text = `use expiration
+		caveat open(door bool) { door }
+		definition user {}
+		definition folder {
+			relation parent: folder | folder with open | folder with expiration | folder#viewer
+			relation viewer: user
+			permission view = viewer + parent->view
+		}
+		definition doc {
+			relation parent: folder
+			permission view = parent->view
+		}`
+	const second = tuple.Time(time.Second / time.Microsecond)
+	edited := 0
+	for seed := range *seeds / 2 {
+		random, cache := rand.New(rand.NewPCG(seed, 3)), NewCache(nil)
+		c := caseOf(text, []string{"folder:0#viewer@user:ana"})
+		worlds := []*world{worldOf(c)}
+		cache.Reset(worlds[0].snapshot)
+		for at := now; at < now+60*second; at += second {
+			soon := time.UnixMicro(int64(at + 4*second)).UTC().Format(time.RFC3339)
+			row := fmt.Sprintf("folder:%d#parent@folder:%d", random.IntN(5), random.IntN(4))
+			u := tuple.Update{Tuple: tuple.MustParse(row + pick(random, "", "#viewer", "[open]", `[open:{"door":false}]`, "[expiration:"+soon+"]"))}
+			if random.IntN(2) == 0 {
+				u = tuple.Update{Tuple: tuple.MustParse(row + pick(random, "", "#viewer")), Delete: true}
+			}
+			c.Steps = append(c.Steps, randomcase.Step{Updates: []tuple.Update{u}})
+			worlds = append(worlds, worldAt(c, at))
+			switch head := worlds[len(worlds)-1].snapshot; random.IntN(20) {
+			case 0:
+				cache.Reset(head)
+			case 1:
+				cache.Apply(recordOf(head.Revision, change.Import), head)
+			default:
+				cache.Apply(recordOf(head.Revision, change.Write, u), head)
+			}
+			w := worlds[max(0, len(worlds)-1-random.IntN(4))]
+			want, cached := describe(must.Get(w.engine().Cover(t.Context(), w.snapshot, anaViews("parent")))), w.engine()
+			cached.cache, cached.sizes.fewSeeks, cached.sizes.rowsPerSeek = cache, 0, 1<<20
+			if got := describe(must.Get(cached.Cover(t.Context(), w.snapshot, anaViews("parent")))); got != want {
+				t.Fatalf("seed %d: got %s, want %s\n%s", seed, got, want, c.Describe(int(w.snapshot.Revision)))
+			}
+			if _, edits := cache.get(folderParents, w.snapshot.Revision); len(edits) > 0 {
+				edited++
+			}
+		}
+	}
+	if edited < 500 {
+		t.Errorf("only %d covers were of a table with edits", edited)
+	}
+}
+
+var folderParents = tuple.Filter{ResourceType: "folder", Relation: "parent", SubjectType: "folder", HasSubjectRelation: true}
+
+func TestCoversShareOneSweepUntilThereAreTooManyEdits(t *testing.T) {
+	const folders = 2000
+	w := treeOf(folders)
+	e := w.engine()
+	e.cache.Reset(w.snapshot)
+	var covers sync.WaitGroup
+	for range 8 {
+		covers.Go(func() { must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))) })
+	}
+	if covers.Wait(); w.read["folder#parent"] > 2*folders+8*e.sizes.fewSeeks {
+		t.Errorf("eight covers read %v", w.read)
+	}
+	move := tuple.Update{Tuple: tuple.MustParse("folder:9#parent@folder:1")}
+	for head := (replica.Snapshot{Revision: w.snapshot.Revision}); e.cache.sizeBytes > 0; {
+		if head.Revision++; head.Revision > w.snapshot.Revision+maxEditBytes/editBytes {
+			t.Fatalf("the cache still holds %d bytes", e.cache.sizeBytes)
+		}
+		e.cache.Apply(recordOf(head.Revision, change.Write, move), &head)
+	}
+}

@@ -1,0 +1,67 @@
+package cover
+
+import (
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// edit is a write or a deletion of one relationship.
+type edit struct {
+	replica.Link
+	revision tuple.Revision
+	deletes  bool
+}
+
+// view is a table with the edits that bring it to one snapshot.
+type view struct {
+	*table
+	now tuple.Time
+	// edited holds each relationship that has an edit, and written holds the last edits that are not deletions, by subject.
+	edited  map[ends]bool
+	written map[string][]*replica.Link
+}
+
+type ends struct{ resource, subject string }
+
+// newView takes the edits after the table's revision and up to the snapshot's, in order.
+func newView(t *table, edits []edit, now tuple.Time, tick func()) *view {
+	v := &view{table: t, now: now, edited: make(map[ends]bool, len(edits)), written: make(map[string][]*replica.Link, len(edits))}
+	for i := len(edits) - 1; i >= 0; i-- {
+		tick()
+		e := &edits[i]
+		key, written := ends{e.ResourceID, e.SubjectID}, v.written[e.SubjectID]
+		if !v.edited[key] && !e.deletes {
+			written = append(written, &e.Link)
+		}
+		v.edited[key], v.written[e.SubjectID] = true, written
+	}
+	return v
+}
+
+// read visits the unexpired relationships that name one of the subjects. A link is valid only during its visit.
+func (v *view) read(subjects []string, tick func(), visit func(*replica.Link) error) (err error) {
+	offer := func(l *replica.Link) {
+		tick()
+		if expired := l.Payload != nil && l.Payload.ExpiredAt(v.now); err == nil && !expired {
+			err = visit(l)
+		}
+	}
+	var link replica.Link
+	for i, n := 0, -1; i < len(subjects) && err == nil; i++ {
+		tick()
+		written, hasEdits := v.written[subjects[i]]
+		for _, l := range written {
+			offer(l)
+		}
+		if n = v.find(subjects[i], n+1); n < 0 {
+			continue
+		}
+		for at := v.linkEnds[n]; at < v.linkEnds[n+1]; at++ {
+			link = replica.Link{ResourceID: v.name(int(v.resources[at])), SubjectID: subjects[i], Payload: v.payloads[at]}
+			if !hasEdits || !v.edited[ends{link.ResourceID, link.SubjectID}] {
+				offer(&link)
+			}
+		}
+	}
+	return err
+}
