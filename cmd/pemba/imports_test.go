@@ -18,6 +18,7 @@ var bans = []struct{ from, to, reason string }{
 	{"lab/reference", "query storage", "the oracle must share no evaluation code with what it judges"},
 	{"client", "platform/mesh storage model/schema", "applications link it, and should not link the server"},
 	{"cmd", "github.com/authzed/spicedb", "it links dozens of modules, for a parser that we have"},
+	{"cmd", "github.com/jackc", "only an example uses PostgreSQL"},
 }
 
 // shorten returns model/plan for our internal/model/plan, and any other module's path as it is.

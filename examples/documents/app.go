@@ -9,7 +9,6 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
 )
@@ -93,23 +92,10 @@ func (a app) list(ctx context.Context, user string, token client.Token, size uin
 }
 
 // filter returns the hits of a search that a user may see, in their order.
-func (a app) filter(ctx context.Context, user string, token client.Token, hits []string) (visible []string, _ error) {
-	request := &v1.CheckBulkPermissionsRequest{Consistency: atLeast(token)}
-	for _, hit := range hits {
-		request.Items = append(request.Items, &v1.CheckBulkPermissionsRequestItem{
-			Resource: object("document:" + hit), Permission: "view", Subject: subject("user:" + user),
-		})
-	}
-	response, err := a.permissions.CheckBulkPermissions(ctx, request)
-	for i, pair := range response.GetPairs() {
-		if pair.GetError() != nil {
-			return nil, status.ErrorProto(pair.GetError())
-		}
-		if pair.GetItem().GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
-			visible = append(visible, hits[i])
-		}
-	}
-	return visible, err
+func (a app) filter(ctx context.Context, user string, token client.Token, hits []string) ([]string, error) {
+	viewable := client.Resources{Type: "document", Permission: "view", Subject: client.Object{Type: "user", ID: user}, Token: token}
+	visible, err := a.pemba.Filter(ctx, viewable, hits)
+	return visible.IDs, err
 }
 
 // offboard removes every grant of a user. It names the relations that grant, since it must leave any ban.

@@ -45,7 +45,7 @@ func TestTheGuideShowsThisProgramAndItsOutput(t *testing.T) {
 		t.Errorf("the guide lacks the schema, or this output:\n%s", out.String())
 	}
 	var source string
-	for _, file := range []string{"app.go", "main.go", "rename.go"} {
+	for _, file := range []string{"app.go", "main.go", "rename.go", "../postgres/library/list.go", "../postgres/library/outbox.go"} {
 		source += strings.Join(strings.Fields(string(must(os.ReadFile(file)))), " ")
 	}
 	for _, block := range regexp.MustCompile("(?s)```go\n(.*?)```").FindAllStringSubmatch(guide, -1) {

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/examples/postgres/library"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+// crasher ends a third of the deliveries before Pemba gets their write, and a third just after it has saved it.
+type crasher struct {
+	// before and after count those.
+	before, after atomic.Int64
+
+	mu     sync.Mutex // guards the fields below
+	random *rand.Rand
+	// late sends the writes of the first sort, as a server that had only stalled would.
+	late []func(*client.Client) error
+}
+
+func (c *crasher) intercept(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if !strings.HasSuffix(method, "Relationships") {
+		return invoke(ctx, method, request, reply, conn, options...)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch c.random.IntN(3) {
+	case 0:
+		sent, _ := metadata.FromOutgoingContext(ctx)
+		keyed := metadata.NewOutgoingContext(context.Background(), metadata.MD{wire.IdempotencyKey: sent.Get(wire.IdempotencyKey)})
+		c.late = append(c.late, func(pemba *client.Client) error {
+			return pemba.Invoke(keyed, method, request, proto.Clone(reply.(proto.Message)))
+		})
+		c.before.Add(1)
+	case 1:
+		_ = invoke(ctx, method, request, reply, conn, options...)
+		c.after.Add(1)
+	default:
+		return invoke(ctx, method, request, reply, conn, options...)
+	}
+	return errors.New("the server has crashed")
+}
+
+// changeSomething makes one change to one of the few newest documents, so that servers often meet.
+func changeSomething(ctx context.Context, l library.Library, random *rand.Rand, created *atomic.Int64) error {
+	id, folder := fmt.Sprint(created.Load()-random.Int64N(3)), fmt.Sprint(random.IntN(3))
+	switch random.IntN(10) {
+	case 0, 1:
+		return l.Create(ctx, fmt.Sprint(created.Add(1)), folder, "Notes")
+	case 2:
+		return l.Delete(ctx, id)
+	default:
+		return l.Move(ctx, id, folder)
+	}
+}
+
+func TestTheStoresAgreeAfterCrashes(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	steady, crashes := s.connect(), &crasher{random: rand.New(rand.NewPCG(1, 0))}
+	must.Do(steady.SetUp(ctx))
+
+	var servers sync.WaitGroup
+	var created atomic.Int64
+	var stopped atomic.Bool
+	for seed := range uint64(4) {
+		l, random := s.connect(grpc.WithUnaryInterceptor(crashes.intercept)), rand.New(rand.NewPCG(seed, 1))
+		servers.Go(func() {
+			for !stopped.Load() && ctx.Err() == nil {
+				if errors.Join(changeSomething(ctx, l, random, &created), errorOf(l.Deliver(ctx))) != nil {
+					time.Sleep(5 * time.Millisecond)
+				}
+			}
+		})
+	}
+	for round := range int64(3) {
+		for deadline := time.Now().Add(2 * time.Minute); min(crashes.before.Load(), crashes.after.Load()) < 30*(round+1); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatal("the servers deliver nothing")
+			}
+		}
+		s.crash()
+		s.start()
+	}
+	stopped.Store(true)
+	servers.Wait()
+
+	token := must.Get(steady.Deliver(ctx))
+	want := must.Get(pgx.CollectRows(must.Get(s.pool.Query(ctx, `SELECT id || ' in ' || folder FROM documents ORDER BY 1`)), pgx.RowTo[string]))
+	if got := parents(ctx, steady, wire.Exactly(&v1.ZedToken{Token: string(token)})); len(want) == 0 || !slices.Equal(got, want) {
+		t.Fatalf("Pemba has %q, and PostgreSQL %q", got, want)
+	}
+	for _, send := range crashes.late {
+		must.Do(send(steady.Pemba))
+	}
+	if got := parents(ctx, steady, wire.Latest()); !slices.Equal(got, want) {
+		t.Errorf("after the late writes Pemba has %q, and PostgreSQL %q", got, want)
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func parents(ctx context.Context, l library.Library, at *v1.Consistency) (rows []string) {
+	stream := must.Get(v1.NewPermissionsServiceClient(l.Pemba).ReadRelationships(ctx, &v1.ReadRelationshipsRequest{
+		Consistency: at, RelationshipFilter: &v1.RelationshipFilter{ResourceType: "document"},
+	}))
+	for {
+		found, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return slices.Sorted(slices.Values(rows))
+		}
+		r := must.Get(found, err).GetRelationship()
+		rows = append(rows, r.GetResource().GetObjectId()+" in "+r.GetSubject().GetObject().GetObjectId())
+	}
+}
