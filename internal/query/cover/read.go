@@ -107,10 +107,13 @@ func (c *call) useCache(ctx context.Context, filter tuple.Filter, r *relation) e
 // sweepBytes is the memory that a sweep may take. It only saves time, so it leaves half for what the cover needs.
 func (c *call) sweepBytes() int { return c.sizes.memoryBytes/2 - c.heldBytes }
 
+// estimateRows returns errTooLarge for a table that a sweep would have to give up on.
 func (c *call) estimateRows(ctx context.Context, filter tuple.Filter) (int, error) {
-	rows := 1
-	err := c.graph.LinksIn(ctx, c.at, filter, slotRange(0, sampleSlots), func(_ []replica.Link, examined int) error {
-		if rows += examined * ident.Slots / sampleSlots; rows > c.sizes.maxSweptRows {
+	const scale = ident.Slots / sampleSlots
+	rows, sizeBytes := 1, 0
+	err := c.graph.LinksIn(ctx, c.at, filter, slotRange(0, sampleSlots), func(links []replica.Link, examined int) error {
+		rows, sizeBytes = rows+scale*examined, sizeBytes+scale*sizeInSweep(links)
+		if rows > c.sizes.maxSweptRows || sizeBytes > c.sweepBytes() {
 			return errTooLarge
 		}
 		return nil
@@ -135,7 +138,7 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 	}
 	err = c.readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
 		pages = append(pages, links)
-		rows, sizeBytes = rows+examined, sizeBytes+sizeOf(links)+len(links)*buildingBytes
+		rows, sizeBytes = rows+examined, sizeBytes+sizeInSweep(links)
 		if rows > maxRows || sizeBytes > c.sweepBytes() || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
 			return errTooLarge
 		}
@@ -189,6 +192,8 @@ func slotRange(from, to int) (slots ident.SlotSet) {
 	}
 	return slots
 }
+
+func sizeInSweep(links []replica.Link) int { return sizeOf(links) + len(links)*buildingBytes }
 
 func sizeOf(links []replica.Link) (sizeBytes int) {
 	for i := range links {
