@@ -5,7 +5,6 @@ import (
 	"context"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
@@ -21,7 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
-	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 const (
@@ -164,7 +162,7 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 			return nil, inItem("ids", i, invalid(err))
 		}
 	}
-	outcomes, err := s.checkInShares(ctx, v.Snapshot, requests)
+	outcomes, err := s.Checker.CheckAll(ctx, v.Snapshot, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -182,22 +180,6 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 		}
 	}
 	return response, nil
-}
-
-// checkInShares is CheckAll with several times as many checks under way. In a cell, that saves most of a filter's round trips.
-func (s *Server) checkInShares(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
-	const maxShares, leastShare = 4, 128
-	outcomes, size := make([]check.Outcome, len(requests)), max(leastShare, len(requests)/maxShares+1)
-	var shares errgroup.Group
-	for from := 0; from < len(requests); from += size {
-		shares.Go(func() (err error) {
-			defer s.finish(listing.ListService_Filter_FullMethodName, &err)
-			some, err := s.Checker.CheckAll(ctx, at, requests[from:min(from+size, len(requests))])
-			copy(outcomes[from:], some)
-			return err
-		})
-	}
-	return outcomes, shares.Wait()
 }
 
 // Count counts the resources on which a subject has a permission, up to a limit.
