@@ -26,9 +26,17 @@ mkdir -p "$records" "$WORK/pids"
 hosts() { awk -v role="$1" -v region="${2:-}" '$3 == role && (region == "" || $2 == region) { print $1 }' "$folder/machines"; }
 joined() { sed "s/\$/:$1/" | paste -sd,; }
 read -r region role < <(awk -v host="$host" '$1 == host { print $2, $3 }' "$folder/machines")
-part=$(hosts generator | awk -v host="$host" '$1 == host { n = NR } END { print n "/" NR }')
+# place ROLE prints this machine's number among those, such as 2/8.
+place() { hosts "$1" | awk -v host="$host" '$1 == host { n = NR } END { print n "/" NR }'; }
+part=$(place generator)
 data=(--tuples "$TUPLES" --seed "$SEED" --plaintext --endpoint "$(awk '$3 == "node" { print $2 "=" $1 }' "$folder/machines" | joined $api_port)")
 if [[ -n $SCENARIOS ]]; then data+=(--scenario "$SCENARIOS"); fi
+
+# load has each node's machine generate a part of the data and give it to its own node, so that a row crosses the network once.
+load() {
+	"$BENCH" bench load --tuples "$TUPLES" --seed "$SEED" ${SCENARIOS:+--scenario "$SCENARIOS"} --plaintext --endpoint "$region=$host:$api_port" \
+		--part "$(place node)" --state "$WORK/state" "$@"
+}
 
 # launch NAME COMMAND... starts a process that outlasts the step.
 launch() {
@@ -147,7 +155,7 @@ merge() {
 case $step in
 start | stop) "$step" ;;
 erase) stop && rm -rf "$WORK"/{data,state,records} ;;
-load) if [[ $role == generator ]]; then "$BENCH" bench load "${data[@]}" --part "$part" --state "$WORK/state" "$@"; fi ;;
+load) if [[ $role == node ]]; then load "$@"; fi ;;
 proxy | direct) run "$@" ;;
 floor) floor "$@" ;;
 merge) if [[ $role == control ]]; then merge "$@"; fi ;;

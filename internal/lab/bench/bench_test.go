@@ -14,6 +14,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -300,6 +301,29 @@ func TestSeveralGeneratorsAreVerifiedTogether(t *testing.T) {
 	f.Session, err = bench.Open(f.dir, f.World.Spec(), f.Target, io.Discard)
 	f.must(err)
 	f.clean(f.config(driver.Lean))
+}
+
+func TestSeveralMachinesLoadEveryTupleOnce(t *testing.T) {
+	f := start(t, "quillhouse")
+	world, err := workload.New(workload.Spec{Workload: "quillhouse", Seed: 4, Tuples: 10_000})
+	f.must(err)
+	const machines = 10 // More than the data has parts.
+	var sent atomic.Int64
+	var loads errgroup.Group
+	for i := range machines {
+		load := target.Load{World: world, Part: target.Part{Index: i, Of: machines}, Streams: 1, Progress: func(tuples int) { sent.Add(int64(tuples)) }}
+		loads.Go(func() error { return f.Target.LoadAtOnce(t.Context(), load) })
+	}
+	f.must(loads.Wait())
+	client, tuples := f.cluster.Nodes[0].Client(), slices.Collect(world.Part("", 0, 1))
+	for i := 0; i < len(tuples); i += 97 {
+		if row := world.Spell(tuples[i]); row.Subject.ID != "*" && !client.MustAllow(wire.Latest(), row.String()) {
+			t.Fatalf("%v was not loaded", row)
+		}
+	}
+	if int(sent.Load()) != len(tuples) {
+		t.Errorf("%d tuples were sent, of %d", sent.Load(), len(tuples))
+	}
 }
 
 func TestLoadingRefusesAServerThatIsInUse(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -247,6 +248,10 @@ func (s *Sorter) inSteps(places []place, do func([]place)) {
 // takeAnchor makes sorted entries of the first places, as far as they share their high half, and returns the rest.
 func (s *Sorter) takeAnchor(table []byte, places []place) []place {
 	s.entries, s.anchorHi = s.entries[:0], places[0].anchorHi
+	if room := cap(s.entries); room < len(places) && places[room].anchorHi == s.anchorHi { // A wildcard may have tens of millions.
+		streaks := sort.Search(len(places), func(i int) bool { return places[i].anchorHi > s.anchorHi })
+		s.entries = make([]entry, 0, max(streaks+streaks/8, 2*room))
+	}
 	var r packedRow
 	var anchor []byte
 	var anchorLo uint64
