@@ -84,11 +84,11 @@ type Engine struct {
 	// warmed is set once the node has been warm.
 	warmed atomic.Bool
 
-	started                          time.Time
-	seed                             maphash.Seed
-	lanes                            [lanes]lane
-	tasks, passes, deciders          sync.Pool
-	batched, meetings, cachedResults atomic.Uint64
+	started                                        time.Time
+	seed                                           maphash.Seed
+	lanes                                          [lanes]lane
+	tasks, passes, deciders                        sync.Pool
+	batched, meetings, cachedResults, haloSearches atomic.Uint64
 	// longSteps counts the work of all long passes.
 	longSteps atomic.Uint64
 }
@@ -236,8 +236,8 @@ type Stats struct {
 	Batched, Meetings uint64
 	fetch.Counts
 	Halo halo.State
-	// Cached counts the subproblems whose results the node had kept.
-	Cached uint64
+	// Cached counts the subproblems whose results the node had kept, and Searched the passes that searched its halo.
+	Cached, Searched uint64
 	// Warming is set while the node is reading its lists or its skeleton into memory.
 	Warming bool
 }
@@ -284,6 +284,6 @@ func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
 		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstSubjects(),
-		Halo: e.halo.State(), Cached: e.cachedResults.Load(),
+		Halo: e.halo.State(), Cached: e.cachedResults.Load(), Searched: e.haloSearches.Load(),
 	}
 }

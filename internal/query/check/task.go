@@ -188,6 +188,9 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	if v.Format >= format.Level4 {
 		graph.MaxProbes, graph.Shapes = t.engine.Thresholds.Probes, t.engine.solver.Shapes(v.Snapshot)
 	}
+	if h := t.engine.halo; h.IsInUse() {
+		graph.Halo, graph.Revision = h, v.Revision
+	}
 	if p == t.ahead.pass {
 		out = p.Resume(graph, effort)
 	} else {
@@ -195,6 +198,9 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	}
 	if effort.Pause != nil {
 		t.engine.longSteps.Add(uint64(p.Steps()))
+	}
+	if p.SearchedHalo() {
+		t.engine.haloSearches.Add(1)
 	}
 	if meetings := p.Searches().Meetings - before; meetings > 0 {
 		t.engine.meetings.Add(uint64(meetings))

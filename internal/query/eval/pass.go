@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -38,6 +39,9 @@ type Graph struct {
 	MaxProbes int
 	// Shapes is nil if the pass may want no subproblems.
 	Shapes *subproblem.Shapes
+	// Halo, unless it is nil, is searched at Revision.
+	Halo     *halo.Halo
+	Revision tuple.Revision
 }
 
 // Query is a check, with its names resolved.
@@ -120,6 +124,7 @@ type Pass struct {
 	// Both index visits. Those that stalled lacked a list.
 	postponed, stalled []int32
 	searching
+	haloSearching
 
 	// walksAll is set if the pass must do without searches and unions.
 	walksAll bool
@@ -133,7 +138,7 @@ func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 	for {
 		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), false
 		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
-		if len(out.Cycle) > 0 && (p.sought || fetched.unions > 0) { // Those keep no record of the steps that they pass.
+		if len(out.Cycle) > 0 && (p.sought || p.searchedHalo || fetched.unions > 0) { // Those keep no record of the steps that they pass.
 			p.walksAll = true
 			out = p.run(q, view, fetched, effort, false)
 		}
@@ -153,7 +158,7 @@ func (p *Pass) Release() {
 func (p *Pass) SizeBytes() int {
 	const visitBytes, gateBytes, otherBytes = 48, 12, 80
 	others := len(p.wants) + len(p.doubts) + len(p.ways)
-	return 2*(len(p.memo.visits)*visitBytes+len(p.gates)*gateBytes+others*otherBytes) + p.reader.SizeBytes()
+	return 2*(len(p.memo.visits)*visitBytes+len(p.gates)*gateBytes+others*otherBytes) + p.reader.SizeBytes() + p.searcher.SizeBytes()
 }
 
 // Searches counts what the skeleton has done for the passes so far.
@@ -174,6 +179,7 @@ func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
 	p.subjectNumbered = q.SubjectRelation == nil && view.Skeleton.HasSubjects(q.SubjectType, q.Permission) && p.reader.SeekNumbered(q.SubjectType, q.Subject)
 	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
 	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
+	p.searchedHalo, p.openSteps = false, 0
 }
 
 func (p *Pass) visitPostponed() {

@@ -33,7 +33,7 @@ func (p *Pass) wantObject(o *object, t *plan.Type) {
 }
 
 // union evaluates whether the subject is in one of a union's sets. The direct members come first, since they cost no search.
-func (p *Pass) union(u subproblem.Union) value {
+func (p *Pass) union(u subproblem.Union, beyond func(*Pass, *peers, *plan.Relation) value) value {
 	v := no
 	for _, role := range [...]subproblem.Role{subproblem.Within, subproblem.Beyond} {
 		for rest := u; len(rest) > 0 && v != yes; {
@@ -43,7 +43,7 @@ func (p *Pass) union(u subproblem.Union) value {
 			case role == subproblem.Within:
 				v = p.or(v, p.within(term.Objects, p.view.Shapes.Of(term.Relation)))
 			default:
-				v = p.or(v, p.anyOf(&peers{run: term.Objects}, term.Relation))
+				v = p.or(v, beyond(p, &peers{run: term.Objects}, term.Relation))
 			}
 		}
 	}

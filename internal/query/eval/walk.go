@@ -105,7 +105,7 @@ func (p *Pass) visit(o *object, index int32) value {
 	case p.searches(r) && !p.reader.Excludes(r):
 		v = p.searchObject(o, r)
 	case solved:
-		v = p.union(union)
+		v = p.union(union, (*Pass).anyFar)
 	case r.Expr != nil:
 		v = p.expression(o, r.Expr)
 	default:
@@ -184,7 +184,7 @@ func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 	if !ok {
 		return wanted
 	}
-	return p.anyOf(&ps, target)
+	return p.anyFar(&ps, target)
 }
 
 func (p *Pass) anyOf(ps *peers, target *plan.Relation) value {

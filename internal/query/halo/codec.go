@@ -191,8 +191,8 @@ func (p packed) isSound(counts []uint16) bool {
 		if !ok || !run.verbatim.WellFormed() {
 			return false
 		}
-		for i := range run.len() {
-			if n := run.number(i); n.index() >= len(counts) || n.position() >= int(counts[n.index()]) {
+		for i := range run.links.Len() {
+			if n := run.links.At(i); n.index() >= len(counts) || n.position() >= int(counts[n.index()]) {
 				return false
 			}
 		}

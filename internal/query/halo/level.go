@@ -157,7 +157,7 @@ func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
 			t.wanting.add(index)
 		case r.Outcome == Postponed || !isCurrent:
 			t.wanting.add(index)
-		case r.Outcome == TooLong || hasOverflowed(r.List):
+		case r.Outcome == TooLong || r.List.HasOverflowed(): // That mark would outlast the relationships.
 			adoptions = append(adoptions, adoption{number: n})
 		default:
 			l.stamps.raise(list.Shorten(r.ID), r.From) // A merge changes a list too, by leaving out what has expired.

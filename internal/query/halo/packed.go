@@ -18,15 +18,12 @@ const numberBytes = 4
 // The second is for plain relationships with inner objects, which nearly all are. Sizes, counts and tags are varints.
 type packed []byte
 
-// packedRun has either numbers or verbatim.
+// packedRun has either links or verbatim.
 type packedRun struct {
 	tag      plan.Tag
-	numbers  []byte
+	links    Links
 	verbatim list.List
 }
-
-func (r *packedRun) len() int            { return len(r.numbers) / numberBytes }
-func (r *packedRun) number(i int) number { return number(le.Uint32(r.numbers[i*numberBytes:])) }
 
 // next splits a list into its first run and the rest. It reports false at the end, or if the list is malformed.
 func (p packed) next() (run packedRun, rest packed, ok bool) {
@@ -46,7 +43,7 @@ func (p packed) next() (run packedRun, rest packed, ok bool) {
 		return run, nil, false
 	}
 	rest, size = rest[n:], size*numberBytes
-	return packedRun{tag: plan.Tag(tag), numbers: rest[:size]}, rest[size:], true
+	return packedRun{tag: plan.Tag(tag), links: Links(rest[:size])}, rest[size:], true
 }
 
 // leadsOn reports whether checks go on from the subjects of a kind's relationships.
@@ -80,27 +77,16 @@ func (t *table) pack(dst packed, l list.List, p *plan.Plan) packed {
 func (t *table) unpack(dst list.List, p packed) (list.List, bool) {
 	for run, rest, ok := p.next(); ok; run, rest, ok = rest.next() {
 		dst = append(dst, run.verbatim...)
-		if run.len() > 0 {
-			dst = dst.AppendPlainHeader(run.tag, run.len())
+		if run.links.Len() > 0 {
+			dst = dst.AppendPlainHeader(run.tag, run.links.Len())
 		}
-		for i := range run.len() {
-			b, found := t.holder(run.number(i))
+		for i := range run.links.Len() {
+			b, found := t.holder(run.links.At(i))
 			if !found {
 				return dst, false
 			}
-			dst = dst.AppendID(b.id(run.number(i)))
+			dst = dst.AppendID(b.id(run.links.At(i)))
 		}
 	}
 	return dst, true
-}
-
-// hasOverflowed reports whether a list has a run that was too long to keep. Its mark would outlast the relationships.
-func hasOverflowed(l list.List) bool {
-	for len(l) > 0 {
-		var run list.Run
-		if run, l = l.Next(); run.Overflowed() {
-			return true
-		}
-	}
-	return false
 }

@@ -132,8 +132,8 @@ func (s *sweep) markNumbers(index int) {
 	for position := range b.count {
 		l, _ := s.table.stored(&b, numberOf(index, position))
 		for run, rest, ok := l.packed.next(); ok; run, rest, ok = rest.next() {
-			for i := range run.len() {
-				s.marks.reached.add(int(run.number(i)))
+			for i := range run.links.Len() {
+				s.marks.reached.add(int(run.links.At(i)))
 			}
 		}
 	}

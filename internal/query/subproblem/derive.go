@@ -1,12 +1,6 @@
 package subproblem
 
 import (
-	"cmp"
-	"math"
-	"slices"
-
-	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -34,8 +28,7 @@ type Deriver struct {
 	// queue holds the sets that get a part, and members those of the union in progress.
 	queue   []opened
 	members []opened
-	terms   []term
-	builder list.Builder
+	terms   terms
 	// marks holds the keys of the sets that have been reached, each with the last union that reached it, and of the
 	// lists that are parts. Unions are numbered from one.
 	marks map[list.Key]mark
@@ -45,11 +38,6 @@ type Deriver struct {
 type opened struct {
 	Set
 	list list.List
-}
-
-type term struct {
-	tag plan.Tag
-	id  ident.ID
 }
 
 type mark struct {
@@ -128,13 +116,14 @@ func (d *Deriver) attach(o opened) {
 
 // flatten makes one union of a set and all the unions that it leads to.
 func (d *Deriver) flatten(root opened, union int32) {
-	d.members, d.terms = append(d.members[:0], root), d.terms[:0]
+	d.members = append(d.members[:0], root)
+	d.terms.reset()
 	d.marks[root.Key()] = mark{union: union, queued: true}
 	for i := 0; i < len(d.members); i++ {
-		d.addTerm(d.members[i].Set, Within)
+		d.terms.add(d.members[i].Set, Within)
 		d.eachStep(d.members[i], func(set Set, shape *Shape) {
 			if !shape.needsList(d.graph) {
-				d.addTerm(set, Beyond)
+				d.terms.add(set, Beyond)
 				return
 			}
 			m := d.marks[set.Key()]
@@ -151,20 +140,10 @@ func (d *Deriver) flatten(root opened, union int32) {
 				d.members = append(d.members, next)
 				return
 			}
-			if d.addTerm(set, Beyond); ok {
+			if d.terms.add(set, Beyond); ok {
 				d.enqueue(next)
 			}
 		})
 	}
-	slices.SortFunc(d.terms, func(a, b term) int {
-		return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.id.Hi, b.id.Hi), cmp.Compare(a.id.Lo, b.id.Lo))
-	})
-	for _, t := range slices.Compact(d.terms) {
-		d.builder.Add(list.Entry{Tag: t.tag, ID: t.id, Limit: math.MaxInt})
-	}
-	d.body = appendPart(d.body, Part{root.Set, d.builder.Finish()})
-}
-
-func (d *Deriver) addTerm(set Set, role Role) {
-	d.terms = append(d.terms, term{tagOf(set.Relation, role), set.ID})
+	d.body = appendPart(d.body, Part{root.Set, list.List(d.terms.union())})
 }

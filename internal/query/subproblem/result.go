@@ -10,8 +10,11 @@
 package subproblem
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -90,6 +93,44 @@ type Term struct {
 func (u Union) Next(p *plan.Plan) (Term, Union) {
 	run, rest := list.List(u).Next()
 	return Term{Role(run.Tag() % plan.Tag(roles)), p.Relations[run.Tag()/plan.Tag(roles)], run}, Union(rest)
+}
+
+// HasBeyond reports whether the asker must go on from some of a union's sets.
+func (u Union) HasBeyond() bool {
+	for l := list.List(u); len(l) > 0; {
+		var run list.Run
+		if run, l = l.Next(); Role(run.Tag()%plan.Tag(roles)) == Beyond {
+			return true
+		}
+	}
+	return false
+}
+
+// terms makes a Union of sets that come in any order, and may repeat.
+type terms struct {
+	all     []term
+	builder list.Builder
+}
+
+type term struct {
+	tag plan.Tag
+	id  ident.ID
+}
+
+func (t *terms) reset() { t.all = t.all[:0] }
+func (t *terms) add(set Set, role Role) {
+	t.all = append(t.all, term{tagOf(set.Relation, role), set.ID})
+}
+
+// union returns one that is valid until the next.
+func (t *terms) union() Union {
+	slices.SortFunc(t.all, func(a, b term) int {
+		return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.id.Hi, b.id.Hi), cmp.Compare(a.id.Lo, b.id.Lo))
+	})
+	for _, each := range slices.Compact(t.all) {
+		t.builder.Add(list.Entry{Tag: each.tag, ID: each.id, Limit: math.MaxInt})
+	}
+	return Union(t.builder.Finish())
 }
 
 func appendPart(body []byte, p Part) []byte {

@@ -1,7 +1,6 @@
 package subproblem
 
 import (
-	"iter"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/plan"
@@ -121,21 +120,9 @@ func (s *Shapes) GoesOn(r *plan.Relation, skeleton Skeleton) bool {
 	return false
 }
 
-// Onward yields the sets that a relation leads to from an object with this list, and whose lists a walk would read.
-func (s *Shapes) Onward(r *plan.Relation, l list.List, skeleton Skeleton) iter.Seq[Set] {
-	return func(yield func(Set) bool) {
-		for _, step := range s.Of(r).steps {
-			if !s.Of(step.Target).needsList(skeleton) {
-				continue
-			}
-			run := l.Find(step.Kind.Tag)
-			for i := range run.Len() {
-				if !yield(Set{run.ID(i), step.Target}) {
-					return
-				}
-			}
-		}
-	}
+// IsSearched reports whether a relation is a union that the halo, and not the skeleton, would have the links of.
+func (s *Shapes) IsSearched(r *plan.Relation, skeleton Skeleton) bool {
+	return s.Of(r).union && s.Of(r).needsList(skeleton)
 }
 
 // Lacking returns the types whose lists a walk reads on objects that it has been led to.

@@ -87,6 +87,17 @@ func (l List) Count() (count int) {
 	return count
 }
 
+// HasOverflowed reports whether any of the list's runs has.
+func (l List) HasOverflowed() bool {
+	for len(l) > 0 {
+		var run Run
+		if run, l = l.Next(); run.Overflowed() {
+			return true
+		}
+	}
+	return false
+}
+
 // Tag returns the kind of a run that came from Next.
 func (r Run) Tag() plan.Tag { return r.tag }
 

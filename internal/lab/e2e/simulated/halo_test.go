@@ -98,3 +98,23 @@ func TestANodeReadsNothingOfATypeThatItsCountsShowNotToFit(t *testing.T) {
 		cluster.Await("the type to be left out", func() bool { return p.Node.Engine.Stats().Skeleton.Omitted == 1 })
 	})
 }
+
+func TestSearchesOfTheHaloAreRightAsAMeshChanges(t *testing.T) {
+	for name, resultBytes := range map[string]int{"whole results": 0, "short results": 200} {
+		t.Run(name, func(t *testing.T) {
+			small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.ResultBytes = 1, resultBytes }
+			inMesh(t, testcluster.Options{Nodes: 5, Configure: small}, func(m *meshed) {
+				for range 10 {
+					before, after := m.edit(), m.redraw()
+					m.compare(after)
+					time.Sleep(time.Second)
+					m.compare(before)
+					m.compare(after)
+				}
+				if searched := m.asker.Node.Engine.Stats().Searched; searched < 100 {
+					m.Errorf("%d passes searched the halo", searched)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,224 @@
+package subproblem
+
+import (
+	"math"
+
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// A search tells its budget of each stepVisits.
+const stepVisits = 64
+
+// Search goes through the halo for one subject. A result must name all the groups below a group, which may be thousands.
+// A search keeps only those that the subject's list names, so its Union is short, and is equal to the sets that it began
+// from for that subject alone.
+type Search struct {
+	Halo     *halo.Halo
+	Revision tuple.Revision
+	Shapes   *Shapes
+	Skeleton Skeleton
+	// Held is the subject's list. It must have no run that has overflowed.
+	Held list.List
+	// Fetched, unless it is nil, has more lists and unions, by their keys.
+	Fetched interface {
+		Get(list.Key) (list.List, bool)
+	}
+	// Budget is told of the links that have been followed, and may end the search.
+	Budget interface{ Allows(links int) bool }
+}
+
+// Searcher holds the working memory of searches. It is reused, by one goroutine at a time. The zero value is ready.
+type Searcher struct {
+	Search
+	reader halo.Reader
+	// queue holds the numbered sets that have been reached, and unnumbered the others. Each is in one of the two tables too.
+	queue          []numbered
+	unnumbered     []Set
+	visited        visited
+	seenUnnumbered map[Set]struct{}
+	links, wanted  int
+
+	// relation is that of the last visit. Runs and goesOn have one for each of its shape's direct kinds and steps.
+	relation *plan.Relation
+	runs     []list.Run
+	goesOn   []bool
+
+	terms    terms
+	unpacked list.List
+}
+
+type numbered struct {
+	halo.Number
+	relation uint32
+}
+
+// Begin starts a search, or reports false if the halo cannot serve it.
+func (s *Searcher) Begin(search Search) (ok bool) {
+	if s.reader, ok = search.Halo.Reader(search.Revision); !ok {
+		return false
+	}
+	s.Search, s.relation, s.links, s.wanted = search, nil, 0, 0
+	if s.seenUnnumbered == nil || len(s.seenUnnumbered) > 64 { // Clearing takes as long as the map has ever been large.
+		s.seenUnnumbered = map[Set]struct{}{}
+	}
+	clear(s.seenUnnumbered)
+	s.visited.reset()
+	return true
+}
+
+// From adds a set to those that are searched.
+func (s *Searcher) From(set Set) {
+	s.links++
+	if n, ok := s.reader.Find(set.ID); ok {
+		s.reach(n, set.Relation)
+	} else if _, seen := s.seenUnnumbered[set]; !seen {
+		s.seenUnnumbered[set], s.unnumbered = struct{}{}, append(s.unnumbered, set)
+	}
+}
+
+func (s *Searcher) reach(n halo.Number, r *plan.Relation) {
+	if s.visited.add(numbered{n, r.Index}) {
+		s.queue = append(s.queue, numbered{n, r.Index})
+	}
+}
+
+// Finish returns the union, which is valid until the next search. It reports false if the search has been in vain.
+func (s *Searcher) Finish() (_ Union, ok bool) {
+	defer s.release()
+	for next, other := 0, 0; next < len(s.queue) || other < len(s.unnumbered); {
+		if next < len(s.queue) {
+			s.visit(s.queue[next])
+			next++
+		} else {
+			s.visitByID(s.unnumbered[other])
+			other++
+		}
+		if (next+other)%stepVisits == 0 && !s.pay() {
+			return nil, false
+		}
+	}
+	return s.terms.union(), s.pay() && s.reader.IsExact()
+}
+
+// release lets go of all that an idle searcher should not keep alive.
+func (s *Searcher) release() {
+	s.Search, s.reader, s.queue, s.unnumbered = Search{}, halo.Reader{}, s.queue[:0], s.unnumbered[:0]
+	clear(s.runs)
+	if s.terms.reset(); cap(s.queue)+cap(s.unnumbered)+cap(s.terms.all)+cap(s.unpacked) > keptCells {
+		*s = Searcher{wanted: s.wanted}
+	}
+}
+
+func (s *Searcher) pay() bool {
+	links := s.links
+	s.links = 0
+	return s.Budget.Allows(links)
+}
+
+// Wanted counts the sets at which the last search stopped, and whose lists the halo is about to read.
+func (s *Searcher) Wanted() int { return s.wanted }
+
+// SizeBytes estimates the memory that the search in progress has filled.
+func (s *Searcher) SizeBytes() int {
+	return 48*len(s.queue) + 128*len(s.unnumbered) + 64*len(s.terms.all)
+}
+
+func (s *Searcher) visit(at numbered) {
+	o := s.reader.Open(at.Number)
+	set := Set{o.ID, s.Shapes.Plan.Relations[at.relation]}
+	shape := s.Shapes.Of(set.Relation)
+	if !o.IsPlain || !shape.union {
+		if s.visitByID(set); o.IsWanted {
+			s.wanted++
+		}
+		return
+	}
+	s.pass(set)
+	for i, step := range shape.steps {
+		links := o.Links(step.Kind.Tag)
+		s.links += 1 + links.Len()
+		for j := range links.Len() {
+			if s.goesOn[i] {
+				s.reach(links.At(j), step.Target)
+			} else {
+				s.terms.add(Set{s.reader.Open(links.At(j)).ID, step.Target}, Beyond)
+			}
+		}
+	}
+}
+
+// pass keeps a set whose steps are about to be followed, if the subject may be directly in it.
+func (s *Searcher) pass(set Set) {
+	if set.Relation != s.relation {
+		shape := s.Shapes.Of(set.Relation)
+		s.relation, s.runs, s.goesOn = set.Relation, s.runs[:0], s.goesOn[:0]
+		for _, kind := range shape.Direct {
+			s.runs = append(s.runs, s.Held.Find(kind.Tag))
+		}
+		for _, step := range shape.steps {
+			s.goesOn = append(s.goesOn, s.Shapes.Of(step.Target).needsList(s.Skeleton))
+		}
+	}
+	for i := range s.runs {
+		if _, found := s.runs[i].Search(set.ID); found {
+			s.terms.add(set, Within)
+		}
+	}
+}
+
+// visitByID goes on from a set that the halo lacks, or cannot give by numbers.
+func (s *Searcher) visitByID(set Set) {
+	l, ok := s.fetched(set.Key())
+	if ok {
+		s.visitUnion(Union(l))
+		return
+	}
+	if l, ok = s.fetched(set.ID); !ok {
+		s.unpacked, _, ok = s.Halo.AppendList(s.unpacked[:0], set.ID, s.Revision, math.MaxInt)
+		l = s.unpacked
+	}
+	shape := s.Shapes.Of(set.Relation)
+	if s.links += l.Count(); !ok || !shape.isUnionOn(l) {
+		s.terms.add(set, Beyond)
+		return
+	}
+	s.pass(set)
+	for _, step := range shape.steps {
+		s.fromEach(l.Find(step.Kind.Tag), step.Target)
+	}
+}
+
+func (s *Searcher) fetched(key list.Key) (list.List, bool) {
+	if s.Fetched == nil {
+		return nil, false
+	}
+	return s.Fetched.Get(key)
+}
+
+func (s *Searcher) visitUnion(u Union) {
+	for len(u) > 0 {
+		var term Term
+		if term, u = u.Next(s.Shapes.Plan); term.Role == Beyond {
+			s.fromEach(term.Objects, term.Relation)
+			continue
+		}
+		s.links += term.Objects.Len()
+		for i := range term.Objects.Len() {
+			s.pass(Set{term.Objects.ID(i), term.Relation})
+		}
+	}
+}
+
+func (s *Searcher) fromEach(objects list.Run, r *plan.Relation) {
+	goesOn := s.Shapes.Of(r).needsList(s.Skeleton)
+	for i := range objects.Len() {
+		if goesOn {
+			s.From(Set{objects.ID(i), r})
+		} else {
+			s.terms.add(Set{objects.ID(i), r}, Beyond)
+		}
+	}
+}
