@@ -2,6 +2,7 @@
 # The small-machines scenario: CELLS cells of WIDTH nodes, each with a --memory of 45 B for each tuple that it owns, so that
 # none has room for the skeleton. ROOM=1 adds 8 B for each tuple of the whole, to compare with. It needs curl and jq.
 # Runs begin once every node is warm, and each ends with the cell's counts of subproblems.
+# Checks go through a proxy, unless the flags begin with DIRECT.
 # Flags that begin with STOP or KILL send that signal to a node 5 s into the run. A stopped node goes on after 3 s.
 #
 #   WORKLOAD=roles scripts/measure/small-machines.sh "--rate 20000" "--top --rate 20000"
@@ -9,7 +10,8 @@
 source "$(dirname "$0")/common.sh"
 : "${WIDTH:=48}" "${CELLS:=1}" "${SERVER_CORES:=0-$((last_core - 4))}" "${GENERATOR_CORES:=$((last_core - 3))-$last_core}"
 : "${MEMORY:=$(((TUPLES * 45 / WIDTH + TUPLES * 8 * ${ROOM:-0}) >> 10))KiB}"
-manifest=$WORK/cluster/cluster.json
+manifest=$WORK/cluster/cluster.json proxy=127.0.0.1:$((PORT + 1000))
+export PEMBA_ROUTING_KEY=routing
 
 nodes() { jq -r ".nodes[] | select(.role == \"node\").$1" "$manifest"; }
 
@@ -37,6 +39,8 @@ if ! loaded; then
 	sleep "${SETTLE:-60}"
 	await is_warm
 fi
+launch proxy.log taskset -c "$GENERATOR_CORES" "$PEMBA" proxy --listen "$proxy" --endpoint "$(nodes api | paste -sd,)"
+await curl -sf "http://$proxy/healthz"
 totals 'halo_|skeleton_omitted|list_bytes|resident_bytes'
 for flags in "$@"; do
 	if [[ $flags =~ ^(STOP|KILL)(.*) ]]; then
@@ -44,6 +48,7 @@ for flags in "$@"; do
 		(sleep 5 && kill "-${BASH_REMATCH[1]}" "$victim" && sleep 3 && kill -CONT "$victim" 2>/dev/null) &
 		flags=${BASH_REMATCH[2]}
 	fi
+	if [[ $flags == DIRECT* ]]; then flags=${flags#DIRECT}; else flags+=" --proxy us-east=$proxy"; fi
 	bench --cluster "$WORK/cluster" $flags
-	totals 'subproblems_|fetches_' || true
+	totals 'subproblems_|home_|fetches_|halo_(bytes|cut)' || true
 done

@@ -7,7 +7,7 @@
 //	skeleton  groups, folders and the like, on every node, and the batches that read them
 //	arena     the table that holds copies of lists
 //	resident  lists in memory, kept exact by the log
-//	halo, subproblem  what stands in for a type that the skeleton has no room for
+//	halo, subproblem, home  what stands in for a type that the skeleton has no room for
 //	fetch     lists and results from disk and from other nodes
 //	eval      one pass over the skeleton and the lists at hand
 //

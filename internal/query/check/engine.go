@@ -23,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/home"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -64,6 +65,8 @@ type Thresholds struct {
 	SkeletonBytes int
 	// HaloBytes bounds the halo, and ResultBytes the lists that the result of a subproblem follows from.
 	HaloBytes, ResultBytes int
+	// AlwaysHomes gives tangled types homes even if the halo has room for them.
+	AlwaysHomes bool
 }
 
 // Engine answers checks on one node.
@@ -74,6 +77,7 @@ type Engine struct {
 	skeleton *skeleton.Keeper
 	halo     *halo.Halo
 	solver   *subproblem.Solver
+	homes    *home.Homes
 	reserved reservation
 	wide     wideLists
 
@@ -120,9 +124,10 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton
 	e.prepareSubproblems()
-	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Cache: e.cache, Solver: e.solver, Resume: e.runAll})
+	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Cache: e.cache, Solver: e.solver, HomeOf: e.homes.Of, Resume: e.runAll})
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
 	e.keeping.Go(func() { e.halo.Run(e.ctx) })
+	e.keeping.Go(func() { e.homes.Run(e.ctx) })
 	e.keeping.Go(e.keepSparing)
 	return e
 }
@@ -235,7 +240,8 @@ type Stats struct {
 	// Batched counts the checks that were decided together, and Meetings the searches that went from both ends.
 	Batched, Meetings uint64
 	fetch.Counts
-	Halo halo.State
+	Halo  halo.State
+	Homes home.State
 	// Cached counts the subproblems whose results the node had kept, and Searched the passes that searched its halo.
 	Cached, Searched uint64
 	// Warming is set while the node is reading its lists or its skeleton into memory.
@@ -284,6 +290,6 @@ func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
 		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstSubjects(),
-		Halo: e.halo.State(), Cached: e.cachedResults.Load(), Searched: e.haloSearches.Load(),
+		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.cachedResults.Load(), Searched: e.haloSearches.Load(),
 	}
 }

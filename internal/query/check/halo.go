@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/home"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -47,6 +48,10 @@ func (e *Engine) prepareSubproblems() {
 		Halo: e.halo, Skeleton: e.skeleton, CacheBytes: min(e.MemoryBytes/resultShare, mostResultBytes),
 		ResultBytes: cmp.Or(e.Thresholds.ResultBytes, subproblem.DefaultMaxBytes),
 	})
+	e.homes = home.New(home.Config{
+		Replica: e.Replica, Endpoint: e.Endpoint, Halo: e.halo, Solver: e.solver, Skeleton: e.skeleton, MemoryBytes: e.MemoryBytes, Logger: e.Logger,
+		Always: e.Thresholds.AlwaysHomes,
+	})
 	e.cache.Halo = e.halo
 	e.Replica.Observe(e.halo)
 }
@@ -66,8 +71,8 @@ func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 	if view == (skeleton.View{}) || shapes == nil {
 		return halo.Scope{}, shapes == nil
 	}
-	store := e.Replica.Store()
-	scope, spareBytes := halo.Scope{Slots: slots}, store.ListBytes()-state.Bytes
+	store, homes := e.Replica.Store(), e.homes.State()
+	scope, spareBytes := halo.Scope{Tangled: homes.Tangled, Slots: slots}, store.ListBytes()-state.Bytes-homes.Bytes
 	for _, t := range shapes.Lacking(&view) {
 		scope.Types, spareBytes = append(scope.Types, t.Name), spareBytes-store.Layers().CensusOf(t.Name).Bytes
 	}
@@ -79,7 +84,7 @@ func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 // awaitsHalo reports whether the node needs a halo, and is reading it for the first time.
 func (e *Engine) awaitsHalo() bool {
 	if e.halo.State().Filled {
-		return false
+		return e.homes.State().Labelling
 	}
 	scope, _ := e.haloScope()
 	return len(scope.Types) > 0
@@ -95,7 +100,7 @@ func (s haloSource) Scope() (halo.Scope, bool) { return s.engine.haloScope() }
 
 func (s haloSource) Reserve(sizeBytes int) {
 	if sizeBytes > 0 {
-		sizeBytes += s.engine.solver.CacheBytes()
+		sizeBytes += s.engine.solver.CacheBytes() + s.engine.homes.State().Bytes
 	}
 	s.engine.reserve(&s.engine.reserved.haloBytes, sizeBytes)
 }

@@ -25,9 +25,14 @@ type turn struct {
 	// spare is what is left for the checks' conditions, in their batch and in their quick passes.
 	spare    condition.Work
 	requests []fetch.Request
+	searches []homeSearch
 }
 
 func (e *Engine) endTurn(u *turn) {
+	for _, s := range u.searches {
+		go s.run()
+	}
+	u.searches = nil
 	e.fetcher.Start(u.requests)
 	clear(u.requests)
 	u.requests = u.requests[:0]
@@ -56,14 +61,24 @@ func (t *task) ask(wants []eval.Want, u *turn) {
 	t.awaited, t.trips = 0, 0
 	isMany := len(wants) > plainWants
 	t.fansOut = t.fansOut || len(wants) > mostSubproblems || (isMany && t.resultBytes > subproblem.DefaultMaxBytes/2)
+	var held list.List
+	if t.referrals != nil && !t.fansOut {
+		var ok bool
+		held, ok = t.heldList()
+		t.fansOut = !ok
+	}
 	for i := range wants {
 		w, isWide := wants[i], wants[i].Widening > 0
 		if t.fansOut {
 			w.Relation = nil
 		}
-		switch {
+		set := subproblem.Set{ID: w.ID, Relation: w.Relation}
+		switch home, isReferred := t.referrals[set]; {
+		case isReferred:
+			t.awaited++
+			u.searches = append(u.searches, homeSearch{t, set, home, held})
 		case isWide && t.widenFromMemory(&w.Name):
-		case w.Relation != nil && t.recallResult(subproblem.Set{ID: w.ID, Relation: w.Relation}):
+		case w.Relation != nil && t.recallResult(set):
 		default:
 			t.awaited++
 			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isMany, Waiter: t})
@@ -96,11 +111,14 @@ func (t *task) await(u *turn) {
 }
 
 // Arrived implements fetch.Waiter.
-func (t *task) Arrived(a *fetch.Arrival) bool {
+func (t *task) Arrived(a *fetch.Arrival) bool { return t.arrived(a.Trips, func() { t.take(a) }) }
+
+// arrived takes one answer, and reports whether that has ended the round.
+func (t *task) arrived(trips int, take func()) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.take(a)
-	t.trips = max(t.trips, a.Trips)
+	take()
+	t.trips = max(t.trips, trips)
 	t.awaited--
 	if t.awaited == 0 {
 		t.rounds += t.trips
@@ -112,6 +130,10 @@ func (t *task) Arrived(a *fetch.Arrival) bool {
 func (t *task) take(a *fetch.Arrival) {
 	if a.Err != nil {
 		t.roundErr = a.Err
+		return
+	}
+	if a.Referred {
+		t.refer(a.Result.Set, a.Home)
 		return
 	}
 	if a.Result.Body != nil {

@@ -13,8 +13,10 @@ import (
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/resident"
+	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -57,6 +59,8 @@ type job struct {
 	// resultBytes is the size of the results that it has been given. Once fansOut is set, it asks for no more.
 	resultBytes int
 	fansOut     bool
+	// referrals holds the homes that owners have named.
+	referrals map[subproblem.Set]ident.Slot
 	// awaitsLists is set if its first batch left it undecided for want of those two lists, so that it gets a second.
 	awaitsLists bool
 	// ctx is the receiver's, once the check has taken long enough to ask for it.

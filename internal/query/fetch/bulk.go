@@ -4,12 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -34,75 +32,45 @@ type bulkRequest struct {
 	Fingerprint  uint64
 	Objects      []byte
 	MaxListBytes int
-	// readings is the asker's, and has one for each object.
-	readings []*halo.Reading
 }
 
 // ExpectsBulk keeps the replies off the connection that small calls share.
 func (bulkRequest) ExpectsBulk() {}
 
-// bulkReply answers the first so many objects. Each is: halo.Outcome u8 | if it is given: the revision less its from | list.
+// bulkReply answers the first so many objects. Each is: halo.Outcome u8 | if it is given: from | list.
 type bulkReply struct{ Lists []byte }
-
-// share is the readings that one node owns.
-type share struct {
-	slots    ident.SlotSet
-	readings []*halo.Reading
-}
 
 // ReadMany implements halo.Source.Read, with one call to each owner.
 func (f *Fetcher) ReadMany(ctx context.Context, at *replica.Snapshot, readings []halo.Reading, maxListBytes int) {
-	routes, shares := f.Replica.Routes(), map[*placement.Member]*share{}
-	for i := range readings {
-		slot := readings[i].ID.Slot()
-		if owners := routes.Owners(slot); len(owners) > 0 {
-			s := shares[owners[0]]
-			if s == nil {
-				s = new(share)
-				shares[owners[0]] = s
-			}
-			s.slots.Add(slot)
-			s.readings = append(s.readings, &readings[i])
-		}
-	}
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
-	for _, s := range shares {
-		calls.Go(func() {
-			request := func(slots *ident.SlotSet) bulkRequest {
-				q := bulkRequest{Revision: at.Revision, Fingerprint: at.Plan.Fingerprint, MaxListBytes: maxListBytes}
-				for _, r := range s.readings {
-					if slots.Has(r.ID.Slot()) {
-						q.Objects, q.readings = appendID(binary.AppendUvarint(q.Objects, uint64(r.Type.Index)), r.ID), append(q.readings, r)
-					}
-				}
-				return q
+	replica.Errand[halo.Reading, bulkRequest, bulkReply]{
+		Method: bulkMethod, Local: f.serveBulk, Slot: func(r *halo.Reading) ident.Slot { return r.ID.Slot() }, Take: fill,
+		Request: func(readings []*halo.Reading) bulkRequest {
+			q := bulkRequest{Revision: at.Revision, Fingerprint: at.Plan.Fingerprint, MaxListBytes: maxListBytes}
+			for _, r := range readings {
+				q.Objects = appendID(binary.AppendUvarint(q.Objects, uint64(r.Type.Index)), r.ID)
 			}
-			// If that fails, the readings stay as they are, which says so.
-			_ = replica.AskHolders(ctx, f.Replica, s.slots, bulkMethod, f.serveBulk, request, bulkRequest.fill)
-		})
-	}
-	calls.Wait()
+			return q
+		},
+	}.Run(ctx, f.Replica, readings)
 }
 
-// fill takes from a reply the readings that lie in some slots.
-func (q bulkRequest) fill(reply bulkReply, slots *ident.SlotSet) {
+// fill leaves as failed the readings from the first that is malformed.
+func fill(readings []*halo.Reading, reply bulkReply) {
 	in := reader{rest: reply.Lists}
-	for _, r := range q.readings {
+	for _, r := range readings {
 		got := halo.Reading{Type: r.Type, ID: r.ID, Outcome: halo.Postponed}
 		if len(in.rest) > 0 {
 			got.Outcome = halo.Outcome(in.byte())
 		}
 		if got.Outcome == halo.Given {
-			got.From, got.List = q.Revision-min(in.revision(), q.Revision), in.sized()
+			got.From, got.List = in.revision(), in.sized()
 		}
 		if in.failed || got.Outcome > halo.Given || !got.List.WellFormed() {
 			return
 		}
-		if slots.Has(r.ID.Slot()) {
-			*r = got
-		}
+		*r = got
 	}
 }
 
@@ -134,7 +102,7 @@ func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bul
 		case err != nil:
 			return bulkReply{}, err
 		default:
-			reply.Lists = appendSized(binary.AppendUvarint(append(reply.Lists, byte(halo.Given)), uint64(at.Revision-r.From)), r.List)
+			reply.Lists = appendSized(binary.AppendUvarint(append(reply.Lists, byte(halo.Given)), uint64(r.From)), r.List)
 		}
 		if count%pacedLists == 0 || (!inMemory && count > pacedLists) {
 			if step(); ctx.Err() != nil {

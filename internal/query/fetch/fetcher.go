@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -50,6 +51,9 @@ type Arrival struct {
 	Widening list.Widening
 	// Result stands in for the list, if it has a Body.
 	Result subproblem.Result
+	// If Referred is set, there is neither. The result's set is to be searched by the owner of the slot Home.
+	Referred bool
+	Home     ident.Slot
 	// Trips counts the round trips to a peer that it took.
 	Trips int
 	Err   error
@@ -65,6 +69,8 @@ type Config struct {
 	// Cache must already observe the replica.
 	Cache  *resident.Cache
 	Solver *subproblem.Solver
+	// HomeOf returns the slot whose owner keeps all that one of this node's objects leads to, if another does.
+	HomeOf func(ident.ID) (ident.Slot, bool)
 	// Resume is given the waiters in batches, as they become ready.
 	Resume func([]Waiter)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
@@ -155,8 +156,11 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 			r.again = fl.underEarlierSchema(q)
 			return errRefused
 		}
-		if r.response.solved {
+		switch r.response.instead {
+		case solved:
 			return f.judgeResult(r)
+		case referred:
+			return judgeReferral(r)
 		}
 		if fl.Widening > 0 {
 			a.List = slices.Clone(a.List) // Its waiters share it, and it outlasts the frame.
@@ -167,6 +171,15 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 		fl.view.Adopt(a.Reading)
 	}
 	return err
+}
+
+func judgeReferral(r *reply) error {
+	q, a := r.question, &r.arrival
+	if q.relation == nil || len(a.List) != 2 || le.Uint16(a.List) >= ident.Slots {
+		return errMalformed
+	}
+	*a = Arrival{Result: subproblem.Result{Set: q.set()}, Referred: true, Home: ident.Slot(le.Uint16(a.List)), Trips: a.Trips}
+	return nil
 }
 
 // judgeResult asks for the object's list in place of a result that the log has overtaken, since a list can be brought up to date.

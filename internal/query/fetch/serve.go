@@ -208,9 +208,12 @@ func (f *Fetcher) solve(a *asking, view *resident.View, given resident.Reading, 
 	if !ok {
 		return response{}, false
 	}
-	f.solved.Add(1)
 	answer := a.answer(resident.Reading{List: r.Body, From: r.From, Through: r.Through})
-	answer.solved = true
+	answer.instead = solved
+	if home, ok := f.HomeOf(a.object); ok && r.IsOpenUnion(view.Plan) {
+		answer.instead, answer.list = referred, le.AppendUint16(nil, uint16(home))
+	}
+	f.solved.Add(1)
 	return answer, true
 }
 

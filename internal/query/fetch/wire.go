@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -28,7 +29,7 @@ import (
 // A response frame is one byte, which says whether it acknowledges a request frame, and any number of
 //
 //	request's number less the last one in the frame, signed | form u8
-//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list, or the body of a result
+//	and unless it is refused: 1 u8 | wanted revision less through | through less from | list, or the body of a result, or a home's slot u16
 //
 // Names and lists follow their length. Numbers without a size are varints.
 const service = "lists/3"
@@ -56,6 +57,7 @@ const (
 	refused byte = iota
 	given
 	solved
+	referred
 )
 
 var (
@@ -131,8 +133,8 @@ func (f *requestFrame) add(q *question) {
 type response struct {
 	number uint64
 	given  bool
-	// solved is set if list is the body of a result.
-	solved bool
+	// instead, unless it is zero, is the form of what stands in place of the list.
+	instead byte
 	// The list was read through a revision that is lag below the wanted one, and has been exact for age revisions.
 	list     list.List
 	lag, age tuple.Revision
@@ -153,12 +155,8 @@ func (f *responseFrame) begin(first byte) { f.bytes, f.last = append(reusable(f.
 
 func (f *responseFrame) add(r *response) {
 	b := binary.AppendVarint(f.bytes, int64(r.number-f.last))
-	form := given
-	if r.solved {
-		form = solved
-	}
 	if r.given {
-		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, form, 1), uint64(r.lag)), uint64(r.age)), r.list)
+		b = appendSized(binary.AppendUvarint(binary.AppendUvarint(append(b, cmp.Or(r.instead, given), 1), uint64(r.lag)), uint64(r.age)), r.list)
 	} else {
 		b = append(b, refused)
 	}
@@ -224,13 +222,16 @@ func (r *reader) request(a *asking) {
 // response reads the response that follows an earlier one. Its list shares the frame's memory.
 func (r *reader) response(into *response) {
 	zigzag, form := r.varint(), r.byte()
-	*into = response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: form == given || form == solved, solved: form == solved}
+	*into = response{number: into.number + (zigzag>>1 ^ -(zigzag & 1)), given: given <= form && form <= referred}
 	if !into.given {
 		return
 	}
+	if form != given {
+		into.instead = form
+	}
 	count := r.byte()
 	into.lag, into.age, into.list = r.revision(), r.revision(), r.sized()
-	isSound := into.solved || into.list.WellFormed() // A result can be judged only under its plan.
+	isSound := form != given || into.list.WellFormed() // The others are judged with their questions.
 	r.failed = r.failed || count != 1 || !isSound
 }
 

@@ -22,10 +22,12 @@ const FileName = "halo"
 
 const (
 	// Saving takes at most one part in saveShare of the time. A restart reads the log from the last save on, so
-	// saves are savePause apart if that allows, or idlePause if the log has had fewer than saveRevisions.
+	// saves are savePause apart if that allows, or idlePause if the log has had fewer than saveRevisions and no import.
 	saveShare            = 20
 	savePause, idlePause = time.Minute, 20 * time.Minute
 	saveRevisions        = 1 << 16
+	// A save is due at once after a new schema, or if a part in grownShare of the lists have been read since the last.
+	grownShare = 8
 	// The old file stays while the new one is written only if a part in roomyShare of the disk is then still free.
 	roomyShare = 2
 )
@@ -36,26 +38,30 @@ type saving struct {
 	savedAt       time.Time
 	saveTime      time.Duration
 	savedRevision tuple.Revision
+	// savedReads is what Counts.Read was.
+	savedReads uint64
 }
 
-func (s *saving) isSaveDue(head *replica.Snapshot) bool {
+func (h *Halo) isSaveDue(t *table) bool {
 	rest := idlePause
-	if s.savedRevision < head.SchemaRevision {
-		rest = 0
-	} else if head.Revision-s.savedRevision >= saveRevisions {
+	switch {
+	case h.savedRevision < h.head.SchemaRevision, int(h.counts.Read-h.savedReads)*grownShare > t.lists():
+		rest = tick
+	case h.head.Revision-h.savedRevision >= saveRevisions || h.lastImport.After(h.savedAt):
 		rest = savePause
 	}
-	return !s.isSaving && time.Since(s.savedAt) >= max(rest, (saveShare-1)*s.saveTime)
+	return !h.isSaving && time.Since(h.savedAt) >= max(rest, (saveShare-1)*h.saveTime)
 }
 
 func (h *Halo) path() string { return h.config.FS.PathJoin(h.config.Dir, FileName) }
 
 // saveIfDue saves the table as it is now. Buckets do not change, so it only has to note which they are.
+// One with tangled types is not saved, since what a node is home to is read on demand.
 func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGroup) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	isWhole := h.filled && len(h.gaps) == 0 && len(h.imports) == 0 && t.marks == nil
-	if h.config.FS == nil || !isWhole || t.lists() == 0 || !h.isSaveDue(h.head) {
+	if h.config.FS == nil || !isWhole || t.lists() == 0 || t.tangled != nil || !h.isSaveDue(t) {
 		return
 	}
 	d := description{
@@ -67,7 +73,7 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	for i := range buckets {
 		buckets[i] = t.buckets[i].Load()
 	}
-	h.isSaving = true
+	h.isSaving, h.savedRevision, h.savedReads = true, d.Revision, h.counts.Read
 	background.Go(func() {
 		began := time.Now()
 		err := h.writeFile(ctx, d, buckets, t.sizeBytes.Load())
@@ -75,7 +81,8 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 			h.config.Logger.Warn("the halo could not be saved, so the next start will take longer to warm", "error", err)
 		}
 		h.locked(func() {
-			if h.saving = (saving{savedAt: time.Now(), saveTime: time.Since(began), savedRevision: d.Revision}); err == nil {
+			h.isSaving, h.savedAt, h.saveTime = false, time.Now(), time.Since(began)
+			if err == nil {
 				h.counts.Saves++
 			}
 		})
@@ -120,7 +127,7 @@ func (h *Halo) readFile(ctx context.Context, scope Scope) *savedHalo {
 	var saved *savedHalo
 	file, err := h.config.FS.Open(h.path())
 	if err == nil {
-		saved, err = decode(ctx, file, scope.MaxBytes, func(d *description) error { return h.judge(ctx, d) })
+		saved, err = decode(ctx, file, scope.MaxBytes+scope.MaxBytes/batchShare, func(d *description) error { return h.judge(ctx, d) })
 		err = errors.Join(err, file.Close())
 	}
 	if err == nil {

@@ -92,7 +92,7 @@ func (h *Halo) edit(t *table, n number, c *list.Change, since, revision tuple.Re
 	old, _ := t.stored(&b, n)
 	isLong := len(old.packed) > shortBytes
 	if isLong && len(old.edits) < min(len(old.packed)/bytesPerEdit, mostEdits) {
-		if leadsOn(c.Kind) && !c.Delete {
+		if t.follows(c.Kind) && !c.Delete {
 			t.name(c.Kind.Subject, c.SubjectID)
 		}
 		t.setLong(n, &longList{old.packed, append(old.edits, e)}) // Readers of the old one stop short of the new edit.

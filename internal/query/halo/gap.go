@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// It costs less to read a halo again than an import that has over edgesPerList for each of its lists, and freeEdges more.
-	// So no import costs a node more than its halo does.
+	// It costs less to read a halo again than an import, or a stretch of the log, that has over edgesPerList for each of its
+	// lists, and freeEdges more. So no gap costs a node more than its halo does.
 	edgesPerList, freeEdges = 2, 1 << 10
 	// sliceEdges is the most that is done at once under the lock that the log needs.
 	sliceEdges = 256
 )
 
-var errLargerThanHalo = errors.New("the import is larger than the halo")
+var errLargerThanHalo = errors.New("it is larger than the halo")
 
 // gap is a stretch of the log that has changed lists without saying which. The halo serves the snapshots before it until
 // it has found them out, and marked them as wanted. All other lists stay.
@@ -120,9 +120,14 @@ func (h *Halo) closeGap(ctx context.Context, t *table, g gap) {
 	pause.Wake(h.wakeSurvey)
 }
 
+func (h *Halo) allowedEdges(t *table) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return freeEdges + edgesPerList*t.lists()
+}
+
 func (h *Halo) readImport(ctx context.Context, t *table, g gap) error {
-	var allowed int
-	h.locked(func() { allowed = freeEdges + edgesPerList*t.lists() })
+	allowed := h.allowedEdges(t)
 	visit := func(edges []list.Edge) (err error) {
 		for some := range slices.Chunk(edges, sliceEdges) {
 			h.locked(func() {
@@ -158,7 +163,12 @@ func kindsByType(p *plan.Plan, selects func(*plan.Kind) bool) [][]*plan.Kind {
 
 // replay cannot edit lists, since later records may already have.
 func (h *Halo) replay(ctx context.Context, t *table, g gap) error {
-	err := h.config.Source.Replay(ctx, g.saved, g.before, func(record *list.Resolved) {
+	allowed := h.allowedEdges(t) + saveRevisions
+	err := h.config.Source.Replay(ctx, g.saved, g.before, func(record *list.Resolved) error {
+		const touchedBytesPerEdge = 16
+		if allowed -= len(record.Changes) + len(record.Data)/touchedBytesPerEdge; allowed < 0 {
+			return errLargerThanHalo
+		}
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for i := range record.Changes {
@@ -170,6 +180,7 @@ func (h *Halo) replay(ctx context.Context, t *table, g gap) error {
 		if record.Kind == change.Import {
 			h.applyImport(t, record.Record, g.before.Plan)
 		}
+		return nil
 	})
 	if err != nil && ctx.Err() == nil {
 		h.config.Logger.Info("the log since the saved halo cannot be read, so all its lists will be read again", "cause", err)

@@ -24,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -38,13 +39,15 @@ type Scope struct {
 	Types    []string
 	Slots    ident.SlotSet
 	MaxBytes int
+	// Tangled names the types of which it keeps only what lies below the objects that have been invited.
+	Tangled []string
 }
 
 func (s *Scope) has(t *plan.Type) bool { return slices.Contains(s.Types, t.Name) }
 
 // isRoot reports whether a relationship is one of the node's own that lead into the halo, given that its resource is the node's.
 func (s *Scope) isRoot(kind *plan.Kind) bool {
-	return leadsOn(kind) && s.has(kind.Relation.Type) && s.has(kind.Subject)
+	return leadsOn(kind) && s.has(kind.Relation.Type) && s.has(kind.Subject) && !slices.Contains(s.Tangled, kind.Subject.Name)
 }
 
 // Source is what a halo needs of its node.
@@ -57,7 +60,7 @@ type Source interface {
 	// Read fills in the lists of objects as they are at a snapshot, wherever those are held.
 	Read(ctx context.Context, at *replica.Snapshot, readings []Reading, maxListBytes int)
 	// Replay visits the log's records after a revision and up to a snapshot, which all have that snapshot's plan.
-	Replay(ctx context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved)) error
+	Replay(ctx context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved) error) error
 	// Identify returns what tells the record at a revision from that of any other cluster or history.
 	Identify(ctx context.Context, revision tuple.Revision) (string, error)
 	// Reserve is told how much memory the halo takes, now and then.
@@ -182,6 +185,22 @@ func (h *Halo) AppendList(dst list.List, id ident.ID, at tuple.Revision, maxByte
 	return dst, from, true
 }
 
+// Invite has the halo keep an object of a tangled type, and all that it leads to, for as long as there is room.
+func (h *Halo) Invite(of *plan.Type, id ident.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.table.Load()
+	if t == nil || !slices.Contains(t.tangled, of.Name) {
+		return
+	}
+	if n, ok := t.name(of, id); ok {
+		t.guests.add(int(n))
+		if t.wanting.has(n.index()) {
+			pause.Wake(h.wakeSurvey)
+		}
+	}
+}
+
 // IsInUse reports whether the halo has a scope.
 func (h *Halo) IsInUse() bool { return h.table.Load() != nil }
 
@@ -210,7 +229,7 @@ func (h *Halo) State() State {
 	defer h.mu.Unlock()
 	s := State{Counts: h.counts}
 	if t := h.table.Load(); t != nil {
-		s.Bytes, s.Lists, s.Wanted = int(t.sizeBytes.Load())+h.former.Usage().Bytes, t.lists(), h.countWanted(t)
+		s.Bytes, s.Lists, s.Wanted = int(t.sizeBytes.Load())+t.marks.sizeBytes()+h.former.Usage().Bytes, t.lists(), h.countWanted(t)
 		s.Filled, s.Behind, s.Cut = h.filled, len(h.gaps) > 0, t.cut
 	}
 	return s

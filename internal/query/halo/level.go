@@ -13,16 +13,16 @@ import (
 
 const (
 	// So many batches are on their way at once. Together they take about a part in batchShare of the halo's memory, which
-	// the table leaves them.
+	// the table leaves them and the marks of a sweep.
 	batchesAtOnce, batchShare = 3, 32
 	// readingBytes is about what a reading takes, with its request and its reply.
 	readingBytes          = 160
-	leastBatch, mostBatch = maxEntries, 1 << 16
+	leastBatch, mostBatch = 1 << 13, 1 << 16
 	// One list may take a part in listShare of the halo, within these bounds.
 	listShare                     = 256
 	leastListBytes, mostListBytes = 16 << 10, 4 << 20
-	// A survey ends after so many levels of less than a batch, since the log may never cease to lead to more.
-	smallLevels = 64
+	// A survey ends after so many levels of under fewLists, since the log may never cease to lead to more.
+	smallLevels, fewLists = 64, 512
 )
 
 func (h *Halo) maxListBytes() int {
@@ -53,7 +53,7 @@ func (h *Halo) readLevels(ctx context.Context, t *table) bool {
 		switch asked := l.read(ctx); {
 		case asked == 0:
 			return l.failed.Empty()
-		case asked < leastBatch:
+		case asked < fewLists:
 			small++
 		}
 	}
@@ -123,7 +123,7 @@ func (l *level) appendWanted(readings []Reading, types *[typeCodes]*plan.Type) [
 
 func (l *level) adopt(b batch) {
 	pace := func() {}
-	if len(b.readings) >= leastBatch { // Checks take more rounds until the few that the log leads to have come.
+	if len(b.readings) >= fewLists { // Checks take more rounds until the few that the log leads to have come.
 		pace = l.config.Pacer()
 	}
 	for rest := b.readings; len(rest) > 0; pace() {

@@ -57,7 +57,7 @@ func (t *table) pack(dst packed, l list.List, p *plan.Plan) packed {
 	for len(l) > 0 {
 		run, rest := l.Next()
 		start, kind, numbered := len(dst), p.Tagged(run.Tag()), false
-		if leadsOn(kind) {
+		if t.follows(kind) {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(2*run.Len()+1)), uint64(run.Tag()))
 			numbered = !run.HasPayloads()
 			for i := range run.Len() {

@@ -4,6 +4,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -41,6 +42,39 @@ func (r *Reader) Find(id ident.ID) (Number, bool) {
 func (r *Reader) HasList(id ident.ID) bool {
 	n, b, ok := r.table.find(id)
 	return ok && b.form(n.position()).hasList()
+}
+
+// Overlap is how many objects are worth prefetching together.
+const Overlap = 16
+
+// Prefetch makes Open of up to Overlap objects quicker. Each would wait for memory four times, and here those waits overlap.
+func (r *Reader) Prefetch(numbers []Number) {
+	t := r.table
+	for _, n := range numbers {
+		prefetch.One(&t.buckets[n.index()])
+	}
+	for _, n := range numbers {
+		if h := t.buckets[n.index()].Load(); h != nil {
+			prefetch.One(h)
+		}
+	}
+	var holders [Overlap]bucket
+	for i, n := range numbers {
+		if b, ok := t.holder(n); ok {
+			holders[i] = b
+			prefetch.Two(&b.fingerprints()[n.position()], &b.forms()[n.position()])
+			prefetch.Two(&b.rows()[n.position()*rowBytes], &b.rows()[max(n.position()*rowBytes-1, 0)])
+		}
+	}
+	for i, n := range numbers {
+		if b := &holders[i]; b.count > 0 {
+			cell, _ := r.halo.stamps.cell(b.id(n).Lo)
+			prefetch.One(cell)
+			if l := b.list(n.position()); len(l) > 0 {
+				prefetch.One(&l[0])
+			}
+		}
+	}
 }
 
 // Object is what a number stands for.

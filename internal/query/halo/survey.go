@@ -92,6 +92,12 @@ func (h *Halo) rescope(ctx context.Context) (_ *table, known bool) {
 		h.locked(h.end)
 		h.removeFile()
 	case len(scope.Types) == 0:
+	case t != nil && !slices.Equal(scope.Tangled, t.tangled): // Nearly all that it has is then of no use.
+		h.locked(func() {
+			h.end()
+			h.begin(scope, nil)
+		})
+		h.removeFile()
 	case t == nil:
 		saved := h.readFile(ctx, scope)
 		h.locked(func() { h.begin(scope, saved) })
@@ -105,7 +111,7 @@ func (h *Halo) rescope(ctx context.Context) (_ *table, known bool) {
 func (h *Halo) begin(scope Scope, saved *savedHalo) {
 	h.scope, h.progress = Scope{}, progress{began: time.Now()}
 	var t *table
-	if saved != nil && saved.SchemaRevision == h.head.SchemaRevision {
+	if saved != nil && scope.Tangled == nil && saved.SchemaRevision == h.head.SchemaRevision {
 		t, h.scope.Types, h.rooted, h.loosened = saved.table, saved.Scope, saved.Rooted, saved.Loosened
 		h.counts.Restored += uint64(t.lists())
 		h.stamps.raiseAll(h.head.Revision)
@@ -113,6 +119,10 @@ func (h *Halo) begin(scope Scope, saved *savedHalo) {
 		h.publishGaps()
 	} else {
 		t = newTable(indexBitsFor(h.config.MemoryBytes))
+	}
+	if t.tangled = scope.Tangled; t.tangled != nil {
+		t.guests = newBitset(len(t.buckets) * maxEntries)
+		t.sizeBytes.Add(int64(t.guests.sizeBytes()))
 	}
 	t.layouts.update(h.head.Plan)
 	h.changeScope(t, scope)

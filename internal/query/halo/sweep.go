@@ -31,7 +31,12 @@ func (m *marks) add(n number) {
 	}
 }
 
-func (m *marks) sizeBytes() int64 { return int64(m.reached.sizeBytes() + m.unvisited.sizeBytes()) }
+func (m *marks) sizeBytes() int {
+	if m == nil {
+		return 0
+	}
+	return m.reached.sizeBytes() + m.unvisited.sizeBytes()
+}
 
 // sweep removes from a table what no root leads to any more. The log and the survey go on meanwhile, and whatever
 // they name is marked.
@@ -54,19 +59,23 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 		perLoss = listsPerLossIfCut
 	}
 	hasGainedRoom := t.cut && int(t.sizeBytes.Load()) < t.maxBytes-t.maxBytes/8
-	isDue := h.loosened*perLoss > t.lists() || hasGainedRoom
+	hasTooManyGuests := t.cut && t.guests.next(0) >= 0
+	isDue := h.loosened*perLoss > t.lists() || hasGainedRoom || hasTooManyGuests
 	if !isDue || !h.filled || t.marks != nil || time.Now().Before(h.sweepAfter) {
 		return
 	}
 	numbers := len(t.buckets) * maxEntries
 	t.marks = &marks{newBitset(numbers), newBitset(numbers)}
-	t.sizeBytes.Add(t.marks.sizeBytes())
+	if t.cut { // Those that are still asked about will be invited again.
+		clear(t.guests)
+	}
+	copy(t.marks.reached, t.guests)
+	copy(t.marks.unvisited, t.guests)
 	s, scope, head, loosened := &sweep{Halo: h, table: t, marks: t.marks}, h.scope, h.head, h.loosened
 	background.Go(func() {
 		began := time.Now()
 		err := s.run(ctx, scope, head)
 		h.locked(func() {
-			t.sizeBytes.Add(-t.marks.sizeBytes())
 			t.marks, h.sweepAfter = nil, time.Now().Add(max(sweepPause, (sweepShare-1)*time.Since(began)))
 			if err != nil {
 				return

@@ -74,6 +74,9 @@ type table struct {
 	layouts layouts
 	// wanting has a bit for each bucket that may have a wanted object.
 	wanting bitset
+	// tangled is the scope's, and guests has the numbers of the objects that have been invited.
+	tangled []string
+	guests  bitset
 	// cut is set once an object has been left out for want of room.
 	cut bool
 	// marks is told of every object that is named, while a sweep is under way.
@@ -159,6 +162,11 @@ func (t *table) appendList(dst list.List, id ident.ID, maxBytes int) (list.List,
 		dst = list.Apply(dst[:start], slices.Clone(dst[start:]), slices.Clone(l.edits))
 	}
 	return dst, true
+}
+
+// follows reports whether the table names the objects that a kind leads to.
+func (t *table) follows(kind *plan.Kind) bool {
+	return leadsOn(kind) && (!slices.Contains(t.tangled, kind.Subject.Name) || slices.Contains(t.tangled, kind.Relation.Type.Name))
 }
 
 // codeOf returns zero once the codes have run out. Objects of such a type are not kept.

@@ -144,7 +144,7 @@ func (w *world) Read(_ context.Context, at *replica.Snapshot, readings []Reading
 	}
 }
 
-func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved)) (err error) {
+func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved) error) (err error) {
 	time.Sleep(25 * time.Millisecond)
 	var records []*change.Record
 	w.set(func() {
@@ -153,7 +153,7 @@ func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica
 		}
 	})
 	for _, record := range records {
-		visit(new(list.Resolve(record, through.Plan, &w.cluster, nil)))
+		err = errors.Join(err, visit(new(list.Resolve(record, through.Plan, &w.cluster, nil))))
 	}
 	return err
 }

@@ -106,6 +106,20 @@ func (u Union) HasBeyond() bool {
 	return false
 }
 
+// BodyFor returns the body of a result that has only this union, or nil if the union has not got past the result's own set.
+func (u Union) BodyFor(set Set) []byte {
+	if _, found := list.List(u).Find(tagOf(set.Relation, Beyond)).Search(set.ID); found {
+		return nil
+	}
+	return appendPart(nil, Part{set, list.List(u)})
+}
+
+// IsOpenUnion reports whether the result's own set is a union from which the asker must go on.
+func (r *Result) IsOpenUnion(p *plan.Plan) bool {
+	part, _, ok := r.nextPart(p, r.Body)
+	return ok && part.Relation != nil && Union(part.List).HasBeyond()
+}
+
 // terms makes a Union of sets that come in any order, and may repeat.
 type terms struct {
 	all     []term

@@ -9,8 +9,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// A search tells its budget of each stepVisits.
-const stepVisits = 64
+// A search tells its budget of each stepLinks.
+const stepLinks = 256
 
 // Search goes through the halo for one subject. A result must name all the groups below a group, which may be thousands.
 // A search keeps only those that the subject's list names, so its Union is short, and is equal to the sets that it began
@@ -34,12 +34,15 @@ type Search struct {
 type Searcher struct {
 	Search
 	reader halo.Reader
-	// queue holds the numbered sets that have been reached, and unnumbered the others. Each is in one of the two tables too.
-	queue          []numbered
+	// stack holds the numbered sets that have yet to be visited, and unnumbered the others. The last come first, since
+	// most members are at the bottom of a hierarchy. The two tables hold all that have been reached.
+	stack          []numbered
 	unnumbered     []Set
 	visited        visited
 	seenUnnumbered map[Set]struct{}
 	links, wanted  int
+	// proof is a set that the subject is in with no condition or expiry, once the search has found one.
+	proof Set
 
 	// relation is that of the last visit. Runs and goesOn have one for each of its shape's direct kinds and steps.
 	relation *plan.Relation
@@ -60,11 +63,10 @@ func (s *Searcher) Begin(search Search) (ok bool) {
 	if s.reader, ok = search.Halo.Reader(search.Revision); !ok {
 		return false
 	}
-	s.Search, s.relation, s.links, s.wanted = search, nil, 0, 0
-	if s.seenUnnumbered == nil || len(s.seenUnnumbered) > 64 { // Clearing takes as long as the map has ever been large.
+	s.Search, s.relation, s.links, s.wanted, s.proof = search, nil, 0, 0, Set{}
+	if s.seenUnnumbered == nil {
 		s.seenUnnumbered = map[Set]struct{}{}
 	}
-	clear(s.seenUnnumbered)
 	s.visited.reset()
 	return true
 }
@@ -81,33 +83,43 @@ func (s *Searcher) From(set Set) {
 
 func (s *Searcher) reach(n halo.Number, r *plan.Relation) {
 	if s.visited.add(numbered{n, r.Index}) {
-		s.queue = append(s.queue, numbered{n, r.Index})
+		s.stack = append(s.stack, numbered{n, r.Index})
 	}
 }
 
 // Finish returns the union, which is valid until the next search. It reports false if the search has been in vain.
 func (s *Searcher) Finish() (_ Union, ok bool) {
 	defer s.release()
-	for next, other := 0, 0; next < len(s.queue) || other < len(s.unnumbered); {
-		if next < len(s.queue) {
-			s.visit(s.queue[next])
-			next++
+	for (len(s.stack) > 0 || len(s.unnumbered) > 0) && s.proof.Relation == nil {
+		if last := len(s.unnumbered) - 1; len(s.stack) == 0 {
+			set := s.unnumbered[last]
+			s.unnumbered = s.unnumbered[:last]
+			s.visitByID(set)
 		} else {
-			s.visitByID(s.unnumbered[other])
-			other++
+			s.visitSome()
 		}
-		if (next+other)%stepVisits == 0 && !s.pay() {
+		if s.links >= stepLinks && !s.pay() {
 			return nil, false
 		}
+	}
+	if s.proof.Relation != nil {
+		s.terms.reset()
+		s.terms.add(s.proof, Within)
+		s.wanted = 0
 	}
 	return s.terms.union(), s.pay() && s.reader.IsExact()
 }
 
 // release lets go of all that an idle searcher should not keep alive.
 func (s *Searcher) release() {
-	s.Search, s.reader, s.queue, s.unnumbered = Search{}, halo.Reader{}, s.queue[:0], s.unnumbered[:0]
+	s.Search, s.reader, s.stack, s.unnumbered = Search{}, halo.Reader{}, s.stack[:0], s.unnumbered[:0]
 	clear(s.runs)
-	if s.terms.reset(); cap(s.queue)+cap(s.unnumbered)+cap(s.terms.all)+cap(s.unpacked) > keptCells {
+	if len(s.seenUnnumbered) > 64 { // Clearing takes as long as the map has ever been large.
+		s.seenUnnumbered = nil
+	}
+	clear(s.seenUnnumbered)
+	s.visited.release()
+	if s.terms.reset(); cap(s.stack)+cap(s.unnumbered)+cap(s.terms.all)+cap(s.unpacked) > keptCells {
 		*s = Searcher{wanted: s.wanted}
 	}
 }
@@ -123,7 +135,23 @@ func (s *Searcher) Wanted() int { return s.wanted }
 
 // SizeBytes estimates the memory that the search in progress has filled.
 func (s *Searcher) SizeBytes() int {
-	return 48*len(s.queue) + 128*len(s.unnumbered) + 64*len(s.terms.all)
+	return 48*s.visited.count + 128*len(s.seenUnnumbered) + 64*len(s.terms.all)
+}
+
+func (s *Searcher) visitSome() {
+	var some [halo.Overlap]numbered
+	var numbers [halo.Overlap]halo.Number
+	count := copy(some[:], s.stack[max(0, len(s.stack)-len(some)):])
+	s.stack = s.stack[:len(s.stack)-count]
+	for i := range count {
+		numbers[i] = some[i].Number
+	}
+	if count > 1 {
+		s.reader.Prefetch(numbers[:count])
+	}
+	for _, set := range some[:count] {
+		s.visit(set)
+	}
 }
 
 func (s *Searcher) visit(at numbered) {
@@ -163,7 +191,9 @@ func (s *Searcher) pass(set Set) {
 		}
 	}
 	for i := range s.runs {
-		if _, found := s.runs[i].Search(set.ID); found {
+		if at, found := s.runs[i].Search(set.ID); found && s.runs[i].Payload(at) == (tuple.Payload{}) {
+			s.proof = set
+		} else if found {
 			s.terms.add(set, Within)
 		}
 	}

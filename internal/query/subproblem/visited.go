@@ -11,10 +11,13 @@ type visited struct {
 	count        int
 }
 
-func (v *visited) reset() {
-	if max(cap(v.cells), cap(v.spare)) > keptCells {
+func (v *visited) release() {
+	if v.count = 0; max(cap(v.cells), cap(v.spare)) > keptCells {
 		*v = visited{}
 	}
+}
+
+func (v *visited) reset() {
 	v.cells, v.count = append(v.cells[:0], make([]uint64, firstCells)...), 0
 }
 

@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 var marks = map[v1.CheckDebugTrace_Permissionship]string{
@@ -190,8 +191,16 @@ func rests(step *v1.CheckDebugTrace, explained map[string]*v1.CheckDebugTrace, a
 }
 
 func TestEveryStepOfATraceAgreesWithTheReference(t *testing.T) {
+	compareTraces(t, testcluster.Options{Nodes: 2})
+}
+
+func TestTracesAgreeWithTheReferenceWithoutASkeleton(t *testing.T) {
+	compareTraces(t, testcluster.Options{Nodes: 3, Cells: 1, Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = 1 }})
+}
+
+func compareTraces(t *testing.T, o testcluster.Options) {
 	seen := map[string]int{}
-	simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+	simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		for seed := range uint64(40) {
 			now := tuple.TimeOf(time.Now())
 			random := randomcase.Generate(seed, randomcase.Options{Now: now, FailingConditions: seed%3 == 0, Steps: 1})

@@ -101,6 +101,10 @@ func (c collector) collectLists(out samples) {
 	}
 	out.add(prometheus.CounterValue, "subproblems_solved_total", "Subproblems that the node has solved for its peers.", float64(stats.Solved), nil)
 	out.add(prometheus.CounterValue, "subproblems_stale_total", "Results from peers that a write had overtaken.", float64(stats.Stale), nil)
+	for outcome, n := range map[string]uint64{"answered": stats.Homes.Searched, "declined": stats.Homes.Declined} {
+		out.add(prometheus.CounterValue, "home_searches_total", "Searches that the node was asked for as the home of a hierarchy.",
+			float64(n), prometheus.Labels{"outcome": outcome})
+	}
 	out.gauge("halo_bytes", "Memory that the halo takes.", float64(stats.Halo.Bytes))
 	out.gauge("halo_lists", "Lists in the halo.", float64(stats.Halo.Lists))
 	out.gauge("halo_wanted_lists", "Lists that the halo has yet to read.", float64(stats.Halo.Wanted))

@@ -1,43 +1,18 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // This file has the reads from which a node makes its halo, and brings a saved one up to date.
-
-// AskHolders calls a method of whoever holds some slots, and of the next holders where that fails or is late. Request is
-// given the slots that one call is about, and visit those for which its reply counts.
-func AskHolders[Request, Reply any](
-	ctx context.Context, r *Replica, slots ident.SlotSet, method string, local func(context.Context, Request) (Reply, error),
-	request func(*ident.SlotSet) Request, visit func(Request, Reply, *ident.SlotSet),
-) error {
-	type call struct {
-		request Request
-		reply   Reply
-	}
-	parts, err := gather(ctx, r, 0, slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (c call, err error) {
-		if c.request = request(&slots); m == nil {
-			c.reply, err = local(ctx, c.request)
-		} else {
-			c.reply, err = mesh.Call[Request, Reply](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), method, c.request)
-		}
-		return c, err
-	})
-	for i := range parts {
-		visit(parts[i].value.request, parts[i].value.reply, &parts[i].slots)
-	}
-	return err
-}
 
 // EachOwnEdge is EachEdge for some slots that this node serves. It visits from one goroutine.
 func (r *Replica) EachOwnEdge(ctx context.Context, q EdgeQuery, slots ident.SlotSet, visit func([]list.Edge) error) error {
@@ -49,7 +24,7 @@ func (r *Replica) EachOwnEdge(ctx context.Context, q EdgeQuery, slots ident.Slot
 }
 
 // Replay visits the log's records after a revision, up to a snapshot. They must all have been written under its plan.
-func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Snapshot, visit func(*list.Resolved)) error {
+func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Snapshot, visit func(*list.Resolved) error) error {
 	if after >= through.Revision {
 		return nil
 	}
@@ -58,8 +33,8 @@ func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Sna
 	err := r.log.Follow(ctx, after, func(records []change.Record) error {
 		for i := range records {
 			resolved = list.Resolve(&records[i], through.Plan, r.Cluster(), resolved.Changes)
-			if visit(&resolved); resolved.Revision == through.Revision {
-				return errReached
+			if err := visit(&resolved); err != nil || resolved.Revision == through.Revision {
+				return cmp.Or(err, errReached)
 			}
 		}
 		return nil

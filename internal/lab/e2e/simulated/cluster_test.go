@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/query/check"
 )
 
 var realClock = flag.Bool("real-clock", false, "use the real clock, on which work takes time and timers interrupt it")
@@ -34,5 +35,7 @@ func onEachShape(t *testing.T, shapes map[string]testcluster.Options, test func(
 }
 
 func aloneAndSharded() map[string]testcluster.Options {
-	return map[string]testcluster.Options{"one node": {}, "sharded": {Regions: 3, Nodes: 4}}
+	return map[string]testcluster.Options{
+		"one node": {}, "sharded": {Regions: 3, Nodes: 4}, "no skeleton": withThresholds(check.Thresholds{SkeletonBytes: 1, AlwaysAsk: true}),
+	}
 }

@@ -35,8 +35,8 @@ func TestRestartedNodesBringTheirSavedHalosUpToDate(t *testing.T) {
 		f.setSchema(f.settled().Schema.Text + "\n") // That has every node save its halo.
 		time.Sleep(3 * time.Second)
 		owners := f.cluster.Nodes[1:]
-		f.write(slices.Concat(testcluster.Delete(inEachTree("folder:root%d#viewer@group:staff#member")...),
-			testcluster.Touch(inEachTree("folder:root%d#parent@folder:new%[1]d", "folder:new%d#viewer@user:bob")...)))
+		f.write(slices.Concat(testcluster.Delete("folder:root0#viewer@group:staff#member"),
+			testcluster.Touch("folder:root0#parent@folder:new", "folder:new#viewer@user:bob")))
 		time.Sleep(time.Second)
 		for _, p := range owners {
 			must(p.Node.Replica.Store().Sync())
@@ -51,7 +51,7 @@ func TestRestartedNodesBringTheirSavedHalosUpToDate(t *testing.T) {
 			s := p.Node.Engine.Stats().Halo
 			restored, read = restored+s.Restored, read+s.Read
 		}
-		if read == 0 || read >= restored || read > uint64(2*forestTrees*len(owners)) {
+		if read == 0 || read >= restored || read > uint64(2*len(owners)) {
 			f.Errorf("the owners restored %d lists, and read %d", restored, read)
 		}
 	})

@@ -1,0 +1,128 @@
+package simulated
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Each lattice has levels of groups, each of which holds three of the next level, and one user.
+const lattices, latticeLevels, latticeWidth = 60, 8, 5
+
+func latticeGroup(lattice, level, i int) string {
+	return fmt.Sprintf("team:%d-%d-%d", lattice, level, i%latticeWidth)
+}
+
+// tangled is a mesh beside so many lattices that no node's halo can have them all.
+type tangled struct {
+	*meshed
+	random *rand.Rand
+}
+
+func inTangle(t *testing.T, test func(tangled)) {
+	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 60<<10 }
+	inMesh(t, testcluster.Options{Nodes: 6, Cells: 1, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
+		var rows []string
+		for n := range lattices * latticeLevels * latticeWidth {
+			lattice, level, i := n/(latticeLevels*latticeWidth), n/latticeWidth%latticeLevels, n%latticeWidth
+			rows = append(rows, fmt.Sprintf("%s#member@user:%d-%d-%d", latticeGroup(lattice, level, i), lattice, level, i))
+			for j := 0; j < 3 && level < latticeLevels-1; j++ {
+				rows = append(rows, fmt.Sprintf("%s#member@%s#within", latticeGroup(lattice, level, i), latticeGroup(lattice, level+1, i+j)))
+			}
+		}
+		for some := range slices.Chunk(rows, 1000) {
+			m.write(testcluster.Touch(some...))
+		}
+		for _, p := range m.Nodes {
+			m.Await(p.Name+" to have labels", func() bool { s := p.Node.Engine.Stats().Homes; return s.Tangled != nil && !s.Labelling })
+		}
+		time.Sleep(2 * time.Second)
+		test(tangled{m, rand.New(rand.NewPCG(*firstSeed, 1))})
+	})
+}
+
+// compareLattices checks groups near the top for users near the bottom, and returns the most rounds that one took.
+func (m tangled) compareLattices(at *replica.Snapshot) (rounds int) {
+	var requests []check.Request
+	for lattice := range lattices {
+		user := fmt.Sprintf("%d-%d-%d", lattice+m.random.IntN(4)/3, latticeLevels-1, m.random.IntN(latticeWidth))
+		q := tuple.MustParse(latticeGroup(lattice, m.random.IntN(2), m.random.IntN(latticeWidth)) + "#within@user:" + user)
+		requests = append(requests, check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject})
+	}
+	evaluator := m.history.At(at.Revision, at.Time)
+	for i, got := range must(m.asker.Node.Engine.CheckAll(m.Context(), at, requests)) {
+		q := requests[i]
+		want := must(evaluator.Check(reference.Query{Resource: q.Resource, Permission: q.Permission, Subject: q.Subject}))
+		if got.Err != nil || referenceAnswers[got.Answer] != want.Answer {
+			m.Fatalf("%v at %d is %+v; the reference says %v", q, at.Revision, got, want)
+		}
+		rounds = max(rounds, got.Rounds)
+	}
+	return rounds
+}
+
+func (m tangled) searches() (answered, declined uint64) {
+	for _, p := range m.Nodes {
+		s := p.Node.Engine.Stats().Homes
+		answered, declined = answered+s.Searched, declined+s.Declined
+	}
+	return answered, declined
+}
+
+// cut parts the bottom level of every lattice from the rest, or joins it again.
+func (m tangled) cut(change func(...string) []tuple.Update) *replica.Snapshot {
+	var rows []string
+	for n := range lattices * latticeWidth * 3 {
+		lattice, i, j := n/(3*latticeWidth), n/3, n%3
+		rows = append(rows, fmt.Sprintf("%s#member@%s#within", latticeGroup(lattice, latticeLevels-2, i), latticeGroup(lattice, latticeLevels-1, i+j)))
+	}
+	return m.write(change(rows...))
+}
+
+func TestATangledHierarchyIsSearchedAtItsOneHome(t *testing.T) {
+	inTangle(t, func(m tangled) {
+		before := m.edit()
+		for _, change := range []func(...string) []tuple.Update{testcluster.Touch, testcluster.Delete, testcluster.Touch} {
+			after := m.cut(change)
+			if rounds := m.compareLattices(after); rounds > 2 {
+				m.Errorf("a check took %d rounds", rounds)
+			}
+			m.compareLattices(before)
+			before = after
+		}
+		for range 4 { // The mesh has cycles, conditions and expiry.
+			m.compare(m.redraw())
+		}
+		lists := 0
+		for _, p := range m.Nodes {
+			lists += p.Node.Engine.Stats().Halo.Lists
+		}
+		if answered, _ := m.searches(); answered < lattices || lists > lattices*latticeLevels*latticeWidth*5/4 {
+			m.Errorf("homes answered %d searches, and all halos have %d lists", answered, lists)
+		}
+	})
+}
+
+func TestACheckGoesOnWithoutAHomeThatLags(t *testing.T) {
+	inTangle(t, func(m tangled) {
+		m.compareLattices(m.edit())
+		for _, p := range m.Nodes[2:] {
+			m.Network.Cut(m.Voters[0].Name, p.Name)
+		}
+		if m.compareLattices(m.cut(testcluster.Delete)) <= 2 {
+			m.Error("no check had to read lists")
+		}
+		if _, declined := m.searches(); declined == 0 {
+			m.Error("no home declined")
+		}
+	})
+}

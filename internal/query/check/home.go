@@ -1,0 +1,59 @@
+package check
+
+import (
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/home"
+	"quillhouse.example/pemba/internal/query/subproblem"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+// homeSearch is a task's request of the home that an owner has referred it to.
+type homeSearch struct {
+	task *task
+	set  subproblem.Set
+	home ident.Slot
+	held list.List
+}
+
+// refer notes where a set is to be searched, if the next pass still wants it.
+func (t *task) refer(set subproblem.Set, to ident.Slot) {
+	if t.afford(nil) {
+		if t.referrals == nil {
+			t.referrals = map[subproblem.Set]ident.Slot{}
+		}
+		t.referrals[set] = to
+	}
+}
+
+// heldList returns the subject's list, if a home can search with that.
+func (t *task) heldList() (list.List, bool) {
+	q := &t.query
+	if q.SubjectRelation != nil || !q.SubjectType.Holds {
+		return nil, q.SubjectRelation == nil
+	}
+	name := list.Name{Side: list.Subject, Type: q.SubjectType, ID: q.Subject}
+	held, ok := t.fetched.Get(name.Key())
+	if !ok {
+		r, found := t.view.Find(&name, new(store.Scratch))
+		held, ok = r.List, found
+	}
+	return held, ok && len(held) <= home.MaxHeldBytes && !held.HasOverflowed()
+}
+
+// run has the task go on by lists if the home does not answer.
+func (s homeSearch) run() {
+	t, e := s.task, s.task.engine
+	result, ok := e.homes.Search(e.ctx, s.home, s.set, t.view.Snapshot, s.held)
+	isLast := t.arrived(1, func() {
+		if ok {
+			t.addResult(&result)
+		} else {
+			t.fansOut = true
+		}
+	})
+	if isLast {
+		e.runAll([]fetch.Waiter{t})
+	}
+}

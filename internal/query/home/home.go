@@ -1,0 +1,216 @@
+// Package home gives each tangled hierarchy one node that keeps it whole.
+//
+// Where groups share subgroups many levels deep, a node's own groups lead to nearly all others, so no halo of them fits.
+// The owners of such groups then agree on one label for each connected hierarchy (label.go). The label names a slot, whose
+// owner is the hierarchy's home. A group's owner has the home take the group into its halo (introduce.go), and refers checks
+// there. The home searches its halo for their subjects (search.go).
+//
+// Labels are only advice. Any node can search any group exactly, so a wrong label costs memory, and never an answer.
+package home
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/subproblem"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+const (
+	// A type is tangled if its objects have more than tangledLinks to each other for every two. A forest has fewer than two.
+	tangledLinks = 3
+	// A halo that does not fit is looked at for tangled types every weighPause.
+	weighPause = 10 * time.Second
+	// Rounds of labelling are leastRest apart while labels change, and then ever more seldom, up to mostRest.
+	leastRest, mostRest = 50 * time.Millisecond, 30 * time.Second
+	// Labels have settled after quietRounds in a row, each of which has changed fewer than one in quietShare.
+	// From then on labelling takes at most a part in settledShare of the time.
+	quietRounds, quietShare, settledShare = 5, 1000, 20
+)
+
+// Config names the parts of a node that homes need.
+type Config struct {
+	Replica  *replica.Replica
+	Endpoint *mesh.Endpoint
+	Halo     *halo.Halo
+	Solver   *subproblem.Solver
+	Skeleton *skeleton.Keeper
+	// MemoryBytes is the node's memory for all lists.
+	MemoryBytes int
+	// Always has the node look for tangled types even if its halo fits. It is for tests.
+	Always bool
+	Logger *slog.Logger
+}
+
+// Homes knows the homes of a node's own objects, and makes the node a home for others'.
+type Homes struct {
+	config Config
+	wake   chan struct{}
+	// searchers holds those that are idle, and waiting counts the searches that have been begun and not answered.
+	searchers          chan *subproblem.Searcher
+	waiting            atomic.Int32
+	searched, declined atomic.Uint64
+
+	mu sync.RWMutex // Guards the rest.
+	// tangled names the types that have homes, in order. It is replaced, and never changed.
+	tangled []string
+	labels  map[ident.ID]label
+	// changes counts the labels that have been set since the last round, and quiet the rounds since one had many.
+	changes, quiet int
+	stage          stage
+}
+
+// stage is how far the labels of the tangled types have come.
+type stage uint8
+
+const (
+	spreading stage = iota
+	settled
+	// Once the node's objects have been introduced to their homes, checks are referred there.
+	introduced
+)
+
+func (h *Homes) stageNow() stage {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.stage
+}
+
+// New starts to answer other nodes.
+func New(config Config) *Homes {
+	h := &Homes{config: config, wake: make(chan struct{}, 1), searchers: make(chan *subproblem.Searcher, runtime.GOMAXPROCS(0))}
+	for range cap(h.searchers) {
+		h.searchers <- new(subproblem.Searcher)
+	}
+	mesh.Handle(config.Endpoint, labelMethod, h.serveLabels)
+	mesh.Handle(config.Endpoint, introduceMethod, h.serveIntroductions)
+	mesh.Handle(config.Endpoint, searchMethod, h.serveSearch)
+	return h
+}
+
+// State is how homes are doing on one node.
+type State struct {
+	// Tangled names the types that have homes. Labelling is set until their labels have first settled.
+	Tangled   []string
+	Labelling bool
+	Bytes     int
+	// Searched and Declined count the searches that the node has been asked for as a home.
+	Searched, Declined uint64
+}
+
+// State returns the present state.
+func (h *Homes) State() State {
+	const inMapBytes = 32
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return State{h.tangled, h.tangled != nil && h.stage < introduced, len(h.labels) * inMapBytes, h.searched.Load(), h.declined.Load()}
+}
+
+// Of returns the slot whose owner is the home of one of the node's own objects, if it has one.
+func (h *Homes) Of(id ident.ID) (ident.Slot, bool) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	l, ok := h.labels[id]
+	return l.home(), ok && h.stage == introduced
+}
+
+// Run finds the tangled types and keeps their labels, until the context ends.
+func (h *Homes) Run(ctx context.Context) {
+	var weighed time.Time
+	for rest := time.Second; ; {
+		select {
+		case <-time.After(rest):
+		case <-h.wake:
+		case <-ctx.Done():
+			return
+		}
+		var found []string
+		if (h.config.Always || h.config.Halo.State().Cut) && time.Since(weighed) >= weighPause {
+			found, weighed = h.findTangled(ctx), time.Now()
+		}
+		rest = time.Second
+		if tangled := h.addTangled(found); tangled != nil {
+			began := time.Now()
+			rest = h.endRound(h.round(ctx, tangled, h.stageNow() >= settled), time.Since(began))
+		}
+	}
+}
+
+// findTangled returns some of the halo's types, from samples of the node's own relationships.
+func (h *Homes) findTangled(ctx context.Context) (tangled []string) {
+	head := h.config.Replica.Head()
+	shapes, view := h.config.Solver.Shapes(head), h.config.Skeleton.View(head)
+	for _, name := range h.config.Halo.Types() {
+		kinds := linksAmong(head.Plan, []string{name})
+		isSearched := func(k *plan.Kind) bool {
+			return k.Userset != nil && shapes != nil && shapes.IsSearched(k.Userset, &view)
+		}
+		if !slices.ContainsFunc(kinds, isSearched) {
+			continue
+		}
+		count, err := h.config.Replica.SampleEdges(ctx, replica.EdgeQuery{Revision: head.Revision, Kinds: kinds})
+		if err == nil && 2*count.Edges > tangledLinks*count.Objects {
+			tangled = append(tangled, name)
+		}
+	}
+	return tangled
+}
+
+// linksAmong returns the kinds that lead from some types to the same.
+func linksAmong(p *plan.Plan, types []string) []*plan.Kind {
+	return slices.DeleteFunc(slices.Clone(p.Kinds), func(k *plan.Kind) bool {
+		return !k.Walked || k.Wildcard || !slices.Contains(types, k.Relation.Type.Name) || !slices.Contains(types, k.Subject.Name)
+	})
+}
+
+// addTangled takes more types, drops those that the halo no longer has, and returns them all.
+func (h *Homes) addTangled(more []string) []string {
+	inHalo := h.config.Halo.Types()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var next []string
+	for _, name := range inHalo {
+		if slices.Contains(h.tangled, name) || slices.Contains(more, name) {
+			next = append(next, name)
+		}
+	}
+	if !slices.Equal(next, h.tangled) {
+		h.config.Logger.Info("hierarchies that are too tangled for a halo will each be kept by one node", "types", next)
+		h.tangled, h.labels, h.quiet, h.stage = next, map[ident.ID]label{}, 0, spreading
+		pause.Wake(h.wake)
+	}
+	return next
+}
+
+// endRound returns how long to rest.
+func (h *Homes) endRound(err error, took time.Duration) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.quiet++; err != nil || h.changes*quietShare > len(h.labels) {
+		h.quiet = 0
+	}
+	h.changes = 0
+	rest := min(leastRest<<min(h.quiet, 16), mostRest)
+	switch {
+	case err != nil:
+	case h.stage >= settled:
+		h.stage = introduced
+	case h.quiet >= quietRounds:
+		h.stage = settled
+		return leastRest
+	default:
+		return rest
+	}
+	return max(rest, time.Second, (settledShare-1)*took)
+}

@@ -1,0 +1,142 @@
+package home
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/query/subproblem"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// searchMethod belongs to format.Level4.
+const searchMethod = "homes.search"
+
+// MaxHeldBytes bounds the subject's list that a search may carry.
+const MaxHeldBytes = 64 << 10
+
+const (
+	// A home waits up to fillTime for its halo to have a hierarchy, since the asker would take far longer without it.
+	fillTime, searchTimeout = 1500 * time.Millisecond, 2500 * time.Millisecond
+	// It waits up to lagTime for the log.
+	lagTime = 500 * time.Millisecond
+	// It declines a search of over mostLinks, and any while mostWaiting are unanswered.
+	mostLinks, mostWaiting = 1 << 22, 1 << 11
+	// A search gives way to other checks after quickLinks, which take about a millisecond.
+	quickLinks = 1 << 16
+)
+
+var errMalformed = errors.New("a peer sent a malformed request to a home")
+
+// searchRequest asks what a set comes to for one subject, at exactly one snapshot.
+type searchRequest struct {
+	_                        struct{} `cbor:",toarray"`
+	Revision, SchemaRevision tuple.Revision
+	Fingerprint              uint64
+	Relation                 uint32
+	Hi, Lo                   uint64
+	Held                     list.List
+}
+
+// searchReply is the body of a result, or is empty if the home declines.
+type searchReply []byte
+
+// Search asks a home about a set, for the subject that has a list. The result holds for that subject and snapshot alone.
+// It reports false if no home has given one.
+func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List) (subproblem.Result, bool) {
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	result := subproblem.Result{Set: set, From: at.Revision, Through: at.Revision}
+	replica.Errand[ident.Slot, searchRequest, searchReply]{
+		Method: searchMethod, Local: h.serveSearch, Slot: func(slot *ident.Slot) ident.Slot { return *slot },
+		Request: func([]*ident.Slot) searchRequest {
+			return searchRequest{
+				Revision: at.Revision, SchemaRevision: at.SchemaRevision, Fingerprint: at.Plan.Fingerprint,
+				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held,
+			}
+		},
+		Take: func(_ []*ident.Slot, reply searchReply) { result.Body = reply },
+	}.Run(ctx, h.config.Replica, []ident.Slot{home})
+	return result, result.WellFormed(at.Plan)
+}
+
+func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchReply, err error) {
+	defer h.waiting.Add(-1)
+	if h.waiting.Add(1) <= mostWaiting {
+		reply, err = h.answer(ctx, &q)
+	}
+	if reply == nil {
+		h.declined.Add(1)
+	} else {
+		h.searched.Add(1)
+	}
+	return reply, err
+}
+
+// answer waits for the request's revision, since the asker could not tell whether the log has changed any of so many lists.
+func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, error) {
+	lagging, cancel := context.WithTimeout(ctx, lagTime)
+	head, err := h.config.Replica.Await(lagging, q.Revision)
+	cancel()
+	if err != nil {
+		return nil, err
+	}
+	shapes, view := h.config.Solver.Shapes(head), h.config.Skeleton.View(head)
+	if head.SchemaRevision != q.SchemaRevision || head.Plan.Fingerprint != q.Fingerprint || shapes == nil {
+		return nil, nil
+	}
+	if int(q.Relation) >= len(head.Plan.Relations) || !q.Held.WellFormed() || q.Held.HasOverflowed() {
+		return nil, errMalformed
+	}
+	set := subproblem.Set{ID: ident.ID{Hi: q.Hi, Lo: q.Lo}, Relation: head.Plan.Relations[q.Relation]}
+	h.config.Halo.Invite(set.Relation.Type, set.ID)
+	for began := time.Now(); ; {
+		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor()}
+		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Shapes: shapes, Skeleton: &view, Held: q.Held, Budget: budget}
+		reply, wanted := h.search(ctx, search, set)
+		waited := time.Since(began)
+		if wanted == 0 || waited > fillTime || h.config.Halo.State().Cut || !pause.For(ctx, 5*time.Millisecond+waited/2) {
+			return reply, nil
+		}
+	}
+}
+
+// search also returns how many of the sets at which it stopped the halo is about to have.
+func (h *Homes) search(ctx context.Context, search subproblem.Search, set subproblem.Set) (_ searchReply, wanted int) {
+	select {
+	case s := <-h.searchers:
+		defer func() { h.searchers <- s }()
+		if !s.Begin(search) {
+			return nil, 0
+		}
+		s.From(set)
+		if union, ok := s.Finish(); ok {
+			return union.BodyFor(set), s.Wanted()
+		}
+	case <-ctx.Done():
+	}
+	return nil, 0
+}
+
+type searchBudget struct {
+	ctx      context.Context
+	governor *pace.Governor
+	links    int
+	step     func()
+}
+
+func (b *searchBudget) Allows(links int) bool {
+	if b.links += links; b.links <= quickLinks {
+		return true
+	}
+	if b.step == nil {
+		b.step = pace.Pacer(b.governor.Context(b.ctx, pace.Owner{Class: pace.LongChecks}))
+	}
+	b.step()
+	return b.links <= mostLinks && b.ctx.Err() == nil
+}
