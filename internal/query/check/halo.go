@@ -19,7 +19,8 @@ const (
 	// Results may take a part in resultShare of the memory. Each lasts only until a write touches it, so more would be wasted.
 	resultShare     = 64
 	mostResultBytes = 64 << 20
-	// The halo gets what the skeleton and the node's own inner lists leave of the store's lists, but at least a part in leastHaloShare.
+	// The halo gets what the skeleton leaves of the store's lists, but at least a part in leastHaloShare. A list that it
+	// pushes out costs a read of the node's own disk, and one that it lacks costs a round.
 	leastHaloShare = 8
 )
 
@@ -74,7 +75,7 @@ func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 	store, homes := e.Replica.Store(), e.homes.State()
 	scope, spareBytes := halo.Scope{Tangled: homes.Tangled, Slots: slots}, store.ListBytes()-state.Bytes-homes.Bytes
 	for _, t := range shapes.Lacking(&view) {
-		scope.Types, spareBytes = append(scope.Types, t.Name), spareBytes-store.Layers().CensusOf(t.Name).Bytes
+		scope.Types = append(scope.Types, t.Name)
 	}
 	slices.Sort(scope.Types)
 	scope.MaxBytes = cmp.Or(e.Thresholds.HaloBytes, max(spareBytes, store.ListBytes()/leastHaloShare))

@@ -48,13 +48,6 @@ type bucket struct {
 	count, capacity int
 }
 
-// entry is an object, unless its form is zero.
-type entry struct {
-	id   ident.ID
-	form form
-	list packed
-}
-
 func (h *header) open() bucket {
 	if h == nil {
 		return bucket{}
@@ -134,6 +127,13 @@ func (b *bucket) put(position int, id ident.ID, f form, end int) {
 	le.PutUint64(row[8:], id.Lo&^math.MaxUint16|uint64(end))
 }
 
+// shiftEnds moves the ends of the lists from one position up to another.
+func (b *bucket) shiftEnds(first, end, by int) {
+	for rows := b.rows()[first*rowBytes : end*rowBytes]; len(rows) > 0 && by != 0; rows = rows[rowBytes:] {
+		le.PutUint16(rows[8:], le.Uint16(rows[8:])+uint16(by))
+	}
+}
+
 // add appends an object that has no list. The bucket must have the capacity.
 func (b *bucket) add(id ident.ID, f form) {
 	b.count++
@@ -152,24 +152,4 @@ func (b *bucket) grown() bucket {
 		copy(into[i], column)
 	}
 	return larger
-}
-
-// bucketOf returns a bucket with entries whose lists fit in it.
-func bucketOf(entries []entry) bucket {
-	for len(entries) > 0 && entries[len(entries)-1].form == 0 {
-		entries = entries[:len(entries)-1]
-	}
-	b, end := newBucket(len(entries), len(entries), listBytesOf(entries)), 0
-	for i := range entries {
-		end += copy(b.lists()[end:], entries[i].list)
-		b.put(i, entries[i].id, entries[i].form, end)
-	}
-	return b
-}
-
-func listBytesOf(entries []entry) (sum int) {
-	for i := range entries {
-		sum += len(entries[i].list)
-	}
-	return sum
 }

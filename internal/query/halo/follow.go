@@ -105,10 +105,12 @@ func (h *Halo) edit(t *table, n number, c *list.Change, since, revision tuple.Re
 	}
 	h.edited = list.Apply(h.edited[:0], h.unpacked, []list.Edit{e})
 	if len(h.edited) > h.maxListBytes() {
-		t.unsetAll([]number{n}, dormant)
+		t.unsetSome(n.index(), dormant, func(other number, _ form) bool { return other == n })
 	} else {
 		h.packed = t.pack(h.packed[:0], h.edited, h.head.Plan)
-		t.rewrite(n.index(), func(entries []entry) { t.set(entries, n, h.packed) })
+		r := t.rewrite(n.index())
+		r.set(n, h.packed)
+		r.commit()
 	}
 	if isLong {
 		h.unpacked, h.edited, h.packed = nil, nil, nil

@@ -217,7 +217,9 @@ func FuzzDecode(f *testing.F) {
 	small.maxBytes = math.MaxInt
 	n, _ := small.name(p.Types[0], ident.ID{Hi: 1})
 	l := small.pack(nil, list.List(nil).AppendPlainHeader(p.Kinds[0].Tag, 1).AppendID(ident.ID{Hi: 2}), p)
-	small.rewrite(n.index(), func(entries []entry) { small.set(entries, n, l) })
+	r := small.rewrite(n.index())
+	r.set(n, l)
+	r.commit()
 	buckets, saved := make([]*header, len(small.buckets)), new(bytes.Buffer)
 	buckets[0] = small.buckets[0].Load()
 	if err := encode(context.Background(), saved, description{Buckets: len(buckets), Types: small.types, Layouts: layouts{}}, buckets, func() {}); err != nil {

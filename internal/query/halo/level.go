@@ -2,6 +2,8 @@ package halo
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,8 @@ const (
 	// readingBytes is about what a reading takes, with its request and its reply.
 	readingBytes          = 160
 	leastBatch, mostBatch = 1 << 13, 1 << 16
+	// sliceLists is the most that are adopted at once under the lock that the log needs.
+	sliceLists = 64
 	// One list may take a part in listShare of the halo, within these bounds.
 	listShare                     = 256
 	leastListBytes, mostListBytes = 16 << 10, 4 << 20
@@ -46,18 +50,21 @@ type batch struct {
 	maxListBytes int
 }
 
-// readLevels reads in breadth, so that the farthest lists are left out if room is short. It reports whether every owner has answered.
-func (h *Halo) readLevels(ctx context.Context, t *table) bool {
-	l := &level{Halo: h, table: t}
+// readLevels reads in breadth, so that the farthest lists are left out if room is short. It reports whether every owner
+// has answered. After a tick it stops early, since the scope may have changed.
+func (h *Halo) readLevels(ctx context.Context, t *table) (answered, stoppedEarly bool) {
+	l, began := &level{Halo: h, table: t}, time.Now()
 	for small := 0; small < smallLevels && ctx.Err() == nil; {
 		switch asked := l.read(ctx); {
 		case asked == 0:
-			return l.failed.Empty()
+			return l.failed.Empty(), false
 		case asked < fewLists:
 			small++
+		case time.Since(began) > tick && l.failed.Empty():
+			return true, true
 		}
 	}
-	return l.failed.Empty()
+	return l.failed.Empty(), false
 }
 
 func (l *level) read(ctx context.Context) (asked int) {
@@ -126,15 +133,38 @@ func (l *level) adopt(b batch) {
 	if len(b.readings) >= fewLists { // Checks take more rounds until the few that the log leads to have come.
 		pace = l.config.Pacer()
 	}
-	for rest := b.readings; len(rest) > 0; pace() {
-		index, count := l.table.indexOf(rest[0].ID.Lo), 1
-		for count < len(rest) && l.table.indexOf(rest[count].ID.Lo) == index {
-			count++
+	var named []ident.ID
+	for some := range slices.Chunk(b.readings, sliceLists) {
+		named = named[:0]
+		for i := range some {
+			named = appendIDs(append(named, some[i].ID), some[i].List)
 		}
-		l.locked(func() { l.adoptInto(index, rest[:count], b.at) })
-		rest = rest[count:]
+		l.table.prefetch(named)
+		l.locked(func() {
+			for len(some) > 0 {
+				index, count := l.table.indexOf(some[0].ID.Lo), 1
+				for count < len(some) && l.table.indexOf(some[count].ID.Lo) == index {
+					count++
+				}
+				l.adoptInto(index, some[:count], b.at)
+				some = some[count:]
+			}
+		})
+		pace()
 	}
 	l.config.Source.Reserve(l.State().Bytes)
+}
+
+// appendIDs appends the first few of each of a list's runs.
+func appendIDs(ids []ident.ID, l list.List) []ident.ID {
+	for len(l) > 0 {
+		var run list.Run
+		run, l = l.Next()
+		for i := range min(run.Len(), Overlap) {
+			ids = append(ids, run.ID(i))
+		}
+	}
+	return ids
 }
 
 // adoptInto gives one bucket its lists. One that the log may have changed on its way stays wanted.
@@ -167,18 +197,15 @@ func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
 			l.counts.Read++
 		}
 	}
-	if len(adoptions) == 0 {
-		return
-	}
-	t.rewrite(index, func(entries []entry) {
-		for _, a := range adoptions {
-			if a.kept {
-				t.set(entries, a.number, lists[a.start:a.end])
-			} else {
-				t.unset(entries, a.number, dormant)
-			}
+	r := t.rewrite(index)
+	for _, a := range adoptions {
+		if a.kept {
+			r.set(a.number, lists[a.start:a.end])
+		} else {
+			r.unset(a.number, dormant)
 		}
-	})
+	}
+	r.commit()
 	if cap(lists) <= maxListBytes {
 		l.packed = lists
 	}

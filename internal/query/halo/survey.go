@@ -153,10 +153,14 @@ func (h *Halo) changeScope(t *table, scope Scope) {
 func (h *Halo) survey(ctx context.Context, t *table) bool {
 	var isLoading bool
 	h.locked(func() { isLoading = t.lists() == 0 && time.Since(h.lastImport) < loadPause })
-	ok := !isLoading
+	ok, stoppedEarly := !isLoading, false
 	if ok {
 		err := h.readRoots(ctx, t)
-		ok = h.readLevels(ctx, t) && err == nil
+		ok, stoppedEarly = h.readLevels(ctx, t)
+		ok = ok && err == nil
+	}
+	if stoppedEarly {
+		pause.Wake(h.wakeSurvey)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -166,7 +170,7 @@ func (h *Halo) survey(ctx context.Context, t *table) bool {
 	case h.failingSince.IsZero():
 		h.failingSince = time.Now()
 	}
-	isComplete := ok && len(h.gaps) == 0 && h.rooted == h.scope.Slots
+	isComplete := ok && !stoppedEarly && len(h.gaps) == 0 && h.rooted == h.scope.Slots
 	switch {
 	case h.filled:
 	case isComplete && t.cut:

@@ -58,7 +58,7 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 	if t.cut {
 		perLoss = listsPerLossIfCut
 	}
-	hasGainedRoom := t.cut && int(t.sizeBytes.Load()) < t.maxBytes-t.maxBytes/8
+	hasGainedRoom := t.cut && t.usedBytes() < t.maxBytes-t.maxBytes/8
 	hasTooManyGuests := t.cut && t.guests.next(0) >= 0
 	isDue := h.loosened*perLoss > t.lists() || hasGainedRoom || hasTooManyGuests
 	if !isDue || !h.filled || t.marks != nil || time.Now().Before(h.sweepAfter) {
@@ -150,20 +150,15 @@ func (s *sweep) markNumbers(index int) {
 
 // free also wants the dormant objects that are marked, since those may have been forgotten by mistake, or have become shorter.
 func (s *sweep) free(index int) {
-	t := s.table
-	t.unsetSome(index, wanted, func(n number, f form) bool { return f.state() == dormant && s.isReached(n) })
-	b, hasDormant := t.bucket(index), false
-	for position := range b.count {
-		hasDormant = hasDormant || b.form(position).state() == dormant
-	}
-	if !hasDormant {
-		return
-	}
-	t.rewrite(index, func(entries []entry) {
-		for i := range entries {
-			if entries[i].form.state() == dormant {
-				t.reform(&entries[i], 0)
-			}
+	r := s.table.rewrite(index)
+	for position := range r.old.count {
+		switch n := numberOf(index, position); {
+		case r.old.form(position).state() != dormant:
+		case s.isReached(n):
+			r.unset(n, wanted)
+		default:
+			r.put(n, 0, nil)
 		}
-	})
+	}
+	r.commit()
 }

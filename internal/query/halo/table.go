@@ -9,8 +9,8 @@ import (
 	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -81,7 +81,7 @@ type table struct {
 	cut bool
 	// marks is told of every object that is named, while a sweep is under way.
 	marks   *marks
-	entries []entry
+	patches []patch
 }
 
 // longList is immutable. Edits gather beside the list, so that each costs the same however long that is.
@@ -111,7 +111,10 @@ func (t *table) indexOf(lo uint64) int { return int(lo>>8) & (len(t.buckets) - 1
 const _ = uint(list.ShortKeyBits - 8 - mostIndexBits)
 
 func (t *table) bucket(index int) bucket { return t.buckets[index].Load().open() }
-func (t *table) isFull() bool            { return int(t.sizeBytes.Load()) >= t.maxBytes }
+func (t *table) isFull() bool            { return t.usedBytes() >= t.maxBytes }
+
+// usedBytes leaves out the free positions, which new objects take before any bucket grows.
+func (t *table) usedBytes() int { return int(t.sizeBytes.Load()) - t.counts[0]*entryBytes }
 
 // holder returns the bucket that has a number, or false if the number has been freed since it was read.
 func (t *table) holder(n number) (bucket, bool) {
@@ -193,17 +196,18 @@ func (t *table) name(of *plan.Type, id ident.ID) (number, bool) {
 
 func (t *table) enter(b bucket, id ident.ID, f form) (number, bool) {
 	index, position := t.indexOf(id.Lo), -1
-	if b.count > 0 {
+	if b.count > 0 && t.counts[0] > 0 {
 		position = bytes.IndexByte(b.forms(), 0)
 	}
 	switch {
 	case f == 0 || t.isFull():
 		return 0, false
 	case position >= 0:
-		t.rewrite(index, func(entries []entry) {
-			entries[position].id = id
-			t.reform(&entries[position], f)
-		})
+		r := t.rewrite(index)
+		r.put(numberOf(index, position), f, nil)
+		b = r.result()
+		b.put(position, id, f, b.end(position))
+		t.publish(index, b)
 	case b.count == maxEntries:
 		return 0, false
 	default:
@@ -223,53 +227,6 @@ func (t *table) publish(index int, b bucket) {
 	t.sizeBytes.Add(int64(b.header().sizeBytes() - old.sizeBytes()))
 }
 
-// rewrite replaces a bucket with what edit makes of its entries. Edit must not name objects.
-func (t *table) rewrite(index int, edit func([]entry)) {
-	b, entries := t.bucket(index), t.entries[:0]
-	for position := range b.count {
-		entries = append(entries, entry{b.id(numberOf(index, position)), b.form(position), b.list(position)})
-	}
-	edit(entries)
-	if invariants.Enabled {
-		invariants.Assert(t.bucket(index).count == b.count, "an object was added to a bucket of the halo while that was being rewritten")
-		invariants.Assert(listBytesOf(entries) <= maxListBytes, "a bucket of the halo has %d bytes of lists", listBytesOf(entries))
-	}
-	t.publish(index, bucketOf(entries))
-	clear(entries)
-	t.entries = entries
-}
-
-func (t *table) reform(e *entry, f form) {
-	t.counts[e.form]--
-	t.counts[f]++
-	e.form = f
-}
-
-// unset takes an entry's list, if it has one.
-func (t *table) unset(entries []entry, n number, to state) {
-	e := &entries[n.position()]
-	if e.form.state() == long {
-		old, _ := t.long.LoadAndDelete(n)
-		t.sizeBytes.Add(-int64(old.(*longList).sizeBytes()))
-	}
-	e.list = nil
-	t.reform(e, e.form.in(to))
-}
-
-// set gives an entry a list, which must last until the end of the rewrite.
-func (t *table) set(entries []entry, n number, l packed) {
-	e := &entries[n.position()]
-	t.unset(entries, n, short)
-	// However many lists of up to fairBytes follow, they fit in what the others leave.
-	const fairBytes = maxListBytes / 2 / maxEntries
-	if len(l) <= fairBytes || (len(l) <= shortBytes && listBytesOf(entries)+len(l) <= maxListBytes/2) {
-		e.list = l
-		return
-	}
-	t.reform(e, e.form.in(long))
-	t.setLong(n, &longList{packed: slices.Clone(l)})
-}
-
 func (t *table) setLong(n number, l *longList) {
 	grownBytes := l.sizeBytes()
 	if old, had := t.long.Swap(n, l); had {
@@ -280,40 +237,42 @@ func (t *table) setLong(n number, l *longList) {
 
 // unsetSome takes the lists of some of a bucket's objects.
 func (t *table) unsetSome(index int, to state, selects func(number, form) bool) {
-	b, chosen := t.bucket(index), []number(nil)
-	for position := range b.count {
-		if n, f := numberOf(index, position), b.form(position); f != 0 && f.state() != to && selects(n, f) {
-			chosen = append(chosen, n)
+	r := t.rewrite(index)
+	for position := range r.old.count {
+		if n, f := numberOf(index, position), r.old.form(position); f != 0 && f.state() != to && selects(n, f) {
+			r.unset(n, to)
 		}
 	}
-	t.unsetAll(chosen, to)
-}
-
-// unsetAll takes the lists of objects that are all in one bucket.
-func (t *table) unsetAll(numbers []number, to state) {
-	if len(numbers) == 0 {
-		return
-	}
-	if to == wanted {
-		t.wanting.add(numbers[0].index())
-	}
-	t.rewrite(numbers[0].index(), func(entries []entry) {
-		for _, n := range numbers {
-			t.unset(entries, n, to)
-		}
-	})
+	r.commit()
 }
 
 // doubt has the lists with a short key read again.
 func (t *table) doubt(key list.ShortKey) {
-	index := t.indexOf(key)
-	b, chosen := t.bucket(index), []number(nil)
-	for position := b.next(key, 0); position >= 0; position = b.next(key, position+1) {
-		if n := numberOf(index, position); b.form(position).hasList() && list.Shorten(b.id(n)) == key {
-			chosen = append(chosen, n)
+	r := t.rewrite(t.indexOf(key))
+	for position := r.old.next(key, 0); position >= 0; position = r.old.next(key, position+1) {
+		if n := numberOf(r.index, position); r.old.form(position).hasList() && list.Shorten(r.old.id(n)) == key {
+			r.unset(n, wanted)
 		}
 	}
-	t.unsetAll(chosen, wanted)
+	r.commit()
+}
+
+// prefetch makes it quicker to find some objects, if that follows soon. Any goroutine may call it.
+func (t *table) prefetch(ids []ident.ID) {
+	for _, id := range ids {
+		prefetch.One(&t.buckets[t.indexOf(id.Lo)])
+	}
+	for _, id := range ids {
+		if h := t.buckets[t.indexOf(id.Lo)].Load(); h != nil {
+			prefetch.One(h)
+		}
+	}
+	for _, id := range ids {
+		if b := t.bucket(t.indexOf(id.Lo)); b.count > 0 {
+			prefetch.Slice(b.fingerprints(), maxEntries)
+			prefetch.Two(&b.forms()[b.count-1], &b.rows()[b.count*rowBytes-1])
+		}
+	}
 }
 
 // lists counts the objects that have one.

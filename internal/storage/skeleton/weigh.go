@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -13,8 +14,16 @@ import (
 // A link takes linkBytes in each direction, and a nested object nestedBytes more than another, for its label and its way up.
 const linkBytes, nestedBytes = 4, 12
 
+const (
+	// A halo takes about haloFactor times what the node's own objects would in a skeleton.
+	haloFactor = 6
+	// A skeleton beside a halo leaves a part in ownListsShare to the node's own lists, but may always take a part in smallShare.
+	ownListsShare, smallShare = 4, 32
+)
+
 // Counter tells how many relationships a cell has without reading them, as a replica.Replica does.
 type Counter interface {
+	Routes() *replica.Routes
 	BoundEdges(*plan.Type) (replica.EdgeCount, bool)
 	SampleEdges(context.Context, replica.EdgeQuery) (replica.EdgeCount, error)
 }
@@ -58,19 +67,40 @@ func (f *follower) unfitTypes(ctx context.Context, revision tuple.Revision) (unf
 	if counter == nil || surelyFit(types, counter, spareBytes) {
 		return nil, nil
 	}
-	for _, t := range types {
+	neededBytes := make([]int, len(types))
+	for i, t := range types {
 		count, err := counter.SampleEdges(ctx, replica.EdgeQuery{Revision: revision, Kinds: t.kinds})
-		switch neededBytes := t.leastBytes(count); {
-		case err != nil:
-			return unfit, err
-		case neededBytes <= spareBytes:
-			spareBytes -= neededBytes
-		default:
-			unfit = append(unfit, t.of().Name)
-			f.keeper.config.Logger.Info("a type would not fit in the skeleton, so checks will ask its owners", "type", t.of().Name, "least_bytes", neededBytes)
+		if err != nil {
+			return nil, err
 		}
+		neededBytes[i] = t.leastBytes(count)
+	}
+	for _, i := range leaveOut(neededBytes, spareBytes, counter.Routes().Served().Len()) {
+		unfit = append(unfit, types[i].of().Name)
+		f.keeper.config.Logger.Info("a type would not fit in the skeleton, so checks will ask its owners", "type", types[i].of().Name, "least_bytes", neededBytes[i])
 	}
 	return unfit, nil
+}
+
+// leaveOut returns the indexes of the types that a node with so many slots had better do without. Once any has to be, the
+// node needs a halo. A type that barely fits would leave that no room, so in a wide cell it goes to the halo too.
+func leaveOut(neededBytes []int, spareBytes, slots int) (indexes []int) {
+	allBytes, haloBytes := 0, func(int) int { return 0 }
+	for _, needed := range neededBytes {
+		allBytes += needed
+	}
+	if isWide := slots > 0 && 2*haloFactor*slots <= ident.Slots; isWide && allBytes > spareBytes {
+		haloBytes = func(needed int) int { return needed * haloFactor * slots / ident.Slots }
+		spareBytes = max(spareBytes-spareBytes/ownListsShare-haloBytes(allBytes), spareBytes/smallShare)
+	}
+	for i, needed := range neededBytes {
+		if moreBytes := needed - haloBytes(needed); moreBytes <= spareBytes {
+			spareBytes -= moreBytes
+		} else {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
 }
 
 func surelyFit(types []weighed, counter Counter, spareBytes int) bool {

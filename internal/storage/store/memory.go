@@ -230,8 +230,8 @@ type Census struct {
 
 // TypeCensus is what the layers hold of one type of resource. It counts twice what an import has overwritten.
 type TypeCensus struct {
-	// Objects is about how many have any relationship. Of those, Lists have a list, with so many Entries and Bytes in all.
-	Objects, Lists, Entries, Bytes int
+	// Objects is about how many have any relationship. Of those, Lists have a list, with so many Entries in all.
+	Objects, Lists, Entries int
 }
 
 // CensusOf counts the objects of a type, by its name.
@@ -239,7 +239,7 @@ func (v *Layers) CensusOf(typeName string) (c TypeCensus) {
 	of := v.plan.Type(typeName)
 	for i := 0; of != nil && i < len(v.all); i++ {
 		if t := v.all[i].tables[list.RefOf(list.Resource, of, ident.ID{}).Table]; t.Table != nil {
-			c = TypeCensus{c.Objects + t.Anchors(), c.Lists + t.Lists, c.Entries + t.Entries, c.Bytes + t.ResidentBytes()}
+			c = TypeCensus{c.Objects + t.Anchors(), c.Lists + t.Lists, c.Entries + t.Entries}
 		}
 	}
 	return c
