@@ -19,14 +19,21 @@ const rememberedSlots = 1 << 20
 type hints struct {
 	seed    maphash.Seed
 	entries []atomic.Uint32
+	// hot is used instead by a router that has the routing key.
+	hot hotResources
 }
 
-func newHints() *hints { return &hints{maphash.MakeSeed(), make([]atomic.Uint32, rememberedSlots)} }
+func newHints() *hints {
+	return &hints{seed: maphash.MakeSeed(), entries: make([]atomic.Uint32, rememberedSlots)}
+}
 
 // locate finds a check's slots, by the hash key if that is known, and otherwise by a hint.
 func locate(check *tuple.Key, r *routes, h *hints) target {
 	if r.hasher != nil && r.sharded {
 		resource, subject := r.hasher.Of(check.Resource), r.hasher.Of(check.Subject.Object)
+		if h.hot.note(resource, subject, max(len(r.usual)/max(len(r.cells), 1), 1)) {
+			resource = subject // Every node soon has a copy of what a hot resource needs, so the subject's owner will do.
+		}
 		// Every router picks the same cell for a subject, so a node that keeps copies of subjects needs only its cell's share.
 		return target{hash: subject.Lo, slot: resource.Slot(), located: true, subjectSlot: subject.Slot(), subjectLocated: true}
 	}
