@@ -104,13 +104,11 @@ func (s *sweep) run(ctx context.Context, scope Scope, head *replica.Snapshot) er
 	if err != nil {
 		return err
 	}
-	for _, step := range []func(int){s.forgetUnreached, s.markNumbers, s.free} {
-		if err := s.eachBucket(ctx, t, s.pace, step); err != nil {
-			return err
-		}
-		t.epoch.Add(1)
+	if err := errors.Join(s.eachBucket(ctx, t, s.pace, s.forgetUnreached), s.eachBucket(ctx, t, s.pace, s.markNumbers)); err != nil {
+		return err
 	}
-	return nil
+	t.epoch.Add(1)
+	return s.eachBucket(ctx, t, s.pace, s.free)
 }
 
 // visitSome goes on from some unvisited objects, from a number on and round again. It returns where to go on, or -1 at the end.

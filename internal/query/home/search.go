@@ -98,29 +98,30 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 	for began := time.Now(); ; {
 		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor()}
 		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Shapes: shapes, Skeleton: &view, Held: q.Held, Budget: budget}
-		reply, wanted := h.search(ctx, search, set)
+		reply, mayImprove := h.search(ctx, search, set)
 		waited := time.Since(began)
-		if wanted == 0 || waited > fillTime || h.config.Halo.State().Cut || !pause.For(ctx, 5*time.Millisecond+waited/2) {
+		isWorthWaiting := mayImprove && budget.links <= mostLinks && waited < fillTime && h.config.Halo.IsInUse() && !h.config.Halo.State().Cut
+		if !isWorthWaiting || !pause.For(ctx, 5*time.Millisecond+waited/2) {
 			return reply, nil
 		}
 	}
 }
 
-// search also returns how many of the sets at which it stopped the halo is about to have.
-func (h *Homes) search(ctx context.Context, search subproblem.Search, set subproblem.Set) (_ searchReply, wanted int) {
+// search also reports whether a later one may do better, because the halo is reading lists or an import, or was being swept.
+func (h *Homes) search(ctx context.Context, search subproblem.Search, set subproblem.Set) (_ searchReply, mayImprove bool) {
 	select {
 	case s := <-h.searchers:
 		defer func() { h.searchers <- s }()
 		if !s.Begin(search) {
-			return nil, 0
+			return nil, true
 		}
 		s.From(set)
 		if union, ok := s.Finish(); ok {
-			return union.BodyFor(set), s.Wanted()
+			return union.BodyFor(set), s.Wanted() > 0
 		}
 	case <-ctx.Done():
 	}
-	return nil, 0
+	return nil, true
 }
 
 type searchBudget struct {

@@ -29,8 +29,8 @@ type tangled struct {
 }
 
 func inTangle(t *testing.T, test func(tangled)) {
-	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 60<<10 }
-	inMesh(t, testcluster.Options{Nodes: 6, Cells: 1, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
+	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
+	inMesh(t, testcluster.Options{Nodes: 8, Cells: 1, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
 		var rows []string
 		for n := range lattices * latticeLevels * latticeWidth {
 			lattice, level, i := n/(latticeLevels*latticeWidth), n/latticeWidth%latticeLevels, n%latticeWidth
@@ -46,6 +46,11 @@ func inTangle(t *testing.T, test func(tangled)) {
 			m.Await(p.Name+" to have labels", func() bool { s := p.Node.Engine.Stats().Homes; return s.Tangled != nil && !s.Labelling })
 		}
 		time.Sleep(2 * time.Second)
+		for _, p := range m.Nodes {
+			if s := p.Node.Engine.Stats().Halo; s.Cut {
+				m.Fatalf("%s is home to more than fits: %+v", p.Name, s)
+			}
+		}
 		test(tangled{m, rand.New(rand.NewPCG(*firstSeed, 1))})
 	})
 }
@@ -93,6 +98,7 @@ func TestATangledHierarchyIsSearchedAtItsOneHome(t *testing.T) {
 		before := m.edit()
 		for _, change := range []func(...string) []tuple.Update{testcluster.Touch, testcluster.Delete, testcluster.Touch} {
 			after := m.cut(change)
+			time.Sleep(10 * time.Millisecond) // A result from an owner that lacks the write would cost more rounds.
 			if rounds := m.compareLattices(after); rounds > 2 {
 				m.Errorf("a check took %d rounds", rounds)
 			}
