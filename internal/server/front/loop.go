@@ -181,7 +181,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.ticker.update(l.polledAt, l.calls)
 	l.polledAt = now
 	if delay == untilReady || !now.Before(l.tickAt) {
-		l.tickAt = now.Add(l.ticker.length())
+		l.tickAt = now.Add(tick)
 	}
 	l.usage.update(now)
 	if slept {

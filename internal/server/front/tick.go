@@ -6,9 +6,7 @@ import (
 )
 
 const (
-	// A tick is as long as it takes for tickCalls to arrive, between shortestTick and tick. More would save little for their wait.
-	tick, shortestTick = time.Millisecond, 500 * time.Microsecond
-	tickCalls          = 100
+	tick = time.Millisecond
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
 	// The rate is measured without ticks for at least sampleTime. Ticks are then on trial for trialTime, and last for trustTime.
@@ -34,14 +32,6 @@ type ticker struct {
 	// After a trial that failed, the next waits for backoff, until retryAt. One that passes may have been lucky, so it only shortens backoff.
 	backoff time.Duration
 	retryAt time.Time
-}
-
-// length returns the time between ticks.
-func (t *ticker) length() time.Duration {
-	if t.freeRate*tick.Seconds() <= tickCalls {
-		return tick
-	}
-	return max(time.Duration(tickCalls/t.freeRate*float64(time.Second)), shortestTick)
 }
 
 // update takes the number of inline calls that had arrived by a time.
