@@ -277,9 +277,12 @@ func TestAConnectionThatEndsFirstAnswersWhatOtherWorkersHold(t *testing.T) {
 	simulateEachDriver(t, func(t *testing.T, d driver) {
 		p := d.servePeers(t, flushingSlowly())()
 		p.open(1, echoMethod)
-		p.say(1, "1s", true)
+		p.say(1, "0.1s", true)
+		p.await("grpc-status: 0") // The loop now knows that this connection needs several workers.
+		p.open(3, echoMethod)
+		p.say(3, "1s", true)
 		p.expect(tick)
-		p.open(2, echoMethod) // A client's streams are odd.
+		p.open(4, echoMethod) // A client's streams are odd.
 		p.await("grpc-status: 0")
 	})
 }

@@ -69,7 +69,10 @@ func (w *worker) read(c *conn, e events, overdue bool) (left events, calls int) 
 	if len(data) == readBytes || endsAfterMore {
 		left = e
 	}
-	w.add(portion{conn: c, owned: len(c.socket.peeked) > 0, sizeBytes: len(data)}, time.Since(began)+batchCost.of(len(data))+writeTime)
+	work := time.Since(began) + batchCost.of(len(data)) + writeTime
+	// Two workers on one connection take its lock in turn for every call, which pays only if one cannot keep up.
+	shared := (work >= tick || c.gathers) && len(c.socket.peeked) == 0
+	w.add(portion{conn: c, owned: !shared, sizeBytes: len(data)}, work)
 	c.expectedWork = max(c.work, c.expectedWork*3/4)
 	return left, c.inlined
 }
