@@ -121,23 +121,23 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 }
 
 // serveInline adds a message to a worker's batch without waiting for anything, or leaves it to read, which also makes every refusal.
-func (c *checkStream) serveInline(encoded string, batch front.Batch) (taken bool) {
+func (c *checkStream) serveInline(encoded string, batch front.Batch) (checks int, taken bool) {
 	message, ok := checkstream.Unwrap(encoded)
 	if !ok || c.ctx.Err() != nil || c.isFull() {
-		return false
+		return 0, false
 	}
 	b, err := c.readBatch(message)
 	if err != nil {
-		return false
+		return 0, false
 	}
 	if len(b.queries) > maxInlineQueries || c.grant.Spare(len(b.queries)*openCheckBytes) != nil {
 		b.release()
-		return false
+		return 0, false
 	}
 	c.replies.beginBatch(len(b.queries))
 	shared := batch.(*portBatch)
 	shared.messages = append(shared.messages, b)
-	return true
+	return len(b.queries), true
 }
 
 func (c *checkStream) isFull() bool {

@@ -92,7 +92,7 @@ func (c *conn) shed(o *opening, m *method) bool {
 	c.lastStream, c.lastReset = o.stream, o.stream // Its data is then ignored.
 	c.headers(o.stream, o.echo(floodRefusal), true)
 	c.refusals.calls++
-	c.inlined++
+	c.inlined.add(arrivals{messages: 1, calls: 1})
 	return true
 }
 

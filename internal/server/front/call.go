@@ -303,7 +303,7 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 		data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
 	if whole {
 		call.stage = inlined
-		c.inlined++
+		c.inlined.add(arrivals{messages: 1, calls: 1})
 		c.mu.Unlock()
 		if call.method.inline(call, string(data[prefixBytes:])) {
 			return

@@ -64,7 +64,7 @@ type conn struct {
 	batch         Batch
 	readAt        time.Time
 	lastReadBytes int
-	inlined       int
+	inlined       arrivals
 	overdue       bool
 	// gathers is set once a stream's message has been served inline. Such a client keeps a tick of its own.
 	gathers bool
@@ -192,7 +192,7 @@ func (c *conn) beginSlice(isDismissed bool) (mayRead bool, batchCost cost) {
 
 // beginRead prepares for the frames of one read.
 func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
-	c.batch, c.readAt, c.inlined, c.overdue = batch, now, 0, overdue
+	c.batch, c.readAt, c.inlined, c.overdue = batch, now, arrivals{}, overdue
 	c.lastReadBytes = sizeBytes
 	if ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current()); ping {
 		c.mu.Lock()
@@ -204,7 +204,7 @@ func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool
 // endRead takes the error that a read ended with, if any.
 func (c *conn) endRead(err error) {
 	c.reportRefusals()
-	c.limit.inlined += c.inlined
+	c.limit.inlined += c.inlined.messages
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.readErr = cmp.Or(c.readErr, err)

@@ -20,10 +20,12 @@ func InlineStream(ctx context.Context) *Stream {
 	return nil
 }
 
-// Offer has each whole message go first to a function, if it arrives while the handler waits in RecvMsg. The
-// function runs as an inline handler does, and returns false to leave the message to RecvMsg. Messages stay in
-// order. It may still be running when the end of the stream's context has made RecvMsg return.
-func (s *Stream) Offer(handle func(message string, batch Batch) bool) {
+// MessageHandler runs as an InlineHandler does, and returns how many calls' work the message held. It returns false to leave it to RecvMsg.
+type MessageHandler func(message string, batch Batch) (calls int, handled bool)
+
+// Offer has each whole message go first to a function, if it arrives while the handler waits in RecvMsg. Messages stay in
+// order. The function, or its batch, may still be running when the end of the stream's context has made RecvMsg return.
+func (s *Stream) Offer(handle MessageHandler) {
 	c := s.stream.call.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -75,13 +77,13 @@ func (s *stream) offerMessages(data []byte) []byte {
 			break
 		}
 		c.mu.Unlock()
-		handled := handle(string(data[prefixBytes:end]), c.batch)
+		calls, handled := handle(string(data[prefixBytes:end]), c.batch)
 		c.mu.Lock()
 		if !handled {
 			break
 		}
 		c.gathers = true
-		c.inlined++
+		c.inlined.add(arrivals{messages: 1, calls: calls})
 		s.taken(end)
 		data = data[end:]
 	}

@@ -53,8 +53,8 @@ type loop struct {
 	usage  usage
 	// polledAt is when the poller was last looked at, and tickAt when it is next due to be. A look in between does not put that off.
 	polledAt, tickAt time.Time
-	// calls counts all the inline calls that have been read.
-	calls int
+	// arrived counts all that has been read.
+	arrived arrivals
 	// watched is set while a worker is in the poller, and interrupted once that one has been told to return.
 	watched, interrupted bool
 	parked               sync.Cond
@@ -71,9 +71,9 @@ type loopState struct {
 	events events
 	// claimed is set while the connection is in the queue, or a worker has it.
 	claimed bool
-	// readyAt and callsBefore are the loop's polledAt and calls when it joined the queue.
-	readyAt     time.Time
-	callsBefore int
+	// readyAt and messagesBefore are the loop's polledAt and count of messages when it joined the queue.
+	readyAt        time.Time
+	messagesBefore int
 	// owner is the client in whose queue it waits, before next.
 	owner string
 	next  *conn
@@ -102,7 +102,7 @@ func (l *loop) enqueue(c *conn, e events) {
 	state := &c.loopState
 	state.events |= e
 	if state.events != 0 && !state.claimed {
-		state.claimed, state.readyAt, state.callsBefore = true, l.polledAt, l.calls
+		state.claimed, state.readyAt, state.messagesBefore = true, l.polledAt, l.arrived.messages
 		l.ready.push(c)
 	}
 }
@@ -178,7 +178,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	}
 	l.mu.Lock()
 	l.watched, l.interrupted = false, false
-	l.ticker.update(l.polledAt, l.calls)
+	l.ticker.update(l.polledAt, l.arrived)
 	l.polledAt = now
 	if delay == untilReady || !now.Before(l.tickAt) {
 		l.tickAt = now.Add(tick)
@@ -280,12 +280,12 @@ func (l *loop) read(w *worker, c *conn) {
 	}
 	e := state.events
 	state.events = 0
-	overdue := l.calls-state.callsBefore > overdueCalls && time.Since(state.readyAt) > overdueDelay
+	overdue := l.arrived.messages-state.messagesBefore > overdueCalls && time.Since(state.readyAt) > overdueDelay
 	l.mu.Unlock()
-	left, calls := w.read(c, e, overdue)
+	left, arrived := w.read(c, e, overdue)
 	l.mu.Lock()
 	state.events |= left
-	l.calls += calls
+	l.arrived.add(arrived)
 	l.ready.charge(c)
 }
 

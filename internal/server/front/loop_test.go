@@ -27,18 +27,19 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
-// shareTicked plays ten seconds of traffic, which says how many calls arrive in a millisecond with ticks or without.
-func shareTicked(arrivals func(ticking bool) int) float64 {
+// shareTicked plays ten seconds of traffic, which says how many messages arrive in a millisecond with ticks or without.
+func shareTicked(traffic func(ticking bool) int, callsEach int) float64 {
 	const steps = 10_000
 	var t ticker
-	ticked, calls, now := 0, 0, time.Unix(1, 0)
+	ticked, total, now := 0, arrivals{}, time.Unix(1, 0)
 	for range steps {
 		if t.on {
 			ticked++
 		}
-		calls += arrivals(t.on)
+		messages := traffic(t.on)
+		total.add(arrivals{messages, messages * callsEach})
 		now = now.Add(tick)
-		t.update(now, calls)
+		t.update(now, total)
 	}
 	return float64(ticked) / steps
 }
@@ -89,7 +90,20 @@ func TestTicksAreOnlyForCallsThatArriveRegardless(t *testing.T) {
 		"64 callers":                  {waiting(64, 2), 0, 0.01},
 	} {
 		source.Seed(1, 2)
-		if share := shareTicked(c.arrivals); share < c.least || share > c.most {
+		if share := shareTicked(c.arrivals, 1); share < c.least || share > c.most {
+			t.Errorf("%s: ticks for %.3f of the time, want %v to %v", name, share, c.least, c.most)
+		}
+	}
+	for name, c := range map[string]struct {
+		messages    func(bool) int
+		least, most float64
+	}{
+		"500 messages a second":       {poisson(0.5), 0, 0.2},
+		"2,000 messages a second":     {poisson(2), 0.9, 1},
+		"a stream whose callers wait": {waiting(1, 3), 0, 0.02},
+	} {
+		source.Seed(1, 2)
+		if share := shareTicked(c.messages, 50); share < c.least || share > c.most {
 			t.Errorf("%s: ticks for %.3f of the time, want %v to %v", name, share, c.least, c.most)
 		}
 	}
@@ -423,12 +437,12 @@ func TestAnInlineStreamKeepsItsOrder(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message string, _ Batch) bool {
+			inline.Offer(func(message string, _ Batch) (int, bool) {
 				handled := !strings.HasSuffix(message, "7") && inline.TrySend([]byte(message))
 				if handled {
 					inlined.Add(1)
 				}
-				return handled
+				return 1, handled
 			})
 			return chat(nil, stream)
 		}
@@ -461,10 +475,10 @@ func TestAMessageThatSpansFramesIsStillInline(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message string, _ Batch) bool {
+			inline.Offer(func(message string, _ Batch) (int, bool) {
 				var got text
 				must.Do(proto.Unmarshal([]byte(message), &got))
-				return inline.TrySend(must.Get(proto.Marshal(wrapperspb.String(fmt.Sprint("inline ", strings.Count(got.Value, "x"))))))
+				return 1, inline.TrySend(must.Get(proto.Marshal(wrapperspb.String(fmt.Sprint("inline ", strings.Count(got.Value, "x"))))))
 			})
 			return chat(nil, stream)
 		}

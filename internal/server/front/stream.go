@@ -45,7 +45,7 @@ type stream struct {
 	reading bool
 	// betweenMessages is set while it has taken nothing of the message that it asked for, and offer by InlineStream.
 	betweenMessages bool
-	offer           func(message string, batch Batch) bool
+	offer           MessageHandler
 	// finished is set once the handler has returned, though another of its goroutines may still be sending.
 	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.

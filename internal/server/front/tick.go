@@ -9,6 +9,8 @@ const (
 	tick = time.Millisecond
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
+	// Below minMessageRate, ticks would wake the loop more often than messages do.
+	minMessageRate = 1000
 	// The rate is measured without ticks for at least sampleTime. Ticks are then on trial for trialTime, and last for trustTime.
 	sampleTime = 20 * time.Millisecond
 	trialTime  = 100 * time.Millisecond
@@ -17,6 +19,14 @@ const (
 	trialLoss, clearLoss = 0.03, 0.2
 )
 
+// arrivals counts what has been served inline. A request is one message and one call, and a stream's message may hold many calls.
+type arrivals struct{ messages, calls int }
+
+func (a *arrivals) add(more arrivals) {
+	a.messages += more.messages
+	a.calls += more.calls
+}
+
 // ticker decides whether the loop waits for ticks.
 //
 // Calls that arrive whatever happens lose half a tick each, and cost a fraction of the CPU. But callers
@@ -24,25 +34,26 @@ const (
 // tried, and given up as soon as it lowers the rate of calls.
 type ticker struct {
 	on, onTrial bool
-	// The present state began at since, after callsBefore calls.
-	since       time.Time
-	callsBefore int
-	// freeRate is the calls a second before the ticks began.
-	freeRate float64
+	// The present state began at since, after so many arrivals.
+	since  time.Time
+	before arrivals
+	// freeRate is the calls a second before the ticks began, when a message held callsEach.
+	freeRate, callsEach float64
 	// After a trial that failed, the next waits for backoff, until retryAt. One that passes may have been lucky, so it only shortens backoff.
 	backoff time.Duration
 	retryAt time.Time
 }
 
-// update takes the number of inline calls that had arrived by a time.
-func (t *ticker) update(now time.Time, total int) {
-	elapsed, calls := now.Sub(t.since), float64(total-t.callsBefore)
+// update takes all that had arrived by a time.
+func (t *ticker) update(now time.Time, total arrivals) {
+	elapsed, calls := now.Sub(t.since), float64(total.calls-t.before.calls)
 	expected := t.freeRate * elapsed.Seconds()
-	clearlySlowed := calls < (1-clearLoss)*expected-3*math.Sqrt(expected) // Three deviations of random arrivals.
+	clearlySlowed := calls < (1-clearLoss)*expected-3*math.Sqrt(expected*t.callsEach) // Three deviations of random arrivals.
 	switch {
 	case !t.on && elapsed >= sampleTime:
-		t.freeRate = calls / elapsed.Seconds()
-		t.on = t.freeRate >= minTickRate && !now.Before(t.retryAt)
+		messages := float64(total.messages - t.before.messages)
+		t.freeRate, t.callsEach = calls/elapsed.Seconds(), calls/max(messages, 1)
+		t.on = t.freeRate >= minTickRate && messages/elapsed.Seconds() >= minMessageRate && !now.Before(t.retryAt)
 		t.onTrial = t.on
 	case t.onTrial && (clearlySlowed || elapsed >= trialTime):
 		t.onTrial = false
@@ -56,5 +67,5 @@ func (t *ticker) update(now time.Time, total int) {
 	default:
 		return
 	}
-	t.callsBefore, t.since = total, now
+	t.before, t.since = total, now
 }

@@ -50,13 +50,13 @@ func (w *worker) rested(now time.Time) { w.restedAt, w.yieldedAt = now, now }
 
 func (w *worker) full() bool { return w.work >= sliceTime }
 
-// read adds a connection to the slice. It returns the events that one read did not settle, and how many inline calls it brought.
-func (w *worker) read(c *conn, e events, overdue bool) (left events, calls int) {
+// read adds a connection to the slice. It returns the events that one read did not settle, and what it brought for inline handlers.
+func (w *worker) read(c *conn, e events, overdue bool) (left events, _ arrivals) {
 	began := time.Now()
 	mayRead, batchCost := c.beginSlice(e&dismissed != 0)
 	if !mayRead || e == writable {
 		w.add(portion{conn: c}, writeTime)
-		return 0, 0
+		return 0, arrivals{}
 	}
 	data, fed, err := c.socket.take(w.raw, w.ticking && c.lastReadBytes < peekBytes && began.Sub(c.readAt) < 4*tick)
 	c.beginRead(w.batch, began, len(data), overdue)
