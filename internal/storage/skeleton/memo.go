@@ -1,10 +1,6 @@
 package skeleton
 
-import (
-	"weak"
-
-	"quillhouse.example/pemba/internal/model/tuple"
-)
+import "quillhouse.example/pemba/internal/model/tuple"
 
 // A memo has room for memoSlots vertices, of up to maxShort links each.
 const memoSlots = 128
@@ -15,8 +11,8 @@ const memoSlots = 128
 // Under one slabTable, the words at a position never change. So an entry stands for the same links at every revision
 // that has all its edits. The zero value is empty.
 type memo struct {
-	// words is the table that the slots are for. It is weak, so that an idle evaluator keeps no slab alive.
-	words weak.Pointer[slabTable]
+	// table is the serial of the table that the slots are for. A pointer would keep its slabs alive, and a weak one waits for the collector.
+	table uint64
 	slots [memoSlots]memoSlot
 }
 
@@ -51,10 +47,10 @@ func (m *memo) read(s *scratch, words *slabTable, at entry, revision tuple.Revis
 
 // use empties the memo, unless it is for a table already.
 func (m *memo) use(words *slabTable) {
-	if m.words.Value() == words {
+	if m.table == words.serial {
 		return
 	}
-	m.words = weak.Make(words)
+	m.table = words.serial
 	for i := range m.slots {
 		m.slots[i].at = 0
 	}

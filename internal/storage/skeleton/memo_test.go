@@ -11,14 +11,14 @@ import (
 // randomChains returns a table, and every entry that its few vertices have had. Two tables have the same entries for other links.
 func randomChains(random *rand.Rand, revisions int) (words *slabTable, entries []entry) {
 	const editWords = editHeader + linkHeader
-	words = &slabTable{make([]uint32, revisions*editWords)}
+	words = newSlabTable([][]uint32{make([]uint32, revisions*editWords)})
 	heads := []entry{1 << 48, (1 + memoSlots) << 48, 2 << 48} // The first two share a slot.
 	for i := range revisions {
 		head, e := &heads[i%len(heads)], edit{Link: Link{Edge: Edge(random.IntN(8))}, remove: random.IntN(3) == 0}
 		if random.IntN(12) == 0 {
 			e.Expires = 1
 		}
-		appendEdit((*words)[0][i*editWords:][:0], words, *head, &e, tuple.Revision(i+random.IntN(6)))
+		appendEdit(words.slabs[0][i*editWords:][:0], words, *head, &e, tuple.Revision(i+random.IntN(6)))
 		*head = *head&hashMask | editedFlag | entry(i*editWords)
 		entries = append(entries, *head)
 	}

@@ -2,6 +2,7 @@ package skeleton
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/platform/hugepage"
 )
@@ -24,10 +25,18 @@ const _ = uint(wordBytes<<offsetBits - hugepage.BlockBytes)
 
 // slabTable holds the words of all records and edits. Words are only ever appended, and a table never changes: it is
 // replaced when a slab comes or goes. The collector frees a slab once the last reader has left it.
-type slabTable [][]uint32
+type slabTable struct {
+	slabs [][]uint32
+	// serial is not zero, and no other table in the process has it.
+	serial uint64
+}
+
+var tablesMade atomic.Uint64
+
+func newSlabTable(slabs [][]uint32) *slabTable { return &slabTable{slabs, tablesMade.Add(1)} }
 
 func (t *slabTable) from(position uint64) []uint32 {
-	return (*t)[position>>offsetBits][position%(1<<offsetBits):]
+	return t.slabs[position>>offsetBits][position%(1<<offsetBits):]
 }
 
 // pile is the slabs of one use. Edits have their own, which are all of no use within seconds.
@@ -94,13 +103,13 @@ func (g *graph) addSlab(p *pile, size int) *slab {
 }
 
 func (g *graph) publishSlabs() {
-	table := make(slabTable, len(g.slabs))
+	table := make([][]uint32, len(g.slabs))
 	for i, s := range g.slabs {
 		if s != nil {
 			table[i] = s.words
 		}
 	}
-	g.table.Store(&table)
+	g.table.Store(newSlabTable(table))
 }
 
 // free notes that no vertex leads to some words any more.
