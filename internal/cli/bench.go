@@ -290,7 +290,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,
 		Measuring: func(begun bool) { signalProfiles(f.profiled, begun) },
 	}
-	c.LeanWrites = c.Client != driver.Standard && !slices.ContainsFunc(f.target.Nodes, func(n *target.Node) bool { return n.TLS })
+	c.LeanWrites = c.Client != driver.Standard && !slices.ContainsFunc(f.target.Nodes, func(n *target.Node) bool { return n.TLS != nil })
 	if c.Connections == 0 {
 		c.Connections = c.UsualConnections(f.target)
 	}

@@ -176,13 +176,16 @@ func (f *benchFlags) open() error {
 		return err
 	}
 	for _, n := range nodes {
-		if n.Options, err = f.security.dialOptions(n.Addr); err != nil {
+		if n.Security, err = f.security.dialOptions(n.Addr); err != nil {
 			return err
 		}
 		if f.failover {
 			n.Options = append(n.Options, driver.Keepalive())
 		}
-		if n.TLS = f.security.usesTLS(n.Addr); n.TLS {
+		if f.security.usesTLS(n.Addr) {
+			if n.TLS, err = f.security.tlsConfig(); err != nil {
+				return err
+			}
 			if f.client == driver.Lean {
 				return errors.New("the lean client does not speak TLS; pass --plaintext, or --client grpc-go")
 			}
@@ -219,7 +222,7 @@ func (f *benchFlags) openProxies() (*target.Target, error) {
 			return nil, fmt.Errorf("say which region the proxy serves, as in --proxy %s=%s", regions[0], p.Addr)
 		}
 		var err error
-		if p.Options, err = (&clientFlags{key: f.target.Key, plaintext: true}).dialOptions(p.Addr); err != nil {
+		if p.Security, err = (&clientFlags{key: f.target.Key, plaintext: true}).dialOptions(p.Addr); err != nil {
 			return nil, err
 		}
 	}

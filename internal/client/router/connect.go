@@ -26,6 +26,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/platform/rawconn"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
@@ -222,6 +223,9 @@ type countingTransport struct {
 }
 
 func (t countingTransport) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		conn = rawconn.Wrap(tcp)
+	}
 	return t.TransportCredentials.ClientHandshake(ctx, authority, countingConn{conn, t.received})
 }
 

@@ -19,6 +19,23 @@ func Wrap(conn *net.TCPConn) net.Conn {
 	return c
 }
 
+// TryWrite writes as much as a socket takes at once. The socket must be one that never blocks.
+func TryWrite(fd uintptr, p []byte) (int, error) {
+	moved, errno := move(unix.SYS_SENDTO, fd, p)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(moved), nil
+}
+
+// move sends or receives once.
+func move(call, fd uintptr, p []byte) (moved uintptr, errno unix.Errno) {
+	for errno = unix.EINTR; errno == unix.EINTR; {
+		moved, _, errno = unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	}
+	return moved, errno
+}
+
 type rawConn struct {
 	net.Conn
 	in, out direction
@@ -40,9 +57,7 @@ type direction struct {
 func (d *direction) init(call uintptr, name string, whenReady func(func(uintptr) bool) error) {
 	d.name, d.whenReady = name, whenReady
 	d.attempt = func(fd uintptr) bool {
-		for d.errno = unix.EINTR; d.errno == unix.EINTR; {
-			d.moved, _, d.errno = unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(d.buffer))), uintptr(len(d.buffer)), unix.MSG_NOSIGNAL, 0, 0)
-		}
+		d.moved, d.errno = move(call, fd, d.buffer)
 		return d.errno != unix.EAGAIN
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"time"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/nap"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/platform/prefetch"
@@ -75,6 +75,8 @@ func (s *sender) send(ctx context.Context) {
 	defer s.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := nap.NewTimer()
+	defer timer.Close()
 	due := s.dueAfter(0)
 	var tend, unblock time.Duration
 	for s.sleepUntil(ctx, 0) {
@@ -108,7 +110,7 @@ func (s *sender) send(ctx context.Context) {
 		if len(s.blocked) > 0 {
 			wake = min(wake, unblock)
 		}
-		Nap(wake - s.now())
+		timer.Sleep(wake - s.now())
 	}
 }
 
@@ -118,14 +120,6 @@ func (s *sender) leastNap() time.Duration {
 		return max(s.Gather, busyNap)
 	}
 	return s.Gather
-}
-
-// Nap sleeps in the kernel, because an idle Go program's timers fire only on whole milliseconds.
-func Nap(d time.Duration) {
-	if d > 0 {
-		timeout := unix.NsecToTimeval(d.Nanoseconds())
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interruption only ends the nap early.
-	}
 }
 
 // shed counts all the calls that are due as failed, if there are too many to catch up with. It returns when the next is due.

@@ -41,7 +41,10 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 	if e.Failover {
 		seed = e.askable(e.target.In(seed.Region))[0]
 	}
-	c, err := client.New(client.Config{Endpoints: []string{seed.Addr}, Key: e.target.Key, RoutingKey: e.target.RoutingKey, DialOptions: e.node.Options})
+	c, err := client.New(client.Config{
+		Endpoints: []string{seed.Addr}, Key: e.target.Key, RoutingKey: e.target.RoutingKey,
+		TLS: seed.TLS, Plaintext: seed.TLS == nil, DialOptions: seed.Options,
+	})
 	if err != nil {
 		return nil, err
 	}

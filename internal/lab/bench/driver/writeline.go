@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/lean"
+	"quillhouse.example/pemba/internal/lab/bench/nap"
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -25,6 +26,7 @@ type writeLines struct {
 	life    context.Context
 	cancel  context.CancelFunc
 	dialing sync.WaitGroup
+	timer   *nap.Timer
 	// flushed is when the last flush began.
 	flushed time.Duration
 }
@@ -44,7 +46,7 @@ type leanWrite struct {
 
 // dialWriteLines connects to those of the writer's nodes that are up, if the run has LeanWrites.
 func (w *writer) dialWriteLines(ctx context.Context) *writeLines {
-	all := &writeLines{writer: w, lines: map[*target.Node]*writeLine{}}
+	all := &writeLines{writer: w, lines: map[*target.Node]*writeLine{}, timer: nap.NewTimer()}
 	all.life, all.cancel = context.WithCancel(ctx)
 	if !w.LeanWrites {
 		return all
@@ -127,7 +129,7 @@ func (w *writeLines) await(ctx context.Context, due time.Duration) bool {
 	}
 	for w.now() < due && ctx.Err() == nil {
 		w.flush()
-		Nap(min(max(due, w.flushed+busyNap), w.flushed+tendEvery) - w.now())
+		w.timer.Sleep(min(max(due, w.flushed+busyNap), w.flushed+tendEvery) - w.now())
 	}
 	return ctx.Err() == nil
 }
@@ -135,7 +137,7 @@ func (w *writeLines) await(ctx context.Context, due time.Duration) bool {
 // drain looks after the lines until every write has ended, or the context does.
 func (w *writeLines) drain(ctx context.Context) {
 	for !w.flush() && ctx.Err() == nil {
-		Nap(tendEvery)
+		w.timer.Sleep(tendEvery)
 	}
 }
 
@@ -161,6 +163,7 @@ func (w *writeLines) flush() (idle bool) {
 
 func (w *writeLines) close() {
 	w.cancel()
+	w.timer.Close()
 	w.dialing.Wait()
 	for _, l := range w.lines {
 		if conn := l.conn.Load(); conn != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/lab/bench/driver"
+	"quillhouse.example/pemba/internal/lab/bench/nap"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -133,7 +134,7 @@ func (r *run) sendGathered(ctx context.Context, lines []*line, perSecond float64
 
 func (r *run) napUntil(due time.Duration) {
 	for wait := due - r.now(); wait > 0; wait = due - r.now() {
-		driver.Nap(wait)
+		nap.InKernel(wait)
 	}
 }
 

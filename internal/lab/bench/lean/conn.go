@@ -20,6 +20,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/platform/rawconn"
 )
 
 const (
@@ -53,7 +55,7 @@ type Config[T any] struct {
 // Conn is one connection. One goroutine at a time may call Start and Flush.
 type Conn[T any] struct {
 	Config[T]
-	socket  *net.TCPConn
+	socket  net.Conn
 	raw     syscall.RawConn
 	write   func(fd uintptr) bool
 	retired atomic.Bool
@@ -92,15 +94,16 @@ func Dial[T any](ctx context.Context, config Config[T]) (*Conn[T], error) {
 	if err != nil {
 		return nil, err
 	}
+	tcp := socket.(*net.TCPConn)
 	c := &Conn[T]{
-		Config: config, socket: socket.(*net.TCPConn), ended: make(chan struct{}),
+		Config: config, socket: rawconn.Wrap(tcp), ended: make(chan struct{}),
 		headers: newHeaderWriter(config.Addr, config.Method, config.Key),
 		calls:   newRing[pending[T]](config.Capacity),
 		maxOpen: math.MaxInt, window: defaultWindow,
 	}
 	c.framer, c.controller = http2.NewFramer(&c.out, nil), http2.NewFramer(&c.control, nil)
 	c.write = c.writeSome
-	if c.raw, err = c.socket.SyscallConn(); err == nil {
+	if c.raw, err = tcp.SyscallConn(); err == nil {
 		var refused error
 		err = c.raw.Control(func(fd uintptr) { refused = limitSilence(fd, config.MaxSilence) })
 		err = errors.Join(err, refused)
@@ -183,7 +186,7 @@ func (c *Conn[T]) Flush() (waiting bool) {
 }
 
 func (c *Conn[T]) writeSome(fd uintptr) bool {
-	n, err := syscall.Write(int(fd), c.out.Bytes())
+	n, err := rawconn.TryWrite(fd, c.out.Bytes())
 	if err == nil {
 		c.out.Next(n)
 	} else if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR) {

@@ -16,7 +16,7 @@ type Metrics map[string]float64
 
 // Metrics reads what a Pemba node says about itself. It is empty for any other server, and for one behind TLS.
 func (t *Target) Metrics(ctx context.Context, n *Node) Metrics {
-	if n.TLS {
+	if n.TLS != nil {
 		return nil
 	}
 	// An http.Transport would log a complaint about every server that speaks only HTTP/2.

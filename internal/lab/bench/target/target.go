@@ -3,6 +3,7 @@ package target
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
@@ -24,16 +25,17 @@ import (
 // Node is one address that serves the API.
 type Node struct {
 	Name, Region, Addr string
-	// Options holds the transport security and the credentials for Addr, and TLS says whether they encrypt.
-	Options []grpc.DialOption
-	TLS     bool
+	// Security holds the transport security and the credentials for Addr, and TLS is nil unless they encrypt.
+	// The Go client makes its own from TLS. Every connection gets Options too.
+	Security, Options []grpc.DialOption
+	TLS               *tls.Config
 
 	conn *grpc.ClientConn
 }
 
 // Dial returns a further connection to the node. Each attempt looks its name up, which may not exist at first.
 func (n *Node) Dial(options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+n.Addr, slices.Concat(n.Options, options)...)
+	return grpc.NewClient("passthrough:///"+n.Addr, slices.Concat(n.Security, n.Options, options)...)
 }
 
 // Conn returns the connection that is shared by everything but the measured checks.
