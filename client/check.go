@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -42,14 +41,14 @@ type Result struct {
 
 // Check answers one check. Concurrent calls share messages. Its errors have gRPC statuses.
 func (c *Client) Check(ctx context.Context, check Check) (Result, error) {
-	type outcome struct {
-		Result
-		err error
+	answered, _ := c.idleWaits.Get().(wait)
+	if answered == nil {
+		answered = make(wait, 1)
 	}
-	answered := make(chan outcome, 1)
-	c.Start(ctx, check, func(result Result, err error) { answered <- outcome{result, err} })
+	c.start(ctx, &check, answered)
 	select {
 	case o := <-answered:
+		c.idleWaits.Put(answered)
 		return o.Result, o.err
 	case <-ctx.Done():
 		return Result{}, c.router.Explain(ctx.Err())
@@ -59,45 +58,48 @@ func (c *Client) Check(ctx context.Context, check Check) (Result, error) {
 // Start is Check for callers with too many checks to give each a goroutine. It calls done exactly once,
 // perhaps before it returns, and done must not block. Ending ctx stops further tries, but not the current one.
 func (c *Client) Start(ctx context.Context, check Check, done func(Result, error)) {
-	query, err := check.query()
-	if err != nil {
-		done(Result{}, err)
-		return
-	}
-	k := idleCalls.Get().(*call)
-	k.check, k.done = router.Check{Query: query, Expires: time.Now().Add(router.CheckTimeout), Context: ctx, Receiver: k}, done
-	c.router.Start(&k.check, nil)
+	c.start(ctx, &check, callback(done))
 }
 
-func (check *Check) query() (checkstream.Query, error) {
-	q := checkstream.Query{Token: string(check.Token), FullyConsistent: check.FullyConsistent, Key: tuple.Key{
-		Resource: tuple.Object(check.Resource), Relation: check.Permission,
-		Subject: tuple.Subject{Object: tuple.Object(check.Subject), Relation: check.SubjectRelation},
-	}}
+func (c *Client) start(ctx context.Context, check *Check, receiver router.Receiver) {
+	k := router.Check{Expires: time.Now().Add(router.CheckTimeout), Context: ctx, Receiver: receiver}
+	if err := check.fill(&k.Query); err != nil {
+		receiver.Checked(nil, err)
+		return
+	}
+	c.router.Start(&k, nil)
+}
+
+func (check *Check) fill(q *checkstream.Query) (err error) {
+	q.Resource, q.Relation = tuple.Object(check.Resource), check.Permission
+	q.Subject.Object, q.Subject.Relation = tuple.Object(check.Subject), check.SubjectRelation
+	q.Token, q.FullyConsistent = string(check.Token), check.FullyConsistent
 	if len(check.Context) > 0 {
-		var err error
 		if q.Context, err = encodeArguments(check.Context); err != nil {
-			return q, status.Errorf(codes.InvalidArgument, "the check's context: %v", err)
+			return status.Errorf(codes.InvalidArgument, "the check's context: %v", err)
 		}
 	}
-	return q, nil
+	return nil
 }
 
-// call is a check in flight.
-type call struct {
-	check router.Check
-	done  func(Result, error)
-}
-
-var idleCalls = sync.Pool{New: func() any { return new(call) }}
-
-func (k *call) Checked(answer *checkstream.Reply, err error) {
-	done := k.done
-	*k = call{}
-	idleCalls.Put(k)
+func resultOf(answer *checkstream.Reply, err error) Result {
 	if err != nil {
-		done(Result{}, err)
-		return
+		return Result{}
 	}
-	done(Result{Allowed: answer.Outcome == checkstream.Allowed, Missing: answer.Missing, Token: Token(answer.Token)}, nil)
+	return Result{Allowed: answer.Outcome == checkstream.Allowed, Missing: answer.Missing, Token: Token(answer.Token)}
 }
+
+// callback takes the end of a check that Start began.
+type callback func(Result, error)
+
+func (done callback) Checked(answer *checkstream.Reply, err error) { done(resultOf(answer, err), err) }
+
+// wait takes the end of a check that Check began, and has room for it.
+type wait chan outcome
+
+type outcome struct {
+	Result
+	err error
+}
+
+func (w wait) Checked(answer *checkstream.Reply, err error) { w <- outcome{resultOf(answer, err), err} }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -39,7 +40,11 @@ type Config struct {
 // Client is a connection to a cluster. Make one, and share it between goroutines.
 //
 // It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
-type Client struct{ router *router.Router }
+type Client struct {
+	router *router.Router
+	// idleWaits holds empty waits, whose checks have ended.
+	idleWaits sync.Pool
+}
 
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
@@ -53,7 +58,7 @@ func New(config Config) (*Client, error) {
 	if key == "" {
 		return nil, errors.New("pemba: the client needs a key")
 	}
-	return &Client{group.Open("Bearer " + key)}, nil
+	return &Client{router: group.Open("Bearer " + key)}, nil
 }
 
 // Close ends the client's connections. Checks in flight fail.

@@ -18,12 +18,12 @@ import (
 
 // gatheredCheck is a CheckPermission that travels on the check stream. It has no goroutine, and is reused.
 type gatheredCheck struct {
-	router.Check
 	proxy   *Proxy
 	call    *front.Call
 	key     *key
 	request wire.Checks
-	// hasDeadline says that Expires is the caller's own.
+	// deadline is the caller's own.
+	deadline    time.Time
 	hasDeadline bool
 	reply       []byte
 }
@@ -39,18 +39,18 @@ func (p *Proxy) gather(call *front.Call, message string) bool {
 		return false
 	}
 	item := &g.request.Items[0]
-	g.call, g.Check = call, router.Check{Receiver: g, Expires: call.ReadAt().Add(router.CheckTimeout), Query: checkstream.Query{
+	g.call = call
+	check := router.Check{Receiver: g, Expires: call.ReadAt().Add(router.CheckTimeout), Query: checkstream.Query{
 		Key: tuple.Key{Resource: item.Resource, Relation: item.Permission, Subject: item.Subject}, Token: g.request.Token, Context: item.Context,
 	}}
-	var deadline time.Time
-	if deadline, g.hasDeadline = call.Deadline(); g.hasDeadline {
-		g.Expires = deadline
+	if g.deadline, g.hasDeadline = call.Deadline(); g.hasDeadline {
+		check.Expires = g.deadline
 	}
 	var err error
 	if g.key, err = p.keys.acquire(call.Authorization()); err != nil {
 		g.end(err)
 	} else {
-		g.key.Start(&g.Check, call.Batch().(*router.Batch))
+		g.key.Start(&check, call.Batch().(*router.Batch))
 	}
 	return true
 }
@@ -73,7 +73,7 @@ func (g *gatheredCheck) Checked(answer *checkstream.Reply, err error) {
 	switch {
 	case err == nil:
 		g.reply = appendResponse(g.reply[:0], answer)
-	case g.hasDeadline && time.Now().After(g.Expires):
+	case g.hasDeadline && time.Now().After(g.deadline):
 		err = status.FromContextError(context.DeadlineExceeded).Err()
 	}
 	g.end(err)

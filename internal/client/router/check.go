@@ -28,7 +28,7 @@ var (
 	errTooMany    = status.Errorf(codes.Unavailable, "this client already has %d checks in flight", maxInFlight)
 )
 
-// Check is a check in flight. At any moment one link, timer or goroutine has it.
+// Check is a check in flight. It is handed on by copying, and at any moment one link, timer or goroutine has it.
 type Check struct {
 	// Query's ID and WantsSlot are the router's to set.
 	Query checkstream.Query
@@ -39,13 +39,14 @@ type Check struct {
 	Receiver Receiver
 
 	target target
-	// sent is when it was given to its present node.
-	sent time.Time
 	// hedged marks both copies of a late check. No caller depends on an extra one, so it gets only one try.
 	hedged, extra bool
 }
 
-// Receiver takes the end of a check. The router does not touch the check again.
+// isCounted is false for the copies that the router has made, which are not among its checks in flight.
+func (k *Check) isCounted() bool { return !k.hedged && !k.extra }
+
+// Receiver takes the end of a check.
 type Receiver interface {
 	// Checked gets a node's answer, which is valid during the call, or else an error with a gRPC status. It must not block.
 	Checked(answer *checkstream.Reply, err error)
@@ -64,6 +65,7 @@ func (b *Batch) Flush() {
 }
 
 // Start sends a check, as part of a batch if there is one. The receiver is called exactly once, perhaps before Start returns.
+// The router keeps only a copy of the check.
 func (r *Router) Start(k *Check, b *Batch) {
 	size := k.Query.SizeBytes() + len(k.Query.Token) + len(k.Query.Context)
 	switch inFlight := r.inFlight.Add(1); {
@@ -81,7 +83,7 @@ func (r *Router) Start(k *Check, b *Batch) {
 }
 
 func (r *Router) finish(k *Check, answer *checkstream.Reply, err error) {
-	if !k.hedged && !k.extra {
+	if k.isCounted() {
 		r.inFlight.Add(-1)
 	}
 	k.Receiver.Checked(answer, err)
@@ -121,19 +123,13 @@ func (r *Router) resend(k *Check, from *node) {
 	r.send(k, nil)
 }
 
-// settle ends a check with its reply, or tries elsewhere after a refusal.
-func (r *Router) settle(k *Check, from *node, reply *checkstream.Reply) {
-	if reply.HasSlot {
-		r.group.hints.put(k.target.hash, reply.Slot)
-	}
-	switch {
-	case reply.Outcome != checkstream.Failed:
-		r.finish(k, reply, nil)
-	case reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals:
+// refused tries a check elsewhere, or ends it with a node's failure.
+func (r *Router) refused(k *Check, from *node, reply *checkstream.Reply) {
+	if reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals {
 		k.target.refusals++
 		k.target.refuser = from
 		r.resend(k, from)
-	default:
-		r.finish(k, nil, &fault.Error{Code: reply.Code, Reason: reply.Reason, Message: reply.Message, Metadata: reply.Metadata})
+		return
 	}
+	r.finish(k, nil, &fault.Error{Code: reply.Code, Reason: reply.Reason, Message: reply.Message, Metadata: reply.Metadata})
 }

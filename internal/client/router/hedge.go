@@ -85,7 +85,8 @@ func (l *link) fallBehind() (hedges []*hedge) {
 		}
 		if other := routes.atHome(&k.target); other != nil && other.progress() == keepingUp {
 			h := newHedge(r, k, other)
-			l.pending.checks[id], hedges = &h.first, append(hedges, h)
+			l.pending.set(id, &h.first)
+			hedges = append(hedges, h)
 			l.hedgeCredit -= hedgeCost
 		} else {
 			unhedged = true
@@ -109,7 +110,7 @@ type hedge struct {
 
 func newHedge(r *Router, k *Check, to *link) *hedge {
 	h := &hedge{router: r, first: *k, second: *k, to: to}
-	h.original.Store(k)
+	h.original.Store(new(*k))
 	h.first.hedged, h.first.Receiver = true, h
 	h.second.hedged, h.second.extra, h.second.Receiver = true, true, answersOnly{h}
 	return h

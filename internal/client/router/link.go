@@ -137,10 +137,11 @@ func (l *link) end() {
 func (l *link) resend(leaves func(*Check) bool) {
 	l.mu.Lock()
 	leaving := l.pending.take(leaves)
+	l.pending.trim()
 	l.mu.Unlock()
 	l.held.Add(-int32(len(leaving)))
-	for _, k := range leaving {
-		l.node.router.resend(k, l.node)
+	for i := range leaving {
+		l.node.router.resend(&leaving[i], l.node)
 	}
 }
 

@@ -16,8 +16,8 @@ type outbox struct {
 	// batches are the queries of one message each. The last may still grow.
 	batches [][]byte
 	checks  int
-	// begun is when the last batch was.
-	begun time.Time
+	// begun is when the last batch was, from the group's start.
+	begun time.Duration
 	// spare is the room of a batch that has been sent.
 	spare []byte
 }
@@ -31,7 +31,7 @@ func (l *link) enqueue(k *Check, b *Batch) bool {
 	}
 	out := &l.unsent
 	if len(out.batches) == 0 || len(out.batches[len(out.batches)-1]) >= checkstream.BatchBytes {
-		out.batches, out.spare, out.begun = append(out.batches, out.spare[:0]), nil, time.Now()
+		out.batches, out.spare, out.begun = append(out.batches, out.spare[:0]), nil, time.Since(l.node.router.group.started)
 		l.startWatching()
 		if b != nil {
 			b.links = append(b.links, l)
@@ -39,10 +39,9 @@ func (l *link) enqueue(k *Check, b *Batch) bool {
 			pause.Wake(l.queued)
 		}
 	}
-	k.Query.ID, k.sent = l.pending.add(k), out.begun
 	l.held.Add(1)
 	last := &out.batches[len(out.batches)-1]
-	*last = checkstream.AppendQuery(*last, &k.Query)
+	*last = checkstream.AppendQuery(*last, &l.pending.add(k, out.begun).Query)
 	out.checks++
 	return true
 }

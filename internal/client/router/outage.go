@@ -25,7 +25,7 @@ type outage struct {
 	// refusal is the last trouble that was a refusal of the key, by the node at refusedAt.
 	refusal   error
 	refusedAt string
-	waiting   []*Check
+	waiting   []Check
 }
 
 func (o *outage) addLinks(delta int, heard time.Time) {
@@ -77,7 +77,7 @@ func (r *Router) Refusal() error {
 func (r *Router) keep(k *Check) {
 	r.outage.mu.Lock()
 	defer r.outage.mu.Unlock()
-	r.outage.waiting = append(r.outage.waiting, k)
+	r.outage.waiting = append(r.outage.waiting, *k)
 	if len(r.outage.waiting) == 1 {
 		time.AfterFunc(waitForNode, r.sendWaiting)
 	}
@@ -88,8 +88,8 @@ func (r *Router) sendWaiting() {
 	waiting := r.outage.waiting
 	r.outage.waiting = nil
 	r.outage.mu.Unlock()
-	for _, k := range waiting {
-		r.send(k, nil)
+	for i := range waiting {
+		r.send(&waiting[i], nil)
 	}
 }
 

@@ -1,47 +1,87 @@
 package router
 
-import "iter"
+import (
+	"iter"
+	"math/bits"
+	"slices"
+	"time"
+)
 
-// pending holds a link's unanswered checks by their IDs, which it keeps small.
+// pending holds a link's unanswered checks by their IDs. It does no I/O.
+//
+// Checks begin on one core and end on another, and a cache line that moves between them costs as much as routing a check.
+// So they are held by value, each under the lowest free ID, which makes a message's checks neighbours in memory.
+// And the little that an answer needs is kept apart from the rest.
 type pending struct {
-	checks []*Check
-	free   []uint64
+	// waiters and checks have the same length. An ID that is taken and has no receiver is that of a check which has left
+	// the link. It is free only once the node has replied, or that reply would be taken for another check's.
+	waiters []waiter
+	checks  []Check
+	// taken has a bit for each ID. Its first full words have no free one.
+	taken []uint64
+	full  int
 }
 
-// departed keeps the place of a check that has left its link. Its ID is free only once the node has replied,
-// or that reply would be taken for another check's.
-var departed = new(Check)
-
-func (p *pending) add(k *Check) (id uint64) {
-	if last := len(p.free) - 1; last >= 0 {
-		id, p.free = p.free[last], p.free[:last]
-		p.checks[id] = k
-		return id
-	}
-	p.checks = append(p.checks, k)
-	return uint64(len(p.checks) - 1)
+// waiter repeats the parts of a check that an answer needs.
+type waiter struct {
+	receiver Receiver
+	// sent is when the check was given to the link, from the group's start.
+	sent time.Duration
+	// hash is the target's.
+	hash                     uint64
+	counted, fullyConsistent bool
 }
 
-// answered frees an ID, and returns its check unless that has left.
-func (p *pending) answered(id uint64) *Check {
-	if id >= uint64(len(p.checks)) || p.checks[id] == nil {
-		return nil
+// keptChecks is how many checks a link may keep room for, however few it holds.
+const keptChecks = 4096
+
+// add copies a check in, and returns the copy, which has its ID.
+func (p *pending) add(k *Check, sent time.Duration) *Check {
+	for p.full < len(p.taken) && ^p.taken[p.full] == 0 {
+		p.full++
 	}
-	k := p.checks[id]
-	p.checks[id], p.free = nil, append(p.free, id)
-	if len(p.free) == len(p.checks) { // A burst should not make every later pass long.
-		p.checks, p.free = p.checks[:0], p.free[:0]
+	if p.full == len(p.taken) {
+		p.taken = append(p.taken, 0)
 	}
-	if k == departed {
-		return nil
+	bit := bits.TrailingZeros64(^p.taken[p.full])
+	p.taken[p.full] |= 1 << bit
+	id := 64*p.full + bit
+	if id == len(p.checks) {
+		p.waiters, p.checks = append(p.waiters, waiter{}), append(p.checks, Check{})
 	}
-	return k
+	p.waiters[id].sent = sent
+	p.set(id, k)
+	return &p.checks[id]
 }
 
+// set puts a check under an ID that is taken.
+func (p *pending) set(id int, k *Check) {
+	w := &p.waiters[id]
+	w.receiver, w.hash, w.counted, w.fullyConsistent = k.Receiver, k.target.hash, k.isCounted(), k.Query.FullyConsistent
+	p.checks[id] = *k
+	p.checks[id].Query.ID = uint64(id)
+}
+
+func (p *pending) isTaken(id uint64) bool {
+	return id < uint64(len(p.waiters)) && p.taken[id/64]&(1<<(id%64)) != 0
+}
+
+// answered frees an ID, and returns its waiter. That has no receiver if the check has left, or if there never was one.
+// The check itself can be read until the next add or trim.
+func (p *pending) answered(id uint64) (w waiter) {
+	if p.isTaken(id) {
+		p.taken[id/64] &^= 1 << (id % 64)
+		p.full = min(p.full, int(id/64))
+		w, p.waiters[id] = p.waiters[id], waiter{}
+	}
+	return w
+}
+
+// all yields the checks that the link still holds.
 func (p *pending) all() iter.Seq2[int, *Check] {
 	return func(yield func(int, *Check) bool) {
-		for id, k := range p.checks {
-			if k != nil && k != departed && !yield(id, k) {
+		for id := range p.waiters {
+			if p.waiters[id].receiver != nil && !yield(id, &p.checks[id]) {
 				return
 			}
 		}
@@ -49,11 +89,28 @@ func (p *pending) all() iter.Seq2[int, *Check] {
 }
 
 // take removes the checks that should leave.
-func (p *pending) take(leaves func(*Check) bool) (taken []*Check) {
+func (p *pending) take(leaves func(*Check) bool) (left []Check) {
 	for id, k := range p.all() {
 		if leaves(k) {
-			p.checks[id], taken = departed, append(taken, k)
+			p.waiters[id], left = waiter{}, append(left, *k)
 		}
 	}
-	return taken
+	return left
+}
+
+// trim lets go of what ended checks refer to, and of the room that a burst took.
+func (p *pending) trim() {
+	end := 0
+	for id := range p.waiters {
+		if p.isTaken(uint64(id)) {
+			end = id + 1
+		}
+		if p.waiters[id].receiver == nil && p.checks[id].Receiver != nil {
+			p.checks[id] = Check{}
+		}
+	}
+	p.waiters, p.checks = p.waiters[:end], p.checks[:end]
+	if cap(p.checks) > max(4*end, keptChecks) {
+		p.waiters, p.checks = slices.Clone(p.waiters), slices.Clone(p.checks)
+	}
 }

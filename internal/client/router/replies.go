@@ -3,18 +3,22 @@ package router
 import (
 	"time"
 
-	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
-// repliesAtOnce is how many replies share each lock, and overlap the cache misses of their checks.
+// repliesAtOnce is how many replies share each lock.
 const repliesAtOnce = 64
 
-// answer is a reply, and the check that it is for. That is nil if the check has left the link.
+// answer is a reply, and the waiter that it is for. That has no receiver if the check has left the link.
 type answer struct {
+	waiter
 	reply checkstream.Reply
+	// check is nil unless it may be sent again, after a failure or to audition a slow node.
 	check *Check
 }
+
+// succeeded reports whether a receiver is to be given the reply.
+func (a *answer) succeeded() bool { return a.receiver != nil && a.reply.Outcome != checkstream.Failed }
 
 // takeReplies settles the checks that a message answers, as far as it parses.
 func (l *link) takeReplies(replies []byte, now time.Time) error {
@@ -28,29 +32,51 @@ func (l *link) takeReplies(replies []byte, now time.Time) error {
 	return err
 }
 
-// settleAnswers empties l.answers. Callers go on adding checks to the link from other cores, so every lock,
-// counter and check that it touches is likely to be a cache miss.
+// settleAnswers empties l.answers.
 func (l *link) settleAnswers(now time.Time) {
 	if len(l.answers) == 0 {
 		return
 	}
-	var found int32
-	l.mu.Lock()
-	for i := range l.answers {
-		if k := l.pending.answered(l.answers[i].reply.ID); k != nil {
-			l.answers[i].check = k
-			found++
-			prefetch.Whole(k)
-		}
-	}
-	l.mu.Unlock()
-	l.held.Add(-found)
+	r := l.node.router
+	l.findWaiters(now.Sub(*r.comparedAt.Load()) >= speedPeriod)
 	l.node.noteAnswers(l.answers, now)
 	for i := range l.answers {
-		if a := &l.answers[i]; a.check != nil {
-			l.node.router.settle(a.check, l.node, &a.reply)
+		a := &l.answers[i]
+		if a.receiver == nil {
+			continue
+		}
+		if a.reply.HasSlot {
+			r.group.hints.put(a.hash, a.reply.Slot)
+		}
+		if a.succeeded() {
+			a.receiver.Checked(&a.reply, nil)
+		} else {
+			r.refused(a.check, l.node, &a.reply)
 		}
 	}
 	clear(l.answers)
 	l.answers = l.answers[:0]
+}
+
+// findWaiters takes the checks of l.answers off the link, and those that succeeded out of flight. Callers go on adding checks
+// from other cores, so every lock and counter is likely to be a cache miss, and each is touched once.
+func (l *link) findWaiters(mayAudition bool) {
+	var found, ended int32
+	l.mu.Lock()
+	for i := range l.answers {
+		a := &l.answers[i]
+		if a.waiter = l.pending.answered(a.reply.ID); a.receiver == nil {
+			continue
+		}
+		found++
+		if a.succeeded() && a.counted {
+			ended++
+		}
+		if mayAudition || !a.succeeded() {
+			a.check = new(l.pending.checks[a.reply.ID])
+		}
+	}
+	l.mu.Unlock()
+	l.held.Add(-found)
+	l.node.router.inFlight.Add(-ended)
 }

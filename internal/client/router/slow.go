@@ -24,14 +24,15 @@ func (n *node) noteAnswers(answers []answer, now time.Time) {
 	}
 }
 
-// timeAnswers counts the waits for some answers. It returns the last check that it counted, or nil, and whether
+// timeAnswers counts the waits for some answers. It returns the last check that it counted, if the answer has it, and whether
 // its wait was within the node's limit. A fully consistent check is left out, since it takes as long as the log does.
 func (n *node) timeAnswers(answers []answer, now time.Time) (last *Check, timely bool) {
 	n.speedMu.Lock()
 	defer n.speedMu.Unlock()
+	arrived := now.Sub(n.router.group.started)
 	for i := range answers {
-		if a := &answers[i]; a.check != nil && a.reply.Outcome != checkstream.Failed && !a.check.Query.FullyConsistent {
-			last, timely = a.check, n.speed.period.add(now.Sub(a.check.sent), n.speed.limit)
+		if a := &answers[i]; a.succeeded() && !a.fullyConsistent {
+			last, timely = a.check, n.speed.period.add(arrived-a.sent, n.speed.limit)
 		}
 	}
 	return last, timely

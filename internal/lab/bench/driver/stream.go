@@ -3,10 +3,9 @@ package driver
 import (
 	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,19 +20,11 @@ type streamChannel struct {
 	endpoint
 	client *client.Client
 	// contexts holds each of the workload's caveat contexts.
-	contexts    []map[string]any
-	outstanding atomic.Int64
-	ids         texts
-	// spare holds the streamCalls that have ended.
-	spare sync.Pool
-}
-
-// streamCall is a check in flight.
-type streamCall struct {
-	call
-	deadline time.Duration
-	// done is made once, since a closure for each check would be an allocation.
-	done func(client.Result, error)
+	contexts []map[string]any
+	// The sender writes the rest, and should not take the fields above out of other cores' caches.
+	_       cpu.CacheLinePad
+	ids     texts
+	flights flights
 }
 
 func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
@@ -49,6 +40,7 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 		return nil, err
 	}
 	s := &streamChannel{endpoint: e, client: c}
+	s.flights.ended = s.count
 	for _, arguments := range e.contexts {
 		s.contexts = append(s.contexts, arguments.AsMap())
 	}
@@ -62,7 +54,7 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 
 func (s *streamChannel) Flush() bool  { return false }
 func (s *streamChannel) Usable() bool { return true }
-func (s *streamChannel) Idle() bool   { return s.outstanding.Load() == 0 }
+func (s *streamChannel) Idle() bool   { return s.flights.idle() }
 func (s *streamChannel) Close()       { s.client.Close() }
 
 func (s *streamChannel) check(c *call) client.Check {
@@ -83,39 +75,23 @@ func (s *streamChannel) name(o workload.Object) client.Object {
 }
 
 // Start leaves a late check to the client's own time limit, which spares a timer for each, and counts it as overdue.
-func (s *streamChannel) Start(c call, deadline time.Duration) {
-	k, _ := s.spare.Get().(*streamCall)
-	if k == nil {
-		k = s.newCall()
-	}
-	k.call, k.deadline = c, deadline
-	s.outstanding.Add(1)
-	s.client.Start(context.Background(), s.check(&k.call), k.done)
+func (s *streamChannel) Start(c call, _ time.Duration) {
+	s.client.Start(context.Background(), s.check(&c), s.flights.begin(&c).done)
 }
 
-func (s *streamChannel) newCall() *streamCall {
-	k := &streamCall{}
-	k.done = func(result client.Result, err error) {
-		s.count(k, result, err)
-		s.spare.Put(k)
-		s.outstanding.Add(-1)
-	}
-	return k
-}
-
-func (s *streamChannel) count(k *streamCall, result client.Result, err error) {
+func (s *streamChannel) count(c *call, result client.Result, err error) {
 	now, answer := s.now(), history.Denied
 	switch {
 	case err != nil:
-		s.failed(&k.call, status.Code(err), 1)
+		s.failed(c, status.Code(err), 1)
 		return
-	case now > k.deadline:
-		s.failed(&k.call, codes.DeadlineExceeded, 1)
+	case now > c.due+s.Timeout:
+		s.failed(c, codes.DeadlineExceeded, 1)
 		return
 	case result.Allowed:
 		answer = history.Allowed
 	case len(result.Missing) > 0:
 		answer = history.Conditional
 	}
-	s.repliedAt(now, &k.call, target.RevisionOf(result.Token), []outcome{{answer: answer}})
+	s.repliedAt(now, c, target.RevisionOf(result.Token), []outcome{{answer: answer}})
 }

@@ -3,7 +3,6 @@ package workload
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"encoding/hex"
 	"strconv"
 	"strings"
 )
@@ -56,17 +55,27 @@ func (s idStyle) append(dst []byte, code, org uint64) []byte {
 		}
 		return base64.StdEncoding.AppendEncode(dst, raw[:33])
 	}
-	var raw [16]byte
-	binary.BigEndian.PutUint64(raw[8:], 0xa<<60|code)
+	low := 0xa<<60 | code
 	if s == numbers {
-		return hex.AppendEncode(dst, raw[8:])
+		return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, hexDigits(low>>32)), hexDigits(low))
 	}
-	binary.BigEndian.PutUint64(raw[:8], mix(code)&^0xf000|0x4000)
-	dst = append(hex.AppendEncode(dst, raw[:4]), '-')
-	dst = append(hex.AppendEncode(dst, raw[4:6]), '-')
-	dst = append(hex.AppendEncode(dst, raw[6:8]), '-')
-	dst = append(hex.AppendEncode(dst, raw[8:10]), '-')
-	return hex.AppendEncode(dst, raw[10:])
+	high := mix(code)&^0xf000 | 0x4000
+	dst = binary.BigEndian.AppendUint64(dst, hexDigits(high>>32))
+	for _, digits := range [...]uint64{hexDigits(high), hexDigits(low >> 32)} {
+		dst = binary.BigEndian.AppendUint32(append(dst, '-'), uint32(digits>>32))
+		dst = binary.BigEndian.AppendUint32(append(dst, '-'), uint32(digits))
+	}
+	return binary.BigEndian.AppendUint64(dst, hexDigits(low))
+}
+
+// hexDigits spells the low 32 bits of x, with a digit in each byte. It makes all eight at once, where encoding/hex loops.
+func hexDigits(x uint64) uint64 {
+	const eachByte = 0x0101010101010101
+	x = x&0xffff0000<<16 | x&0xffff
+	x = (x | x<<8) & 0x00ff00ff00ff00ff
+	x = (x | x<<4) & (0xf * eachByte)
+	letters := (x + 6*eachByte) >> 4 & eachByte
+	return x + '0'*eachByte + ('a'-'0'-10)*letters
 }
 
 func appendSyllables(dst []byte, bits uint64, n int) []byte {
