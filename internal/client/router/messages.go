@@ -50,9 +50,19 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 	r, timer, pace := l.node.router, time.NewTimer(idlePing), pacer{due: time.Now()}
 	defer timer.Stop()
 	var batches [][]byte
-	for l.await(l.queued, timer, idlePing) {
-		if wait := pace.wait(time.Now()); wait > 0 && r.inFlight.Load() > fewChecks {
-			l.await(l.hurried, timer, wait)
+	// holdBack waits until the next message is due, unless there is no need.
+	holdBack := func() (held bool) {
+		wait := pace.wait(time.Now())
+		return wait > 0 && r.inFlight.Load() > fewChecks && l.await(l.hurried, timer, wait)
+	}
+	for held := false; ; {
+		// After a message that was held back, the next will be too. Its first check need not wake a thread to learn that.
+		held = held && holdBack() && len(l.queued) > 0
+		if !held {
+			if !l.await(l.queued, timer, idlePing) {
+				return
+			}
+			held = holdBack()
 		}
 		var now time.Time
 		batches, now = l.takeUnsent(batches)
