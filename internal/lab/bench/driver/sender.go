@@ -75,8 +75,12 @@ func (s *sender) send(ctx context.Context) {
 	defer s.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := nap.NewTimer()
-	defer timer.Close()
+	sleep := nap.InKernel
+	if s.Client == Stream { // The Go client's own goroutines send the checks, and can have this thread meanwhile.
+		timer := nap.NewTimer()
+		defer timer.Close()
+		sleep = timer.Sleep
+	}
 	due := s.dueAfter(0)
 	var tend, unblock time.Duration
 	for s.sleepUntil(ctx, 0) {
@@ -110,7 +114,7 @@ func (s *sender) send(ctx context.Context) {
 		if len(s.blocked) > 0 {
 			wake = min(wake, unblock)
 		}
-		timer.Sleep(wake - s.now())
+		sleep(wake - s.now())
 	}
 }
 
