@@ -15,7 +15,7 @@ We profiled both builds in turn, on two cores of a busy machine, with 20 million
 | Syncing the log | 0.66 s | 0.47 s |
 | Allocated | 545 MB in 1.9 million objects | 945 MB in 4.2 million |
 
-We had suspected the guards, and the shorter time for which writes are gathered. The second authorization, the check for room and the reservation of memory took 0.03 s each, and there were no more syncs to pay for. The difference was garbage.
+We had suspected the guards, and the shorter time for which writes are gathered. The second authorization, the check for room and the reservation of memory took 0.03 s each, and there were no more syncs to pay for. We took the difference for garbage.
 
 ## A write
 
@@ -49,3 +49,28 @@ The collector's headroom is 30 s of what is being allocated, so that burst earne
 
 - **Loading lists is three times slower than on 0388a78**, since [lists are no longer on disk](history-files.md) and each name is hashed again. A node with 20 million relationships was healthy after 2.4 to 3.6 s on two busy cores. Saving the lists would give back the 20 bytes a relationship that the change gained.
 - **Pebble's compactions do not give way.** A node's Pebble now holds only the timeline and a few keys. A voter's compactions took 2% of `pemba serve` in 3be771b's profile above, and every write would wait for a log whose flushes waited for checks.
+
+## Measured afterwards
+
+`scripts/measure/beside.sh` at ef5ad368, with seed 83, on a 32-core virtual machine. Its four series shared the disk and the caches. That commit also has other changes to the port and to imports, so nothing here shows what this entry gained by itself.
+
+**The gap did not close, so garbage was not its main cause.** These are alternate runs of 20 s, each with about 20,000 answers verified. None was wrong or failed.
+
+| Load | 3be771b, checks a CPU-second | ef5ad368 | Ratio of medians | Median check, ms | Peak memory, GB |
+|---|---|---|---|---|---|
+| `quillhouse` | 119,680, 126,307, 128,483 | 104,446, 94,023, 90,792 | 74%, from 88 | 1.5 and 1.0 | 2.5 and 1.9 |
+| `mesh` | 64,394, 61,317, 63,858 | 53,903, 54,708, 52,972 | 84%, from 87 | 1.6 and 1.4 | 1.9 and 1.3 |
+| `heavy-writes` | 80,389, 86,763, 81,507 | 58,157, 60,347, 68,133 | 74%, from 75 | 1.5 and 1.25 | 2.8 and 3.1 |
+
+The shorter medians suggest smaller batches of checks. That was not profiled, and is the next thing to try.
+
+The rest are single runs on four cores, and were not verified.
+
+| Checks a second, and what ran beside them | Failed | p99, ms |
+|---|---|---|
+| 120,000 and `heavy-writes` for ten minutes, capped at 1,336 MB | None, and no write | 8.75. The last three minutes had 15.6, 10.9 and 10.6 |
+| 100,000 and 200 scans; 200 watchers; 16 importers; `onboarding` | None | 5.3; 3.8; 7.2; 5.9 |
+| 100,000 and 640 large writers | None | 12.2 |
+| 100,000 and a new arrow that puts every document in the skeleton | **21%** | Failed |
+| 45,000 and `onboarding` on `mesh` at 20 million, on three cores | **0.9%**, so [the cause that was mended](skeleton-tracks.md) was not the only one | 1,080 |
+| 100,000 and a refill of 10 million between nodes of three cores. It took 8.2 s, against 5.5 idle | None | 9.4 |

@@ -1,6 +1,6 @@
 # Sustained writes fail checks
 
-State: open. X24.
+State: the load below [now holds for ten minutes](../write-garbage.md#measured-afterwards), in one run. The floor under the limit on writes remains, and so does its marked test. X24.
 
 **Found by** earlier tests and a reading of the journal and documents.
 
