@@ -157,13 +157,13 @@ func TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash(t *testing.T) {
 	defer stop()
 	fs := vfs.NewCrashableMem()
 	s := newStore(t, beforeEachWrite(fs, func(path string) error {
-		if strings.HasSuffix(path, "/50"+segmentSuffix) {
+		if strings.HasSuffix(path, segmentSuffix) && len(pileFilesOn(fs)) < pileFiles {
 			stop()
 		}
 		return nil
 	}))
 	order := pileUp(t, s, ImportID{1}, viewers(10_000))
-	s.sortBytes, s.listBytes = 20_000, 0 // One shard at a time.
+	s.sortBytes, s.listBytes = 20_000, 0 // About one shard at a time, however many workers share it.
 	s.fs = &fullOnceFS{FS: s.fs}
 	if err := s.Sort(ctx, order, allSlots, 0); !errors.Is(err, context.Canceled) || len(pileFilesOn(fs)) >= pileFiles {
 		t.Fatalf("the sort gave %v, and left %d files of the pile", err, len(pileFilesOn(fs)))
