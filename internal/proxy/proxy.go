@@ -12,12 +12,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -81,7 +79,7 @@ func New(c Config) (*Proxy, error) {
 	if c.Dial == nil {
 		c.Dial = dialRaw
 	}
-	c.Nodes.DialOptions = append(slices.Clip(c.Nodes.DialOptions), grpc.WithContextDialer(c.Dial))
+	c.Nodes.Dial = c.Dial
 	group, err := router.NewGroup(c.Nodes)
 	if err != nil {
 		return nil, err

@@ -214,6 +214,9 @@ func (g *Group) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, err
 			MinConnectTimeout: greetTimeout,
 		}),
 	}
+	if g.config.Dial != nil {
+		options = append(options, grpc.WithContextDialer(g.config.Dial))
+	}
 	return grpc.NewClient("passthrough:///"+addr, append(options, g.config.DialOptions...)...)
 }
 

@@ -46,8 +46,9 @@ type link struct {
 	received atomic.Int64
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
-	// answers belongs to the goroutine that receives.
+	// answers belongs to the goroutine that receives, and message to the one that sends.
 	answers []answer
+	message []byte
 
 	mu       sync.Mutex // guards the fields below
 	ended    bool

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"time"
 
 	"google.golang.org/grpc"
@@ -75,13 +74,18 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 	}
 }
 
-// messageOf makes a new message, because gRPC's interceptors and statistics may keep it.
+// messageOf reuses the last message's memory, which is most of a client's garbage otherwise. gRPC has copied that by the time that
+// SendMsg returns. Only its tracing, or the interceptors and statistics that a caller's options may add, would look at it later.
 func (l *link) messageOf(queries []byte, now time.Time) *wrapperspb.BytesValue {
-	var clock []byte
-	if l.level2 {
-		clock = checkstream.AppendClock(nil, l.clockAt(now))
+	l.message = l.message[:0]
+	if mayBeKept := grpc.EnableTracing || len(l.node.router.group.config.DialOptions) > 0; mayBeKept {
+		l.message = nil
 	}
-	return wrapperspb.Bytes(bytes.Join([][]byte{clock, queries}, nil)) // Unlike make, Join does not clear the memory first.
+	if l.level2 {
+		l.message = checkstream.AppendClock(l.message, l.clockAt(now))
+	}
+	l.message = append(l.message, queries...)
+	return wrapperspb.Bytes(l.message)
 }
 
 // takeUnsent returns the batches to send, in exchange for the last ones, and a time after all their checks began.

@@ -25,6 +25,8 @@ type Config struct {
 	TLS         *tls.Config
 	Plaintext   bool
 	DialOptions []grpc.DialOption
+	// Dial, if set, makes the connections to nodes.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// MaxOutage, if set, is how long after the last link went down calls still wait for another.
 	MaxOutage time.Duration
 }

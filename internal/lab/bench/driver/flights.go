@@ -4,10 +4,15 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
-// flightsAtOnce is how many flights are allocated together.
-const flightsAtOnce = 512
+const (
+	// flightsAtOnce is how many flights are allocated together.
+	flightsAtOnce = 512
+	// flightsAhead is how long before its turn a flight is fetched into the cache.
+	flightsAhead = 2
+)
 
 // flight is a place for one check that the Go client has.
 type flight struct {
@@ -36,6 +41,7 @@ func (f *flights) begin(c *call) *flight {
 		}
 		k := f.places[f.next]
 		f.next++
+		prefetch.One(f.places[min(f.next+flightsAhead, len(f.places)-1)])
 		if !k.busy.Swap(true) {
 			f.found++
 			k.call = *c
