@@ -12,6 +12,45 @@ import (
 )
 
 func TestChecksLeaveASlowNodeAndReturn(t *testing.T) {
+	slowAndMend(t, func(t *testing.T, c *client.Client, victim *testcluster.Process) func() {
+		share := shareOf(t, c, victim, docs)
+		return func() {
+			if now := answeredBy(t, c, victim, docs); now < max(share, 1) {
+				t.Errorf("the mended node has only %d of the %d documents that it had", now, share)
+			}
+		}
+	})
+}
+
+func TestChecksLeaveANodeThatIsSlowBeforeTheFirstCheckAndReturn(t *testing.T) {
+	slowAndMend(t, func(t *testing.T, c *client.Client, victim *testcluster.Process) func() {
+		return func() {
+			const many = 400 // So many that no hash key gives one of four nodes less than an eighth.
+			if now := shareOf(t, c, victim, many); now < many/8 {
+				t.Errorf("the mended node has only %d of %d documents", now, many)
+			}
+		}
+	})
+}
+
+// answeredBy checks so many documents, and returns how many of them one node answered.
+func answeredBy(t *testing.T, c *client.Client, node *testcluster.Process, count int) uint64 {
+	before := node.Answered()
+	for doc := range count {
+		must.Get(c.Check(t.Context(), view(doc)))
+	}
+	return node.Answered() - before
+}
+
+// shareOf is answeredBy once the client has learned the owners. It depends on the cluster's hash key, and on the client.
+func shareOf(t *testing.T, c *client.Client, node *testcluster.Process, count int) uint64 {
+	answeredBy(t, c, node, count)
+	return answeredBy(t, c, node, count)
+}
+
+// slowAndMend makes one node slow in each way, requires that checks leave it, and mends it. Prepare runs before the
+// fault, and what it returns runs 20 s after the mending.
+func slowAndMend(t *testing.T, prepare func(*testing.T, *client.Client, *testcluster.Process) (expectReturned func())) {
 	for name, slowness := range map[string]netem.Slowness{
 		"delay":        {Delay: 300 * time.Millisecond},
 		"rising delay": {Delay: time.Second, Ramp: 20 * time.Second},
@@ -32,16 +71,7 @@ func TestChecksLeaveASlowNodeAndReturn(t *testing.T) {
 						time.Sleep(period)
 						return stop()
 					}
-					// The victim's share depends on the cluster's random hash key.
-					shareOfAPass := func() uint64 {
-						before := victim.Answered()
-						for doc := range docs {
-							must.Get(c.Check(t.Context(), view(doc)))
-						}
-						return victim.Answered() - before
-					}
-					shareOfAPass() // It teaches the client the owners.
-					share := shareOfAPass()
+					expectReturned := prepare(t, c, victim)
 					mend := cluster.SlowLinks(from, to, slowness)
 					checkFor(10 * time.Second)
 					if longest := checkFor(10 * time.Second); longest > 50*time.Millisecond {
@@ -49,9 +79,7 @@ func TestChecksLeaveASlowNodeAndReturn(t *testing.T) {
 					}
 					mend()
 					checkFor(20 * time.Second)
-					if now := shareOfAPass(); now < share {
-						t.Errorf("the mended node has only %d of the %d documents that it had", now, share)
-					}
+					expectReturned()
 				})
 			})
 		}
