@@ -1,5 +1,7 @@
 # Subproblems, where the skeleton does not fit
 
+This is the first design, as 3be771b had it. [The halo](halo.md) says what its port changed, and [deep groups](deep-groups.md) what became of `mesh`.
+
 ## The problem, and how we knew
 
 At 0d57b4c a node that lacked a type of the skeleton fetched one level of lists in each round. `scripts/measure/small-machines.sh` is a cell of 32 nodes, each with 2.5 B of

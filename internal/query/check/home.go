@@ -42,15 +42,18 @@ func (t *task) heldList() (list.List, bool) {
 	return held, ok && len(held) <= home.MaxHeldBytes && !held.HasOverflowed()
 }
 
-// run has the task go on by lists if the home does not answer.
+// run has the task go on by lists if the home declines.
 func (s homeSearch) run() {
 	t, e := s.task, s.task.engine
-	result, ok := e.homes.Search(e.ctx, s.home, s.set, t.view.Snapshot, s.held)
+	result, err := e.homes.Search(e.ctx, s.home, s.set, t.view.Snapshot, s.held)
 	isLast := t.arrived(1, func() {
-		if ok {
-			t.addResult(&result)
-		} else {
+		switch {
+		case err != nil:
+			t.roundErr = err
+		case result.Body == nil:
 			t.fansOut = true
+		default:
+			t.addResult(&result)
 		}
 	})
 	if isLast {

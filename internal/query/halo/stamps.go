@@ -12,8 +12,8 @@ import (
 const (
 	// There is a cell for each bytesPerCell of memory, within these bounds.
 	bytesPerCell          = 4 << 10
-	leastCells, mostCells = 1 << 12, 1 << 20
-	checkBits             = 8
+	leastCells, mostCells = 1 << 14, 1 << 20
+	checkBits             = 16
 
 	_ = uint64(row.MaxRevision << checkBits)
 )

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -148,7 +147,7 @@ func (h *Homes) serveLabels(_ context.Context, q labelRequest) (reply labelReply
 		q.Tangled = nil
 	}
 	if h.addTangled(q.Tangled) == nil {
-		return reply, errors.New("no type has homes on this node")
+		return reply, errNoHomes
 	}
 	h.inSlices(len(q.Offers)/offerBytes, func(i int) {
 		b := q.Offers[i*offerBytes:]

@@ -3,8 +3,10 @@ package home
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -22,16 +24,17 @@ const MaxHeldBytes = 64 << 10
 
 const (
 	// A home waits up to fillTime for its halo to have a hierarchy, since the asker would take far longer without it.
-	fillTime, searchTimeout = 1500 * time.Millisecond, 2500 * time.Millisecond
-	// It waits up to lagTime for the log.
-	lagTime = 500 * time.Millisecond
-	// It declines a search of over mostLinks, and any while mostWaiting are unanswered.
+	fillTime, searchTimeout = 1500 * time.Millisecond, 4 * time.Second
+	// It declines a search of over mostLinks, and refuses any while mostWaiting are unanswered.
 	mostLinks, mostWaiting = 1 << 22, 1 << 11
 	// A search gives way to other checks after quickLinks, which take about a millisecond.
 	quickLinks = 1 << 16
 )
 
-var errMalformed = errors.New("a peer sent a malformed request to a home")
+var (
+	errMalformed = errors.New("a peer sent a malformed request to a home")
+	errNoHomes   = errors.New("no such type has homes on this node")
+)
 
 // searchRequest asks what a set comes to for one subject, at exactly one snapshot.
 type searchRequest struct {
@@ -41,33 +44,43 @@ type searchRequest struct {
 	Relation                 uint32
 	Hi, Lo                   uint64
 	Held                     list.List
+	Cell                     cell
 }
 
 // searchReply is the body of a result, or is empty if the home declines.
 type searchReply []byte
 
 // Search asks a home about a set, for the subject that has a list. The result holds for that subject and snapshot alone.
-// It reports false if no home has given one.
-func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List) (subproblem.Result, bool) {
+// It has no body if the home has declined, so that the check must read lists. A home that is down, late or overloaded is an
+// error instead, since reading lists costs the cell tens of times as much, and would keep it overloaded.
+func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List) (subproblem.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	result := subproblem.Result{Set: set, From: at.Revision, Through: at.Revision}
+	result, answered := subproblem.Result{Set: set, From: at.Revision, Through: at.Revision}, false
 	replica.Errand[ident.Slot, searchRequest, searchReply]{
 		Method: searchMethod, Local: h.serveSearch, Slot: func(slot *ident.Slot) ident.Slot { return *slot },
 		Request: func([]*ident.Slot) searchRequest {
 			return searchRequest{
 				Revision: at.Revision, SchemaRevision: at.SchemaRevision, Fingerprint: at.Plan.Fingerprint,
-				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held,
+				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held, Cell: h.ownCell(),
 			}
 		},
-		Take: func(_ []*ident.Slot, reply searchReply) { result.Body = reply },
+		Take: func(_ []*ident.Slot, reply searchReply) { result.Body, answered = reply, true },
 	}.Run(ctx, h.config.Replica, []ident.Slot{home})
-	return result, result.WellFormed(at.Plan)
+	if !answered {
+		return result, fault.Unavailable("the check needs a search of a %s's hierarchy, and the node that keeps that is down, behind or overloaded", set.Relation.Type.Name)
+	}
+	if !result.WellFormed(at.Plan) {
+		result.Body = nil
+	}
+	return result, nil
 }
 
 func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchReply, err error) {
 	defer h.waiting.Add(-1)
-	if h.waiting.Add(1) <= mostWaiting {
+	if h.waiting.Add(1) > mostWaiting {
+		err = fault.Unavailable("too many searches are waiting")
+	} else {
 		reply, err = h.answer(ctx, &q)
 	}
 	if reply == nil {
@@ -80,9 +93,7 @@ func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchR
 
 // answer waits for the request's revision, since the asker could not tell whether the log has changed any of so many lists.
 func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, error) {
-	lagging, cancel := context.WithTimeout(ctx, lagTime)
-	head, err := h.config.Replica.Await(lagging, q.Revision)
-	cancel()
+	head, err := h.config.Replica.Await(ctx, q.Revision)
 	if err != nil {
 		return nil, err
 	}
@@ -94,8 +105,14 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 		return nil, errMalformed
 	}
 	set := subproblem.Set{ID: ident.ID{Hi: q.Hi, Lo: q.Lo}, Relation: head.Plan.Relations[q.Relation]}
-	h.config.Halo.Invite(set.Relation.Type, set.ID)
+	if name := set.Relation.Type.Name; !slices.Contains(h.State().Tangled, name) {
+		if q.Cell != h.ownCell() { // Its own cell's home may only be late.
+			return nil, errNoHomes
+		}
+		h.addTangled([]string{name}) // The node has just started.
+	}
 	for began := time.Now(); ; {
+		h.config.Halo.Invite(set.Relation.Type, set.ID)
 		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor()}
 		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Shapes: shapes, Skeleton: &view, Held: q.Held, Budget: budget}
 		reply, mayImprove := h.search(ctx, search, set)

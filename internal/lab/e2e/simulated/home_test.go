@@ -118,17 +118,36 @@ func TestATangledHierarchyIsSearchedAtItsOneHome(t *testing.T) {
 	})
 }
 
-func TestACheckGoesOnWithoutAHomeThatLags(t *testing.T) {
+func TestAHomeThatLagsCostsTimeAndNoReadingOfLists(t *testing.T) {
 	inTangle(t, func(m tangled) {
+		const lag = time.Second
 		m.compareLattices(m.edit())
 		for _, p := range m.Nodes[2:] {
-			m.Network.Cut(m.Voters[0].Name, p.Name)
+			m.Network.Delay(m.Voters[0].Name, p.Name, lag)
 		}
-		if m.compareLattices(m.cut(testcluster.Delete)) <= 2 {
-			m.Error("no check had to read lists")
+		at, began := m.cut(testcluster.Delete), time.Now()
+		m.compareLattices(at)
+		if _, declined := m.searches(); declined > 0 || time.Since(began) < lag/2 {
+			m.Errorf("homes declined %d searches, and the checks took %v", declined, time.Since(began))
 		}
-		if _, declined := m.searches(); declined == 0 {
-			m.Error("no home declined")
+	})
+}
+
+func TestARestartedHomeSearchesAgain(t *testing.T) {
+	inTangle(t, func(m tangled) {
+		restarted := m.Nodes[2:5]
+		for _, p := range restarted {
+			must(p.Node.Replica.Store().Sync())
+			p.Crash()
+			p.Start()
+		}
+		m.AwaitServing()
+		m.compareLattices(m.cut(testcluster.Delete))
+		at := m.cut(testcluster.Touch)
+		time.Sleep(10 * time.Second)
+		m.compareLattices(at)
+		if !slices.ContainsFunc(restarted, func(p *testcluster.Process) bool { return p.Node.Engine.Stats().Homes.Searched > 0 }) {
+			m.Error("none has answered a search")
 		}
 	})
 }
