@@ -46,6 +46,8 @@ Its forest is far deeper than `quillhouse`'s, and so copies each bucket more oft
 At 10 million, of rates that doubled, the small cell failed no check up to 8,000 a second, and a cell with room none up to 16,000. Overloaded, they answered 16,000 and 40,000.
 So it holds about half, or two fifths. With two cells of 32 at 3,000 a second, pausing a node and killing one failed no check.
 
+Beside 8 small imports and one of 5 million into a cell of 10 million, no check failed, and 2.4% took over two rounds. Lookups ran too, and none failed, though a whole list of resources took 7.5 s on the saturated cores.
+
 ## Mistakes
 
 - The file's checksum was taken after the write, and a file system may spoil the buffer. Only the build with invariants showed it.

@@ -18,7 +18,11 @@ State: explained, but not proved for that run. X3.
 
 **Fix.** The verifier is mended. The product was not changed.
 
-**What is proved:** a verifier that lacks commits calls right answers wrong in that way, and the same answers verify once it has them. **What is not:** that all 55 were of that kind. The repeat was far smaller, with cells one node wide, so it did not use that work's proxy or its subproblems. Neither is in the product
+**What is proved:** a verifier that lacks commits calls right answers wrong in that way, and the same answers verify once it has them. **What is not:** that all 55 were of that kind. The repeat was far smaller, with cells one node wide, so it did not use that work's proxy or its subproblems.
+
+**Could subproblems have given them?** They were within reach: that run's cells were four nodes wide, and a node used subproblems whenever its skeleton waited for an import. But nothing points to them.
+Reading that code for its port found no way to a wrong answer. A build of 3be771b then ran as one cell of four with no room for the skeleton, under `deep`, `new-enemy` and `onboarding`, with 300 writes a second.
+It asked 316,082 subproblems, of whose results 5,941 were stale, across 15 imports. None of 98,185 answers was wrong, where the original rate would have given 48.
 
 **Cost.** None.
 
