@@ -34,6 +34,8 @@ type queue struct {
 	// unread holds the times at which they were sent, and read counts those before them as the node does.
 	unread []time.Time
 	read   uint16
+	// lastWait is how long the last message that was read had waited.
+	lastWait time.Duration
 	// The latest episode's first and last long waits, and the wait at which it settled.
 	first, last time.Time
 	settled     time.Duration
@@ -44,7 +46,10 @@ func (q *queue) sent(now time.Time) { q.unread = append(q.unread, now) }
 
 // update takes the node's count of the messages that it has read.
 func (q *queue) update(read uint16, now time.Time, distance time.Duration) progress {
-	q.unread = slices.Delete(q.unread, 0, min(int(read-q.read), len(q.unread)))
+	if count := min(int(read-q.read), len(q.unread)); count > 0 {
+		q.lastWait = now.Sub(q.unread[count-1]) - distance
+		q.unread = slices.Delete(q.unread, 0, count)
+	}
 	q.read = read
 	if len(q.unread) == 0 {
 		return keepingUp
@@ -69,7 +74,8 @@ func (q *queue) hasGrown(wait time.Duration, now time.Time) bool {
 	}
 	q.last = now
 	if now.Sub(q.first) < settleTime {
-		q.settled = wait
+		// After a lull, the oldest unread message has had only part of its wait. The rest would seem to be growth.
+		q.settled = max(wait, q.lastWait)
 	}
 	q.grew = q.grew || wait > q.settled+maxQueueTime
 	return q.grew

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -60,6 +61,28 @@ func TestALongerRouteIsNotOverload(t *testing.T) {
 		q.sent(now)
 		if i >= delay && q.update(uint16(i-delay+1), now, 0) == overloaded {
 			t.Fatalf("overloaded after %d ms", i)
+		}
+	}
+}
+
+// The node's count comes each millisecond, as it does with the replies to slow checks.
+func TestALongerRouteIsNotOverloadWhenMessagesAreUneven(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	for _, meanGap := range []int{10, 30, 100, 300} {
+		var q queue
+		random := rand.New(rand.NewPCG(1, 2))
+		for i, began := 0, time.Now(); i < 120_000; i++ {
+			now, read := began.Add(time.Duration(i)*time.Millisecond), q.read
+			if random.IntN(meanGap) == 0 {
+				q.sent(now)
+			}
+			if len(q.unread) > 0 && now.Sub(q.unread[0]) >= delay {
+				read++
+			}
+			if hasArrived := read > 0; hasArrived && q.update(read, now, 0) == overloaded {
+				t.Errorf("with a message every %d ms or so, overloaded after %d ms", meanGap, i)
+				break
+			}
 		}
 	}
 }
