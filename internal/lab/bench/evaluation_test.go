@@ -2,10 +2,15 @@ package bench_test
 
 import (
 	"context"
+	"crypto/rand"
 	"flag"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,10 +18,12 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 var (
@@ -24,24 +31,34 @@ var (
 	workloadName = flag.String("workload", "quillhouse", "the workload that it holds")
 	tupleCount   = flag.Int64("tuples", 20_000_000, "and its size")
 	noSubjects   = flag.Bool("no-subjects", false, "keep subjects out of the skeleton")
+	mixes        = flag.String("scenarios", "plain", "mixes of traffic to time, such as 'plain deep hot-folder,deep'")
+	batchSize    = flag.Int("batch", skeleton.BatchSize, "checks in each batch")
+	evictBytes   = flag.Int("evict", 0, "bytes to read between batches, as other processes would, so that the caches are cold")
+	writeRate    = flag.Float64("writes", 0, "ordinary writes a second beside the checks, which leave new documents in the data")
 )
 
+// peakRate is the rate of checks at which the scenarios take their shares.
+const peakRate = 2e6
+
 // tally is a check.Receiver.
-type tally struct{ allowed, failed int }
+type tally struct{ allowed, failed atomic.Int64 }
 
 func (*tally) Context() context.Context { return context.Background() }
 
 func (t *tally) Checked(_ int, o check.Outcome) {
 	if o.Err != nil {
-		t.failed++
+		t.failed.Add(1)
 	} else if o.Answer == check.Yes {
-		t.allowed++
+		t.allowed.Add(1)
 	}
 }
 
-// BenchmarkEvaluation times checks from their names to their answers, on one core and with no network:
+// BenchmarkEvaluation times checks from their names to their answers, on one core and with no network. The second
+// command has them come as they do to a node of a busy cluster:
 //
-//	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 2000000x -data DIR -workload mesh
+//	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 30000x -data DIR -workload mesh
+//	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 10000x -data DIR \
+//		-scenarios huge-group,hot-folder,deep -batch 24 -evict 4000000 -writes 10000
 func BenchmarkEvaluation(b *testing.B) {
 	if *dataDir == "" {
 		b.Skip("it needs -data")
@@ -53,36 +70,108 @@ func BenchmarkEvaluation(b *testing.B) {
 	}))
 	defer n.Close()
 	w := must.Get(workload.New(workload.Spec{Workload: *workloadName, Seed: 1, Tuples: *tupleCount}))
-	traffic, requests := must.Get(w.Traffic(nil, 1e5)), make([]check.Request, 1<<20)
-	for i := range requests {
-		q := traffic.Query(uint64(i))
-		requests[i] = check.Request{Resource: w.Name(q.Resource), Permission: w.Permission(q), Subject: tuple.Subject{Object: w.Name(q.Subject)}, Context: w.Contexts()[q.Context]}
-	}
 	for s := n.Engine.Stats(); s.Warming || !s.Skeleton.Subjects && !*noSubjects; s = n.Engine.Stats() {
 		time.Sleep(100 * time.Millisecond)
 	}
+	for mix := range strings.FieldsSeq(*mixes) {
+		scenarios := slices.DeleteFunc(strings.Split(mix, ","), func(s string) bool { return s == "plain" })
+		traffic := must.Get(w.Traffic(scenarios, peakRate))
+		b.Run(mix, func(b *testing.B) {
+			if *writeRate > 0 {
+				var writing sync.WaitGroup
+				writing.Go(func() { keepWriting(b, n, traffic) })
+				b.Cleanup(writing.Wait)
+			}
+			timeChecks(b, n, traffic)
+		})
+	}
+}
+
+// timeChecks runs one batch in each iteration, and reports the time for each check.
+func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic) {
+	const batchesPerSample = 64
 	var answers tally
-	var times []time.Duration
-	const slice = 1 << 12
-	batch, began := n.Engine.NewBatch(), time.Now()
-	for i := 0; b.Loop(); i++ {
-		batch.Start(n.Replica.Head(), &requests[i%len(requests)], &answers, 0)
-		if i%slice == slice-1 {
-			times, began = append(times, time.Since(began)), time.Now()
+	var samples []time.Duration
+	var spent time.Duration
+	batch, requests, other := n.Engine.NewBatch(), make([]check.Request, *batchSize), make([]byte, *evictBytes)
+	before, draw := n.Engine.Stats(), uint64(n.Replica.Head().Revision)<<32
+	for batches := 1; b.Loop(); batches++ {
+		for i := 0; i < len(other); i += 64 {
+			other[i]++
+		}
+		for i := range requests {
+			draw++
+			requests[i] = requestOf(traffic.World, traffic.Query(draw))
+		}
+		head, began := n.Engine.Snapshot(n.Replica.Head(), 0), time.Now()
+		for i := range requests {
+			batch.Start(head, &requests[i], &answers, 0)
+		}
+		batch.Flush()
+		spent += time.Since(began)
+		if batches%batchesPerSample == 0 {
+			samples, spent = append(samples, spent), 0
 		}
 	}
-	batch.Flush()
-	slices.Sort(times)
-	stats := n.Engine.Stats()
-	if len(times) > 0 {
-		b.ReportMetric(float64(times[len(times)/2])/slice, "median-ns")
+	slices.Sort(samples)
+	stats, checks := n.Engine.Stats(), float64(b.N*len(requests))
+	b.ReportMetric(0, "ns/op")
+	if len(samples) > 0 {
+		b.ReportMetric(float64(samples[len(samples)/2])/float64(batchesPerSample*len(requests)), "median-ns")
 	}
-	b.ReportMetric(float64(stats.Batched)/float64(b.N), "batched")
-	b.ReportMetric(float64(stats.Meetings)/float64(b.N), "meetings")
-	b.ReportMetric(float64(answers.allowed)/float64(b.N), "allowed")
+	b.ReportMetric(float64(stats.Batched-before.Batched)/checks, "batched")
+	b.ReportMetric(float64(stats.Meetings-before.Meetings)/checks, "meetings")
+	b.ReportMetric(float64(answers.allowed.Load())/checks, "allowed")
 	b.ReportMetric(float64(stats.Skeleton.Bytes)/float64(*tupleCount), "skeleton-B/tuple")
 	b.ReportMetric(float64(stats.Own.ResidentBytes)/float64(*tupleCount), "lists-B/tuple")
-	if answers.failed > 0 {
-		b.Errorf("%d checks failed", answers.failed)
+	if failed := answers.failed.Load(); failed > 0 {
+		b.Errorf("%d checks failed", failed)
+	}
+}
+
+func requestOf(w *workload.World, q workload.Query) check.Request {
+	return check.Request{Resource: w.Name(q.Resource), Permission: w.Permission(q), Subject: tuple.Subject{Object: w.Name(q.Subject)}, Context: w.Contexts()[q.Context]}
+}
+
+// keepWriting commits the traffic's writes until the benchmark ends, all that are due in one record. It undoes each a second later.
+func keepWriting(b *testing.B, n *node.Node, traffic *workload.Traffic) {
+	streams, began, draw := traffic.Streams(*writeRate), time.Now(), uint64(n.Replica.Head().Revision)<<32
+	made := make([]float64, len(streams))
+	var undoings []workload.Edit
+	for b.Context().Err() == nil {
+		due := max(len(undoings)-int(*writeRate), 0)
+		edits := slices.Clone(undoings[:due])
+		undoings = undoings[due:]
+		for i, s := range streams {
+			for ; made[i] < s.PerSecond*time.Since(began).Seconds(); made[i]++ {
+				draw++
+				edits = append(edits, workload.Edit{Draw: draw, Action: s.Action})
+				if s.Undone {
+					undoings = append(undoings, workload.Edit{Draw: draw, Action: s.Action, Undo: true})
+					made[i]++
+				}
+			}
+		}
+		commit(b, n, traffic.World, edits)
+		time.Sleep(2 * time.Millisecond)
+	}
+	commit(b, n, traffic.World, undoings)
+}
+
+func commit(b *testing.B, n *node.Node, w *workload.World, edits []workload.Edit) {
+	for some := range slices.Chunk(edits, 100) {
+		p := change.Proposal{ReadAt: n.Replica.Head().Revision, Body: change.Body{Kind: change.Write}}
+		rand.Read(p.ID[:])
+		last := map[tuple.Key]tuple.Update{}
+		for _, e := range some {
+			for _, u := range w.Write(e).Updates {
+				t := w.Spell(u.Tuple)
+				last[t.Key] = tuple.Update{Tuple: t, Delete: u.Delete}
+			}
+		}
+		p.Updates = slices.Collect(maps.Values(last))
+		if _, err := n.Feed.Propose(context.Background(), p); err != nil {
+			b.Error(err)
+		}
 	}
 }
