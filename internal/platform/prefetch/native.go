@@ -9,3 +9,6 @@ func lines(p, q unsafe.Pointer)
 
 //go:noescape
 func span(p unsafe.Pointer, sizeBytes int)
+
+//go:noescape
+func each(addresses *uintptr, count int)

@@ -21,3 +21,17 @@ next:
 	CMPQ       AX, BX
 	JB         next
 	RET
+
+// func each(addresses *uintptr, count int)
+TEXT ·each(SB), NOSPLIT, $0-16
+	MOVQ addresses+0(FP), AX
+	MOVQ count+8(FP), BX
+	LEAQ (AX)(BX*8), AX
+	NEGQ BX
+
+next:
+	MOVQ       (AX)(BX*8), CX
+	PREFETCHT0 (CX)
+	INCQ       BX
+	JNE        next
+	RET

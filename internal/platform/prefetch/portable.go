@@ -7,3 +7,5 @@ import "unsafe"
 func lines(_, _ unsafe.Pointer) {}
 
 func span(unsafe.Pointer, int) {}
+
+func each(*uintptr, int) {}

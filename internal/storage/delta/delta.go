@@ -147,6 +147,22 @@ func (t *Table) PrefetchNewest(key list.Key) {
 	}
 }
 
+// MayHave reports whether a list may have edits. It is seldom wrong, and unlike Newest it loads no edit.
+func (t *Table) MayHave(key list.Key) bool {
+	x := t.index.Load()
+	if x == nil {
+		return false
+	}
+	if word, bit := x.bit(hashOf(key)); word.Load()&bit == 0 {
+		return false
+	}
+	for i := hashOf(key); ; i++ {
+		if word := x.cells[i&uint64(len(x.cells)-1)].Load(); word == 0 || word>>32 == hashOf(key) {
+			return word != 0
+		}
+	}
+}
+
 // Newest returns the chain of a list's edits.
 func (t *Table) Newest(key list.Key) Chain {
 	x := t.index.Load()

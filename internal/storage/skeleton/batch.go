@@ -6,6 +6,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -83,13 +84,19 @@ type Evaluator struct {
 	goals  []goal
 	// live holds the checks that have no verdict, and meeting those of them that are searching from both ends.
 	live, meeting []*checking
-	// next holds the visits whose entries have been prefetched, and opened those whose records have been.
+	// spareMeetings is a stack, so that the few which a batch needs are those that were used last.
+	spareMeetings []*meeting
+	// next holds the visits of the next round, and frontier those of this one, with their vertices and entries.
 	next, frontier []visit
-	opened         []opened
+	vertices       []Vertex
+	entries        []entry
 	round          int32
 
-	refs     []list.Ref
-	named    []namedLink
+	refs []list.Ref
+	// subjects holds the numbered ones, and named the other objects that the checks and their lists name.
+	subjects, named []name
+	// burst holds what the next stage will read.
+	burst    prefetch.Burst
 	runs     []listedRun
 	filters  []uint64
 	payloads []tuple.Payload
@@ -101,8 +108,8 @@ type Evaluator struct {
 	counts      BatchCounts
 }
 
-// BatchCounts tells how many checks were decided, and how many gates and searches from both ends they all took.
-type BatchCounts struct{ Decided, Gates, Meetings int }
+// BatchCounts tells how many checks were decided, and how many gates, searches from both ends and trails they all took.
+type BatchCounts struct{ Decided, Gates, Meetings, Trails int }
 
 // checking is the state of one check.
 type checking struct {
@@ -118,16 +125,17 @@ type checking struct {
 	repeats   int
 	start     start
 	subject   subject
-	// resource is the resource's number. Its list has some runs, whose links begin at named.
-	resource Vertex
-	runs     []listedRun
+	// subjectName and resourceName are indexes of the evaluator's subjects and named, if it looks those up.
+	subjectName, resourceName int32
+	// runs are those of the resource's list.
+	runs []listedRun
 	// unnumbered holds the objects that its list names and the graph lacks. Their indexes serve as their numbers.
 	unnumbered []ident.ID
 	// negated is a stack of the goals whose failure proves their parents. None lies inside a later one.
 	negated []int32
 	// deferred holds the groups that it has left for searches from both ends, and meetingGoal is that of the present one.
 	deferred               []visit
-	meeting                meeting
+	meeting                *meeting
 	meetingGoal            int32
 	meetings, meetingLinks int
 	visited                marks
@@ -137,11 +145,6 @@ type checking struct {
 type listedRun struct {
 	list.Run
 	first int
-}
-
-type namedLink struct {
-	id     ident.ID
-	vertex Vertex
 }
 
 // Run gives each check its verdict. It spends about meetingLinks on one check's searches from both ends.
@@ -157,6 +160,7 @@ func (e *Evaluator) Run(v View, checks []Check, inputs Inputs, meetingLinks int)
 	e.begin(checks)
 	e.findNames()
 	e.readSubjects()
+	e.graph.confirm(e.named)
 	for _, c := range e.live {
 		e.enterResource(c)
 	}
@@ -171,10 +175,10 @@ func (e *Evaluator) Run(v View, checks []Check, inputs Inputs, meetingLinks int)
 func (e *Evaluator) begin(checks []Check) {
 	e.checks = slices.Grow(e.checks[:0], len(checks))[:len(checks)]
 	e.goals, e.live, e.meeting, e.next, e.refs = e.goals[:0], e.live[:0], e.meeting[:0], e.next[:0], e.refs[:0]
-	e.round = 1
+	e.subjects, e.named, e.runs, e.round = e.subjects[:0], e.named[:0], e.runs[:0], 1
 	for i := range checks {
 		c := &e.checks[i]
-		c.Check, c.index, c.done, c.busy, c.budget, c.resource = &checks[i], i, false, 0, descentLinks, 0
+		c.Check, c.index, c.done, c.busy, c.budget = &checks[i], i, false, 0, descentLinks
 		c.runs, c.unnumbered, c.negated, c.deferred = nil, c.unnumbered[:0], c.negated[:0], c.deferred[:0]
 		c.meetings, c.meetingLinks, c.meetingGoal, c.remembers = 0, 0, noGoal, false
 		e.goals = append(e.goals, goal{check: c, open: true, role: wholeCheck})
@@ -184,7 +188,7 @@ func (e *Evaluator) begin(checks []Check) {
 		c.start = e.table.start(c.Permission, c.SubjectType)
 		c.subject.numbered, c.subject.list = e.HasSubjects(c.SubjectType, c.Permission), nil
 		if c.subject.numbered {
-			e.graph.prefetchCell(c.Subject)
+			c.subjectName, e.subjects = int32(len(e.subjects)), append(e.subjects, name{id: c.Subject})
 		} else {
 			e.refs = append(e.refs, list.RefOf(list.Subject, c.SubjectType, c.Subject))
 		}
@@ -192,37 +196,35 @@ func (e *Evaluator) begin(checks []Check) {
 			e.refs = append(e.refs, list.RefOf(list.Resource, c.Permission.Type, c.Resource))
 		}
 		if c.Permission.Type.Inner {
-			e.graph.prefetchCell(c.Resource)
+			c.resourceName, e.named = int32(len(e.named)), append(e.named, name{id: c.Resource})
 		}
 		e.live = append(e.live, c)
 	}
+	e.burst = e.graph.appendCells(e.burst, e.subjects).Start()
 	e.inputs.Prefetch(e.refs)
 }
 
 // findNames gets the checks' lists, and numbers the objects that they and those name.
 func (e *Evaluator) findNames() {
-	e.named, e.runs = e.named[:0], e.runs[:0]
+	g := e.graph
+	e.burst = g.guess(e.burst, e.subjects, member).Start()
 	for _, c := range e.live {
-		if c.subject.numbered {
-			e.graph.prefetchObject(c.Subject, member)
-		} else {
+		if !c.subject.numbered {
 			e.readSubjectList(c)
 		}
-		if c.Permission.Type.Inner {
-			e.graph.prefetchObject(c.Resource, down)
-		}
-		c.done = c.start.listed && !e.readList(c) || c.LacksSubject
+		lacksList := c.start.listed && !e.readList(c)
+		c.done = lacksList || c.LacksSubject
 	}
 	e.live = slices.DeleteFunc(e.live, func(c *checking) bool { return c.done })
+	e.burst = g.appendCells(e.burst, e.named).Start()
+	g.confirm(e.subjects)
 	for _, c := range e.live {
-		if c.subject.numbered {
-			c.subject.words, c.subject.at = e.graph.entry(e.graph.find(c.Subject), member)
-			c.subject.at.prefetch(c.subject.words)
+		if s := &c.subject; s.numbered {
+			s.words, s.at = g.entry(e.subjects[c.subjectName].vertex, member)
+			e.burst = prefetch.AppendSlice(e.burst, s.at.firstWords(s.words), recordBytes)
 		}
 	}
-	for i := range e.named {
-		e.graph.prefetchObject(e.named[i].id, down)
-	}
+	e.burst = g.guess(e.burst.Start(), e.named, down).Start()
 }
 
 func (e *Evaluator) readSubjectList(c *checking) {
@@ -243,9 +245,7 @@ func (e *Evaluator) readList(c *checking) bool {
 				return false
 			}
 			for i := range run.Len() {
-				id := run.ID(i)
-				e.graph.prefetchCell(id)
-				e.named = append(e.named, namedLink{id: id})
+				e.named = append(e.named, name{id: run.ID(i)})
 			}
 		}
 		e.runs = append(e.runs, run)
@@ -266,17 +266,14 @@ func (e *Evaluator) readSubjects() {
 		s.fillFilter(e.graph, &e.filters)
 		c.done, c.effort = s.overflowed != 0 || c.LacksSubject, min(effortGrowth*s.count, descentLinks/2)
 	}
-	for i := range e.named {
-		e.named[i].vertex = e.graph.find(e.named[i].id)
-	}
 }
 
 func (e *Evaluator) enterResource(c *checking) {
+	var resource Vertex
 	if c.Permission.Type.Inner {
-		c.resource = e.graph.find(c.Resource)
+		resource = e.named[c.resourceName].vertex
 	}
-	c.resource = c.number(c.resource, c.Resource)
-	e.enter(visit{vertex: c.resource, goal: int32(c.index), action: c.start.action, listed: c.start.listed})
+	e.enter(visit{vertex: c.number(resource, c.Resource), goal: int32(c.index), action: c.start.action, listed: c.start.listed})
 }
 
 // number gives an object that the graph lacks one of the first block's numbers, which have no links.

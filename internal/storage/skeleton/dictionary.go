@@ -68,30 +68,56 @@ func (g *graph) find(id ident.ID) Vertex {
 	return v
 }
 
-// A lookup waits for memory twice: for its cell, and then for the ID that it is compared with.
-func (g *graph) prefetchCell(id ident.ID) {
-	if c := g.shard(id).table.Load(); c != nil {
-		prefetch.One(&c.all[c.home(id)])
-	}
+// name is an object whose number is looked up together with others'. That waits for memory twice: for its cell, and
+// then for the ID that it is compared with.
+type name struct {
+	id     ident.ID
+	vertex Vertex
 }
 
-// prefetchObject follows prefetchCell. It also prefetches the object's entry in one direction.
-func (g *graph) prefetchObject(id ident.ID, d direction) {
-	if c := g.shard(id).table.Load(); c != nil {
-		_, v := c.next(c.home(id), id)
-		g.prefetchID(v)
-		g.prefetchEntry(v, d)
+// appendCells adds the names' cells to a burst.
+func (g *graph) appendCells(b prefetch.Burst, names []name) prefetch.Burst {
+	for i := range names {
+		if c := g.shard(names[i].id).table.Load(); c != nil {
+			b = prefetch.Append(b, &c.all[c.home(names[i].id)])
+		}
+	}
+	return b
+}
+
+// guess follows appendCells. It gives each name its likely number, and adds to a burst the ID and one entry of that.
+func (g *graph) guess(b prefetch.Burst, names []name, d direction) prefetch.Burst {
+	for i := range names {
+		n := &names[i]
+		if c := g.shard(n.id).table.Load(); c != nil {
+			_, n.vertex = c.next(c.home(n.id), n.id)
+		}
+	}
+	for i := range names {
+		if v := names[i].vertex; v != 0 {
+			b = prefetch.Append(prefetch.Append(b, g.idPlace(v)), g.entryPlace(v, d))
+		}
+	}
+	return b
+}
+
+// confirm follows guess, and corrects it.
+func (g *graph) confirm(names []name) {
+	for i := range names {
+		if n := &names[i]; n.vertex != 0 && g.id(n.vertex) != n.id {
+			n.vertex = g.find(n.id)
+		}
 	}
 }
 
 // warm makes find quicker for each of a few dozen objects.
 func (g *graph) warm(ids []ident.ID) {
+	names, b := make([]name, 0, 2*overlap), make(prefetch.Burst, 0, 4*overlap)
 	for _, id := range ids {
-		g.prefetchCell(id)
+		names = append(names, name{id: id})
 	}
-	for _, id := range ids {
-		g.prefetchObject(id, down)
-	}
+	g.appendCells(b, names).Start()
+	g.guess(b, names, down).Start()
 }
 
 // growth is the room that a full shard gets, in halves of what it holds.

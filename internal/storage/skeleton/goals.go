@@ -208,8 +208,18 @@ func (e *Evaluator) beginMeeting(c *checking) {
 	}
 	e.counts.Meetings++
 	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject)
+	c.meeting = e.takeMeeting()
 	c.meeting.begin(&e.View, e.roots, e.seeds, true)
 	c.meetingGoal, e.meeting = index, append(e.meeting, c)
+}
+
+func (e *Evaluator) takeMeeting() (m *meeting) {
+	last := len(e.spareMeetings) - 1
+	if last < 0 {
+		return new(meeting)
+	}
+	m, e.spareMeetings = e.spareMeetings[last], e.spareMeetings[:last]
+	return m
 }
 
 // stepMeeting reports whether a check's search from both ends is over.
@@ -226,7 +236,11 @@ func (e *Evaluator) stepMeeting(c *checking) bool {
 	case outcome != apart:
 		c.done, c.Long = true, outcome == searching
 	}
+	if c.meeting.tookTrail {
+		e.counts.Trails++
+	}
 	c.meeting.release()
-	c.meetingGoal = noGoal
+	e.spareMeetings = append(e.spareMeetings, c.meeting)
+	c.meeting, c.meetingGoal = nil, noGoal
 	return true
 }

@@ -21,7 +21,6 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/hugepage"
-	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -63,16 +62,12 @@ const allDirections directionSet = 1<<directions - 1
 func (s directionSet) has(d direction) bool          { return s>>d&1 != 0 }
 func (s directionSet) with(d direction) directionSet { return s | 1<<d }
 
-// block holds consecutive vertices. They are of one type, so that only groups pay for labels and upward links.
-type block struct {
-	// ids is a slice, since to index through a pointer the compiler loads the first of them.
-	ids     []ident.ID
-	entries [directions]atomic.Pointer[entries]
-	labels  atomic.Pointer[labelPage]
-}
-
+// shelf has the pages of some blocks. A block's vertices are of one type, so that only groups pay for labels and upward links.
+// Pages of one kind are listed together, so that the lists which checks use take few cache lines.
 type shelf struct {
-	blocks [shelfSize]block
+	ids     [shelfSize]*[blockSize]ident.ID
+	entries [directions][shelfSize]atomic.Pointer[entries]
+	labels  [shelfSize]atomic.Pointer[labelPage]
 	// linked has a bit for each vertex that has ever had a link down. Most groups have none, and it spares loading their entries.
 	linked [shelfSize * blockSize / 64]atomic.Uint64
 }
@@ -95,6 +90,8 @@ type graph struct {
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch atomic.Uint64
+	// trails is written by readers. The first that has a trail to leave makes it.
+	trails atomic.Pointer[trails]
 
 	// The rest is the writer's, and the padding keeps it out of the readers' cache lines.
 	_ [64]byte
@@ -138,9 +135,6 @@ type chain struct {
 	first tuple.Revision
 }
 
-// noIDs are those of the first block, whose numbers are given to no object.
-var noIDs [blockSize]ident.ID
-
 func newGraph(at tuple.Revision, laneBits, maxBytes, maxObjects int) *graph {
 	g := &graph{next: map[string]Vertex{}, vertexBits: 32 - laneBits, blocks: 1}
 	g.blockBytes = min(maxBytes/slabShare, hugepage.BlockBytes)
@@ -148,7 +142,7 @@ func newGraph(at tuple.Revision, laneBits, maxBytes, maxObjects int) *graph {
 	if maxObjects > 0 {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/blockSize)
 	}
-	g.shelves[0] = &shelf{blocks: [shelfSize]block{{ids: noIDs[:]}}}
+	g.shelves[0] = new(shelf)
 	for p := range parts {
 		g.raiseOldest(p, at)
 	}
@@ -160,24 +154,59 @@ func (g *graph) raiseOldest(p part, to tuple.Revision) {
 }
 
 func (g *graph) shelf(v Vertex) *shelf { return g.shelves[v>>(shelfBits+blockBits)%shelves] }
-func (g *graph) block(v Vertex) *block { return &g.shelf(v).blocks[v>>blockBits%shelfSize] }
+
+func (g *graph) entryPage(v Vertex, d direction) *atomic.Pointer[entries] {
+	return &g.shelf(v).entries[d][v>>blockBits%shelfSize]
+}
+
+func (g *graph) labelPage(v Vertex) *atomic.Pointer[labelPage] {
+	return &g.shelf(v).labels[v>>blockBits%shelfSize]
+}
 
 func (g *graph) linkedWord(v Vertex) *atomic.Uint64 {
 	return &g.shelf(v).linked[v%(shelfSize*blockSize)/64]
 }
 func (g *graph) mayHaveLinks(v Vertex) bool { return g.linkedWord(v).Load()>>(v%64)&1 != 0 }
 
-func (g *graph) id(v Vertex) ident.ID { return g.block(v).ids[v%blockSize] }
+func (g *graph) id(v Vertex) ident.ID { return *g.idPlace(v) }
+
+// noID is that of the first block's numbers, which are given to no object.
+var noID ident.ID
+
+// idPlace returns where a vertex's ID is, without loading it.
+func (g *graph) idPlace(v Vertex) *ident.ID {
+	if ids := g.shelf(v).ids[v>>blockBits%shelfSize]; ids != nil {
+		return &ids[v%blockSize]
+	}
+	return &noID
+}
 
 // entry returns where a vertex's links are. All that it leads to is in the table, which was current both before and after.
 func (g *graph) entry(v Vertex, d direction) (*slabTable, entry) {
 	for {
 		words, at := g.table.Load(), entry(0)
-		if all := g.block(v).entries[d].Load(); all != nil {
+		if all := g.entryPage(v, d).Load(); all != nil {
 			at = entry(all[v%blockSize].Load())
 		}
 		if words == g.table.Load() {
 			return words, at
+		}
+	}
+}
+
+// loadEntries is entry, for the links down from many vertices, whose waits for memory overlap. The room must suffice.
+func (g *graph) loadEntries(room []entry, vertices []Vertex) *slabTable {
+	room = room[:len(vertices)]
+	for {
+		words := g.table.Load()
+		for i, v := range vertices {
+			room[i] = 0
+			if place := g.entryPlace(v, down); place != nil {
+				room[i] = entry(place.Load())
+			}
+		}
+		if words == g.table.Load() {
+			return words
 		}
 	}
 }
@@ -192,7 +221,7 @@ func (g *graph) setEntry(v Vertex, d direction, at entry) {
 
 // place returns a vertex's entry for the writer.
 func (g *graph) place(v Vertex, d direction) *atomic.Uint64 {
-	all := &g.block(v).entries[d]
+	all := g.entryPage(v, d)
 	if all.Load() == nil {
 		all.Store(&g.entryCutters[partOf(d)].Cut(&g.supply, 1, g.blockBytes)[0])
 		g.Bytes += entriesBytes
@@ -200,12 +229,12 @@ func (g *graph) place(v Vertex, d direction) *atomic.Uint64 {
 	return &all.Load()[v%blockSize]
 }
 
-func (g *graph) prefetchID(v Vertex) { prefetch.One(&g.block(v).ids[v%blockSize]) }
-
-func (g *graph) prefetchEntry(v Vertex, d direction) {
-	if all := g.block(v).entries[d].Load(); all != nil {
-		prefetch.One(&all[v%blockSize])
+// entryPlace returns where a vertex's entry is, without loading it, or nil if it has none.
+func (g *graph) entryPlace(v Vertex, d direction) *atomic.Uint64 {
+	if all := g.entryPage(v, d).Load(); all != nil {
+		return &all[v%blockSize]
 	}
+	return nil
 }
 
 // intern returns an object's number, and gives it one if it has none.
@@ -220,8 +249,7 @@ func (g *graph) intern(t *plan.Type, id ident.ID, by growth) (Vertex, error) {
 		}
 		v = g.addBlock()
 	}
-	b := g.block(v)
-	b.ids[v%blockSize], g.next[t.Name] = id, v+1
+	*g.idPlace(v), g.next[t.Name] = id, v+1
 	g.place(v, down).Store(uint64(entryOf(id)))
 	g.insert(id, v, by)
 	g.Objects++
@@ -233,9 +261,8 @@ func (g *graph) addBlock() (first Vertex) {
 		g.shelves[g.blocks/shelfSize] = new(shelf)
 	}
 	g.blocks++
-	b := g.block(first)
-	b.ids = g.idCutter.Cut(&g.supply, blockSize, g.blockBytes)
-	g.Bytes += blockSize * int(unsafe.Sizeof(b.ids[0]))
+	g.shelf(first).ids[first>>blockBits%shelfSize] = (*[blockSize]ident.ID)(g.idCutter.Cut(&g.supply, blockSize, g.blockBytes))
+	g.Bytes += blockSize * int(unsafe.Sizeof(noID))
 	return first
 }
 
@@ -276,7 +303,7 @@ func (g *graph) apply(c *stamped, l *lanes) error {
 func (g *graph) dropSubjects() {
 	g.subjectEpoch.Add(1)
 	for b := range g.blocks {
-		if g.block(Vertex(b * blockSize)).entries[member].Swap(nil) != nil {
+		if g.entryPage(Vertex(b*blockSize), member).Swap(nil) != nil {
 			g.Bytes -= entriesBytes
 		}
 	}

@@ -31,6 +31,8 @@ func (l label) mayHold(below label) bool {
 // join returns the least label that both may hold.
 func (l label) join(other label) label { return max(l&^origins, other&^origins) | (l|other)&origins }
 
+func (l label) level() int { return int(l >> originBits) }
+
 func (l label) deeper() label { return l + min(oneLevel, topLevel-l&^origins) }
 
 // origin picks a bit in each third of the word for a connected part, so that of 4,096 parts in a row none has another's
@@ -42,22 +44,22 @@ func origin(part int) label {
 }
 
 func (g *graph) label(v Vertex) label {
-	if labels := g.block(v).labels.Load(); labels != nil {
+	if labels := g.labelPage(v).Load(); labels != nil {
 		return label(labels[v%blockSize].Load())
 	}
 	return 0
 }
 
-// prefetchLabelled prefetches a vertex's label, and its entry in one direction.
-func (g *graph) prefetchLabelled(v Vertex, d direction) {
-	b := g.block(v)
-	if labels, all := b.labels.Load(), b.entries[d].Load(); labels != nil && all != nil {
-		prefetch.Two(&labels[v%blockSize], &all[v%blockSize])
+// appendLabelled adds to a burst a vertex's label, and its entry in one direction.
+func (g *graph) appendLabelled(b prefetch.Burst, v Vertex, d direction) prefetch.Burst {
+	if labels, all := g.labelPage(v).Load(), g.entryPage(v, d).Load(); labels != nil && all != nil {
+		return prefetch.Append(prefetch.Append(b, &labels[v%blockSize]), &all[v%blockSize])
 	}
+	return b
 }
 
 func (g *graph) setLabel(v Vertex, l label) {
-	place := &g.block(v).labels
+	place := g.labelPage(v)
 	if place.Load() == nil {
 		place.Store(&g.labelCutter.Cut(&g.supply, 1, g.blockBytes/8)[0])
 		g.Bytes += labelPageBytes

@@ -1,5 +1,7 @@
 package skeleton
 
+import "quillhouse.example/pemba/internal/platform/prefetch"
+
 // Each side of a meeting may follow firstStep links in a step, and a stepGrowth-th of all that it has been allowed so far.
 // It examines a group for each usualLinks of those.
 const firstStep, stepGrowth, usualLinks = 3, 48, 3
@@ -29,13 +31,16 @@ type membership struct {
 // the smaller side. Labels keep each side to the groups that can lie between them.
 //
 // Most groups that it comes to are only marked. The few that it goes on from pass through two stages, choose and follow,
-// each of which prefetches what the next reads. So many meetings can take turns.
+// for each of which it can name what to prefetch. So many meetings can take turns.
 type meeting struct {
 	outcome outcome
 	// begun is set from begin until release.
 	begun bool
 	// step is how many links each side is allowed in this step.
 	step, allowed int
+	// steps counts those that it has taken. tookTrail is set once it has gone down all of a trail.
+	steps     int
+	tookTrail bool
 	// work is what the last choice has cost: the links that it is to follow, and one for each other group that it examined.
 	// Along a chain that is far less than the step.
 	work   int
@@ -44,7 +49,9 @@ type meeting struct {
 
 	// below is a stack of the groups to descend from. Those in beside are as deep as the climb's newest, so the two
 	// sides have probably passed each other there, and they come last.
-	below, beside []state
+	below, beside []descended
+	// passed holds the groups that the descent has gone on from.
+	passed []descended
 	// climbed holds groups that the subject is in. The climb has left, or ruled out, the first so many.
 	climbed []reached
 	left    int
@@ -72,7 +79,7 @@ type reached struct {
 }
 
 type chosenGroup struct {
-	set   setIndex
+	descended
 	label label
 	words *slabTable
 	at    entry
@@ -82,17 +89,43 @@ func (m *meeting) begin(v *View, groups []state, seeds []membership, mayUseLabel
 	m.outcome, m.step, m.allowed, m.credit, m.passedCondition = searching, firstStep, 0, [2]int{}, false
 	m.below, m.beside, m.seeds = m.below[:0], m.beside[:0], append(m.seeds[:0], seeds...)
 	m.climbed, m.left, m.ceilingOf = m.climbed[:0], 0, 0
+	m.passed, m.steps, m.tookTrail = m.passed[:0], 0, false
 	m.labelEpoch = v.graph.labelEpoch.Load()
 	m.labelled, m.anyOrigin = mayUseLabels && m.labelEpoch%2 == 0, 0
 	m.begun = true
 	m.marks.reset()
 	for _, s := range groups {
-		v.graph.prefetchLabelled(s.vertex, down)
-		m.descendTo(&m.below, s)
+		m.descendTo(&m.below, descended{s, noParent})
 	}
-	for _, s := range seeds {
-		v.graph.prefetchLabelled(s.vertex, up)
+}
+
+// appendNext adds to a burst what choose will read.
+func (m *meeting) appendNext(b prefetch.Burst, g *graph) prefetch.Burst {
+	stack := *m.nextStack()
+	if m.allowed == 0 {
+		for _, s := range m.seeds {
+			b = g.appendLabelled(b, s.vertex, up)
+		}
+	} else {
+		stack = stack[max(len(stack)-m.nextGroups(), 0):]
 	}
+	for _, s := range m.climbed[m.left:min(m.left+m.nextGroups(), len(m.climbed))] {
+		b = g.appendLabelled(b, s.vertex, up)
+	}
+	for _, s := range stack {
+		b = g.appendLabelled(b, s.vertex, down)
+	}
+	return b
+}
+
+// appendChosen adds to a burst what follow will read.
+func (m *meeting) appendChosen(b prefetch.Burst) prefetch.Burst {
+	for d := 0; d < len(m.chosen) && m.outcome == searching; d++ {
+		for _, c := range m.chosen[d] {
+			b = prefetch.AppendSlice(b, c.at.firstWords(c.words), recordBytes)
+		}
+	}
+	return b
 }
 
 // release lets go of the graph, and of the memory of a long search.
@@ -107,8 +140,8 @@ func (m *meeting) release() {
 
 const keptMeeting = 1 << 11
 
-func (m *meeting) descendTo(stack *[]state, s state) {
-	switch m.marks.mark(s, down) {
+func (m *meeting) descendTo(stack *[]descended, s descended) {
+	switch m.marks.mark(s.state, down) {
 	case unmarked:
 		*stack = append(*stack, s)
 	case markedOpposite:
@@ -211,14 +244,20 @@ func (m *meeting) choose(v *View) {
 	if m.left >= m.ceilingOf {
 		m.setCeiling()
 	}
+	if m.allowed == 0 {
+		if m.takeTrail(v); m.outcome != searching {
+			return
+		}
+	}
 	m.allowed += m.step
+	m.steps++
 	for d := range m.chosen {
 		m.chosen[d], m.credit[d] = m.chosen[d][:0], m.credit[d]+m.step
 	}
 	for end := min(m.left+m.nextGroups(), len(m.climbed)); m.left < end; m.left++ {
 		s := m.climbed[m.left].state
 		m.work++
-		if l := g.label(s.vertex); m.mayLieBetween(l) && !m.take(g, s, l, up) {
+		if l := g.label(s.vertex); m.mayLieBetween(l) && !m.take(g, descended{state: s}, l, up) {
 			break
 		}
 	}
@@ -236,7 +275,7 @@ func (m *meeting) choose(v *View) {
 	}
 }
 
-func (m *meeting) nextStack() *[]state {
+func (m *meeting) nextStack() *[]descended {
 	if len(m.below) > 0 {
 		return &m.below
 	}
@@ -251,7 +290,7 @@ func (m *meeting) endApart(g *graph) {
 }
 
 // take chooses a group, if its side has the credit. A few links more than that cost no wait of their own.
-func (m *meeting) take(g *graph, s state, l label, d direction) bool {
+func (m *meeting) take(g *graph, s descended, l label, d direction) bool {
 	words, at := g.entry(s.vertex, d)
 	weight := at.weight(words)
 	if weight > m.credit[d]+4*usualLinks {
@@ -261,19 +300,19 @@ func (m *meeting) take(g *graph, s state, l label, d direction) bool {
 	if weight > 0 {
 		m.work += weight - 1
 		at.prefetch(words)
-		m.chosen[d] = append(m.chosen[d], chosenGroup{s.set, l, words, at})
+		m.chosen[d] = append(m.chosen[d], chosenGroup{s, l, words, at})
 	}
 	return true
 }
 
-// follow reads the links of the groups that were chosen, and prefetches the next.
+// follow reads the links of the groups that were chosen.
 func (m *meeting) follow(v *View) {
 	g := v.graph
 	for _, from := range m.chosen[up] {
 		v.eachNested(from.set, up, m.scratch.read(from.words, from.at, v.revision), func(parent membership) { m.climbTo(g, parent, from.label) })
 	}
 	for _, from := range m.chosen[down] {
-		stack := &m.below
+		stack, parent := &m.below, m.pass(from.descended)
 		if m.isBeside(from.label.deeper()) {
 			stack = &m.beside
 		}
@@ -281,21 +320,21 @@ func (m *meeting) follow(v *View) {
 			if child.conditional {
 				m.passedCondition = true
 			} else {
-				m.descendTo(stack, child.state)
+				m.descendTo(stack, descended{child.state, parent})
 			}
 		})
 	}
 	m.scratch.reset()
-	if m.outcome != searching {
-		return
+	m.setStep()
+	if m.outcome == met {
+		m.leaveTrail(g)
 	}
+}
+
+func (m *meeting) setStep() {
 	m.step = min(firstStep+m.allowed/stepGrowth, maxStep)
-	for _, s := range m.climbed[m.left:min(m.left+m.nextGroups(), len(m.climbed))] {
-		g.prefetchLabelled(s.vertex, up)
-	}
-	stack := *m.nextStack()
-	for _, s := range stack[max(len(stack)-m.nextGroups(), 0):] {
-		g.prefetchLabelled(s.vertex, down)
+	if m.tookTrail {
+		m.step = max(m.step, trailStep)
 	}
 }
 

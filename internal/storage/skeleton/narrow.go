@@ -5,6 +5,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -134,7 +135,7 @@ func (r *Reader) warmTargets(edges []Edge) {
 	var some [overlap]state
 	for i, e := range edges[:min(len(edges), overlap)] {
 		some[i].vertex = r.graph.target(e)
-		r.graph.prefetchID(some[i].vertex)
+		prefetch.One(r.graph.idPlace(some[i].vertex))
 	}
 	r.load(&r.loaded, some[:min(len(edges), overlap)], down)
 }

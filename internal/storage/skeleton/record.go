@@ -38,9 +38,22 @@ type Links struct {
 func (l Links) Len() int { return len(l.Plain) + len(l.Guarded) }
 
 func (l Links) has(e Edge) bool {
-	_, plain := slices.BinarySearch(l.Plain, e)
 	_, guarded := position(l.Guarded, e)
-	return plain || guarded
+	return guarded || hasEdgeIn(l.Plain, e)
+}
+
+// countBelow returns how many sorted edges come before one. No branch depends on their values, so none is mispredicted.
+func countBelow(sorted []Edge, e Edge) (count int) {
+	for left := len(sorted); left > 0; left /= 2 {
+		isBelow := int((int64(sorted[count+left/2]) - int64(e)) >> 63) // All ones, or zero.
+		count += (left - left/2) & isBelow
+	}
+	return count
+}
+
+func hasEdgeIn(sorted []Edge, e Edge) bool {
+	i := countBelow(sorted, e)
+	return i < len(sorted) && sorted[i] == e
 }
 
 type edit struct {
@@ -112,14 +125,22 @@ func (at entry) cost(words *slabTable) int {
 	}
 }
 
-// prefetch prefetches what reading the vertex begins with.
+// firstWords returns what reading the vertex begins with, without loading it.
+func (at entry) firstWords(words *slabTable) []uint32 {
+	const usualWords = 24
+	if at.isInline() {
+		return nil
+	}
+	all := words.from(at.position())
+	if at.isShort() {
+		return all[:at.shortLen()]
+	}
+	return all[:min(len(all), usualWords)]
+}
+
 func (at entry) prefetch(words *slabTable) {
-	switch {
-	case at.isInline():
-	case at.isShort():
-		prefetch.Slice(words.from(at.position())[:at.shortLen()], recordBytes)
-	default:
-		prefetch.Slice(words.from(at.position()), recordBytes/4)
+	if !at.isInline() {
+		prefetch.Slice(at.firstWords(words), recordBytes)
 	}
 }
 
@@ -265,10 +286,13 @@ func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Link
 		}
 		return Links{edgesOf(w[recordHeader:][:w[0]]), s.guarded[start:]}
 	}
+	if plain, ok := s.readPlain(words, at, revision); ok {
+		return Links{Plain: plain}
+	}
 	edits := s.edits[:0]
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
-		if e := readLink(link); made <= revision && (revision != ever || !e.remove) {
+		if e := readLink(link); counts(made, e.remove, revision) {
 			e.age = int32(len(edits))
 			edits = append(edits, e)
 		}
@@ -277,6 +301,54 @@ func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Link
 	s.edits = edits
 	defer clear(edits)
 	return s.merge(s.read(words, at, revision), edits)
+}
+
+// readPlain is read for a short record under a few edits that have no payloads, as most are. It reports false for any other.
+func (s *scratch) readPlain(words *slabTable, at entry, revision tuple.Revision) ([]Edge, bool) {
+	const fewEdits, fewLinks = 16, 256
+	type plainEdit struct {
+		edge   Edge
+		remove bool
+	}
+	if at.weight(words) > fewLinks {
+		return nil, false
+	}
+	edits := make([]plainEdit, 0, fewEdits)
+	for at.edited() {
+		before, made, link := at.lastEdit(words)
+		remove := link[1] == removal
+		hasPayload := !remove && link[1]|link[2]|link[3]|link[4] != 0
+		if hasPayload || len(edits) == fewEdits {
+			return nil, false
+		}
+		if counts(made, remove, revision) {
+			edits = append(edits, plainEdit{Edge(link[0]), remove})
+		}
+		at = before
+	}
+	if !at.isShort() {
+		return nil, false
+	}
+	start := len(s.plain)
+	s.plain = append(s.plain, at.shortEdges(words, new([1]Edge))...)
+	for _, e := range slices.Backward(edits) {
+		i := start + countBelow(s.plain[start:], e.edge)
+		switch found := i < len(s.plain) && s.plain[i] == e.edge; {
+		case found && e.remove:
+			s.plain = slices.Delete(s.plain, i, i+1)
+		case !found && !e.remove:
+			s.plain = slices.Insert(s.plain, i, e.edge)
+		}
+	}
+	return s.plain[start:], true
+}
+
+// counts reports whether an edit is part of what is read at a revision.
+func counts(made tuple.Revision, remove bool, revision tuple.Revision) bool {
+	if revision == ever {
+		return !remove
+	}
+	return made <= revision
 }
 
 // merge returns the links as edits leave them. It rearranges the edits.

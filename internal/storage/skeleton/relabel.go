@@ -256,7 +256,7 @@ func (r *relabeller) install() {
 			labels = r.labels[b]
 			g.Bytes += labelPageBytes
 		}
-		if g.block(Vertex(b*blockSize)).labels.Swap(labels) != nil {
+		if g.labelPage(Vertex(b*blockSize)).Swap(labels) != nil {
 			g.Bytes -= labelPageBytes
 		}
 	}

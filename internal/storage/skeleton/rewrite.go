@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // edit puts an edit on top of a vertex's chain.
@@ -82,7 +83,7 @@ func (g *graph) addBeneath(v Vertex, d direction, added Links, revision tuple.Re
 
 // sweep rewrites those records of a block that lie in sparse slabs, or have links that have expired.
 func (g *graph) sweep(first Vertex, d direction, sparse map[int]bool) {
-	if g.block(first).entries[d].Load() == nil {
+	if g.entryPage(first, d).Load() == nil {
 		return
 	}
 	for v := first; v < first+blockSize; v++ {
@@ -122,7 +123,7 @@ type folding struct {
 // warmChains overlaps the first two waits for memory of each fold.
 func (g *graph) warmChains(chains []chain) {
 	for _, c := range chains {
-		g.prefetchEntry(c.vertex, c.direction)
+		prefetch.One(g.entryPlace(c.vertex, c.direction))
 	}
 	for _, c := range chains {
 		words, at := g.entry(c.vertex, c.direction)

@@ -2,6 +2,8 @@ package skeleton
 
 import (
 	"slices"
+
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // Search reports whether the subject is in one of the sets whatever the conditions. If not, it is in them only
@@ -59,9 +61,12 @@ func (r *Reader) meet(mayUseLabels bool) bool {
 	if !m.labelled {
 		r.Counts.Unlabelled++
 	}
+	burst := make(prefetch.Burst, 0, 4*overlap)
 	for m.outcome == searching && !r.refused {
+		burst = m.appendNext(burst, r.graph).Start()
 		m.choose(&r.View)
 		if m.outcome == searching && r.spend(m.work) {
+			burst = m.appendChosen(burst).Start()
 			m.follow(&r.View)
 		}
 	}

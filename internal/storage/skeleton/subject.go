@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -93,7 +94,7 @@ func (s *subject) membership(g *graph, kind heldKind, v Vertex, id ident.ID) (_ 
 		return tuple.Payload{}, false
 	}
 	edge := g.edge(kind.lane, v)
-	if _, found := slices.BinarySearch(s.links.Plain, edge); found || len(s.links.Guarded) == 0 {
+	if found := hasEdgeIn(s.links.Plain, edge); found || len(s.links.Guarded) == 0 {
 		return tuple.Payload{}, found
 	}
 	if i, found := position(s.links.Guarded, edge); found {
@@ -119,7 +120,7 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 	}
 	links := s.read(words, at, v.revision)
 	for _, e := range links.Plain {
-		v.graph.prefetchID(v.graph.target(e))
+		prefetch.One(v.graph.idPlace(v.graph.target(e)))
 	}
 	for l, kind := range v.layout.subjects[t.Index].kinds {
 		if kind == nil {

@@ -6,6 +6,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // visit is an object to be added to a goal, in one of its unions.
@@ -51,10 +52,9 @@ func (e *Evaluator) reach(c *checking, v visit) {
 		if v.action&tests != 0 && c.subject.mayBeIn(uint32(v.vertex)) {
 			e.test(c, v)
 		}
-		queued = v.action&descends != 0 && (v.action&meets == 0 || e.graph.mayHaveLinks(v.vertex))
+		queued = v.action&descends != 0
 	}
 	if queued {
-		e.graph.prefetchEntry(v.vertex, down)
 		e.next, c.busy = append(e.next, v), e.round
 	}
 }
@@ -75,37 +75,68 @@ func (e *Evaluator) test(c *checking, v visit) {
 // advance takes every check one link further. It waits for memory twice: for entries, and for records.
 func (e *Evaluator) advance() {
 	e.round++
-	e.frontier, e.next = e.next, e.frontier[:0]
-	for _, v := range e.frontier {
-		c := e.sought(v.goal)
-		if c == nil {
-			continue
-		}
-		words, at := e.graph.entry(v.vertex, down)
-		if v.action&tests != 0 && !c.subject.numbered && c.subject.mayBeAt(v.vertex, at) {
-			e.test(c, v)
-		}
-		if v.action&gated != 0 || v.action&descends != 0 && !at.isEmpty() {
-			at.prefetch(words)
-			e.opened = append(e.opened, opened{visit: v, words: words, at: at})
+	for _, c := range e.meeting {
+		e.burst = c.meeting.appendNext(e.burst, e.graph)
+	}
+	burst := e.burst.Start()
+	words := e.openFrontier()
+	for _, at := range e.entries {
+		if !at.isInline() {
+			burst = prefetch.AppendSlice(burst, at.firstWords(words), recordBytes)
 		}
 	}
+	burst = burst.Start()
 	for _, c := range e.meeting {
 		c.meeting.choose(&e.View)
+		burst = c.meeting.appendChosen(burst)
 	}
-	for i := range e.opened {
-		if o := &e.opened[i]; e.sought(o.goal) != nil {
-			e.follow(o)
+	e.burst = burst.Start()
+	for i, v := range e.frontier {
+		c, at := e.sought(v.goal), e.entries[i]
+		if c != nil && !c.subject.numbered && v.action&tests != 0 && c.subject.mayBeAt(v.vertex, at) {
+			e.test(c, v)
+			c = e.sought(v.goal)
+		}
+		hasLinks := v.action&descends != 0 && !at.isEmpty()
+		if c != nil && (hasLinks || v.action&gated != 0) {
+			e.follow(c, &opened{visit: v, words: words, at: at})
+		}
+		if !at.isShort() {
 			e.brief.reset()
 		}
 	}
-	clear(e.opened)
-	e.opened, e.meeting = e.opened[:0], slices.DeleteFunc(e.meeting, e.stepMeeting)
+	e.meeting = slices.DeleteFunc(e.meeting, e.stepMeeting)
+}
+
+// openFrontier makes the frontier of the queued visits that still matter, and loads their entries.
+// No branch waits for the bit that tells whether a group has links.
+func (e *Evaluator) openFrontier() *slabTable {
+	g, visits, kept := e.graph, e.next, uint64(0)
+	vertices := slices.Grow(e.vertices[:0], len(visits))[:len(visits)]
+	for _, v := range visits {
+		visits[kept], vertices[kept] = v, v.vertex
+		c := e.goals[v.goal].check
+		// A group that a numbered subject has been tested for matters only by its links. Any other reads vertex zero's bit.
+		needsLinks := bit(v.action&meets != 0) & bit(c.subject.numbered)
+		group := v.vertex & -Vertex(needsLinks)
+		kept += (g.linkedWord(group).Load()>>(group%64) | ^needsLinks) & bit(!c.done)
+	}
+	e.frontier, e.next, e.vertices = visits[:kept], e.frontier[:0], vertices[:kept]
+	e.entries = slices.Grow(e.entries[:0], len(e.vertices))[:kept]
+	return g.loadEntries(e.entries, e.vertices)
+}
+
+// bit compiles to no branch.
+func bit(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // follow enters what an object's links lead to. It overwrites the visit.
-func (e *Evaluator) follow(o *opened) {
-	c, weight := e.goals[o.goal].check, o.at.weight(o.words)
+func (e *Evaluator) follow(c *checking, o *opened) {
+	weight := o.at.weight(o.words)
 	if c.budget < descentLinks-forgottenLinks && c.hasVisited(o.visit) {
 		return
 	}
@@ -126,14 +157,7 @@ func (e *Evaluator) follow(o *opened) {
 		links = e.memo.read(&e.brief, o.words, o.at, e.revision)
 	}
 	u := &e.table.unions[o.action.index()]
-	for _, edge := range links.Plain {
-		v := visit{vertex: e.graph.target(edge), goal: o.goal, action: u.along(e.graph.lane(edge))}
-		if v.action&(lacks|proves|undecidable) != 0 {
-			e.enter(v)
-		} else if v.action != 0 {
-			e.reach(c, v)
-		}
-	}
+	e.followPlain(c, o.goal, u, links.Plain)
 	for _, link := range links.Guarded {
 		e.followGuarded(visit{vertex: e.graph.target(link.Edge), goal: o.goal, action: u.along(e.graph.lane(link.Edge))}, link.Payload)
 	}
@@ -154,9 +178,35 @@ func (e *Evaluator) follow(o *opened) {
 			}
 			if first.action&descends != 0 && e.sought(first.goal) != nil {
 				o.visit = first
-				e.follow(o)
+				e.follow(c, o)
 			}
 		}
+	}
+}
+
+// followPlain enters what some edges lead to. Most need only be queued or dropped, which it does without a branch.
+func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges []Edge) {
+	g, unusual := e.graph, lacks|proves|undecidable
+	if !c.subject.numbered {
+		unusual |= tests
+	}
+	before := len(e.next)
+	next := e.next
+	for _, edge := range edges {
+		v := visit{vertex: g.target(edge), goal: goal, action: u.along(g.lane(edge))}
+		if v.action&unusual != 0 || c.subject.mayBeIn(uint32(v.vertex)) {
+			e.next = next
+			e.enter(v)
+			next = e.next
+			if c.done {
+				return
+			}
+			continue
+		}
+		next = append(next, v)[:len(next)+int(bit(v.action&descends != 0))]
+	}
+	if e.next = next; len(next) > before {
+		c.busy = e.round
 	}
 }
 

@@ -54,7 +54,7 @@ func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
 	st := v.stacks[ref.ID.Slot()]
 	resident := st.resident(ref)
-	if resident == nil || !st.readable || st.base > at || !st.delta.Newest(ref.Key()).Empty() {
+	if resident == nil || !st.readable || st.base > at || st.delta.MayHave(ref.Key()) {
 		return nil, false
 	}
 	for _, upper := range st.layers[1:] {
@@ -194,27 +194,49 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 // So much at most is prefetched for one list: bytes of its base, and the filters of the largest layers above.
 const prefetchBytes, prefetchLayers = 512, 4
 
-// Prefetch makes Get of each list quicker, if it follows soon. A lookup waits for memory twice, for the
-// directory and for the list, and here the waits for all the lists overlap.
+// prefetchLists is how many lists are prefetched together.
+const prefetchLists = 64
+
+// Prefetch makes Get of each list quicker, if it follows soon.
 func (v *Layers) Prefetch(refs []list.Ref) {
-	for _, ref := range refs {
-		st := v.stacks[ref.ID.Slot()]
-		if resident := st.resident(ref); resident != nil {
-			prefetch.Two(resident.Bucket(ref.ID), st.delta.FilterWord(ref.Key()))
+	for some := range slices.Chunk(refs, prefetchLists) {
+		v.prefetch(some)
+	}
+}
+
+// prefetch has a short loop for each load of a lookup that waits for the one before, so that all the lists' waits overlap.
+func (v *Layers) prefetch(refs []list.Ref) {
+	var stacks [prefetchLists]*stack
+	var residents [prefetchLists]*segment.Resident
+	var buckets [prefetchLists]*[2]uint32
+	burst := make(prefetch.Burst, 0, (prefetchBytes/64+2)*prefetchLists)
+	for i := range refs {
+		stacks[i] = v.stacks[refs[i].ID.Slot()]
+		residents[i] = stacks[i].resident(refs[i])
+	}
+	for i := range refs {
+		if residents[i] != nil {
+			burst = prefetch.Append(prefetch.Append(burst, residents[i]), stacks[i].delta)
 		}
 	}
-	for _, ref := range refs {
-		st := v.stacks[ref.ID.Slot()]
-		resident := st.resident(ref)
-		if resident == nil {
-			continue
-		}
-		prefetch.Slice(resident.Records(resident.Bucket(ref.ID), ref.ID), prefetchBytes)
-		if cell := st.delta.Cell(ref.Key()); cell != nil {
-			prefetch.One(cell)
-		}
-		for _, upper := range st.layers[1:min(len(st.layers), 1+prefetchLayers)] {
-			prefetch.One(upper.tables[ref.Table].filter.Word(ref.ID))
+	burst = burst.Start()
+	for i, ref := range refs {
+		if residents[i] != nil {
+			buckets[i] = residents[i].Bucket(ref.ID)
+			burst = prefetch.Append(prefetch.Append(burst, buckets[i]), stacks[i].delta.FilterWord(ref.Key()))
+			for _, upper := range stacks[i].layers[1:min(len(stacks[i].layers), 1+prefetchLayers)] {
+				burst = prefetch.Append(burst, upper.tables[ref.Table].filter.Word(ref.ID))
+			}
 		}
 	}
+	burst = burst.Start()
+	for i, ref := range refs {
+		if residents[i] != nil {
+			burst = prefetch.AppendSlice(burst, residents[i].Records(buckets[i], ref.ID), prefetchBytes)
+			if cell := stacks[i].delta.Cell(ref.Key()); cell != nil {
+				burst = prefetch.Append(burst, cell)
+			}
+		}
+	}
+	burst.Start()
 }

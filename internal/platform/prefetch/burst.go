@@ -1,0 +1,36 @@
+package prefetch
+
+import "unsafe"
+
+const lineBytes = 64
+
+// Burst is addresses that are to be prefetched together.
+//
+// A prefetch holds up the instructions behind it until its address has been translated, which in a large heap is a wait
+// for memory too. The processor looks only a few hundred instructions ahead, so prefetches that are scattered through
+// other work wait nearly one at a time. Those of a burst all wait together.
+type Burst []uintptr
+
+// Append adds the start of a value to a burst.
+func Append[T any](b Burst, p *T) Burst { return append(b, uintptr(unsafe.Pointer(p))) }
+
+// AppendSlice adds the first elements of a slice, up to so many bytes.
+func AppendSlice[T any](b Burst, s []T, maxBytes int) Burst {
+	if len(s) == 0 {
+		return b
+	}
+	start := uintptr(unsafe.Pointer(unsafe.SliceData(s)))
+	end := start + min(uintptr(len(s))*unsafe.Sizeof(s[0]), uintptr(maxBytes))
+	for line := start &^ (lineBytes - 1); line < end; line += lineBytes {
+		b = append(b, line)
+	}
+	return b
+}
+
+// Start prefetches the addresses, and returns the burst emptied.
+func (b Burst) Start() Burst {
+	if len(b) > 0 {
+		each(&b[0], len(b))
+	}
+	return b[:0]
+}
