@@ -18,13 +18,13 @@ func (t *Table) PrefetchCell(key ident.ID) {
 	}
 }
 
-// PrefetchValue begins the second, for the first record that the index files under the key's hash.
-func (t *Table) PrefetchValue(key ident.ID) {
+// PrefetchValue begins the second, for the first record that the index files under the key's hash. It reports whether there is one.
+func (t *Table) PrefetchValue(key ident.ID) bool {
 	loaded := t.shard(key).cells.Load()
 	for i := key.Lo & hashMask; loaded != nil; i++ {
 		word := (*loaded)[i&uint64(len(*loaded)-1)].Load()
 		if word == 0 {
-			return
+			break
 		}
 		if hashOf(word) == key.Lo&hashMask {
 			r, _ := t.record(word & positionMask)
@@ -33,7 +33,8 @@ func (t *Table) PrefetchValue(key ident.ID) {
 			} else {
 				prefetch.Slice(r, prefetchLines*cacheLineBytes)
 			}
-			return
+			return true
 		}
 	}
+	return false
 }

@@ -8,6 +8,9 @@ import (
 const (
 	// hotUses is a power of two. One check may use a list several times.
 	hotUses = 8
+	// While the copies have room, one in sampledUses of all the lists that are put together is copied instead.
+	// That finds those whose uses are too far apart to be counted, and a copy costs about as much as so many uses.
+	sampledUses = 4
 	// A pass takes at most mostUnpackedBytes from the halo, and an idle source keeps room for keptUnpackedBytes.
 	mostUnpackedBytes, keptUnpackedBytes = 2 << 20, 32 << 10
 )
@@ -20,6 +23,8 @@ type Source struct {
 	unpacked list.List
 	// assembled holds some bits of the keys of lists that were put together lately, and in the lowest a count.
 	assembled [1 << 12]uint32
+	// uses counts those of all such lists.
+	uses uint32
 }
 
 // Reset points the source at a view, and ends the life of the lists that it has given.
@@ -66,11 +71,19 @@ func (s *Source) ownOrCopied(ref list.Ref) (list.List, bool) {
 	}
 	l, from, ok := v.Layers.Get(ref, v.Revision, &s.scratch)
 	// A check never waits for the lock: the list will be wanted again.
-	if ok && v.state != nil && s.isHot(key) && v.state.mu.TryLock() {
+	if ok && v.state != nil && s.deservesCopy(key) && v.state.mu.TryLock() {
 		defer v.state.mu.Unlock()
 		v.state.adopt(Reading{Key: key, List: l, From: from, Through: v.Revision})
 	}
 	return l, ok
+}
+
+func (s *Source) deservesCopy(key list.Key) bool {
+	if s.view.state.roomy.Load() {
+		s.uses++
+		return s.uses%sampledUses == 0
+	}
+	return s.isHot(key)
 }
 
 // isHot counts a use of a list, and reports whether it has had hotUses before another took its place.

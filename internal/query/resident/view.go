@@ -1,6 +1,7 @@
 package resident
 
 import (
+	"slices"
 	"weak"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -71,17 +72,24 @@ func (v *View) Prefetch(refs []list.Ref) {
 	if len(refs) < 2 {
 		return
 	}
-	if v.state != nil {
-		for _, ref := range refs {
-			v.state.copies.PrefetchCell(ref.Key())
+	for some := range slices.Chunk(refs, store.PrefetchLists) {
+		if v.Layers != nil {
+			some = v.Layers.Prefetch(some, make([]list.Ref, 0, store.PrefetchLists))
+		}
+		if v.state != nil {
+			v.prefetchCopies(some)
 		}
 	}
-	if v.Layers != nil {
-		v.Layers.Prefetch(refs)
+}
+
+// prefetchCopies also prefetches the edits of the lists that have none.
+func (v *View) prefetchCopies(refs []list.Ref) {
+	for _, ref := range refs {
+		v.state.copies.PrefetchCell(ref.Key())
 	}
-	if v.state != nil {
-		for _, ref := range refs {
-			v.state.copies.PrefetchValue(ref.Key())
+	for _, ref := range refs {
+		if !v.state.copies.PrefetchValue(ref.Key()) && v.Layers != nil {
+			v.Layers.PrefetchEdits(ref)
 		}
 	}
 }

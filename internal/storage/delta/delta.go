@@ -141,7 +141,7 @@ func (t *Table) PrefetchIndex(key list.Key) {
 
 // PrefetchNewest begins to load what Add is likely to read next: the list's newest edit.
 func (t *Table) PrefetchNewest(key list.Key) {
-	if cell := t.Cell(key); cell != nil && cell.Load()>>32 == hashOf(key) {
+	if cell := t.Cell(key); cell != nil && cell.Load() != 0 && cell.Load()>>32 == hashOf(key) {
 		c, n := t.at(uint32(cell.Load()))
 		prefetch.One(&c.edits[n])
 	}

@@ -90,6 +90,7 @@ type Evaluator struct {
 	next, frontier []visit
 	vertices       []Vertex
 	entries        []entry
+	linked         []bool
 	round          int32
 
 	refs []list.Ref

@@ -109,17 +109,19 @@ func (e *Evaluator) advance() {
 }
 
 // openFrontier makes the frontier of the queued visits that still matter, and loads their entries.
-// No branch waits for the bit that tells whether a group has links.
+// Each kind of load has a loop of its own, in which nothing waits for it.
 func (e *Evaluator) openFrontier() *slabTable {
 	g, visits, kept := e.graph, e.next, uint64(0)
 	vertices := slices.Grow(e.vertices[:0], len(visits))[:len(visits)]
-	for _, v := range visits {
+	e.linked = slices.Grow(e.linked[:0], len(visits))[:len(visits)]
+	for i, v := range visits {
+		e.linked[i] = g.mayHaveLinks(v.vertex * Vertex(bit(v.action&meets != 0))) // Only a group's bit is worth loading.
+	}
+	for i, v := range visits {
 		visits[kept], vertices[kept] = v, v.vertex
 		c := e.goals[v.goal].check
-		// A group that a numbered subject has been tested for matters only by its links. Any other reads vertex zero's bit.
-		needsLinks := bit(v.action&meets != 0) & bit(c.subject.numbered)
-		group := v.vertex & -Vertex(needsLinks)
-		kept += (g.linkedWord(group).Load()>>(group%64) | ^needsLinks) & bit(!c.done)
+		isTestedLeaf := bit(v.action&meets != 0) & bit(c.subject.numbered) &^ bit(e.linked[i])
+		kept += bit(!c.done) &^ isTestedLeaf
 	}
 	e.frontier, e.next, e.vertices = visits[:kept], e.frontier[:0], vertices[:kept]
 	e.entries = slices.Grow(e.entries[:0], len(e.vertices))[:kept]

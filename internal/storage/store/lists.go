@@ -54,15 +54,20 @@ func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
 	st := v.stacks[ref.ID.Slot()]
 	resident := st.resident(ref)
-	if resident == nil || !st.readable || st.base > at || st.delta.MayHave(ref.Key()) {
+	if resident == nil || !st.readable || st.base > at || st.mayAddTo(ref) {
 		return nil, false
 	}
+	return resident.Get(ref.ID), true
+}
+
+// mayAddTo reports whether a list may have parts above the base.
+func (st *stack) mayAddTo(ref list.Ref) bool {
 	for _, upper := range st.layers[1:] {
 		if t := &upper.tables[ref.Table]; t.Table != nil && t.filter.MayHold(ref.ID) {
-			return nil, false
+			return true
 		}
 	}
-	return resident.Get(ref.ID), true
+	return st.delta.MayHave(ref.Key())
 }
 
 // Get returns a list at a revision, and one since which it has been the same, if it is in memory and takes
@@ -194,22 +199,17 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 // So much at most is prefetched for one list: bytes of its base, and the filters of the largest layers above.
 const prefetchBytes, prefetchLayers = 512, 4
 
-// prefetchLists is how many lists are prefetched together.
-const prefetchLists = 64
+// PrefetchLists is how many lists are prefetched together.
+const PrefetchLists = 64
 
-// Prefetch makes Get of each list quicker, if it follows soon.
-func (v *Layers) Prefetch(refs []list.Ref) {
-	for some := range slices.Chunk(refs, prefetchLists) {
-		v.prefetch(some)
-	}
-}
-
-// prefetch has a short loop for each load of a lookup that waits for the one before, so that all the lists' waits overlap.
-func (v *Layers) prefetch(refs []list.Ref) {
-	var stacks [prefetchLists]*stack
-	var residents [prefetchLists]*segment.Resident
-	var buckets [prefetchLists]*[2]uint32
-	burst := make(prefetch.Burst, 0, (prefetchBytes/64+2)*prefetchLists)
+// Prefetch makes InPlace quicker for at most PrefetchLists, if it follows soon. It appends those that are not in place to others.
+//
+// It has a short loop for each load of a lookup that waits for the one before, so that all the lists' waits overlap.
+func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
+	var stacks [PrefetchLists]*stack
+	var residents [PrefetchLists]*segment.Resident
+	var buckets [PrefetchLists]*[2]uint32
+	burst := make(prefetch.Burst, 0, (prefetchBytes/64+2)*PrefetchLists)
 	for i := range refs {
 		stacks[i] = v.stacks[refs[i].ID.Slot()]
 		residents[i] = stacks[i].resident(refs[i])
@@ -239,4 +239,17 @@ func (v *Layers) prefetch(refs []list.Ref) {
 		}
 	}
 	burst.Start()
+	for i, ref := range refs {
+		if residents[i] == nil || stacks[i].mayAddTo(ref) {
+			others = append(others, ref)
+		}
+	}
+	return others
+}
+
+// PrefetchEdits follows Prefetch, for a list that will be put together.
+func (v *Layers) PrefetchEdits(ref list.Ref) {
+	if st := v.stacks[ref.ID.Slot()]; st.readable {
+		st.delta.PrefetchNewest(ref.Key())
+	}
 }
