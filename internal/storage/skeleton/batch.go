@@ -90,8 +90,9 @@ type Evaluator struct {
 	next, frontier []visit
 	vertices       []Vertex
 	entries        []entry
-	linked         []bool
-	round          int32
+	// allNumbered is set if no subject is read from its list.
+	allNumbered bool
+	round       int32
 
 	refs []list.Ref
 	// subjects holds the numbered ones, and named the other objects that the checks and their lists name.
@@ -177,6 +178,7 @@ func (e *Evaluator) begin(checks []Check) {
 	e.checks = slices.Grow(e.checks[:0], len(checks))[:len(checks)]
 	e.goals, e.live, e.meeting, e.next, e.refs = e.goals[:0], e.live[:0], e.meeting[:0], e.next[:0], e.refs[:0]
 	e.subjects, e.named, e.runs, e.round = e.subjects[:0], e.named[:0], e.runs[:0], 1
+	e.allNumbered = true
 	for i := range checks {
 		c := &e.checks[i]
 		c.Check, c.index, c.done, c.busy, c.budget = &checks[i], i, false, 0, descentLinks
@@ -231,6 +233,7 @@ func (e *Evaluator) findNames() {
 func (e *Evaluator) readSubjectList(c *checking) {
 	l, ok := e.inputs.List(c.index, list.RefOf(list.Subject, c.SubjectType, c.Subject))
 	c.subject.numbered, c.subject.list, c.LacksSubject = false, l, !ok
+	e.allNumbered = false
 }
 
 // readList notes the runs of a resource's list, and reports whether that is at hand and not too long.

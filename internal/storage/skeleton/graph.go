@@ -68,8 +68,6 @@ type shelf struct {
 	ids     [shelfSize]*[blockSize]ident.ID
 	entries [directions][shelfSize]atomic.Pointer[entries]
 	labels  [shelfSize]atomic.Pointer[labelPage]
-	// linked has a bit for each vertex that has ever had a link down. Most groups have none, and it spares loading their entries.
-	linked [shelfSize * blockSize / 64]atomic.Uint64
 }
 
 type entries [blockSize]atomic.Uint64
@@ -163,11 +161,6 @@ func (g *graph) labelPage(v Vertex) *atomic.Pointer[labelPage] {
 	return &g.shelf(v).labels[v>>blockBits%shelfSize]
 }
 
-func (g *graph) linkedWord(v Vertex) *atomic.Uint64 {
-	return &g.shelf(v).linked[v%(shelfSize*blockSize)/64]
-}
-func (g *graph) mayHaveLinks(v Vertex) bool { return g.linkedWord(v).Load()>>(v%64)&1 != 0 }
-
 func (g *graph) id(v Vertex) ident.ID { return *g.idPlace(v) }
 
 // noID is that of the first block's numbers, which are given to no object.
@@ -213,9 +206,6 @@ func (g *graph) loadEntries(room []entry, vertices []Vertex) *slabTable {
 
 // setEntry gives a vertex other links.
 func (g *graph) setEntry(v Vertex, d direction, at entry) {
-	if d == down && !g.mayHaveLinks(v) {
-		g.linkedWord(v).Or(1 << (v % 64))
-	}
 	g.place(v, d).Store(uint64(at))
 }
 

@@ -67,8 +67,9 @@ func (s *subject) fillFilter(g *graph, words *[]uint64) {
 	filter := (*words)[start:]
 	clear(filter)
 	add := func(key uint32) { filter[int(key/64)&(len(filter)-1)] |= 1 << (key % 64) }
+	vertexMask := uint32(g.target(^Edge(0)))
 	for _, e := range s.links.Plain {
-		add(uint32(g.target(e)))
+		add(uint32(e) & vertexMask)
 	}
 	for i := range s.links.Guarded {
 		add(uint32(g.target(s.links.Guarded[i].Edge)))

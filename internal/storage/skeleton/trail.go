@@ -25,9 +25,19 @@ type trail [trailGroups]atomic.Uint32
 
 type trails [1 << trailBits]trail
 
+// from returns the trail from a group, or else the one that it would replace. It may have either of two places.
 func (t *trails) from(first Vertex) *trail {
-	const spread = 0x9e3779b1
-	return &t[uint32(first)*spread>>(32-trailBits)]
+	const spread = 0x9e3779b97f4a7c15
+	hash := uint64(first) * spread >> (64 - 2*trailBits)
+	usual, other := &t[hash>>trailBits], &t[hash%uint64(len(t))]
+	switch owner, otherOwner := Vertex(usual[0].Load()), Vertex(other[0].Load()); {
+	case owner == first, owner == 0:
+		return usual
+	case otherOwner == first, otherOwner == 0:
+		return other
+	default:
+		return usual
+	}
 }
 
 // descended is a group that the descent has come to.

@@ -92,7 +92,11 @@ func (e *Evaluator) advance() {
 	}
 	e.burst = burst.Start()
 	for i, v := range e.frontier {
-		c, at := e.sought(v.goal), e.entries[i]
+		at := e.entries[i]
+		if at.isEmpty() && v.action&gated == 0 && e.allNumbered {
+			continue
+		}
+		c := e.sought(v.goal)
 		if c != nil && !c.subject.numbered && v.action&tests != 0 && c.subject.mayBeAt(v.vertex, at) {
 			e.test(c, v)
 			c = e.sought(v.goal)
@@ -109,19 +113,12 @@ func (e *Evaluator) advance() {
 }
 
 // openFrontier makes the frontier of the queued visits that still matter, and loads their entries.
-// Each kind of load has a loop of its own, in which nothing waits for it.
 func (e *Evaluator) openFrontier() *slabTable {
 	g, visits, kept := e.graph, e.next, uint64(0)
 	vertices := slices.Grow(e.vertices[:0], len(visits))[:len(visits)]
-	e.linked = slices.Grow(e.linked[:0], len(visits))[:len(visits)]
-	for i, v := range visits {
-		e.linked[i] = g.mayHaveLinks(v.vertex * Vertex(bit(v.action&meets != 0))) // Only a group's bit is worth loading.
-	}
-	for i, v := range visits {
+	for _, v := range visits {
 		visits[kept], vertices[kept] = v, v.vertex
-		c := e.goals[v.goal].check
-		isTestedLeaf := bit(v.action&meets != 0) & bit(c.subject.numbered) &^ bit(e.linked[i])
-		kept += bit(!c.done) &^ isTestedLeaf
+		kept += bit(!e.goals[v.goal].check.done)
 	}
 	e.frontier, e.next, e.vertices = visits[:kept], e.frontier[:0], vertices[:kept]
 	e.entries = slices.Grow(e.entries[:0], len(e.vertices))[:kept]
