@@ -2,4 +2,9 @@
 
 package hugepage
 
+import "context"
+
 func back([]byte) {}
+
+// KeepCollapsing does nothing on this system.
+func KeepCollapsing(context.Context) {}
