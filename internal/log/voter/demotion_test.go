@@ -151,3 +151,83 @@ func TestNobodyIsDemoted(t *testing.T) {
 		})
 	}
 }
+
+// The demoted voter returns when the log has no leader, so it hears of its demotion and never applies it.
+func TestEmptyVotersFoundNoClusterBesideADemotedOne(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		withOutage(t, voters, func(g *group, alive, dead []*host) {
+			demoted, lost := dead[0], slices.Concat(alive, dead[1:])
+			cluster := alive[0].Status().Cluster
+			g.kill(alive[1:]...)
+			time.Sleep(5 * time.Second)
+			g.start(demoted)
+			g.eventually("it hears of its demotion", func() bool { return len(g.demoted(demoted)) == 1 })
+			g.kill(lost...)
+			wipe(lost...)
+			g.start(lost...)
+			g.mustStayDown(g.hosts...)
+			if _, err := g.admin().Override(g.within(time.Minute), false); !refused(err) {
+				g.Fatalf("an override that accepts no loss gave %v", err)
+			}
+			_, err := g.admin().Override(g.within(time.Minute), true)
+			g.must(err)
+			g.awaitServing(g.hosts...)
+			g.mustHold(demoted, g.write(lost[0], "later"), "later")
+			g.eventually("it votes", func() bool { return demoted.Status().Ready() && len(g.demoted(lost[0])) == 0 })
+			if lost[0].Status().Cluster != cluster {
+				g.Error("the demoted voter's records were passed over")
+			}
+		})
+	}
+}
+
+func TestADemotedVoterReturnsWithAnyDiskToATrimmedLog(t *testing.T) {
+	for _, disk := range []string{"own", "old", "empty"} {
+		t.Run(disk, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				first, second, demoted := g.hosts[0], g.hosts[1], g.hosts[2]
+				old := demoted.copyDisk()
+				g.raiseFormat(format.Level4)
+				switch g.kill(demoted); disk {
+				case "old":
+					demoted.disk = old
+				case "empty":
+					wipe(demoted)
+				}
+				time.Sleep(100 * time.Second)
+				g.must(first.Trim(g.within(time.Second), g.write(first, "trimmed"), first.Checkpoint().PlacementRevision))
+				time.Sleep(12 * time.Second)
+				g.start(demoted)
+				g.eventually("it votes", func() bool { return demoted.Status().Ready() && len(g.demoted(second)) == 0 })
+				if demoted.trail.refilled.Load() == 0 {
+					g.Error("it needed no snapshot")
+				}
+				g.kill(second)
+				revision := g.write(first, "kept")
+				g.kill(first)
+				wipe(first)
+				g.start(first, second)
+				g.mustHold(second, revision, "kept")
+			})
+		})
+	}
+}
+
+func TestAColdStartWhileOneIsDemotedSurvivesAnOldDisk(t *testing.T) {
+	for putBack := range 2 {
+		withOutage(t, 3, func(g *group, alive, dead []*host) {
+			old := alive[putBack].copyDisk()
+			revision := g.write(alive[0], "kept")
+			g.kill(alive...)
+			alive[putBack].disk = old
+			g.start(alive[putBack], dead[0])
+			g.mustStayDown(alive[putBack], dead[0])
+			if _, err := g.admin().Override(g.within(time.Minute), false); !refused(err) {
+				g.Fatalf("an override that counts on the demoted voter gave %v", err)
+			}
+			g.kill(dead[0])
+			g.start(alive[1-putBack])
+			g.mustHold(alive[putBack], revision, "kept")
+		})
+	}
+}

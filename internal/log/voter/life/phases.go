@@ -151,5 +151,10 @@ func (m *Machine) MayVoteFor(candidate uint64, last recovery.Position) bool {
 	return !last.Before(m.floor) && !ignoresLoss
 }
 
-// MayStand reports whether this voter may ask for votes.
-func (m *Machine) MayStand() bool { return m.Sound() && m.roster.Votes(m.id) }
+// MayStand reports whether this voter may ask for votes. After an accepted loss, the entry that demoted it may be gone.
+func (m *Machine) MayStand() bool {
+	if m.loss != nil {
+		return m.Sound() && m.roster.Restored().Votes(m.id)
+	}
+	return m.Sound() && m.roster.Votes(m.id)
+}

@@ -60,6 +60,10 @@ func (m *Machine) gather(r Roster) findings {
 			s.Others = append(s.Others, witness)
 		}
 	}
+	// The demoted voter may then have the only data. Empty ones must neither found a cluster beside it, nor pass it over.
+	if s.OneDemoted && s.Intact() == 0 {
+		return m.gather(r.Restored())
+	}
 	term, floor := s.Floor()
 	return findings{s, term, floor}
 }
