@@ -51,6 +51,7 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting lif
 		}
 		var refused *life.Refusal
 		if errors.As(err, &refused) {
+			refused.From = Member{Name: greeting.To}.ID()
 			v.post(ctx, func(c *core) { c.tell(refused) })
 		}
 		v.config.Logger.Debug("no link to a voter", "voter", greeting.To, "cause", err)

@@ -82,6 +82,7 @@ func (h Hello) claim() Claim {
 }
 
 func (h Hello) happen(m *Machine) {
+	m.hearDeclaration(h.From.ID(), h.Cluster, token.Stamp{})
 	if refused := m.judge(h); refused != nil {
 		m.do(Refuse{refused})
 		return
@@ -102,6 +103,8 @@ func (m *Machine) Hello(to string) Hello {
 
 // Refusal answers a hello that is not accepted.
 type Refusal struct {
+	// From is the voter that was called. The driver sets it.
+	From   uint64 `cbor:"-"`
 	Reason string
 	// Later is set if another run has a later claim to the name, and Running if another is being heard from.
 	Later   *Claim
@@ -145,10 +148,10 @@ func (m *Machine) judge(h Hello) *Refusal {
 }
 
 func (r *Refusal) happen(m *Machine) {
+	m.hearDeclaration(r.From, r.Cluster, r.Rollback)
 	if m.discarded(r.history()) {
 		return
 	}
-	m.trustRollback(r.Rollback)
 	if r.Later != nil {
 		later := *r.Later
 		if !m.named() {

@@ -66,6 +66,9 @@ type peer struct {
 	// soundAt is the end of the peer's log when it last called itself sound, in the last cluster that it has named.
 	soundAt recovery.Position
 	cluster Cluster
+	// declared is the Rollback of its Note. That word counts until declaredUntil.
+	declared      token.Stamp
+	declaredUntil time.Duration
 }
 
 func (m *Machine) peer(id uint64) *peer {
@@ -223,6 +226,7 @@ func (e Answered) happen(m *Machine) {
 	}
 	m.followRosters()
 	m.learnAddresses(t.Roster)
+	m.hearDeclaration(e.From, e.Cluster, t.Rollback)
 	m.learnRollback(t.Rollback)
 	if t.Diverged {
 		m.checkHistory()

@@ -40,6 +40,7 @@ func (e Tick) happen(m *Machine) {
 	if m.phase.InRaft() {
 		m.dropUnseated()
 	}
+	m.trustRollback()
 	m.followRosters()
 	if m.outdated() {
 		m.enter(Withdrawing)

@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"log/slog"
 
 	"quillhouse.example/pemba/internal/model/token"
@@ -33,14 +34,47 @@ func (m *Machine) learnRollback(first token.Stamp) {
 	}
 }
 
-// trustRollback has an empty voter take another's word for a declaration. It may have heard from the discarded history,
-// so it drops what it would pass on, and has every peer greet it again.
-func (m *Machine) trustRollback(first token.Stamp) {
-	if m.named() || first.Revision == 0 || first == m.note.Rollback {
+// hearDeclaration notes which rollback a peer with data goes by. One that has any refuses an empty voter that lacks it.
+// So a peer that only greets counts as having none, once any other word of its has lapsed.
+func (m *Machine) hearDeclaration(from uint64, cluster Cluster, first token.Stamp) {
+	p := m.peer(from)
+	if p == nil || cluster == noCluster {
+		return
+	}
+	if first.Revision != 0 || p.declared.Revision == 0 || m.view.Now >= p.declaredUntil {
+		p.declared, p.declaredUntil = first, m.view.Now+HealthyTime
+	}
+}
+
+// commonDeclaration returns what most peers have lately declared, which may be nothing. A declaration wins a tie.
+func (m *Machine) commonDeclaration() (common token.Stamp) {
+	counts := map[token.Stamp]int{}
+	for _, p := range m.peers {
+		if m.view.Now < p.declaredUntil {
+			counts[p.declared]++
+		}
+	}
+	for first, count := range counts {
+		if cmp.Or(cmp.Compare(count, counts[common]), cmp.Compare(first.Revision, common.Revision), cmp.Compare(first.Epoch, common.Epoch)) > 0 {
+			common = first
+		}
+	}
+	return common
+}
+
+// trustRollback has an empty voter take a declaration on the word of most peers, since any one of them may be a stray.
+// It may have heard from the discarded history, so it drops what it would pass on, and has every peer greet it again.
+func (m *Machine) trustRollback() {
+	if m.named() {
+		return
+	}
+	first := m.commonDeclaration()
+	onlyLapsed := first.Revision == 0 && m.phase.InRaft()
+	if first == m.note.Rollback || onlyLapsed {
 		return
 	}
 	m.note.Rollback, m.noteChanged = first, true
-	if !m.phase.InRaft() {
+	if first.Revision != 0 && !m.phase.InRaft() {
 		m.note.Hearsay, m.roster = nil, RosterOf(m.config.Listed)
 	}
 	for _, p := range m.peers {

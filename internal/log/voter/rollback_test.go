@@ -1,0 +1,79 @@
+package voter
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// declareRollback starts every voter cold, and says that they were put back.
+func (g *group) declareRollback() {
+	g.Helper()
+	g.kill(g.hosts...)
+	g.start(g.hosts...)
+	g.awaitServing(g.hosts...)
+	time.Sleep(2 * time.Second)
+	g.must(g.admin().Rollback(g.within(time.Minute)))
+	time.Sleep(2 * time.Second)
+}
+
+func TestAnotherClustersRollbackKeepsNoEmptyVoterOut(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(20 * time.Second) // This log is then the longer.
+		_, emptied, revision := g.refillBesideAStray(func() {
+			g.raiseFormat(format.Level4)
+			g.declareRollback()
+		})
+		g.mustHold(emptied, revision, "kept")
+		g.inCore(emptied, func(c *core) {
+			if declared := c.life.Hello("").Rollback; declared.Revision != 0 {
+				g.Errorf("it still goes by %v", declared)
+			}
+		})
+	})
+}
+
+// The cluster is put back from one copy twice. A disk from in between tells an empty voter of the first rollback.
+func TestADiscardedRollbackKeepsNoEmptyVoterOut(t *testing.T) {
+	for name, declaredAgain := range map[string]bool{"declared once": false, "declared twice": true} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 5, func(g *group) {
+				g.raiseFormat(format.Level4)
+				g.kill(g.hosts...)
+				var copies []*vfs.MemFS
+				for _, h := range g.hosts {
+					copies = append(copies, h.copyDisk())
+				}
+				g.declareRollback()
+				g.kill(g.hosts...)
+				sound, stray, emptied := slices.Clone(g.hosts[2:]), g.hosts[0], g.hosts[1]
+				between := stray.disk
+				for i, h := range g.hosts {
+					h.disk = copies[i]
+				}
+				if g.start(g.hosts...); declaredAgain {
+					g.declareRollback()
+				}
+				g.awaitServing(g.hosts...)
+				time.Sleep(2 * time.Second)
+				revision := g.write(sound[0], "kept")
+
+				g.kill(stray, emptied)
+				stray.disk = between
+				wipe(emptied)
+				g.start(stray, emptied)
+				if time.Sleep(5 * time.Second); !declaredAgain {
+					g.kill(stray) // Nobody has said that its history is the discarded one.
+				}
+				g.mustHold(emptied, revision, "kept")
+				for _, h := range sound {
+					g.must(h.Err())
+				}
+			})
+		})
+	}
+}
