@@ -23,3 +23,4 @@ It probes only addresses that it has never known, so an outdated file cannot sen
 **Cost.** The answer to a standing probe has one more number, which earlier releases skip. While a node has no healthy voter, it makes one more small call to each voter four times a second. Earlier releases refuse those calls.
 
 **Tests.** One case of `TestANodeThatMissesTheSwapOfItsOnlyVoterFindsTheNewOne` fails with only the first fix. `TestOnlyALaterChangeOfTheAskersOwnVotersIsTold` and `TestALeadToAnotherClusterNeitherMovesNorStopsANode` fail without their guards. `TestANodeFindsTheNewVoterAfterTheOldHasStopped` and `TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted` failed before the second fix, and now list the new voter while the node runs.
+`TestAnOutdatedListSendsNoNodeBackToAVoterThatHasLeft` fails if old addresses are probed, and `TestANodeThatMissedASwapFindsTheVoterInItsConfigFile` uses real processes and a real file.

@@ -96,3 +96,45 @@ func TestDeployFromFlags(t *testing.T) {
 		t.Errorf("with a region down, the status gave exit code %d:\n%s", code, output)
 	}
 }
+
+func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
+	t.Parallel()
+	base, dir := freePorts(t), t.TempDir()
+	file, ports := filepath.Join(dir, "cluster.yaml"), map[string]int{"east": base, "west": base + 1}
+	list := func(voters ...string) {
+		text := fmt.Sprintf("credentials: credentials\nnodes:\n  - {name: east-1, region: east, address: %q, api: %q}\nvoters:\n", loopback(base+10), loopback(base+20))
+		for _, name := range voters {
+			text += fmt.Sprintf("  - {name: %s-log, region: %[1]s, address: %q}\n", name, loopback(ports[name]))
+		}
+		must(t, os.WriteFile(file, []byte(text), 0o600))
+	}
+	run := func(args ...string) {
+		if output, code := start(t, args...).wait(); code != 0 {
+			t.Fatal(output)
+		}
+	}
+	run("credentials", filepath.Join(dir, "credentials"))
+	list("east")
+	old := start(t, "voter", "--config", file, "--name", "east-log")
+	node := start(t, "node", "--config", file, "--name", "east-1", "--memory", "64MiB", "--key", testcluster.Key)
+	client := testcluster.Connect(t, loopback(base+20), testcluster.Key)
+	node.awaitServing(client)
+	client.MustWriteSchema(smallSchema)
+
+	must(t, node.cmd.Process.Signal(syscall.SIGSTOP))
+	resume := func() { must(t, node.cmd.Process.Signal(syscall.SIGCONT)) }
+	defer resume()
+	list("east", "west")
+	start(t, "voter", "--config", file, "--name", "west-log").await("it listened", func() bool {
+		conn, err := net.Dial("tcp", loopback(ports["west"]))
+		return err == nil && conn.Close() == nil
+	})
+	run("voter", "add", "west-log", "--replace", "east-log", "--config", file)
+	old.signal(syscall.SIGKILL)
+	list("west")
+	resume()
+
+	if token := client.MustWrite(testcluster.Touch(viewer(1, 1))); !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
+		t.Error("a write to the new voter is not seen")
+	}
+}
