@@ -12,6 +12,8 @@ const (
 	shortestCadence, longestCadence = 8 * time.Millisecond, 20 * time.Millisecond
 	// cadencePerRate makes it the longest at 16,000 writes a second.
 	cadencePerRate = 1250 * time.Nanosecond
+	// rateGain is the weight of the last tick in a rate.
+	rateGain = 1.0 / 4
 )
 
 // cadence follows the rate of commits, which every voter sees.
@@ -21,12 +23,11 @@ type cadence struct {
 }
 
 func (c *cadence) tick(revision tuple.Revision) {
-	const gain = 1.0 / 4
 	sample := min(float64(revision-c.revision)/tickInterval.Seconds(), 2*float64(longestCadence/cadencePerRate))
-	c.revision, c.perSecond = revision, c.perSecond+gain*(sample-c.perSecond)
+	c.revision, c.perSecond = revision, c.perSecond+rateGain*(sample-c.perSecond)
 }
 
-// get returns the least time between two entries of a group of voters.
+// get returns the least time between two entries of a group of voters that has no Haste.
 func (c *cadence) get() time.Duration {
 	return min(max(time.Duration(c.perSecond)*cadencePerRate, shortestCadence), longestCadence)
 }

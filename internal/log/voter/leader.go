@@ -34,6 +34,7 @@ type leading struct {
 	sequencer     *sequence.Sequencer
 	queues        [Lanes]queue
 	inFlightBytes int
+	overlaps      overlaps
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
 	// stamps has one for each batch with records, from the last that is applied.
@@ -85,6 +86,9 @@ func (c *core) takeOffice() {
 // enqueue takes a request for the next batch. One that is dropped will be sent again.
 func (c *core) enqueue(r request) {
 	if q := &c.queues[r.lane()]; c.leader == c.id && q.bytes+r.footprint() <= maxQueueBytes {
+		if q.bytes > 0 || c.inFlightBytes > 0 {
+			c.overlaps.add()
+		}
 		q.push(r, min(c.bytesIn(shortQueueTime), maxMessageBytes))
 	}
 }
@@ -119,7 +123,7 @@ func (c *core) appendRequests() time.Duration {
 func (c *core) batchGap() time.Duration {
 	switch {
 	case len(c.members.Seats) > 1:
-		return c.cadence.get()
+		return c.haste().Shorten(c.cadence.get())
 	case c.limit == NoLimit:
 		return 0
 	}
@@ -198,6 +202,7 @@ func newCluster() (cluster ident.Cluster) {
 }
 
 func (c *core) tickLeader() {
+	c.overlaps.tick()
 	c.deaf = c.leader == c.id && !c.hearsMajority()
 	c.giveWay()
 	if c.sequencer != nil && c.leads() {

@@ -51,6 +51,7 @@ func (c *core) tickLimit() {
 		slices.Sort(limits)
 		c.limit = limits[min(1, len(limits)-1)]
 	}
+	c.nodeIsStrained = len(limits) > 0 && limits[0] != NoLimit
 }
 
 func (c *core) bytesIn(d time.Duration) int { return int(math.Ceil(float64(c.limit) * d.Seconds())) }

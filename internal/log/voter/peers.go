@@ -146,7 +146,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		Clock: c.readClock(), Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(),
-		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(),
+		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(),
 	}
 }
 

@@ -25,7 +25,7 @@ func (c *core) reach() time.Duration {
 // all followers at once, with the next batch at the latest.
 func (c *core) headStart() time.Duration {
 	if c.leader == c.id {
-		return c.reach()/2 + shortestCadence
+		return c.reach()/2 + c.haste().Shorten(shortestCadence)
 	}
 	if p := c.peers[c.leader]; p != nil && p.report != nil {
 		return max(p.report.Reach-p.roundTrip(), 0) / 2

@@ -78,8 +78,9 @@ type proposing struct {
 	answered []*Caller
 	// sentTo is the last leader that was known, and sentInTerm its term.
 	sentTo, sentInTerm uint64
-	// limit is the cluster's. See limit.go.
-	limit int
+	// limit is the cluster's, and nodeIsStrained is set if any node has one. See limit.go.
+	limit          int
+	nodeIsStrained bool
 }
 
 // outbox is one lane of a voter's pending requests.
@@ -195,7 +196,7 @@ func (c *core) sendRequests() time.Duration {
 		if !c.outboxes[lane].ready(lane) || c.leader == raft.None {
 			continue
 		}
-		if wait := c.forwardedAt + forwardInterval - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
+		if wait := c.forwardedAt + c.haste().Shorten(forwardInterval) - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
 			return wait
 		}
 		c.sendLane(lane)

@@ -60,6 +60,8 @@ type report struct {
 	Objection uint64 `cbor:",omitempty"`
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
 	OnwardTrip, Reach time.Duration
+	// Haste is the log's. Only the leader's counts.
+	Haste Haste `cbor:",omitempty"`
 	// Followed is the revision that the voter and its nodes have all applied. See backlog.go.
 	Followed tuple.Revision
 	// Limits stand for those of its nodes. See limit.go.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/feed/message"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -25,7 +26,9 @@ type pushGap struct {
 	placed tuple.Revision
 }
 
-func (g *pushGap) get() time.Duration { return max(time.Duration(g.gap.Load()), shortestPushGap) }
+func (g *pushGap) get(haste voter.Haste) time.Duration {
+	return max(time.Duration(g.gap.Load()), haste.Shorten(shortestPushGap))
+}
 
 // follow keeps the gap in step with the number of nodes.
 func (g *pushGap) follow(c change.Checkpoint) {

@@ -15,8 +15,8 @@ func TestThePushGapGrowsWithTheCluster(t *testing.T) {
 		nodes int
 		want  time.Duration
 	}{{25, shortestPushGap}, {200, 20 * time.Millisecond}, {1000, message.LongestPushGap}, {40, shortestPushGap}} {
-		if gap.follow(change.Checkpoint{PlacementRevision: tuple.Revision(i + 1), Placement: make([]byte, c.nodes)}); gap.get() != c.want {
-			t.Errorf("with %d nodes the gap is %v, want %v", c.nodes, gap.get(), c.want)
+		if gap.follow(change.Checkpoint{PlacementRevision: tuple.Revision(i + 1), Placement: make([]byte, c.nodes)}); gap.get(0) != c.want {
+			t.Errorf("with %d nodes the gap is %v, want %v", c.nodes, gap.get(0), c.want)
 		}
 	}
 }

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// spreadTime covers a record's way from another voter, down the tree, to a node, once it is pushed.
+	// spreadTime covers a record's way from another voter, down the tree, to a busy node, once it is pushed.
 	spreadTime = 12 * time.Millisecond
+	// shortestSleep is the least that a timer takes in an idle process. A shorter wait is left out.
+	shortestSleep = time.Millisecond
 	// FollowBytesPerSecond is about how fast a busy node takes in a burst of records, such as follows an election.
 	FollowBytesPerSecond = 16 << 20
 )
@@ -27,7 +29,12 @@ func (s *Server) hold(ctx context.Context, revision tuple.Revision) time.Duratio
 	if err != nil {
 		return 0
 	}
-	return max(time.Until(b.AppliedBy)+min(s.log.Status().HeadStart+s.gap.get()+spreadTime, message.MaxHold), 0)
+	log := s.log.Status()
+	hold := time.Until(b.AppliedBy) + min(log.HeadStart+s.gap.get(log.Haste)+log.Haste.Shorten(spreadTime), message.MaxHold)
+	if hold < shortestSleep {
+		return 0
+	}
+	return hold
 }
 
 // appliedBy estimates when a node beside the voter will have applied a batch that is pushed now, given that

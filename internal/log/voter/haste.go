@@ -1,0 +1,47 @@
+package voter
+
+import (
+	"time"
+
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// On its way a write waits several times for others to join it, and its acknowledgement allows for those waits. They
+// gather nothing while writes come one at a time. So the leader counts the requests that overlap an earlier one, which
+// the farther apart the voters are, the more do. While those are few, and no node needs its cores, all the waits shrink.
+
+// Haste is the part of each wait that is left out, from 0 to 1.
+type Haste float32
+
+// Shorten returns what is left of a wait.
+func (h Haste) Shorten(wait time.Duration) time.Duration {
+	return wait - time.Duration(float64(h)*float64(wait))
+}
+
+// busyOverlaps a second end all haste. That is one for each entry at the shortest cadence.
+const busyOverlaps = float64(time.Second / shortestCadence)
+
+// overlaps follows the rate of requests that reach the leader before an earlier one has been committed.
+type overlaps struct{ perSecond float64 }
+
+// add counts at once, so that a burst is gathered from its first moment.
+func (o *overlaps) add() {
+	o.perSecond = min(o.perSecond+rateGain/tickInterval.Seconds(), 4*busyOverlaps)
+}
+
+func (o *overlaps) tick() { o.perSecond *= 1 - rateGain }
+
+func (o *overlaps) haste() Haste { return Haste(max(1-o.perSecond/busyOverlaps, 0)) }
+
+// haste is the leader's, as last heard.
+func (c *core) haste() Haste {
+	switch leader := c.peers[c.leader]; {
+	case c.nodeIsStrained || c.machine.Format() < format.Level4:
+		return 0
+	case c.leader == c.id:
+		return c.overlaps.haste()
+	case leader != nil && c.healthy(leader):
+		return leader.report.Haste
+	}
+	return 0
+}
