@@ -19,29 +19,8 @@ type History struct {
 	Last    token.Stamp
 }
 
-// Relation is what one history shows of another.
-type Relation uint8
-
-// The relations.
-const (
-	// Compatible histories may be the same, or one may continue the other.
-	Compatible Relation = iota
-	// Foreign histories are of different clusters.
-	Foreign
-	// Diverged histories have different records at one revision.
-	Diverged
-)
-
-// Compare says what h shows of another history, whose Epochs it does not need. Only the longer of two can show a divergence.
-func (h History) Compare(other History) Relation {
-	switch {
-	case h.Cluster != other.Cluster && h.Cluster != noCluster && other.Cluster != noCluster:
-		return Foreign
-	case other.Last.Revision <= h.Last.Revision && !h.Epochs.Has(other.Last):
-		return Diverged
-	}
-	return Compatible
-}
+// differ reports whether two names are known to be those of different clusters.
+func differ(a, b Cluster) bool { return a != b && a != noCluster && b != noCluster }
 
 // ErrDiverged is why a voter stops if the log has another history than its disk.
 func ErrDiverged(name string) error {
@@ -52,12 +31,12 @@ func ErrDiverged(name string) error {
 func (m *Machine) named() bool { return m.view.History.Cluster != noCluster }
 
 // Foreign reports whether a cluster is known not to be this voter's.
-func (m *Machine) Foreign(cluster Cluster) bool {
-	return m.view.History.Compare(History{Cluster: cluster}) == Foreign
-}
+func (m *Machine) Foreign(cluster Cluster) bool { return differ(m.view.History.Cluster, cluster) }
 
-// lacks reports whether another voter's last record is known not to be in this history.
-func (h History) lacks(last token.Stamp) bool { return h.Compare(History{Last: last}) == Diverged }
+// lacks reports whether another voter's last record is known not to be in this history. Only the longer of two can tell.
+func (h History) lacks(last token.Stamp) bool {
+	return last.Revision <= h.Last.Revision && !h.Epochs.Has(last)
+}
 
 // abandoned reports whether a roster that this voter has not applied is of a history which most of its own voters have
 // left, as when all were put back from a copy. With fewer gone, that history may still run, and must be heard of.

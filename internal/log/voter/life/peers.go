@@ -155,7 +155,7 @@ func (e Received) happen(m *Machine) {
 		m.hearIdentity(e.Identity)
 	}
 	p := m.peer(e.From.Voter)
-	if (History{Cluster: p.cluster}).Compare(History{Cluster: e.Cluster}) == Foreign {
+	if differ(p.cluster, e.Cluster) {
 		p.soundAt = recovery.Position{}
 	}
 	p.activeAt, p.cluster = m.view.Now, cmp.Or(e.Cluster, p.cluster)
