@@ -18,8 +18,8 @@ func (h Haste) Shorten(wait time.Duration) time.Duration {
 	return wait - time.Duration(float64(h)*float64(wait))
 }
 
-// busyOverlaps a second end all haste. That is one for each entry at the shortest cadence.
-const busyOverlaps = float64(time.Second / shortestCadence)
+// busyOverlaps a second end all haste. At 125, 200 writes a second took more CPU time: see journal/write-latency.md.
+const busyOverlaps = 50
 
 // overlaps follows the rate of requests that reach the leader before an earlier one has been committed.
 type overlaps struct{ perSecond float64 }
