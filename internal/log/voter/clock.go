@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -32,6 +33,9 @@ type timing struct {
 	jumpedAt time.Time
 	// logAtStart is the log's time less the uptime, as of the last batch.
 	logAtStart tuple.Time
+	// timeIsSettled is set once the clocks have agreed on the time in this run, or in that of a voter that has told it.
+	// Until then, nobody knows for how long the log stood still.
+	timeIsSettled bool
 	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
 	suspendedTime func() time.Duration
 	suspended     time.Duration
@@ -63,9 +67,13 @@ func (c *core) readClock() tuple.Time {
 // logTime returns the time for a new record, unless the last one's is later, and how far the log's time is then off.
 // Without a majority of clocks it returns false, and nothing may be appended.
 func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
-	median, known := c.medianClock()
+	lower, upper, known := c.middleClocks()
 	if !known {
 		return 0, 0, false
+	}
+	median := min(max(c.steadyTime(), lower), upper) // Between the two, the log's time runs on as it was.
+	if c.timeIsDisputed(lower, upper) {
+		return median, Offset(lower - upper), true
 	}
 	now = median
 	// Until it is warm, a voter cannot tell a step from the time for which it was down.
@@ -79,11 +87,13 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 // there is none.
 func (c *core) acceptClock() (step Offset, _ error) {
 	now, off, known := c.logTime()
-	switch {
+	switch lower, upper, _ := c.middleClocks(); {
 	case c.leader != c.id || !known:
 		return 0, fault.Unavailable("voter %s does not give the log its time now: run this again", c.self.Name)
 	case !off.TooLarge():
 		return 0, nil
+	case c.timeIsDisputed(lower, upper):
+		return 0, fault.New(codes.FailedPrecondition, "", "the voters' clocks are %s apart: correct the one that is wrong, or start another voter", off)
 	case off > 0:
 		return 0, fault.New(codes.FailedPrecondition, "", "the log's time cannot go back: %s", off.Problem())
 	}
@@ -107,9 +117,9 @@ func (v *Voter) AcceptClock(ctx context.Context) (Offset, error) {
 	return step, nil
 }
 
-// medianClock returns the median of the voters' clocks, which one wrong clock among three or more cannot move.
-// Between the two middle ones of an even number, the log's time runs on as it was.
-func (c *core) medianClock() (tuple.Time, bool) {
+// middleClocks returns the two middle ones of the voters' clocks, which one wrong clock among three or more cannot move.
+// Of an odd number, they are the same.
+func (c *core) middleClocks() (lower, upper tuple.Time, known bool) {
 	own := c.readClock()
 	clocks := []tuple.Time{own}
 	for _, p := range c.healthyVoters() {
@@ -118,11 +128,40 @@ func (c *core) medianClock() (tuple.Time, bool) {
 		}
 	}
 	if len(clocks) < c.life.Roster().Quorum() {
-		return 0, false
+		return 0, 0, false
 	}
 	slices.Sort(clocks)
-	lower, upper := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
-	return min(max(c.steadyTime(), lower), upper), true
+	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2], true
+}
+
+// timeIsDisputed reports whether the middle clocks disagree, and nothing shows which is right.
+func (c *core) timeIsDisputed(lower, upper tuple.Time) bool {
+	return !c.timeIsSettled && Offset(upper-lower).TooLarge() && c.machine.Format() >= format.Level4
+}
+
+func (c *core) tickClock() {
+	c.readClock()
+	if !c.timeIsSettled && c.life.Warm() {
+		lower, upper, known := c.middleClocks()
+		c.timeIsSettled = known && !Offset(c.steadyTime()-lower).TooLarge() && !Offset(c.steadyTime()-upper).TooLarge()
+	}
+}
+
+// settledTime returns the log's time for a report, or zero if it is not settled.
+func (c *core) settledTime() tuple.Time {
+	if !c.timeIsSettled || c.machine.Format() < format.Level4 {
+		return 0
+	}
+	return c.steadyTime()
+}
+
+// hearTime takes the log's time from a peer's report, if that cannot have lain in a socket for long.
+func (c *core) hearTime(p *peer) {
+	prompt := p.heardAt-p.report.Ping.Uptime < healthyTime
+	if !c.timeIsSettled && p.report.SettledTime != 0 && prompt && !c.life.Diverged(p.id) {
+		c.followLogTime(p.report.SettledTime)
+		c.timeIsSettled = true
+	}
 }
 
 // clockOf returns what a peer's clock shows now. A report may lie in a socket for as long as this voter is paused, so

@@ -117,7 +117,7 @@ func (c *core) run() (err error) {
 
 func (c *core) tick() {
 	c.ticks++
-	c.readClock()
+	c.tickClock()
 	c.tickPeers()
 	c.tickLimit()
 	c.cadence.tick(c.machine.Revision)

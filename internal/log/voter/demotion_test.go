@@ -231,3 +231,43 @@ func TestAColdStartWhileOneIsDemotedSurvivesAnOldDisk(t *testing.T) {
 		})
 	}
 }
+
+// Two clocks cannot outvote each other, so the voter that stayed up must say how long the log stood still.
+func TestAVoterThatRestartsWithASlowClockHoldsNoTimeBack(t *testing.T) {
+	withOutage(t, 3, func(g *group, alive, _ []*host) {
+		restarted, _ := g.split()
+		heal := g.cut([]*host{restarted}, slices.DeleteFunc(slices.Clone(alive), func(h *host) bool { return h == restarted }))
+		g.mayWrite(restarted, "unsent", 100*time.Millisecond) // Its log is then the longer, so it leads again.
+		g.kill(restarted)
+		time.Sleep(time.Minute)
+		heal()
+		restarted.skew.Store(int64(-time.Hour))
+		g.start(restarted)
+		g.awaitServing(alive...)
+		if time.Sleep(2 * time.Second); time.Since(restarted.Status().Time.UTC()) > time.Second {
+			g.Errorf("the log's time is %v behind", time.Since(restarted.Status().Time.UTC()))
+		}
+	})
+}
+
+func TestTwoVotersThatStartWithDifferentClocksDoubtTheTime(t *testing.T) {
+	withOutage(t, 3, func(g *group, alive, dead []*host) {
+		doubted := func() bool {
+			head, err := alive[0].Confirm(g.within(5 * time.Second))
+			g.must(err)
+			return head.Offset.TooLarge()
+		}
+		g.kill(alive...)
+		time.Sleep(time.Minute)
+		alive[1].skew.Store(int64(-time.Hour))
+		g.start(alive...)
+		if g.awaitServing(alive...); !doubted() {
+			g.Error("the voters vouch for a time that is a minute behind")
+		}
+		if _, err := g.admin().AcceptClock(g.within(time.Minute)); !refused(err) {
+			g.Errorf("accepting one of the two clocks gave %v", err)
+		}
+		g.start(dead[0])
+		g.eventually("a third clock decides", func() bool { return !doubted() && time.Since(alive[0].Status().Time.UTC()) < time.Second })
+	})
+}

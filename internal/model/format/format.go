@@ -36,7 +36,7 @@ const (
 	//     since one of the fourth release answers a trial as a ping, and a dismissal as news of a later term.
 	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.
 	//   - the demotion of a silent voter, in the log's lists of members.
-	//   - the leader's word that writes need not wait to be gathered, in its answers to pings.
+	//   - the log's time, and the leader's word that writes need not wait to be gathered, in voters' answers to pings.
 	//   - segments without lists, in copies of slots.
 	//   - reads of the relationships of many subjects at once, which covers need.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
