@@ -37,6 +37,7 @@ func runChaos(t *testing.T, faults string) {
 		"--regions", "3", "--nodes", "2", "--cells", "1", "--tuples", "10000", "--rate", "50", "--write-rate", "10",
 		"--dir", filepath.Join(dir, "cluster"), "--base-port", strconv.Itoa(freePorts(t)), "--json", path).wait()
 	if code != 0 {
+		showEndsOfLogs(t, filepath.Join(dir, "cluster"))
 		t.Fatalf("pemba chaos ended with %d:\n%s", code, output)
 	}
 	text, err := os.ReadFile(path)
@@ -45,5 +46,17 @@ func runChaos(t *testing.T, faults string) {
 	must(t, json.Unmarshal(text, &r))
 	if len(r.Episodes) <= strings.Count(faults, ",") || r.Bench.Compared() == 0 || r.Witness.Logged == 0 || r.Witness.Linearized == 0 {
 		t.Errorf("the run tested nothing:\n%s", output)
+	}
+}
+
+// showEndsOfLogs prints what each process said last, since its log is removed with the test's directory.
+func showEndsOfLogs(t *testing.T, dir string) {
+	const shownBytes = 4 << 10
+	paths, err := filepath.Glob(filepath.Join(dir, "*.log"))
+	must(t, err)
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-shownBytes):])
 	}
 }
