@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/authzed/authzed-go/v1"
@@ -126,5 +128,30 @@ func TestALocalClusterResumesOnOtherPorts(t *testing.T) {
 	newest := &v1.Consistency{Requirement: &v1.Consistency_FullyConsistent{FullyConsistent: true}}
 	if !testcluster.Connect(t, after.APIs(region)[0], testcluster.Key).MustAllow(newest, viewer(1, 1)) {
 		t.Error("the write is gone")
+	}
+}
+
+// A listener stands for a process that has been killed, and has yet to end.
+func TestALocalClusterWaitsForItsLastRunToEnd(t *testing.T) {
+	t.Parallel()
+	const clientPort, peerPort, voterPort = 0, 495, 990
+	base, dir := freePorts(t), t.TempDir()
+	runOnce := func() {
+		running, _ := startLocal(t, dir, "--regions", "1", "--nodes", "1", "--cells", "1", "--base-port", strconv.Itoa(base))
+		running.signal(syscall.SIGINT)
+	}
+	runOnce()
+	for _, offset := range []int{clientPort, peerPort, voterPort} {
+		dying, err := net.Listen("tcp", loopback(base+offset))
+		must(t, err)
+		t.Cleanup(func() { dying.Close() })
+		go func() {
+			if conn, err := dying.Accept(); err == nil {
+				conn.Close()
+				time.Sleep(300 * time.Millisecond)
+				dying.Close()
+			}
+		}()
+		runOnce()
 	}
 }

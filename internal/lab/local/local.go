@@ -122,6 +122,9 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 	if err := c.removeManifest(); err != nil {
 		return err
 	}
+	if _, err := os.Stat(filepath.Join(c.dir, configName)); err == nil {
+		awaitLastRun(ctx, file)
+	}
 	if err := c.startProxy(netem.Config{Hosts: hosts(file), Key: c.Key, CarryAll: o.CarryAll, Machines: c.machines}, o.Logger); err != nil {
 		return err
 	}
