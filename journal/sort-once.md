@@ -49,7 +49,47 @@ The sort moves no row. IDs are hashes, so a radix sort on their high halves orde
 
 ## Results
 
-RESULTS
+`scripts/measure/load.sh` on a quiet virtual machine of 32 cores and one disk, built without profiles, on seeds 7 and 8, which I had not tuned to. CPU is in µs a row for each copy, client included.
+"After" is what the nodes use from the commit until they rest: merges before this change, and in both versions loading lists and reading the skeleton.
+
+8 million rows into one cell of four nodes, three runs of each version in turn:
+
+| | Time to the commit | CPU to the commit | After | Bytes written a row | Largest node |
+|---|---|---|---|---|---|
+| The generator, before | 10.6 to 11.8 s | 11.4 to 12.3 | 1.1 to 2.7 | 222 to 253 | 1.3 to 1.5 GB |
+| The generator, now | 4.5 to 5.2 s | 4.6 to 5.2 | 2.0 to 2.4 | 72 | 0.7 to 0.9 GB |
+| `pemba import` of text, before | 12.4 to 12.6 s | 10.9 to 11.1 | 3.9 to 4.1 | 240 | 1.2 to 1.6 GB |
+| `pemba import` of text, now | 6.5 to 7.1 s | 5.9 to 6.5 | 2.1 to 2.3 | 69 | 0.7 to 0.8 GB |
+
+So the aim of 6 µs is met by the generator up to the commit, is just missed by a file, and is missed by both once the warming is counted. A prototype with no parsing, network or checks took 2.3.
+By a profile, sorting and writing take 1.3 µs, receiving and packing 0.9, validating 0.7 and the pile 0.2. The client's 2.1 for a file is a third parsing, and most of the rest the two digests and the search for repeats that a resume and its messages need.
+
+Single runs of the new version:
+
+| Cluster | Rows | Result |
+|---|---|---|
+| Five regions of four nodes | 200 million | Committed in 157 s. The nodes had not come to rest when the run was ended at 270 s, so no checks verified it. This was before the owners skimmed |
+| 96 nodes with 64 MiB each, on 28 cores | 100 million | Committed in 37 s, at 8.0 µs, with 9.0 more after. No node passed 164 MB. 13,762 checks were verified, and none was wrong |
+| One node and its client on four cores | 250 million | Sorted in 105 s, and not yet committed when the run was ended at 300 s |
+| Four nodes on 28 cores, beside that run | 1 billion | Not yet sorted when the run was ended at 200 s. The limit was too short to show anything |
+
+30 billion has not been run. At 5 to 8 µs, a node's 312 million rows take 7 to 11 minutes of four cores, and 13 GB each way on its network.
+
+A stream of 50,000 rows every 2 s, with one load of 5 million, beside 10,000 checks a second on four full cores, three runs each:
+
+| | Checks' p50 | Checks' p99 | Writes' p99 |
+|---|---|---|---|
+| Before | 1.9 to 2.4 ms | 49 to 69 ms | 55 to 93 ms |
+| Now | 2.6 to 3.1 ms | 29 to 33 ms | 32 to 36 ms |
+
+Two later changes, each by itself, on 1.4 million rows of groups on a busy machine:
+
+| Change | Before | After |
+|---|---|---|
+| Copying a load's rows with a patched revision, in an export of slots | 620 to 870 ms | 95 to 170 ms |
+| Skimming, in a scan for the skeleton | 130 to 230 ms | 45 to 86 ms |
+
+A small cache of admitted forms, and hashes in the client's index of rows, showed no gain beyond the noise.
 
 ## What it costs
 
@@ -60,5 +100,5 @@ RESULTS
 
 ## Wrong guesses
 
-- I expected the load itself to be the whole cost. In a wide cell whose skeleton fits, every node then reads it all, and that grows with rows times nodes. With 48 nodes and 16 million rows it took 34 µs a row, against about 5 for the load. Two thirds of that was the owners' scan, which spelt and merged rows only to pass over most. They now skim the anchors that only one layer has.
+- I expected the load itself to be the whole cost. In a wide cell whose skeleton fits, every node then reads it all, and that grows with rows times nodes. With 48 nodes and 16 million rows, on a busy machine, it took 34 µs a row. In a profile of its start, two thirds was the owners' scan, which spelt and merged rows only to pass over most. They now skim the anchors that only one layer has.
 - A sort that was still running when its share was committed stored the rest under the same key. A crash at that moment would have lost slots that the commit had counted. Reading the code found it, and no seed had.
