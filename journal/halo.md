@@ -14,13 +14,14 @@ All figures here are single runs on a busy machine. A cell is 48 nodes, which sh
 | IDs in every list, as before | 11.3 GB | Too large |
 | A sorted base where an object's number is its rank, under a table of edits | 7.0 GB, in a prototype | Not built. Ranks shift, so folding the edits in needs the base twice over |
 | No entry for an empty list, and a filter to notice when one fills | 7.3 GB, by arithmetic | Not built. No smaller, and absence would rest on the filter |
-| **Buckets in which an object keeps its position, so that a link is 4 bytes** | **25.8 B a list at 20 million lists, which makes 7.2 GB**; 26.8 B in a cell | Built |
+| **Buckets in which an object keeps its position, so that a link is 4 bytes** | **25.9 B a list at 100 million lists, which makes 7.2 GB**; 26.8 B in a cell | Built |
 
 An object that a list names is entered as wanted. So the table is the survey's queue and its set of visited objects, and a failed read, an import and a moved slot all come to the same thing: some entries are wanted.
 Buckets are replaced and never changed, so copying their pointers is a snapshot that can be saved.
 
-**Nothing was run at the full size.** `BenchmarkFill` with 20 million lists took 4.0 µs of processor a list, and 0.08 µs to restore one. That would be 19 minutes of about one core, and 23 s.
-Its forest is far deeper than `quillhouse`'s, and so copies each bucket more often. Rebuilding each bucket from its entries took 6.1 µs, before it was patched in one copy.
+**Nothing was run at the full size.** `BenchmarkFill`, which has no network, read 100 million lists in 229 s on two cores, and restored them in 12 s. They took 2.6 GB, and the process 3.3 GB at most.
+For 280 million that would be 11 minutes, 33 s and 7.2 GB. Its forest is far deeper than `quillhouse`'s, and so copies each bucket more often. At 20 million, rebuilding each bucket from its entries
+took 6.1 µs of processor a list, and patching it in one copy 4.0.
 
 | Change | By itself |
 |---|---|
