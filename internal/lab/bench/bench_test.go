@@ -404,9 +404,12 @@ func TestALoadNotesItsScenariosToo(t *testing.T) {
 	f := start(t, "quillhouse", workload.HugeGroup)
 	state, err := history.ReadState(f.dir)
 	f.must(err)
-	head, err := f.Target.Head(t.Context(), f.Target.Nodes...)
-	f.must(err)
-	if state.At.Revision != head.Revision {
-		t.Errorf("the state is at revision %d, so the first run has to read up to %d", state.At.Revision, head.Revision)
+	// The head is no measure, since the log goes on while it is idle. The scenario's tuples come in one commit.
+	for first := range f.World.Part(workload.HugeGroup, 0, 1) {
+		if row := f.World.Spell(first); !f.cluster.Nodes[0].Client().MustAllow(wire.Exactly(&v1.ZedToken{Token: state.At.Token}), row.String()) {
+			t.Errorf("the state is at revision %d, which lacks %v, so the first run has to read the scenario", state.At.Revision, row)
+		}
+		return
 	}
+	t.Error("the scenario has no tuples")
 }

@@ -25,22 +25,38 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	nodes := u.nodes()
 	upgraded, dead := nodes[0], nodes[3]
 	u.clients[0].MustWriteSchema(smallSchema)
-	u.restart(upgraded)
-
-	// The commands of both releases import, through nodes of both.
 	const rows = 10_100
 	files := 0
+	nextFile := func() string {
+		var text strings.Builder
+		for user := range rows {
+			fmt.Fprintln(&text, viewer(files, user))
+		}
+		file := filepath.Join(t.TempDir(), "relationships.txt")
+		must(t, os.WriteFile(file, []byte(text.String()), 0o600))
+		return file
+	}
+	importNext := func(binary string, through local.Process) {
+		u.run(binary, "import", nextFile(), "--endpoint", through.API)
+		files++
+	}
+	wantRefusal := func(binary string, through local.Process, remedy string) {
+		argv := []string{binary, "import", nextFile(), "--endpoint", through.API, "--key", testcluster.Key}
+		if output, code := startCommand(t, argv).wait(); code != 1 || !strings.Contains(output, remedy) {
+			t.Errorf("%v ended with %d:\n%s", argv, code, output)
+		}
+	}
+	importNext(u.old, upgraded)
+	u.restart(upgraded)
+
+	// A mixed cluster imports only if the command and its node are both old, and otherwise says what to do. Any command backs it up.
+	importNext(u.old, dead)
+	wantRefusal(u.old, upgraded, "finish the upgrade first")
+	wantRefusal(self(t), upgraded, "finish the upgrade first")
+	wantRefusal(self(t), dead, "upgrade the cluster first")
 	for _, binary := range []string{u.old, self(t)} {
 		for _, through := range []local.Process{upgraded, dead} {
-			var text strings.Builder
-			for user := range rows {
-				fmt.Fprintln(&text, viewer(files, user))
-			}
-			file := filepath.Join(t.TempDir(), "relationships.txt")
-			must(t, os.WriteFile(file, []byte(text.String()), 0o600))
-			u.run(binary, "import", file, "--endpoint", through.API)
 			u.run(binary, "backup", filepath.Join(t.TempDir(), "backup"), "--endpoint", through.API)
-			files++
 		}
 	}
 
@@ -55,6 +71,8 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	}
 	u.awaitFormat(format.Newest)
 	u.clients[0].MustWrite(testcluster.Touch(viewer(0, 0))) // Its record is in the new format.
+	importNext(u.old, upgraded)                             // It would fail if a refused import had left a row.
+	importNext(self(t), upgraded)
 
 	// The old release is refused, with its own disk and with an empty one.
 	voter := u.voters()[1]
