@@ -109,6 +109,23 @@ func TestTicksAreOnlyForCallsThatArriveRegardless(t *testing.T) {
 	}
 }
 
+// A client that spaces its own messages loses too little by ticks for a trial to show that its callers wait.
+func TestTicksThatFindOneMessageEachAreNotKept(t *testing.T) {
+	for freeRate := 1000; freeRate <= 2000; freeRate += 10 {
+		due := 0
+		traffic := func(ticking bool) int {
+			if ticking {
+				return 1
+			}
+			due = due%1000 + freeRate
+			return due / 1000
+		}
+		if share := shareTicked(traffic, 16); share > 0.03 {
+			t.Errorf("%d messages a second: ticks for %.3f of the time", freeRate, share)
+		}
+	}
+}
+
 func TestClientsGetEqualTurnsHoweverManyConnectionsTheyHave(t *testing.T) {
 	var q readyQueue
 	for _, client := range []struct {

@@ -9,8 +9,8 @@ const (
 	tick = time.Millisecond
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
-	// Below minMessageRate, ticks would wake the loop more often than messages do.
-	minMessageRate = 1000
+	// Below minMessageRate, a tick finds hardly more than one message, and so saves nothing. One client that gathers its own calls stays below it.
+	minMessageRate = 1250
 	// The rate is measured without ticks for at least sampleTime. Ticks are then on trial for trialTime, and last for trustTime.
 	sampleTime = 20 * time.Millisecond
 	trialTime  = 100 * time.Millisecond
@@ -47,17 +47,18 @@ type ticker struct {
 // update takes all that had arrived by a time.
 func (t *ticker) update(now time.Time, total arrivals) {
 	elapsed, calls := now.Sub(t.since), float64(total.calls-t.before.calls)
+	messages := float64(total.messages - t.before.messages)
+	fewMessages := elapsed >= sampleTime && messages < minMessageRate*elapsed.Seconds()
 	expected := t.freeRate * elapsed.Seconds()
 	clearlySlowed := calls < (1-clearLoss)*expected-3*math.Sqrt(expected*t.callsEach) // Three deviations of random arrivals.
 	switch {
 	case !t.on && elapsed >= sampleTime:
-		messages := float64(total.messages - t.before.messages)
 		t.freeRate, t.callsEach = calls/elapsed.Seconds(), calls/max(messages, 1)
-		t.on = t.freeRate >= minTickRate && messages/elapsed.Seconds() >= minMessageRate && !now.Before(t.retryAt)
+		t.on = t.freeRate >= minTickRate && !fewMessages && !now.Before(t.retryAt)
 		t.onTrial = t.on
-	case t.onTrial && (clearlySlowed || elapsed >= trialTime):
+	case t.onTrial && (clearlySlowed || fewMessages || elapsed >= trialTime):
 		t.onTrial = false
-		if calls >= (1-trialLoss)*expected {
+		if calls >= (1-trialLoss)*expected && !fewMessages {
 			return
 		}
 		t.backoff = min(2*t.backoff+sampleTime/2, trustTime)
