@@ -245,7 +245,7 @@ func (m *meeting) choose(v *View) {
 		m.setCeiling()
 	}
 	if m.allowed == 0 {
-		if m.takeTrail(v); m.outcome != searching {
+		if m.seekTrail(v); m.outcome != searching {
 			return
 		}
 	}

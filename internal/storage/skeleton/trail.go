@@ -12,6 +12,8 @@ const (
 	trailBits, trailGroups = 12, 32
 	// A trail of fewer than shortTrail groups is not worth taking, and a meeting of fewer than longMeeting steps leaves none.
 	shortTrail, longMeeting = 4, 10
+	// A meeting looks for a trail from trailTries of its first groups.
+	trailTries = 4
 	// A trail is left trailMargin levels above the subject's groups, so that the descent has room to spread. The descent
 	// goes on from its last trailEnds groups, and both sides then follow at least trailStep links in a step.
 	trailMargin, trailEnds, trailStep = 3, 3, 12
@@ -49,8 +51,11 @@ type descended struct {
 
 const noParent = -1
 
-// pass notes a group that the descent goes on from, and returns its index.
+// pass notes a group that the descent goes on from, and returns its index. It keeps only those of the first dives.
 func (m *meeting) pass(group descended) int32 {
+	if len(m.passed) == 2*trailGroups {
+		return noParent
+	}
 	m.passed = append(m.passed, group)
 	return int32(len(m.passed) - 1)
 }
@@ -104,17 +109,22 @@ func (g *graph) appendTrail(groups []Vertex, first Vertex, most int) []Vertex {
 	return groups
 }
 
-// takeTrail goes down the trail from the next group of the descent, as far as its links hold. It only adds to the
-// groups that the descent has yet to go on from, so no way is lost.
-func (m *meeting) takeTrail(v *View) {
-	g, group := v.graph, m.below[len(m.below)-1]
-	levels := m.ceiling.level() - g.label(group.vertex).level()
-	groups := g.appendTrail(make([]Vertex, 0, trailGroups), group.vertex, levels+1-trailMargin)
-	if len(groups) < shortTrail {
-		return
+// seekTrail takes a trail from one of the groups that the descent would begin with, if any has one.
+func (m *meeting) seekTrail(v *View) {
+	for _, group := range slices.Backward(m.below[max(len(m.below)-trailTries, 0):]) {
+		levels := m.ceiling.level() - v.graph.label(group.vertex).level()
+		if groups := v.graph.appendTrail(make([]Vertex, 0, trailGroups), group.vertex, levels+1-trailMargin); len(groups) >= shortTrail {
+			m.takeTrail(v, group, groups)
+			return
+		}
 	}
+}
+
+// takeTrail goes down a trail from its first group, as far as its links hold. It only adds to the groups that the
+// descent has yet to go on from, so no way is lost.
+func (m *meeting) takeTrail(v *View, group descended, groups []Vertex) {
 	var entries [trailGroups]entry
-	words := g.loadEntries(entries[:0], groups[:len(groups)-1])
+	words := v.graph.loadEntries(entries[:0], groups[:len(groups)-1])
 	burst := make(prefetch.Burst, 0, 2*trailGroups)
 	for _, at := range entries[:len(groups)-1] {
 		burst = prefetch.AppendSlice(burst, at.firstWords(words), trailStep*wordBytes)
