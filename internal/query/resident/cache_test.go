@@ -190,3 +190,22 @@ func TestASubjectsListIsCopiedAtOnceOnlyWhileThereIsRoom(t *testing.T) {
 		t.Error("a full cache admits a subject's list on its first use")
 	}
 }
+
+func TestListsThatAreSeldomPutTogetherAreCopiedOnlyWhileThereIsRoom(t *testing.T) {
+	const lists = 100
+	view := follow(t).write("group:staff#member@user:ana", false)
+	for roomy, want := range map[bool]int{true: lists / sampledUses, false: 0} {
+		var s Source
+		s.Reset(view)
+		view.state.roomy.Store(roomy)
+		copied := 0
+		for i := range uint64(lists) {
+			if s.deservesCopy(list.Key{Lo: i}) {
+				copied++
+			}
+		}
+		if copied != want {
+			t.Errorf("with room %v, %d of %d lists deserve a copy, want %d", roomy, copied, lists, want)
+		}
+	}
+}

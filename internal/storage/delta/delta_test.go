@@ -82,6 +82,9 @@ func TestReadersSeeEveryEarlierEditWhileTheTableGrows(t *testing.T) {
 			for last := range added {
 				key := edits[last].Key
 				_ = table.FilterWord(key).Load() + table.Cell(key).Load()
+				if !table.MayHave(key) {
+					t.Errorf("after edit %d its list is said to have none", last)
+				}
 				got := chainOf(&table, key)
 				if len(got) <= slices.Index(byKey[key], last) || !slices.EqualFunc(got, byKey[key][:len(got)], func(e Edit, i int) bool { return e == edits[i] }) {
 					t.Errorf("after edit %d its list has %v", last, got)

@@ -94,7 +94,7 @@ func (e *Evaluator) advance() {
 	for i, v := range e.frontier {
 		at := e.entries[i]
 		if at.isEmpty() && v.action&gated == 0 && e.allNumbered {
-			continue
+			continue // Most groups have no links, and a numbered subject has been tested already.
 		}
 		c := e.sought(v.goal)
 		if c != nil && !c.subject.numbered && v.action&tests != 0 && c.subject.mayBeAt(v.vertex, at) {
@@ -112,7 +112,7 @@ func (e *Evaluator) advance() {
 	e.meeting = slices.DeleteFunc(e.meeting, e.stepMeeting)
 }
 
-// openFrontier makes the frontier of the queued visits that still matter, and loads their entries.
+// openFrontier makes the frontier of the queued visits whose checks go on, and loads their entries.
 func (e *Evaluator) openFrontier() *slabTable {
 	g, visits, kept := e.graph, e.next, uint64(0)
 	vertices := slices.Grow(e.vertices[:0], len(visits))[:len(visits)]
@@ -189,8 +189,7 @@ func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges []Edge)
 	if !c.subject.numbered {
 		unusual |= tests
 	}
-	before := len(e.next)
-	next := e.next
+	next, before := e.next, len(e.next)
 	for _, edge := range edges {
 		v := visit{vertex: g.target(edge), goal: goal, action: u.along(g.lane(edge))}
 		if v.action&unusual != 0 || c.subject.mayBeIn(uint32(v.vertex)) {
@@ -204,7 +203,8 @@ func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges []Edge)
 		}
 		next = append(next, v)[:len(next)+int(bit(v.action&descends != 0))]
 	}
-	if e.next = next; len(next) > before {
+	e.next = next
+	if len(next) > before {
 		c.busy = e.round
 	}
 }

@@ -83,7 +83,9 @@ func (n *node) read(w *world) {
 	head := s.Advanced()
 	v, object := s.Layers(), w.object()
 	name := list.Name{Side: pick(w.random, list.Resource, list.Subject), Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
-	v.Prefetch([]list.Ref{name.Ref()}, nil)
+	for _, other := range v.Prefetch([]list.Ref{name.Ref()}, nil) {
+		v.PrefetchEdits(other)
+	}
 	l, _, ok := v.Get(name.Ref(), head, new(Scratch))
 	if w.paths.note("a list is read in memory", ok); !ok {
 		var err error
