@@ -2,7 +2,6 @@ package front
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,9 +30,6 @@ const (
 
 // Every stuckTime while there is work, the loop makes sure that a worker who is held up has not left the sockets unwatched.
 const stuckTime = 10 * time.Millisecond
-
-// While a slice has taken over lateSliceTime, a worker that yields sleeps for napTime.
-const lateSliceTime, napTime = 2 * tick, 30 * time.Microsecond
 
 // loop serves every connection of HTTP/2, on as few workers as the load needs.
 //
@@ -66,9 +62,7 @@ type loop struct {
 	supervised bool
 	// 0 <= parkedWorkers <= workers <= maxWorkers.
 	parkedWorkers, workers, maxWorkers int
-	// started holds the workers that have begun to run.
-	started []*worker
-	closed  bool
+	closed                             bool
 }
 
 // loopState is a connection's place in the loop.
@@ -139,7 +133,6 @@ func (l *loop) work() {
 	w := newWorker(l.newBatch())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.started = append(l.started, w)
 	for l.await(w) {
 		l.serveSlice(w)
 	}
@@ -160,7 +153,10 @@ func (l *loop) await(w *worker) bool {
 		case idle && untilTick > 0:
 			l.poll(w, untilTick)
 		case now.Sub(w.yieldedAt) > tick:
-			l.yield(w, now)
+			l.mu.Unlock()
+			l.turns.yield()
+			l.mu.Lock()
+			w.yieldedAt = time.Now()
 		case untilTick <= 0 && !l.watched:
 			// Even with a queue, so that a flood does not hide other clients.
 			l.poll(w, 0)
@@ -171,32 +167,13 @@ func (l *loop) await(w *worker) bool {
 	return false
 }
 
-// yield lets Go run other goroutines on a busy worker's processor.
-//
-// That is not enough for one that waits in the queue of another processor, which Go looks at only when it has nothing at all to
-// run. A collection begins by taking a processor from under a worker, who would then keep a slice for up to 20 ms.
-// So while a slice is late, the other workers really sleep, for a moment.
-func (l *loop) yield(w *worker, now time.Time) {
-	isLate := func(other *worker) bool {
-		return !other.sliceBegan.IsZero() && now.Sub(other.sliceBegan) > lateSliceTime
-	}
-	if !l.watched && slices.ContainsFunc(l.started, isLate) {
-		l.poll(w, napTime)
-		return
-	}
-	l.mu.Unlock()
-	l.turns.yield()
-	l.mu.Lock()
-	w.yieldedAt = time.Now()
-}
-
 func (l *loop) poll(w *worker, delay time.Duration) {
 	p := l.poller
 	l.watched = true
 	l.mu.Unlock()
 	found, slept := p.poll(delay)
 	now := time.Now()
-	if rested := slept && delay != napTime; rested && l.reserve != nil {
+	if slept && l.reserve != nil {
 		l.reserve.Rested(now)
 	}
 	l.mu.Lock()
@@ -217,7 +194,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 
 func (l *loop) serveSlice(w *worker) {
 	began := time.Now()
-	w.ticking, w.gathered, w.sliceBegan = l.ticker.on, false, began
+	w.ticking, w.gathered = l.ticker.on, false
 	l.superviseSoon()
 	spare := l.watched || l.parkedWorkers > 0 || l.workers < l.maxWorkers
 	helped := false
@@ -243,7 +220,7 @@ func (l *loop) serveSlice(w *worker) {
 	l.mu.Lock()
 	l.release(w, true)
 	clear(w.slice)
-	w.slice, w.work, w.sliceBegan = w.slice[:0], 0, time.Time{}
+	w.slice, w.work = w.slice[:0], 0
 	l.usage.busy += time.Since(began)
 }
 

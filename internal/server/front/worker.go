@@ -28,8 +28,6 @@ type worker struct {
 	// slice holds the connections that have been read and not yet written, and work their cost.
 	slice []portion
 	work  time.Duration
-	// sliceBegan is zero between slices. The loop's lock guards it.
-	sliceBegan time.Time
 	// restedAt is when it last slept, and yieldedAt when it last let Go look for other work.
 	restedAt, yieldedAt time.Time
 }
