@@ -202,6 +202,8 @@ A second reader compared the port with every earlier fix to the same files, and 
 
 The wrapper for raw system calls hides descriptors too. Only the mesh uses it, and nothing there asks for one.
 
+[A later entry](one-tick.md) takes up the callers that wait, and the tail.
+
 ## Timed by itself
 
 2833ce9 against 0e74893, one node on four cores. [The port](port.md#method) gives the method. No check failed, and no verified answer was wrong.

@@ -65,7 +65,28 @@ Then [the peak on one machine](peak-on-one-machine.md), with 20 million tuples, 
 The run with 200 ms was the first at that rate. Its generator was 22 ms late, and 12,880 checks failed. **The reserve gains nothing at a million**, where a node needs 0.8 cores and is often 2 ms behind.
 Allowing 4 ms gave 15.1 cores and 8.3 ms in one run, which is within the noise, and would double what a slow disk can add to a check. Slices of 0.5 ms from the kernel's scheduler made the tail worse: 15 ms.
 
-**The target of 2 million on 16 cores is missed by half.** By then evaluation was 58% of a node and Go's scheduler 5%, so we did not build the full loop.
+By then evaluation was 58% of a node and Go's scheduler 5%, so we did not build the full loop.
+
+On another such machine, with a quicker evaluator and client, a million checks/s took the nodes 12.3 and 13.0 cores with ticks for streams, and 13.5 and 13.1 without. The median was 2.1 ms against 1.6, and p99 6.3 to 6.6 against 5.6 to 5.8.
+Ticks began at 1,000 messages a second in those runs. At 1.5 million all servers took 18.2 cores, p99 was 33 ms, and the generator shed 41,287 checks. **So the target of 2 million on 16 cores is missed.**
+
+## The tail
+
+One node's tail gave way with a core free. We logged each slice that took over 4 ms, with its thread's CPU time and switches, and read the runtime's traces.
+
+| Cause | Evidence | State |
+|---|---|---|
+| A connection could use only one core | The stream of 300,000/s above | Mended |
+| A stream's message of over 16 KiB left the loop, for one goroutine | By reading. A backlog makes such messages | Mended |
+| A collection takes one of four processors, for 27 to 35 ms at 550,000 checks/s | With one every 2 s, p99 at 400,000/s was 10 to 20 ms. Single slices took 14 to 29 ms, and had changed threads | **Not mended** |
+| The generator's own collection, when it has one core | The slowest second was that of its collection, in both runs that we traced | Not the node |
+
+Sharing a connection shows no gain for single calls on four connections. At 470,000/s with no collections, p99 was 7.5, 17.5 and 20.0 ms if they were never shared, 30.6, 9.4 and 8.1 if always, and 13.4, 13.1 and 8.4
+if only when a read holds a tick's work. We kept the last, since in an earlier set at 450,000/s always sharing failed in two runs of three, though each was the first after a start. Those runs used 3.4 to 3.6 cores, so **part of the tail is still unexplained**.
+
+We guessed that a collection strands a worker in its processor's queue, because workers that yield through the poller never let Go steal. So they slept for 30 µs while another's slice was late.
+In six runs each, with a collection every 2 s, the median p99 was 13.1 ms against 14.2 at 400,000/s, and 19.4 against 21.7 at 470,000. That is well within the spread.
+It is "front: let a busy worker's processor take work from one that the collector has", and was removed by "front: go back to yielding without a nap".
 
 ## Hot objects' edits
 
