@@ -108,12 +108,9 @@ func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
 		}
 		must(t, os.WriteFile(file, []byte(text), 0o600))
 	}
-	run := func(args ...string) {
-		if output, code := start(t, args...).wait(); code != 0 {
-			t.Fatal(output)
-		}
+	if output, code := start(t, "credentials", filepath.Join(dir, "credentials")).wait(); code != 0 {
+		t.Fatal(output)
 	}
-	run("credentials", filepath.Join(dir, "credentials"))
 	list("east")
 	old := start(t, "voter", "--config", file, "--name", "east-log")
 	node := start(t, "node", "--config", file, "--name", "east-1", "--memory", "64MiB", "--key", testcluster.Key)
@@ -125,11 +122,13 @@ func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
 	resume := func() { must(t, node.cmd.Process.Signal(syscall.SIGCONT)) }
 	defer resume()
 	list("east", "west")
-	start(t, "voter", "--config", file, "--name", "west-log").await("it listened", func() bool {
-		conn, err := net.Dial("tcp", loopback(ports["west"]))
-		return err == nil && conn.Close() == nil
+	start(t, "voter", "--config", file, "--name", "west-log").await("it was added", func() bool {
+		output, code := start(t, "voter", "add", "west-log", "--replace", "east-log", "--config", file).wait()
+		if stillStarting := strings.Contains(output, "start voter west-log first"); code != 0 && !stillStarting {
+			t.Fatal(output)
+		}
+		return code == 0
 	})
-	run("voter", "add", "west-log", "--replace", "east-log", "--config", file)
 	old.signal(syscall.SIGKILL)
 	list("west")
 	resume()
