@@ -1,0 +1,39 @@
+# A generator that can offer the peak
+
+## The problem
+
+With the Go client, the generator took 6.9 µs a check at 1 million a second, ran 3 ms late, and shed load at 1.5 million on ten cores. So [the peak](peak-on-one-machine.md) could not even be offered.
+The aim was 3 µs and 1 ms, through the public client, with a fresh draw for every check.
+
+## Where the time went
+
+This is one client at 200,000 checks a second on two cores of a busy machine, by `perf`. Go's own profile leaves out the runtime's monitor thread, and blames page faults on the copy that meets them.
+
+| Part | Share |
+|---|---|
+| Starting a check in the client: copying, hashing, routing and encoding | 15% |
+| Ending it, with the generator's counting | 11 |
+| Drawing it and its token, and spelling its names | 19 |
+| The runtime's monitor, taking processors from naps and writes | 10 |
+| Writing packets, with the kernel's delivery over loopback | 10 |
+| The scheduler | 7 |
+| Page faults for garbage. These overlap the rows above | 5 |
+| grpc-go's own code | About 6 |
+
+We had guessed that the stream needed a transport of its own. **That was wrong**: it could save 6% and some wake-ups, and `DialOptions` would no longer reach the stream. It was not built.
+A fifth of the time, spread over the first three rows, was cache misses on pooled objects. A pool shuffles them, so they missed even on one core.
+
+## What each change gained
+
+These are short runs of that same setup, in µs a check. The machine's load moved them by a fifth between rows, so compare only within a row.
+
+| Change | Before | After |
+|---|---|---|
+| Raw system calls on the client's sockets and the writes' ones, and naps in Go's poller. The monitor fell to 0.3% | 5.7 | 4.9 |
+| A link holds checks by value under the lowest free ID, with the 40 bytes that an answer needs kept apart. The generator's calls are in a ring, and it spells eight digits at once | 5.6; 5.6 | 4.6; 4.9 |
+| A busy link waits out its pace before it waits for a check. An earlier try was dropped as noise, so this time we counted context switches | 66,000; 71,000; 65,000 switches. 4.0; 3.4; 3.2 µs | 55,000; 46,000; 55,000. 3.5; 3.6; 3.4 µs, which is no gain that we could see |
+| A link reuses its message, unless an interceptor could keep it | 22 collections at `GOGC=100` | 13 |
+
+The generator had been passing its own transport credentials to the client, which replaced the client's. It now passes a TLS configuration, as an application does.
+
+Ordinary senders still nap in a system call. The poller's timer has no slack, so they sent smaller packets with it, and that would have changed the load that servers are measured under.
