@@ -1,4 +1,4 @@
-# A generator that can offer the peak
+# What the generator and the Go client cost
 
 ## The problem
 
@@ -37,3 +37,25 @@ These are short runs of that same setup, in µs a check. The machine's load move
 The generator had been passing its own transport credentials to the client, which replaced the client's. It now passes a TLS configuration, as an application does.
 
 Ordinary senders still nap in a system call. The poller's timer has no slack, so they sent smaller packets with it, and that would have changed the load that servers are measured under.
+
+## In five regions
+
+**Both aims are missed, and the peak still cannot be offered.** These runs had 2 million tuples, the four scenarios and ten cores for the generator, and lasted 6 s. The two generators took turns on one cluster.
+The host was starved: its cores waited 846 s for the 2,642 s that they ran, so the lateness says little. Each run verified 11,000 to 21,000 answers, and none was wrong.
+
+| Offered a second | Generator | µs for each check answered | Late at p99, ms | Checks shed, with the warm-up |
+|---|---|---|---|---|
+| 1,000,000 | Before | 8.1; 5.9 | It shed; 12 | 1.4 million; none |
+| 1,000,000 | After | 4.4; 5.1; 4.5 | 39; 4.5; 7.5 | 64,000; none; none |
+| 2,000,000 | Before | 6.4; 6.8 | It shed | 7.1 and 7.3 million |
+| 2,000,000 | After | 7.6; 6.5 | It shed | 7.4 and 3.3 million |
+
+A time limit cut off the third runs, and a trial of one process for each client. That is the next thing to try. The scheduler was a fifth of the profile after the second change, and one client took
+3.2 and 3.5 µs on one processor, against 4.3 and 4.4 on two. But it was then 5 ms late at p99, against 0.7, on a core that it shared. `pemba bench run --part` can already divide a run.
+
+## The proxy
+
+It gained nothing that we could measure. At 50,000 checks a second it took 9.5, 9.7 and 8.7 µs before the first three changes, and 9.2, 9.0 and 9.1 after. On the machine above it took 9.1 to 9.5 before and 9.7 to 10.2 after,
+with a median that was 0.5 ms lower. Those two builds also differ in the port and the nodes, and we did not find which change did that.
+
+Half of its time is system calls, and a quarter is sending alone. Starting a check in the router is 5%. So 8 µs needs fewer packets or wake-ups. A node's reply wakes it, and then waits for the port's tick anyway.

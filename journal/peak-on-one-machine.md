@@ -80,7 +80,7 @@ These did not help:
 **What is left.** Drawing a check is a tenth of the generator's profile. A third is each message's way through five goroutines and the kernel, and in a run on two cores about a sixth was
 calls moving between the core that starts them and the one that ends them. One client took 7 to 8 µs a check at 130,000 a second on two cores, and about 5 at 150,000 on one,
 where it also shed a few percent. So the next step is a client whose one
-thread starts, writes, reads and ends its checks, without grpc-go's transport.
+thread starts, writes, reads and ends its checks, without grpc-go's transport. That guess [proved wrong](generator.md).
 
 ## A wrong guess about waiting
 
