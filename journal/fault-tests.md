@@ -734,3 +734,59 @@ A lost packet stalls its connection for up to 6.2 s, so we think that one of tha
 | 5 of `lossy-leader` and then `split`, on 47a0343 | 1.65 s |
 | 13 of `split` on 47a0343; 14 on 0388a78 | 2.00 s; 1.85 s |
 | 42 simulated splits, 28 of them just after a slow or lossy leader | 2.0 s |
+
+## 2027-01-08: subproblems, shared loads, the proxy, covers and continuous backups
+
+A tester (a model) that had written none of the code listed the manual's promises since e274ec0, and extended the judge to these:
+
+| Promise | How the judge checks it |
+|---|---|
+| Answers are the same without a skeleton | Nodes get 1 or 2 MiB, and more groups than fit. They restart on their saved halos, on older ones and on other nodes'. The metrics must show that subproblems were asked, or that homes answered |
+| A shared load is one commit, made once, and never lost | Up to three commands share each load, and are killed and run again. The first load meets lost disks too. Earlier parts hold rows that later ones must replace |
+| The promises hold through the proxy, under the caller's own key | Three proxies have a routing key. Calls use six keys, and each beyond its key's rights must be refused. Every episode pauses a node or loses a region |
+| A cover leaves out nothing allowed, and an exact one holds nothing else | The judge evaluates every resource of the type at the cover's snapshot. It evaluates filters and counts too |
+| A continuous backup restores any write's moment | The command is killed about every 12 s. Four moments are restored into new servers, whose rows and schema must equal the record's, and which must refuse a later token |
+| After a demotion, one voter at a time can restart | A minority of regions is lost until a voter is demoted. The others restart on their own, old and empty disks, and a write must succeed within 30 s of each |
+
+Two runs at a time shared four cores of a busy machine, so the rates are low. An answer is one check's result. **No run found a wrong answer or a lost write.**
+
+| Commit | Mode | Faults | Commits | Answers | Notes |
+|---|---|---|---|---|---|
+| b112348 | no skeleton | 51 | 2,251 | 52,964 | 295,932 subproblems; 19 restarts with a saved halo |
+| b112348 | loads, covers, backup | 12 | 1,684 | 46,702 | Failed only because the judge gave its proxies ports that were in use |
+| b112348 | long outages, backup | 19 | 3,882 | 161,787 | 2 demotions; caught 15 planted lies of 15 |
+| b112348 | proxy | 21 | 2,863 | 112,077 | 19,481 reads through a proxy; 4,607 forbidden calls refused |
+| b3547b4 | homes | 48 | 5,967 | 71,060 | 6,880 searches. Failed only because the judge sent filters of over 10,000 ids |
+| b3547b4 | loads, backup | 47 | 3,385 | | 15 loads, 105 commands killed. Out of time: of the reads, only exports and restores were evaluated |
+| b3547b4 | half upgraded, no skeleton | 39 | 4,524 | 95,568 | Failed only because the judge did not know that a mixed cluster refuses covers |
+| b3547b4 | covers, proxy | 33 | 2,355 | 80,590 | 103 covers, 69 filters, 59 counts |
+| b3547b4 | long outage of two regions of five, loads, backup | 16 | 1,788 | 104,586 | 1 demotion; 9 loads |
+| 0aba1b5 | upgrade from 0388a78, no skeleton | 33 | 2,200 | 34,917 | 28,774 subproblems |
+| 0aba1b5 | homes | 29 | 3,353 | 75,094 | Only 40 searches, so later runs rest before each episode |
+| 63f4db2 | homes | 9 | 3,024 | 76,009 | 7,913 searches |
+| ca6d662 | no skeleton | 25 | 2,347 | 52,065 | 305,097 subproblems |
+| ca6d662 | loads, backup | 21 | 2,766 | 78,507 | 12 loads, 70 commands killed |
+| ca6d662 | proxy | 10 | 5,111 | 114,326 | 18,122 reads through a proxy |
+| ca6d662 | covers | 20 | 1,806 | 45,468 | 83 covers, 12 of them of over 2,000 folders |
+| 482f380 | half upgraded | 18 | 5,720 | 95,696 | |
+| 482f380 | long outage, backup | 9 | 1,726 | 68,528 | 1 demotion |
+| 482f380 | trim, no skeleton, backup | 36 | 1,904 | 61,346 | 8 times the log since a saved halo could not be read |
+| 482f380 | slow, no skeleton, proxy, loads | 21 | 1,616 | 50,631 | |
+| 0328bd2 | fast | 16 | 44,593 | 34,593 | |
+| 0328bd2 | homes | 1 | 1,435 | 28,046 | No verdict, as below |
+
+The runs on b3547b4 and 0aba1b5 had invariants on. Each run with a backup restored four moments.
+To prove the judge, we built a node that does not doubt the lists which the log has changed since its halo was saved. The judge found 931 wrong answers in that run.
+
+**In the last run no home answered.** Nodes found the groups tangled after 20 s, and had referred no check when the run ended 80 s later. At 65 s, 11 of the 12 were warming, which labelling counts as.
+Labels settle only after five quiet rounds in a row. The groups never stopped changing, and the `fast` run was taking the same cores. We did not learn which was the cause, and no test shows it.
+
+Reading the halo, its file, subproblems, homes, covers and the proxy's keys found no fault. The judge has no halo of another history, no `backup --part`, no restored keys or trail, and no stopped clock.
+
+### Are the changed tests as strict?
+
+| Test | Verdict |
+|---|---|
+| client `TestChecksLeaveASlowNodeAndReturn` | Stricter about the return, but **weaker** in two ways. It had come to make 80 checks before the fault, so it no longer covered a node that is slow from a client's first check. It would also have passed with a share of none. It now refuses that, and `TestChecksLeaveANodeThatIsSlowBeforeTheFirstCheckAndReturn` restores the old workload, and demands an eighth of the checks where the old test demanded 8%. Both passed 20 runs |
+| proxy `TestCallersThatEachWaitForAnAnswerAreNotHeldBack` | Stricter. One caller's 200th check had to be prompt. Now three quarters of every caller's next 100 must be |
+| check `TestOverAThousandChecksMayWaitForAnImport` and its neighbour | As strict. The assertions are the same, and the asker now always owns both ends of the check |
