@@ -56,6 +56,12 @@ func Open(dir string, until Until) (*Moment, error) { return OpenPart(dir, until
 
 // OpenPart is Open for one of the machines that share a restore. If there are several, the backup must be a divided one.
 func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err error) {
+	switch info, err := os.Stat(dir); {
+	case err != nil:
+		return nil, fmt.Errorf("open the backup: %w", err)
+	case !info.IsDir():
+		return nil, fmt.Errorf("%s is a file; name the backup's directory", dir)
+	}
 	_, err = os.Stat(filepath.Join(dir, continuousFile))
 	switch parts := partsIn(dir); {
 	case len(parts) > 0:

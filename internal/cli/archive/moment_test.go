@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -168,4 +172,17 @@ func restoreEveryPoint(t *testing.T, seed uint64) {
 			}
 		}
 	})
+}
+
+func TestAMistypedPathIsNotTakenForADamagedBackup(t *testing.T) {
+	dir := t.TempDir()
+	file := filepath.Join(dir, manifestFile)
+	must.Do(os.WriteFile(file, nil, 0o600))
+	for path, want := range map[string]string{filepath.Join(dir, "absent"): "no such file", file: "name the backup's directory"} {
+		for _, machine := range []loading.Member{{}, {Index: 1, Of: 2}} {
+			if _, err := OpenPart(path, Until{}, machine); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("machine %v got %v, want %q", machine, err, want)
+			}
+		}
+	}
 }
