@@ -29,8 +29,10 @@ func newBackupCommand() *cobra.Command {
 			"With --as-of it saves an earlier one from the cluster's history, such as the last before a bad deletion.\n\n" +
 			"With --follow it goes on saving every change until it is stopped, so that a restore loses about a second.\n" +
 			"Run it again on the same directory to go on from where it stopped.",
-		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z\n  pemba backup backups/live --follow --endpoint east-1:50051,east-2:50051",
-		Args:    cobra.ExactArgs(1),
+		Example: "  pemba backup backups/monday --key secret\n  pemba backup backups/before --as-of 2030-01-07T09:30:00Z\n" +
+			"  pemba backup backups/live --follow --endpoint east-1:50051,east-2:50051\n" +
+			"  pemba backup backups/large --as-of 2030-01-07T09:30:00Z --part 2/8",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if cmd.Flags().Changed("as-of") && asOfText == "" {
 				return errors.New("--as-of is empty")
@@ -102,7 +104,8 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Load a backup into a new cluster",
 		Long: "Check a backup, then load it into a cluster that has no schema yet. The cluster refuses every other call until\n" +
 			"all of it is there. Tokens up to the backup's snapshot go on working with at_least_as_fresh.\n" +
-			"Of a backup that was taken with --follow it restores the last moment, or the one that --until names.",
+			"Of a backup that was taken with --follow it restores the last moment, or the one that --until names.\n" +
+			"That includes the write of that token or time, so name an earlier one to leave a mistake out.",
 		Example: "  pemba restore backups/monday --key secret\n  pemba restore backups/live --until 2030-01-07T09:30:00Z",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -32,9 +32,11 @@ func newImportCommand() *cobra.Command {
 			"subject_type and subject_id, and optionally subject_relation, caveat, context and expiry.\n" +
 			"A name that ends in .gz is unzipped, and - is standard input.\n\n" +
 			"All the rows appear at once, or none do. After a failure, --resume sends only what was not yet staged.\n" +
-			"It needs the note that the first run left on this machine, unless both have the same --id.",
-		Example: "  pemba import grants.csv --dry-run --key secret\n  pemba import part-*.txt.gz --endpoint east-1:50051,east-2:50051",
-		Args:    cobra.MinimumNArgs(1),
+			"It needs the note that the first run left on this machine, unless both have the same --id.\n\n" +
+			"Several machines share one commit if each has its own files, its own --part and the same --id.",
+		Example: "  pemba import grants.csv --dry-run --key secret\n  pemba import part-*.txt.gz --endpoint east-1:50051,east-2:50051\n" +
+			"  pemba import shard-2/*.gz --id first-load --part 2/3 --resume",
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, names []string) (err error) {
 			if zone != "" {
 				if f.importer.Zone, err = time.LoadLocation(zone); err != nil {
