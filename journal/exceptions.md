@@ -1,6 +1,6 @@
 # The manual's exceptions and contradictions
 
-A reading of the manual at 0d57b4c, by a model that had not written it, found 18 exceptions to the promises and 16 places where documents contradicted each other or the brief. This is how each was settled.
+A reading of the manual at 0d57b4c, by a model that had not written it, found 18 exceptions to the promises and 16 places where documents contradicted each other or the requirements. This is how each was settled.
 A name links to the file of that bug.
 
 ## Exceptions
@@ -30,9 +30,9 @@ A name links to the file of that bug.
 
 | | The contradiction | Now |
 |---|---|---|
-| 1 | A write is saved "only" when acknowledged, yet a failed one may be saved | P1 keeps the brief's words, and its page says that they are about what a caller can count on |
-| 2 | The brief's peak, against the README's figures | The README says that the peak is missed, and that 30 billion are [beyond this version](bugs/beyond-this-version.md) |
-| 3 | The brief shares subproblems, and we share lists | The README says so |
+| 1 | A write is saved "only" when acknowledged, yet a failed one may be saved | P1 keeps the requirements' words, and its page says that they are about what a caller can count on |
+| 2 | The target's peak, against the README's figures | The README says that the peak is missed, and that 30 billion are [beyond this version](bugs/beyond-this-version.md) |
+| 3 | The requirements share subproblems, and we share lists | The README says so |
 | 4 | P4, against later pages of a read | P4 is about checks, and now says so. [The pages stay old](bugs/later-pages-are-old.md), which is a known issue |
 | 5 | A lookup's later page may omit what was granted since the first | Stays, and the page says how to get one snapshot. It lists nothing that was revoked |
 | 6 | A key lasts a day, 5 minutes or 6 | A day everywhere, with the disk that this needs |

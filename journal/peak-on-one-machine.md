@@ -3,7 +3,7 @@
 ## The problem
 
 We had been tuning one saturated node, and users run clusters. A build that doubled one node's rate spent as much as before in five regions. Nobody saw that for a
-whole round, because a run of the whole system was put together afresh each time, and its generator needed a third of the machine. [peak.md](peak.md) has the earlier
+long time, because a run of the whole system was put together afresh each time, and its generator needed a third of the machine. [peak.md](peak.md) has the earlier
 attempt on real machines.
 
 `scripts/measure/peak.sh` is now that run: five regions of one cell of four nodes, the first four scenarios, a write for every 100 checks, and the Go client with a routing key.

@@ -1,6 +1,6 @@
 # A node advised emptying the last copy of its data
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

@@ -1,6 +1,6 @@
 # Damage to backup.json went unnoticed
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

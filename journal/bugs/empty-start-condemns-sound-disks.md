@@ -1,6 +1,6 @@
 # A moment's start on empty folders had the voters' sound disks counted as lost
 
-State: fixed. Caused in this round, and never released.
+State: fixed. Caused in the work on the fourth version, and never released.
 
 **Found by** an independent tester (a model), working on the core.
 

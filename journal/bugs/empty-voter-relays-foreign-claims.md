@@ -1,6 +1,6 @@
 # An empty voter passed another cluster's claims on, which stopped every sound voter
 
-State: fixed. Caused in this round by claims, and never released.
+State: fixed. Caused in the work on the fourth version by claims, and never released.
 
 **Found by** an independent tester (a model), working on the voters.
 

@@ -1,4 +1,4 @@
-# Five tests failed now and then after this round's fixes
+# Five tests failed now and then after the fourth version's fixes
 
 State: fixed.
 

@@ -1,6 +1,6 @@
 # A frozen leader of a past group vouched for two old disks
 
-State: fixed. A gap in [the wait in a cold start](three-voter-disks-lead-grown-log.md), found in this round.
+State: fixed. A gap in [the wait in a cold start](three-voter-disks-lead-grown-log.md), found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on that fix.
 

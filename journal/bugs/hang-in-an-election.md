@@ -1,6 +1,6 @@
 # A region whose voter hung as it was elected could not write for about 4 s
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** `TestCostSeeds`, in 2 of 500 seeds: 1013 and 1311, now and then. It allows a write 4 s, and its limit was left as it is.
 

@@ -14,6 +14,6 @@ The data also grows by up to a half in the ten minutes, and the cap does not, so
 A run of ten minutes on one core, with a quarter of the data and of both rates, failed 35% of checks. Other work shared that core, so it shows only that the bug remains.
 
 **Considered, and not built.** A limit that halves while the node has no spare processor, or refuses checks. The leader keeps the whole cluster to its nodes' limits. So one key's flood of checks on two nodes would then hold up every revocation, which is worse than refusing some of those checks.
-A floor under that limit would have to be above the brief's rate of writes, and would then not help here. Cheaper writes and merges are speed work.
+A floor under that limit would have to be above the target's rate of writes, and would then not help here. Cheaper writes and merges are speed work.
 
 **Test.** `TestANodeWithNoSpareCoreAsksForNoMoreWritesThanItCanAfford` shows the first cause, and is expected to fail.

@@ -1,6 +1,6 @@
 # A voter whose disk hung could keep the others from electing a leader
 
-State: fixed. It came with this round's early pre-votes.
+State: fixed. It came with the fourth version's early pre-votes.
 
 **Found by** seed 7040 of `TestCostSeeds`, in about one run of four.
 

@@ -1,6 +1,6 @@
 # A connection that the node closed could be running a write, which curl then sent again
 
-State: fixed. The close for room came with [a fix of this round](idle-connections-block-deletion.md). The other ways were older.
+State: fixed. The close for room came with [a fix from the work on the fourth version](idle-connections-block-deletion.md). The other ways were older.
 
 **Found by** an independent tester (a model), working on access and connections. The other ways were found by reading every path that closes a connection.
 

@@ -1,6 +1,6 @@
 # Idle connections had a small node refuse a large deletion
 
-State: fixed. It was the rest of [a bug of this round](idle-connections-block-imports.md), and was never released.
+State: fixed. It was the rest of [a bug from the work on the fourth version](idle-connections-block-imports.md), and was never released.
 
 **Found by** an independent tester (a model), working on the clients.
 

@@ -1,6 +1,6 @@
 # Idle connections took the room of a small node's calls
 
-State: fixed, in two steps. Caused in this round, by [charging connections](requests-pass-memory-limit.md).
+State: fixed, in two steps. Caused in the work on the fourth version, by [charging connections](requests-pass-memory-limit.md).
 
 **Found by** an independent tester (a model), working on that fix.
 

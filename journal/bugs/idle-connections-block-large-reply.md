@@ -1,6 +1,6 @@
 # Idle connections had a small node refuse the reply to a large call
 
-State: fixed. It was the rest of [a bug of this round](idle-connections-block-deletion.md), and was never released.
+State: fixed. It was the rest of [a bug from the work on the fourth version](idle-connections-block-deletion.md), and was never released.
 
 **Found by** an independent tester (a model), working on access and connections.
 

@@ -2,7 +2,7 @@
 
 State: fixed. It came with [an earlier fix](prompt-watchers-ended.md), and was never released.
 
-**Found by** an independent tester (a model), working on this round's fixes to Watch.
+**Found by** an independent tester (a model), working on the fourth version's fixes to Watch.
 
 **How it showed.** On the smallest node, 20 watchers that spent 1 ms on each update read an import of 200,000 rows. Ten prompt watchers of the same key got nothing for minutes, not even the changes after it. Nor did they learn that their node was cut off.
 

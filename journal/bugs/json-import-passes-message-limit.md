@@ -1,6 +1,6 @@
 # A JSON import's message could pass the limit
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the limits.
 

@@ -1,8 +1,8 @@
 # Beside a thousand connections, a large deletion had a small node refuse reads
 
-State: fixed. It came with [charging connections](requests-pass-memory-limit.md) in this round, and was never released.
+State: fixed. It came with [charging connections](requests-pass-memory-limit.md) in the work on the fourth version, and was never released.
 
-**Found by** an independent tester (a model), working on this round's fixes.
+**Found by** an independent tester (a model), working on the fourth version's fixes.
 
 **How it showed.** The smallest node had 1,000 gRPC clients, and each read the schema once a second. During one deletion of 100,000 rows, 380 to 910 of those calls got `UNAVAILABLE`. Checks were not refused, and nor was anything beside 300 clients.
 

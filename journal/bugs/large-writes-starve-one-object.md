@@ -1,6 +1,6 @@
 # Large writes to one object starved the others to it
 
-State: fixed, but for an object near its limit or writes of over 4 MiB. Caused in this round by [the fix of X36](object-past-its-limit.md), and never released.
+State: fixed, but for an object near its limit or writes of over 4 MiB. Caused in the work on the fourth version by [the fix of X36](object-past-its-limit.md), and never released.
 
 **Found by** an independent tester (a model), working on that fix.
 

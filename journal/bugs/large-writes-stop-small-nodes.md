@@ -14,7 +14,7 @@ Found by the fault test, `pemba chaos --for 60m --seed 1`, with 15 nodes and fiv
 A node looks at its debt once in 16,384 updates. When that look fell after a pair, it waited for its merge. The ten long waits of one run took 0.9 to 6.2 s, and the two nodes that waited over 4 s refused checks.
 Voters committed each write in 0.2 to 1.3 s, so the dating of proofs by the last commit was not the cause.
 
-0d57b4c has the same code, sends the same pairs, and reached a debt of 4.95. It passed four episodes on the same cores. In the two that were traced no node waited, so no look fell on a high debt. This round's build failed three episodes of five, which is too few to say that it was worse.
+0d57b4c has the same code, sends the same pairs, and reached a debt of 4.95. It passed four episodes on the same cores. In the two that were traced no node waited, so no look fell on a high debt. The fourth version's build failed three episodes of five, which is too few to say that it was worse.
 
 **Fix.** The leader pays for a large write when the nodes have applied it, at the limit that they then report, so the next waits for their merges.
 A node stops no sooner than at 1.75 times its budget, where its limit is lowest, and 48 MiB more, which is room for what may be on its way by then. No proof has changed.

@@ -1,6 +1,6 @@
 # A lone voter whose learner had died gave advice that did not work
 
-State: the advice is fixed, and the wait stays. Caused in this round by the fix of X49.
+State: the advice is fixed, and the wait stays. Caused in the work on the fourth version by the fix of X49.
 
 **Found by** an independent tester (a model), working on the fixes of voters' identity.
 

@@ -1,6 +1,6 @@
 # One lookup, alone on an idle node, failed as overloaded
 
-State: fixed. Caused in this round, by charging long checks for their working memory.
+State: fixed. Caused in the work on the fourth version, by charging long checks for their working memory.
 
 **Found by** an independent tester (a model), working on the fixes of queries.
 

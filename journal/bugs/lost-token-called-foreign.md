@@ -1,6 +1,6 @@
 # After a restore, a lost write's token was called another cluster's
 
-State: fixed. Caused in this round by epochs, and never released.
+State: fixed. Caused in the work on the fourth version by epochs, and never released.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

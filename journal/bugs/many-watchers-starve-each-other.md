@@ -2,7 +2,7 @@
 
 State: fixed. The deadlock was never released. The refusals that its fix left were [fixed later](prompt-watchers-ended.md).
 
-**Found by** an independent tester (a model), working on this round's fixes.
+**Found by** an independent tester (a model), working on the fourth version's fixes.
 
 **How it showed.** With `--memory 1GiB`, 600 watchers and 20 writes of 1,000 rows, about 400 watchers were ended as overloaded, and a long read took 9 s.
 

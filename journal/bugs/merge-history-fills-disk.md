@@ -1,6 +1,6 @@
 # A merge filled the disk with its history, and the node could not start again
 
-State: fixed. It came with this round's merges on a disk that is short of space.
+State: fixed. It came with the fourth version's merges on a disk that is short of space.
 
 **Found by** an independent tester (a model), working on the node's storage.
 

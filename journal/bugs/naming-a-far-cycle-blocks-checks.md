@@ -1,6 +1,6 @@
 # Naming a cycle at the end of a long chain blocked the key's other checks
 
-State: fixed. Caused in this round, by removing the limit on depth.
+State: fixed. Caused in the work on the fourth version, by removing the limit on depth.
 
 **Found by** an independent tester (a model), working on the fixes of queries.
 

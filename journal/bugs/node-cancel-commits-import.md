@@ -1,6 +1,6 @@
 # An import that Node.js cancelled was committed half done
 
-State: fixed. X71, and the same over JSON and HTTP/2, which was found in this round.
+State: fixed. X71, and the same over JSON and HTTP/2, which was found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the clients and keys.
 

@@ -1,6 +1,6 @@
 # The guide's offboarding lifted the user's bans
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the clients and keys.
 

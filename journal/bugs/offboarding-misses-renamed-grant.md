@@ -1,6 +1,6 @@
 # The guide's offboarding missed a grant that its rename moved
 
-State: fixed. Caused in this round by the fix of [offboarding-lifts-bans](offboarding-lifts-bans.md), and never released.
+State: fixed. Caused in the work on the fourth version by the fix of [offboarding-lifts-bans](offboarding-lifts-bans.md), and never released.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

@@ -1,6 +1,6 @@
 # A voter that a past group had vouched for went on to vote in the present one
 
-State: fixed. A case of X49, found in this round.
+State: fixed. A case of X49, found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the core.
 

@@ -1,6 +1,6 @@
 # An old voter's machine stopped a replacement that had kept its address
 
-State: fixed. Caused in this round, and never released.
+State: fixed. Caused in the work on the fourth version, and never released.
 
 **Found by** an independent tester (a model), working on the core.
 

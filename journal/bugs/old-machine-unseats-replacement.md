@@ -1,6 +1,6 @@
 # An old machine that booted stopped its replacement, and a write was lost
 
-State: fixed. Caused in this round by the fix of X48, and never released.
+State: fixed. Caused in the work on the fourth version by the fix of X48, and never released.
 
 **Found by** an independent tester (a model), working on the fixes of voters' identity.
 

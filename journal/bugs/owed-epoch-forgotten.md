@@ -1,6 +1,6 @@
 # A change of leader during an upgrade lost the epoch, and lost writes' tokens allowed
 
-State: fixed. A case of X2, found in this round.
+State: fixed. A case of X2, found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the fix of X2.
 

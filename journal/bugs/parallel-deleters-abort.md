@@ -1,6 +1,6 @@
 # Many workers that deleted by one filter made each other give up
 
-State: fixed. A lead, shown in this round.
+State: fixed. Suspected, and then shown in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the core.
 

@@ -1,6 +1,6 @@
 # The rise to format 3 had calls refused beside a node that lagged
 
-State: fixed. Caused in this round, by [beginning an epoch with the rise](owed-epoch-forgotten.md), and never released.
+State: fixed. Caused in the work on the fourth version, by [beginning an epoch with the rise](owed-epoch-forgotten.md), and never released.
 
 **Found by** an independent tester (a model), working on the core.
 

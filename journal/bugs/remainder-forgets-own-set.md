@@ -1,6 +1,6 @@
 # LookupResources for a userset listed what a check denies
 
-State: fixed. Caused in this round by the fix of X35, and never released.
+State: fixed. Caused in the work on the fourth version by the fix of X35, and never released.
 
 **Found by** an independent tester (a model), working on that fix.
 

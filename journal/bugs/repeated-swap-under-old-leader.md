@@ -1,6 +1,6 @@
 # Repeating a finished swap failed under a leader of 0d57b4c
 
-State: fixed. Caused in this round.
+State: fixed. Caused in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the fixes of voters' identity.
 

@@ -1,6 +1,6 @@
 # A second restore into an emptied cluster honoured the tokens of the writes that it lost
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

@@ -1,6 +1,6 @@
 # `import --resume` committed a run again if its rows came in another order
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

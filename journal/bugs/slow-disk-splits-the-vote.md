@@ -1,6 +1,6 @@
 # A slow disk split the vote, and writes paused for over 14 s
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** `TestCostSeeds`, in 4 of 500 seeds: 1042, 1130, 1200 and 1491.
 

@@ -2,7 +2,7 @@
 
 State: fixed. It came with [an earlier fix](prompt-watchers-ended.md), and was never released.
 
-**Found by** an independent tester (a model), working on this round's fixes to Watch.
+**Found by** an independent tester (a model), working on the fourth version's fixes to Watch.
 
 **How it showed.** On the smallest node, one key had 10 watchers that read nothing and another had 20 prompt ones. After a write of 8 MB the prompt ones got through at one every 30 s.
 

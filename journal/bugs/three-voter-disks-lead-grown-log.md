@@ -1,6 +1,6 @@
 # Two old disks, and a voter that had been down, led a log that had grown
 
-State: fixed. A case of X49, found in this round.
+State: fixed. A case of X49, found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the core.
 

@@ -1,6 +1,6 @@
 # Two old disks, from when the log had two voters, led a log of five
 
-State: fixed. A case of X49, found in this round.
+State: fixed. A case of X49, found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the fixes of voters' identity.
 

@@ -1,6 +1,6 @@
 # Undo gave back a grant whose replacement was revoked, if one write had altered both
 
-State: fixed. It was a gap in [an earlier fix of this round](undo-misses-lost-replacement.md).
+State: fixed. It was a gap in [an earlier fix from the work on the fourth version](undo-misses-lost-replacement.md).
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

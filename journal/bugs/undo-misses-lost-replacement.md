@@ -1,6 +1,6 @@
 # Undo gave back a grant whose replacement had been lost
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools. Only the bug's name survived, so the cases below were found again from the code, and shown on the real programs.
 

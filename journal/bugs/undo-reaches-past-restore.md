@@ -1,6 +1,6 @@
 # An undo whose period began before a restore deleted the restored rows
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

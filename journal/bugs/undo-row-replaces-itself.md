@@ -1,6 +1,6 @@
 # An undo took a row for its own lost replacement
 
-State: fixed. It came with [an earlier fix of this round](undo-ignores-widened-replacement.md), and was never released.
+State: fixed. It came with [an earlier fix from the work on the fourth version](undo-ignores-widened-replacement.md), and was never released.
 
 **Found by** an independent tester (a model), working on that fix.
 

@@ -1,6 +1,6 @@
 # A large undo could not commit while its region lacked a node, and held up other writes
 
-State: fixed. It came with two of this round's fixes, and was never released.
+State: fixed. It came with two of the fourth version's fixes, and was never released.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

@@ -1,6 +1,6 @@
 # Steady deletions kept an undo from committing
 
-State: fixed. It came with [this round's rule for undo](undo-gives-back-access.md), and was never released.
+State: fixed. It came with [the fourth version's rule for undo](undo-gives-back-access.md), and was never released.
 
 **Found by** an independent tester (a model), working on the operator's tools. Only the bug's name survived, so the cases below were found again from the code.
 

@@ -1,6 +1,6 @@
 # An undo of several writes missed a replacement that they had widened and then limited
 
-State: fixed. It was a gap in [an earlier fix of this round](undo-ignores-widened-replacement.md).
+State: fixed. It was a gap in [an earlier fix from the work on the fourth version](undo-ignores-widened-replacement.md).
 
 **Found by** an independent tester (a model), working on that fix.
 

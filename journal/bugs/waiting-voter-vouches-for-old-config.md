@@ -1,6 +1,6 @@
 # A voter that was waiting for others vouched for one that did not know of them
 
-State: fixed. A case of X49, found in this round.
+State: fixed. A case of X49, found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the fixes of voters' recovery.
 

@@ -1,6 +1,6 @@
 # A Watch with an empty cursor silently started at the newest revision
 
-State: fixed. Found in this round.
+State: fixed. Found in the work on the fourth version.
 
 **Found by** an independent tester (a model), working on the core.
 

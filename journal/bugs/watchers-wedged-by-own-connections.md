@@ -2,7 +2,7 @@
 
 State: the minutes of silence are fixed, and were never released. Past about 850 watchers with a connection each, the smallest node still refuses some of them the largest write.
 
-**Found by** an independent tester (a model), working on this round's fixes to Watch.
+**Found by** an independent tester (a model), working on the fourth version's fixes to Watch.
 
 **How it showed.** With 700 prompt watchers on the smallest node, each on its own connection, a write of 15 MB stopped them all for a minute at a time. Five were through after 100 s.
 

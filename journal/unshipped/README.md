@@ -9,7 +9,7 @@ These entries record runs and checks of that commit as a whole: [each step besid
 ## What has been brought over
 
 An entry moves to `journal/` when its code is ported. That has happened to [the port's loop](../event-loop.md), [batches of checks](../batches.md), [the skeleton's tracks](../skeleton-tracks.md), [the governor](../governor.md),
-[the proxy](../proxy.md), [the routing key](../client-routing.md#knowing-every-owner), [the dispatcher of rounds](../rounds.md), [the history's files](../history-files.md), [cheaper merges](../merge-cost.md), [the backup that follows the log](../continuous-backup.md), [batches of writes](../write-batches.md) and [their door](../write-door.md).
+[subproblems](../subproblems.md), [the proxy](../proxy.md), [the routing key](../client-routing.md#knowing-every-owner), [the dispatcher of rounds](../rounds.md), [the history's files](../history-files.md), [cheaper merges](../merge-cost.md), [the backup that follows the log](../continuous-backup.md), [batches of writes](../write-batches.md) and [their door](../write-door.md).
 
 The entries on [epochs](../epochs.md), [large schemas](../large-schemas.md), [undo](../audit.md), [balancers](added-to-balancers.md), [import files](../import-files.md), [lookups](../lookups.md) and [status](../status.md)
 concern faults that the product has since addressed, in part by other means.
