@@ -139,6 +139,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 ## The load generator
 
 - [The benchmark tool](benchmark-tool.md)
+- [What the generator and the Go client cost](generator.md)
 - [Keeping the generator out of the tail](generator-tail.md)
 - [How the generator moves its checks](generator-failover.md)
 
