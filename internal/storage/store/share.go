@@ -41,6 +41,8 @@ type stagedShare struct {
 	Repeated *tuple.Key `cbor:"7,keyasint,omitempty"`
 	// uncounted is set while no commit can be counting on the share. It is not stored, so after a start any may be.
 	uncounted bool
+	// unsynced counts the changes to it that are not yet durable.
+	unsynced int
 }
 
 func newShare(share Share, layers []*layer) *stagedShare {
@@ -101,19 +103,27 @@ func (s *Store) saveShare(id ImportID, edit func(*stagedShare) *stagedShare) err
 	s.applyMu.Lock()
 	s.shares.mu.Lock()
 	var saved stagedShare
-	if share := edit(s.shares.byID[id]); share != nil {
+	share := edit(s.shares.byID[id])
+	if share != nil {
 		s.shares.byID[id], saved = share, *share
+		share.unsynced++
 	}
 	s.shares.mu.Unlock()
 	var err error
-	if saved.Layer != nil {
+	if share != nil {
 		err = s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(id), &saved) })
 	}
 	s.applyMu.Unlock()
-	if err != nil || saved.Layer == nil {
+	if err != nil || share == nil {
 		return err
 	}
-	return s.syncLog()
+	if err := s.syncLog(); err != nil {
+		return err
+	}
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	share.unsynced--
+	return nil
 }
 
 // loadGap is about the longest that a client takes between two parts of a load.
@@ -204,7 +214,8 @@ func (s *Store) keep(id ImportID, counted bool, expires func(tuple.Time) tuple.T
 		}
 		share.uncounted = share.uncounted && !counted
 		next := expires(share.Expires)
-		if slots = share.Slots; next == share.Expires {
+		mustSync := counted && share.unsynced > 0 // A node that a commit has left behind may still be saving it.
+		if slots = share.Slots; next == share.Expires && !mustSync {
 			return nil
 		}
 		share.Expires = next
@@ -231,8 +242,15 @@ func (s *Store) removeExpired(now tuple.Time) error {
 
 // removeShares need not sync: a share whose file is gone counts as never staged.
 func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
-	for _, share := range s.shares.take(selected) {
-		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }), s.discard(share.layers()...))
+	// Under applyMu, so that no deletion comes after saveShare has stored another under the same key.
+	s.applyMu.Lock()
+	removed := s.shares.take(selected)
+	for _, share := range removed {
+		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }))
+	}
+	s.applyMu.Unlock()
+	for _, share := range removed {
+		err = errors.Join(err, s.discard(share.layers()...))
 	}
 	return err
 }
