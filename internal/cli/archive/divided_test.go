@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -74,5 +75,40 @@ func TestPartsThatAreNotOneWholeBackupAreRefused(t *testing.T) {
 		wantError("different backups", open(dir, 0, 1))
 		must.Do(os.Rename(partDir(dir, first), partDir(otherDir, second)))
 		wantError("does not hold part 2/2", open(otherDir, 1, 2))
+	})
+}
+
+func TestMachinesWithPartsOfDifferentBackupsAreAllRefused(t *testing.T) {
+	simulate(t, "", func(f fixture, cluster *testcluster.Cluster) {
+		old, rows := start(f.T, testSchema), viewers(30)
+		backUp := func(asOf time.Time, of int) string {
+			dir := f.TempDir()
+			for index := range of {
+				must.Get(old.backUpPart(dir, asOf, index, of))
+			}
+			return dir
+		}
+		earlier := backUp(pastMoment(), 3)
+		old.mustLoad(rows)
+		asOf := pastMoment()
+		right := backUp(asOf, 3)
+		restore := func(dirs ...string) []error {
+			ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+			defer cancel()
+			_, errs := together(machines(f.T, cluster), func(i int, m fixture) (Totals, error) {
+				m.ID = ""
+				return m.Restore(ctx, must.Get(OpenPart(dirs[i], Until{}, m.Member)))
+			})
+			return errs
+		}
+		for _, other := range []string{earlier, backUp(asOf, 4)} {
+			for i, err := range restore(right, other, right) {
+				if err == nil || !strings.Contains(err.Error(), "different backups") {
+					f.Errorf("machine %d gave %v", i, err)
+				}
+			}
+		}
+		must.Do(errors.Join(restore(right, right, right)...))
+		f.want(rows)
 	})
 }

@@ -17,8 +17,8 @@ func (im *Importer) isShared() bool { return im.Member.Of > 1 }
 
 // sharedLoad returns the name that all the machines know their load by.
 func (r *run) sharedLoad() loading.ID {
-	if r.backup != "" { // One snapshot may have been divided in two ways, whose parts must not be mixed.
-		return loading.LoadID(string(r.backup), strconv.Itoa(r.backupParts))
+	if r.backup != "" { // A cluster has one restore, and machines whose backups differ must meet to learn that.
+		return loading.LoadID("restore", "")
 	}
 	load, _ := loading.NamedLoad(r.ID, "")
 	return load
@@ -26,24 +26,27 @@ func (r *run) sharedLoad() loading.ID {
 
 // pile names the one that the run's parts are added to, if there are several.
 func (r *run) pile() loading.ID {
-	if r.isShared() {
-		return r.sharedLoad()
+	switch {
+	case !r.isShared():
+		return r.ledger.lastPile()
+	case r.backup != "": // One snapshot may have been divided in two ways, whose parts must not be mixed.
+		return loading.LoadID(string(r.backup), strconv.Itoa(r.backupParts))
 	}
-	return r.ledger.lastPile()
+	return r.sharedLoad()
 }
 
 // commitTogether offers a pass's parts to the load's first machine, which commits them with all the others.
-func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commit) (outcome loading.Outcome, doubted bool, err error) {
+func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commit) (_ loading.Outcome, doubted bool, _ error) {
 	group := loading.Group{Load: r.sharedLoad(), Waiting: r.Waiting, Call: func(call func(loading.Client) error) error {
 		return retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error { return call(loading.Client{Conn: node}) })
 	}}
-	own := loading.Offer{Member: r.Member, Parts: p.parts, Content: p.sum.text(), Overwrite: r.Overwrite, Resending: request.Resending}
-	outcome, err = group.Commit(ctx, own, func(offers []loading.Offer) (outcome loading.Outcome, err error) {
+	own := loading.Offer{Member: r.Member, Parts: p.parts, Pile: p.pile, Content: p.sum.text(), Overwrite: r.Overwrite, Resending: request.Resending}
+	result, err := group.Commit(ctx, own, func(offers []loading.Offer) (result loading.Result, err error) {
 		var total rowSum
 		for _, o := range offers {
 			sum, err := parseSum(o.Content)
 			if err != nil {
-				return outcome, status.Errorf(codes.InvalidArgument, "part %v of the load was not sent by pemba import", o.Member)
+				return result, status.Errorf(codes.InvalidArgument, "part %v of the load was not sent by pemba import", o.Member)
 			}
 			total.add(sum)
 		}
@@ -51,11 +54,11 @@ func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commi
 		if r.backup == "" {
 			all.Load, all.RecordAs = loading.NamedLoad(r.ID, total.text())
 		}
-		if outcome, doubted, err = r.commitAlone(ctx, all); errors.Is(err, errIDUsed) {
+		if result.Outcome, result.InDoubt, err = r.commitAlone(ctx, all); errors.Is(err, errIDUsed) {
 			err = status.Error(codes.FailedPrecondition, err.Error())
 		}
-		return outcome, err
+		return result, err
 	})
 	failedInDoubt := err != nil && !isRefusal(err) && !errors.Is(err, loading.ErrOtherRows)
-	return outcome, doubted || failedInDoubt, err
+	return result.Outcome, result.InDoubt || failedInDoubt, err
 }

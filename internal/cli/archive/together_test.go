@@ -10,6 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -163,4 +166,53 @@ func TestARepeatWithinAPartOfAPipeHasItsLines(t *testing.T) {
 	if _, err := f.Import(t.Context(), File{Name: "pipe", Reader: pipe}); err == nil || !strings.Contains(err.Error(), "pipe:6: "+rows[2]+" repeats line 3") {
 		t.Error(err)
 	}
+}
+
+func wantDoubt(t *testing.T, err error) {
+	t.Helper()
+	if unfinished, ok := errors.AsType[*UnfinishedError](err); !ok || !unfinished.InDoubt {
+		t.Errorf("a machine whose rows were committed said: %v", err)
+	}
+}
+
+var errRevoked = status.Error(codes.Unauthenticated, "the secret has been revoked")
+
+func TestAMachineThatIsRefusedAfterItsOfferIsInDoubt(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		all, rows, offered := machines(f.T, cluster), [][]string{nil, viewers(5), nil}, false
+		all[1].Nodes[0] = hooked{all[1].Nodes[0], func(method string, call func() error) error {
+			if offered {
+				return errRevoked
+			}
+			if method == loading.JoinMethod {
+				offered = true
+			}
+			return call()
+		}}
+		_, errs := loadTogether(all, rows)
+		f.want(rows[1])
+		wantDoubt(f.T, errs[1])
+	})
+}
+
+func TestEveryMachineSharesTheFirstOnesDoubt(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		all, rows := machines(f.T, cluster), [][]string{nil, viewers(5), nil}
+		committed := false
+		all[0].Nodes[0] = hooked{all[0].Nodes[0], func(method string, call func() error) error {
+			switch {
+			case method != loading.CommitMethod:
+				return call()
+			case committed:
+				return errRevoked
+			}
+			committed = call() == nil
+			return status.Error(codes.Unavailable, "the reply was lost")
+		}}
+		_, errs := loadTogether(all, rows)
+		f.want(rows[1])
+		for _, err := range errs {
+			wantDoubt(f.T, err)
+		}
+	})
 }

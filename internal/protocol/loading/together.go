@@ -53,6 +53,8 @@ type Offer struct {
 	// ID is new for each try of the commit.
 	ID    ID   `json:"id"`
 	Parts []ID `json:"parts"`
+	// Pile is the one that has them. All the offers must name the same, or none. That of a restore depends on its backup.
+	Pile ID `json:"pile,omitzero"`
 	// Content identifies its rows.
 	Content string `json:"content"`
 	// Overwrite and Resending are as in a Commit.
@@ -60,11 +62,18 @@ type Offer struct {
 	Resending bool `json:"resending,omitempty"`
 }
 
+// Result is an Outcome as a client knows it.
+type Result struct {
+	Outcome
+	// InDoubt is set, even beside an error, if the load may have been committed unreported, or may yet be.
+	InDoubt bool `json:"in_doubt,omitempty"`
+}
+
 // Verdict is what became of one try of the commit.
 type Verdict struct {
 	// Offers are those that it was made of, by their index, without their parts.
 	Offers  []Offer `json:"offers"`
-	Outcome Outcome `json:"outcome"`
+	Outcome Result  `json:"outcome"`
 	// Failure is an encoded google.rpc.Status, if the commit failed.
 	Failure []byte `json:"failure,omitempty"`
 }
@@ -89,7 +98,7 @@ func (v Verdict) For(o *Offer) *Verdict {
 
 // Post is an offer and, from the first client once it has tried to commit, the verdict.
 type Post struct {
-	// Load is that of the Commit, and names the pile too.
+	// Load is that of the Commit. Only clients whose keys have the same name see each other's posts.
 	Load    ID       `json:"load"`
 	Offer   Offer    `json:"offer"`
 	Verdict *Verdict `json:"verdict,omitempty"`
@@ -133,12 +142,12 @@ type Group struct {
 
 // Commit returns once the load has been committed or refused, or some of this client's parts are lost. The first
 // client does the committing, by a call of commit with all the offers.
-func (g Group) Commit(ctx context.Context, own Offer, commit func([]Offer) (Outcome, error)) (Outcome, error) {
+func (g Group) Commit(ctx context.Context, own Offer, commit func([]Offer) (Result, error)) (Result, error) {
 	for {
 		_, _ = rand.Read(own.ID[:]) // It never fails.
 		board, err := g.await(ctx, own)
 		if err != nil {
-			return Outcome{}, err
+			return Result{InDoubt: true}, err // An earlier post may have reached the first client.
 		}
 		verdict := board.Verdict
 		if verdict == nil {
@@ -184,14 +193,14 @@ func (g Group) await(ctx context.Context, own Offer) (Board, error) {
 	return Board{}, ErrNoVerdict
 }
 
-func judge(offers []Offer, commit func([]Offer) (Outcome, error)) *Verdict {
+func judge(offers []Offer, commit func([]Offer) (Result, error)) *Verdict {
 	v := new(Verdict)
-	err := status.Error(codes.InvalidArgument, "nothing was imported: either all the machines of a load must overwrite, or none")
-	if !slices.ContainsFunc(offers, func(o Offer) bool { return o.Overwrite != offers[0].Overwrite }) {
+	err := checkAgreement(offers)
+	if err == nil {
 		v.Outcome, err = commit(offers)
 	}
 	if err != nil {
-		v.Outcome = Outcome{}
+		v.Outcome = Result{InDoubt: v.Outcome.InDoubt}
 		v.Failure, _ = proto.Marshal(status.Convert(err).Proto()) // Only text that is not UTF-8 fails, and no status has any.
 	}
 	for _, o := range offers {
@@ -201,20 +210,33 @@ func judge(offers []Offer, commit func([]Offer) (Outcome, error)) *Verdict {
 	return v
 }
 
-func (v *Verdict) outcomeOf(own *Offer) (Outcome, error) {
+func checkAgreement(offers []Offer) error {
+	for _, o := range offers {
+		switch {
+		case o.Overwrite != offers[0].Overwrite:
+			return status.Error(codes.InvalidArgument, "nothing was imported: either all the machines of a load must overwrite, or none")
+		case o.Pile != offers[0].Pile:
+			return status.Errorf(codes.InvalidArgument, "machines %v and %v have parts of different backups; "+
+				"all the parts of one need the same --as-of and the same number of parts", offers[0].Member, o.Member)
+		}
+	}
+	return nil
+}
+
+func (v *Verdict) outcomeOf(own *Offer) (Result, error) {
 	var failure spb.Status
 	switch {
 	case len(v.Failure) > 0:
 		if err := proto.Unmarshal(v.Failure, &failure); err != nil {
-			return Outcome{}, err
+			return Result{InDoubt: true}, err
 		}
-		return Outcome{}, status.ErrorProto(&failure)
+		return v.Outcome, status.ErrorProto(&failure)
 	case v.Answers(own):
 		return v.Outcome, nil
-	case len(v.Offers) == own.Of && v.Offers[own.Index].Content == own.Content:
-		return Outcome{WrittenAt: v.Outcome.WrittenAt, Repeated: true}, nil
+	case len(v.Offers) == own.Of && v.Offers[own.Index].Content == own.Content && v.Offers[own.Index].Pile == own.Pile:
+		return Result{Outcome: Outcome{WrittenAt: v.Outcome.WrittenAt, Repeated: true}}, nil
 	}
-	return Outcome{}, ErrOtherRows
+	return Result{}, ErrOtherRows
 }
 
 // Of returns the commit with the parts of all the offers, in order.

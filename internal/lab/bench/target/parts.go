@@ -120,10 +120,10 @@ func (p *partedLoad) stagePart(ctx context.Context, conn *grpc.ClientConn, i int
 func (p *partedLoad) commit(ctx context.Context, resending bool) (lost []loading.ID, _ error) {
 	group := loading.Group{Load: p.name, Call: func(call func(loading.Client) error) error { return p.call(ctx, call) }}
 	calls := 0
-	outcome, err := group.Commit(ctx, loading.Offer{Member: p.Part, Parts: p.parts, Resending: resending}, func(offers []loading.Offer) (outcome loading.Outcome, _ error) {
+	outcome, err := group.Commit(ctx, loading.Offer{Member: p.Part, Parts: p.parts, Resending: resending}, func(offers []loading.Offer) (outcome loading.Result, _ error) {
 		err := p.call(ctx, func(c loading.Client) (err error) {
 			calls++
-			outcome, err = c.Commit(ctx, loading.Commit{Load: p.name, Pile: p.name}.Of(offers))
+			outcome.Outcome, err = c.Commit(ctx, loading.Commit{Load: p.name, Pile: p.name}.Of(offers))
 			return err
 		})
 		outcome.Repeated = outcome.Repeated && calls == 1
