@@ -185,7 +185,7 @@ func reportWaiting(w io.Writer, parts int) func(missing []int) {
 			for _, index := range missing[:min(len(missing), mostNamed)] {
 				names = append(names, loading.Member{Index: index, Of: parts}.String())
 			}
-			line = fmt.Sprintf("This part is staged. Waiting for %d more, such as %s.", len(missing), strings.Join(names, ", "))
+			line = fmt.Sprintf("This part is staged. Waiting for %d more, such as %s, from machines with the same key.", len(missing), strings.Join(names, ", "))
 		}
 		if isDue := len(missing) == 0 || time.Since(lastAt) >= leastGap; isDue && line != last {
 			last, lastAt = line, time.Now()

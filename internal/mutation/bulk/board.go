@@ -30,8 +30,8 @@ const (
 // boards has what the clients of each load have posted (see loading.JoinMethod). Every node gets every post, so
 // any may be lost.
 type boards struct {
-	mu     sync.Mutex // guards byPile, and what is in it
-	byPile map[loading.ID]*board
+	mu     sync.Mutex // guards byName, and what is in it
+	byName map[loading.ID]*board
 }
 
 type board struct {
@@ -46,8 +46,8 @@ type postedOffer struct {
 	at time.Time
 }
 
-// Join gives a post to every node, and returns what they know of its load. The pile is the load's name, as the poster's key knows it.
-func (im *Importer) Join(ctx context.Context, pile store.ImportID, post loading.Post) (loading.Board, error) {
+// Join gives a post to every node, and returns what they know of its load. The name is that of the load's board for the poster's key.
+func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post) (loading.Board, error) {
 	routes := im.Replica.Routes()
 	committedAt, err := im.Store.CommittedAt(store.ImportID(post.Load))
 	if err != nil || routes.Placement == nil {
@@ -56,7 +56,7 @@ func (im *Importer) Join(ctx context.Context, pile store.ImportID, post loading.
 	if err := im.checkUpgraded(im.Replica.Head()); err != nil {
 		return loading.Board{}, err
 	}
-	post.Load = loading.ID(pile)
+	post.Load = name
 	known, err := im.boards.post(time.Now(), post)
 	if err != nil {
 		return loading.Board{}, err
@@ -89,10 +89,10 @@ func (bs *boards) post(now time.Time, p loading.Post) (*loading.Verdict, error) 
 	if bs.sweep(now)+sizeOfOffer(&p.Offer)+sizeOfVerdict(p.Verdict) > maxBoardBytes {
 		return nil, fault.New(codes.ResourceExhausted, "", "too many loads are waiting for their machines; let some finish first")
 	}
-	b := bs.byPile[p.Load]
+	b := bs.byName[p.Load]
 	if b == nil {
 		b = &board{offers: map[int]postedOffer{}}
-		bs.byPile[p.Load] = b
+		bs.byName[p.Load] = b
 	}
 	for _, other := range b.offers {
 		if other.Of != p.Offer.Of && other.Index != p.Offer.Index {
@@ -112,14 +112,14 @@ func (bs *boards) post(now time.Time, p loading.Post) (*loading.Verdict, error) 
 
 // sweep forgets what is old, and returns the size of the rest. Verdicts go sooner if they take half of the room.
 func (bs *boards) sweep(now time.Time) (sizeBytes int) {
-	for pile, b := range bs.byPile {
+	for name, b := range bs.byName {
 		maps.DeleteFunc(b.offers, func(_ int, o postedOffer) bool { return now.Sub(o.at) > loading.OfferLife })
 		life := partLife
 		if sizeBytes > maxBoardBytes/2 {
 			life = loading.OfferLife
 		}
 		if len(b.offers) == 0 && now.Sub(b.verdictAt) > life {
-			delete(bs.byPile, pile)
+			delete(bs.byName, name)
 			continue
 		}
 		sizeBytes += sizeOfVerdict(b.verdict)
@@ -145,7 +145,7 @@ func sizeOfVerdict(v *loading.Verdict) (sizeBytes int) {
 }
 
 // view returns a load's board as the poster of an offer sees it, given all the nodes' verdicts.
-func (bs *boards) view(pile loading.ID, own *loading.Offer, verdicts []*loading.Verdict) (view loading.Board) {
+func (bs *boards) view(name loading.ID, own *loading.Offer, verdicts []*loading.Verdict) (view loading.Board) {
 	for _, v := range verdicts {
 		if v.Answers(own) {
 			return loading.Board{Verdict: v}
@@ -156,7 +156,7 @@ func (bs *boards) view(pile loading.ID, own *loading.Offer, verdicts []*loading.
 	}
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	b := cmp.Or(bs.byPile[pile], new(board))
+	b := cmp.Or(bs.byName[name], new(board))
 	var offers []loading.Offer
 	for index := range own.Of {
 		o, posted := b.offers[index]

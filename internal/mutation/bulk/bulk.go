@@ -62,7 +62,7 @@ type Importer struct {
 // New returns an importer that serves other nodes until the endpoint is closed.
 func New(config Config) *Importer {
 	im := &Importer{Config: config, unwritten: "nothing was imported", stragglers: &stragglers{since: map[string]time.Time{}}}
-	im.boards = &boards{byPile: map[loading.ID]*board{}}
+	im.boards = &boards{byName: map[loading.ID]*board{}}
 	mesh.Handle(im.Endpoint, postMethod, im.servePost)
 	im.Endpoint.HandleStream(stageService, im.serveStage)
 	im.Endpoint.HandleStream(sortService, im.serveSort)

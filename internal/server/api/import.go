@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"path"
@@ -165,7 +166,10 @@ func (s *Server) joinLoad(ctx context.Context, post loading.Post) (loading.Board
 	if err != nil {
 		return loading.Board{}, err
 	}
-	return s.Importer.Join(ctx, mask.pile(post.Load), post)
+	// The commit is authorized and audited as its caller's alone, so each key has boards of its own.
+	pile := mask.pile(post.Load)
+	board := sha256.Sum256(append(pile[:], callerOf(ctx).lastKey().Name...))
+	return s.Importer.Join(ctx, loading.ID(board[:]), post)
 }
 
 func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {

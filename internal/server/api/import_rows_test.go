@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -73,5 +75,40 @@ func TestAPileIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes(t *testing.T) {
 		must.Do(notes.Keep(r.Context(), loading.Keep{Abandoned: []loading.ID{pile, commit.Parts[0]}}))
 		must.Get(docs.Commit(r.Context(), commit))
 		wantSame(r.T, everything(r.T, r.admin), []string{anaViews})
+	})
+}
+
+func TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt(t *testing.T) {
+	for _, access := range []string{"import", "import:doc"} {
+		t.Run(access, func(t *testing.T) { shareALoadAmongKeys(t, access) })
+	}
+}
+
+func shareALoadAmongKeys(t *testing.T, access string) {
+	loader := "loader " + access + " first\nloader " + access + " second"
+	withKeyFile(t, testcluster.Options{}, loader+"\nother "+access+" other", func(r rekeyed) {
+		load := loading.ID{1}
+		join := func(secret string, index int, row string) error {
+			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
+			defer cancel()
+			client := loading.Client{Conn: r.as(secret).Conn, Pile: load}
+			group := loading.Group{Load: load, Call: func(call func(loading.Client) error) error { return call(client) }}
+			own := loading.Offer{Member: loading.Member{Index: index, Of: 2}, Parts: []loading.ID{must.Get(stageRow(r.T, client, tuple.MustParse(row)))}}
+			_, err := group.Commit(ctx, own, func(offers []loading.Offer) (result loading.Result, err error) {
+				result.Outcome, err = client.Commit(ctx, loading.Commit{Load: load, Pile: load}.Of(offers))
+				return result, err
+			})
+			return err
+		}
+		_ = join("other", 1, "doc:plan#viewer@user:eve") // It gives up waiting, and its offer stays.
+		r.change(loader)
+		if err := join("first", 0, anaViews); err == nil {
+			r.Fatalf("a load was committed with the part of a revoked key: %v", everything(r.T, r.admin))
+		}
+		const boViews = "doc:plan#viewer@user:bo"
+		second := make(chan error)
+		go func() { second <- join("second", 1, boViews) }()
+		must.Do(errors.Join(join("first", 0, anaViews), <-second))
+		wantSame(r.T, everything(r.T, r.admin), []string{anaViews, boViews})
 	})
 }
