@@ -45,3 +45,16 @@ Three tests kept their names and lost an assertion. All three were read.
 | `TestTheLimitOnWritesFallsWithTheDebtAndMergesLiftIt` | A busy node limits writes | Now only queued checks do. `TestWritesAreLimitedButNotStoppedWhileChecksQueue` asserts both cases, and bounds the limit |
 | `TestSlotsAreSpreadEvenlyOverEnoughMachines` | The result of `nodesOnMachine` | That function is gone |
 | `TestDamageToAnyPartGivesAnErrorAndNeverAWrongAnswer` | Damage to lists and their index | Not justified: older files have both, and long lists an index. **Restored**, for both formats |
+
+## Tests that changed when loads came to be sorted once, and with subproblems
+
+Another reviewer (a model), which wrote none of these changes, read each one.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| bulk `TestAnIndexHoldsExactlyWhatWasAdded` | Removed with the validators' index | As strict: store's `TestAStagedSetHasExactlyTheRowsOfItsSlots` asks what replaced it for present, absent and nearly equal rows |
+| `TestUpgradeEndsWithoutADeadNode` | Three of its four imports into a mixed cluster must now be refused | **A weaker promise.** The old test was right, and the product gave up [those imports](sort-once.md#what-it-costs). The new one is exact about the refusals, and that they leave no row |
+| The rolling upgrades under load | A mixed cluster may refuse an import stream | **Weaker**, for the same reason. They excuse any passing failure of that call, whatever its cause, so no import need succeed while the cluster is mixed |
+| `TestChecksAreRightWhenTheSkeletonDoesNotFit` | It turns off the halo and the cached results | Its assertions are all there, but it no longer ran a partial skeleton with the defaults. **Restored** as `TestChecksAreRightWhenTheHaloHasWhatTheSkeletonOmits`, without the count of rounds |
+| `TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash` | It stops the sort at the first freed file, not at the fiftieth segment | The same assertions |
+| `TestALoadNotesItsScenariosToo` | It looks for a scenario's row at the noted snapshot, and no longer compares that with the head | As strict about the rows |

@@ -345,6 +345,21 @@ func TestChecksAreRightWhenTheSkeletonDoesNotFit(t *testing.T) {
 	}
 }
 
+func TestChecksAreRightWhenTheHaloHasWhatTheSkeletonOmits(t *testing.T) {
+	const maxBytes = 100 << 10
+	inMesh(t, testcluster.Options{Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = maxBytes }}, func(m *meshed) {
+		m.write(testcluster.Touch("team:open#member@user:*")) // Users then take a block, whatever the seed.
+		for range 5 {
+			m.importRows()
+			time.Sleep(time.Second)
+			m.compare(m.edit())
+		}
+		if s := m.asker.Node.Engine.Stats(); s.Skeleton.Omitted != 1 || s.Skeleton.Bytes > maxBytes*9/8 || s.Meetings == 0 {
+			m.Errorf("there were %d meetings, in a skeleton of %+v", s.Meetings, s.Skeleton)
+		}
+	})
+}
+
 func TestSnapshotsStayRightAsTheSkeletonLeavesThemBehind(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
 		var written []*replica.Snapshot
