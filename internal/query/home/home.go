@@ -37,6 +37,8 @@ const (
 	// Labels have settled after quietRounds in a row, each of which has changed fewer than one in quietShare.
 	// From then on labelling takes at most a part in settledShare of the time.
 	quietRounds, quietShare, settledShare = 5, 1000, 20
+	// Writes may never leave a round quiet, so labels also count as settled after mostRounds. They go on spreading.
+	mostRounds = 128
 )
 
 // Config names the parts of a node that homes need.
@@ -67,8 +69,9 @@ type Homes struct {
 	tangled []string
 	labels  map[ident.ID]label
 	// changes counts the labels that have been set since the last round, and quiet the rounds since one had many.
-	changes, quiet int
-	stage          stage
+	// rounds counts all that have not failed.
+	changes, quiet, rounds int
+	stage                  stage
 }
 
 // stage is how far the labels of the tangled types have come.
@@ -187,7 +190,7 @@ func (h *Homes) addTangled(more []string) []string {
 	}
 	if !slices.Equal(next, h.tangled) {
 		h.config.Logger.Info("hierarchies that are too tangled for a halo will each be kept by one node", "types", next)
-		h.tangled, h.labels, h.quiet, h.stage = next, map[ident.ID]label{}, 0, spreading
+		h.tangled, h.labels, h.quiet, h.rounds, h.stage = next, map[ident.ID]label{}, 0, 0, spreading
 		pause.Wake(h.wake)
 	}
 	return next
@@ -200,13 +203,15 @@ func (h *Homes) endRound(err error, took time.Duration) time.Duration {
 	if h.quiet++; err != nil || h.changes*quietShare > len(h.labels) {
 		h.quiet = 0
 	}
-	h.changes = 0
+	if h.changes = 0; err == nil {
+		h.rounds++
+	}
 	rest := min(leastRest<<min(h.quiet, 16), mostRest)
 	switch {
 	case err != nil:
 	case h.stage >= settled:
 		h.stage = introduced
-	case h.quiet >= quietRounds:
+	case h.quiet >= quietRounds, h.rounds >= mostRounds:
 		h.stage = settled
 		return leastRest
 	default:

@@ -28,7 +28,10 @@ type tangled struct {
 	random *rand.Rand
 }
 
-func inTangle(t *testing.T, test func(tangled)) {
+func inTangle(t *testing.T, test func(tangled)) { inChangingTangle(t, func(*meshed) {}, test) }
+
+// inChangingTangle calls change again and again until the labels have settled.
+func inChangingTangle(t *testing.T, change func(*meshed), test func(tangled)) {
 	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
 	inMesh(t, testcluster.Options{Nodes: 8, Cells: 1, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
 		var rows []string
@@ -43,7 +46,13 @@ func inTangle(t *testing.T, test func(tangled)) {
 			m.write(testcluster.Touch(some...))
 		}
 		for _, p := range m.Nodes {
-			m.Await(p.Name+" to have labels", func() bool { s := p.Node.Engine.Stats().Homes; return s.Tangled != nil && !s.Labelling })
+			m.Await(p.Name+" to have labels", func() bool {
+				s := p.Node.Engine.Stats().Homes
+				if s.Labelling {
+					change(m)
+				}
+				return s.Tangled != nil && !s.Labelling
+			})
 		}
 		time.Sleep(2 * time.Second)
 		for _, p := range m.Nodes {
@@ -148,6 +157,27 @@ func TestARestartedHomeSearchesAgain(t *testing.T) {
 		m.compareLattices(at)
 		if !slices.ContainsFunc(restarted, func(p *testcluster.Process) bool { return p.Node.Engine.Stats().Homes.Searched > 0 }) {
 			m.Error("none has answered a search")
+		}
+	})
+}
+
+func TestLabelsSettleThoughNewGroupsNeverStopComing(t *testing.T) {
+	var last []string
+	count := 0
+	replaceGroups := func(m *meshed) {
+		var rows []string
+		for range 8 {
+			count++
+			rows = append(rows, fmt.Sprintf("team:new%[1]d#member@team:below%[1]d#within", count))
+		}
+		m.write(append(testcluster.Touch(rows...), testcluster.Delete(last...)...))
+		last = rows
+		time.Sleep(200 * time.Millisecond)
+	}
+	inChangingTangle(t, replaceGroups, func(m tangled) {
+		m.compareLattices(m.asker.Node.Replica.Head())
+		if answered, _ := m.searches(); answered == 0 {
+			m.Error("no home has answered")
 		}
 	})
 }
