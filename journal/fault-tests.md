@@ -779,7 +779,7 @@ The runs on b3547b4 and 0aba1b5 had invariants on. Each run with a backup restor
 To prove the judge, we built a node that does not doubt the lists which the log has changed since its halo was saved. The judge found 931 wrong answers in that run.
 
 **In the last run no home answered.** Nodes found the groups tangled after 20 s, and had referred no check when the run ended 80 s later. At 65 s, 11 of the 12 were warming, which labelling counts as.
-The groups never stopped changing, and a simulation showed that this alone [kept labels from settling](bugs/labels-never-settle.md), which is fixed. The `fast` run was taking the same cores, which may have been a cause too.
+The groups never stopped changing, and a simulation showed that this alone [kept labels from settling](bugs/labels-never-settle.md), which is fixed. The `fast` run was taking the same cores, which may have been a cause too. After the fix the same seed passed, with 3 faults, 68,054 answers and 4,659 searches, but with no other run beside it.
 
 Reading the halo, its file, subproblems, homes, covers and the proxy's keys found no fault. The judge has no halo of another history, no `backup --part`, no restored keys or trail, and no stopped clock.
 
