@@ -45,6 +45,26 @@ groups at once, and reads each link at its own snapshot. So nothing has to end i
 Looking only from the descent's first group found a trail for half of those meetings, and looking from four finds one for 88%. We did not learn why the first so often had none. With 6 links a step in place of 12,
 a meeting took 7 steps and 97 marks, which we did not time. In `mesh` a ninth of the meetings that met had a trail, since it asks about so many different groups.
 
+## At the peak
+
+This is "router: do not take a lull on a long route for a growing queue" against the same with only these changes, in turns, on a machine that ran nothing else. `peak.sh` had five regions, 20 million tuples,
+seed 83 and 1 million checks/s, for 10 s. Each run verified over 20,000 answers, and none was wrong. The compiler's profile had been made before the changes.
+
+| | Before | After |
+|---|---|---|
+| The evaluator, µs a check | 7.2, 7.3, 7.2 | 4.7, 4.9, 5.0 |
+| Its share of a node | 50, 49, 50% | 38, 39, 40% |
+| Server cores | 16.7, 17.5, 15.5 | 14.5, 15.3, 14.3 |
+| p99, ms | 7.2, 12.2, failed | 6.3, 8.4, 120 |
+| p99 of the worst class in any region | 11.3, 21.9, failed | 11.9, 13.4, 148 |
+| Checks that failed | 0, 0, 548,722 | 0, 0, 849 |
+| Seconds that the machine's cores waited for its host | 5, 124, 169 | 9, 71, 194 |
+
+The host starved the third pair. The generator shed checks in three runs, of which two failed none while they were measured. **The aim of 3 µs is missed, and no run held 10 ms in every class.**
+
+Collapsing pages took 2 to 3.4% of a node's time in these runs, which began seconds after its start. That should end once the heap stops growing, but we did not run long enough to see it.
+Nor did we time the peak with everything but the collapsing, so its net gain and its effect on the tail are not known.
+
 ## Resources in the graph
 
 A schema that has an arrow to `doc` makes documents inner objects, so the skeleton then holds them all with no new code. Their direct grants lie on the subjects' side. The same build ran both schemas.
