@@ -48,6 +48,38 @@ This host was unsteady. One build varied by a quarter, and in the first pair of 
 We have not found its cause. The port [gathers writes for less time, and has more guards](write-batches.md#on-main), which fits its quicker and costlier writes.
 One pair of profiles on a busy machine put about two fifths of the extra time in starting a write on the port.
 
+## Both builds profiled
+
+[At ef5ad368 the ratios were 74, 84 and 74%](write-garbage.md#measured-afterwards). That commit had [the shorter ticks that were later removed](one-tick.md): 0.5 ms at 200,000 checks/s, 0.83 ms at 120,000, and the full 1 ms at `mesh`'s 100,000.
+Half ticks cost a tenth by themselves. That fits most of the fall of `quillhouse` from 88%, and its median of 1.0 ms.
+
+These are alternate runs of 3be771b and 482f380b, each with its compiler's profile, on three cores of a machine at a load of 70 to 80. There were 4 million tuples, and a CPU profile ran for 5 s of each.
+**They lasted 7 or 8 s at half the target's rates, and were not verified, so they do not show that the target is met.** No check failed, and p99 was 17 to 33 ms for both. `mesh` was not run.
+
+| Load | Warm-up | 3be771b, thousand checks a CPU-second | 482f380b | Ratio in each pair |
+|---|---|---|---|---|
+| `quillhouse`, 100,000/s | 3 s | 98.6, 91.0, 87.6 | 87.7, 97.1, 96.8 | 89, 107, 111% |
+| | 17 s | 91.9, 115.1, 93.9 | 81.2, 101.3, 93.3 | 88, 88, 99% |
+| `heavy-writes`, 60,000/s and 10,000 writes | 3 s | 50.7, 44.0, 44.3 | 45.3, 41.8, 42.6 | 89, 95, 96% |
+| | 17 s | 40.7, 44.4, 45.1 | 42.4, 46.4, 45.8 | 104, 105, 101% |
+
+The cells below are CPU-seconds in 15 s of the runs with the longer warm-up, for 3be771b and then 482f380b. Rows overlap.
+
+| | `quillhouse` | `heavy-writes` |
+|---|---|---|
+| All | 13.99, 15.80 | 19.20, 18.82 |
+| The evaluator | 5.03, 4.00 | 5.19, 3.59 |
+| The rest of the port's loop | 6.51, 8.46 | 6.28, 6.99 |
+| Starting writes | 0.12, 0.24 | 0.71, 1.28 |
+| Collapsing small pages into huge ones | None, 0.43 | None, 0.64 |
+| Allocating | 0.29, 0.65 | 0.57, 0.80 |
+| Authorizing each call by its secret, where 3be771b looked up the key's name | None, 0.20 | None, 0.21 |
+| Writing to sockets | 1.03, 1.04 | 0.97, 0.91 |
+
+So the evaluator has gained a fifth to a third, and several small costs take that back. We changed none of them.
+Collapsing is a cost of starting: two minutes into one run of `heavy-writes` it took 0.2%, and not 3.4%. So a comparison needs a warm-up of about that long.
+We had suspected the stricter trial of ticks. In a run that logged each change of state, 99% of calls came while ticks were on.
+
 ## What each piece gained
 
 These are medians, of the commits before and after each piece. Both had the compiler's old profile. The entries have every run.

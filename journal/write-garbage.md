@@ -62,7 +62,7 @@ The collector's headroom is 30 s of what is being allocated, so that burst earne
 | `mesh` | 64,394, 61,317, 63,858 | 53,903, 54,708, 52,972 | 84%, from 87 | 1.6 and 1.4 | 1.9 and 1.3 |
 | `heavy-writes` | 80,389, 86,763, 81,507 | 58,157, 60,347, 68,133 | 74%, from 75 | 1.5 and 1.25 | 2.8 and 3.1 |
 
-The shorter medians suggest smaller batches of checks. That was not profiled, and is the next thing to try.
+The shorter medians suggest smaller batches of checks. [That build had shorter ticks](port.md#both-builds-profiled).
 
 The rest are single runs on four cores, and were not verified.
 
@@ -71,6 +71,6 @@ The rest are single runs on four cores, and were not verified.
 | 120,000 and `heavy-writes` for ten minutes, capped at 1,336 MB | None, and no write | 8.75. The last three minutes had 15.6, 10.9 and 10.6 |
 | 100,000 and 200 scans; 200 watchers; 16 importers; `onboarding` | None | 5.3; 3.8; 7.2; 5.9 |
 | 100,000 and 640 large writers | None | 12.2 |
-| 100,000 and a new arrow that puts every document in the skeleton | **21%** | Failed |
+| 100,000 and [a new arrow](new-arrow.md) that puts every document in the skeleton | **21%** | Failed |
 | 45,000 and `onboarding` on `mesh` at 20 million, on three cores | **0.9%**, so [the cause that was mended](skeleton-tracks.md) was not the only one | 1,080 |
 | 100,000 and a refill of 10 million between nodes of three cores. It took 8.2 s, against 5.5 idle | None | 9.4 |
