@@ -29,6 +29,20 @@ func TestChecksAreAnsweredWhenTheWayGrowsLong(t *testing.T) {
 	})
 }
 
+// A wait that keeps growing, as behind an export on a narrow link, is no reason to refuse a few checks.
+func TestChecksAreAnsweredWhileTheWayKeepsGrowing(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		stop := keepChecking(t, c)
+		for delay := time.Duration(0); delay < 500*time.Millisecond; delay += 10 * time.Millisecond {
+			for _, p := range cluster.Nodes {
+				cluster.Network.Delay(p.Name, "client", delay)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		stop()
+	})
+}
+
 func countRows(ctx context.Context, c *client.Client) (int, error) {
 	stream, err := v1.NewPermissionsServiceClient(c).ReadRelationships(ctx, &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})
 	rows := -1

@@ -13,3 +13,6 @@ Found by an independent tester (a model), working on the Go client.
 **Cost.** Leaving a paused node that is far away takes its round trip longer, as before.
 
 **Test.** `TestChecksAreAnsweredWhenTheWayGrowsLong`. It fails without the fix, and the script now passes. Only the script has the export.
+
+**It came back with the router's refusal of overload.** That took any wait that kept growing for an overloaded node, so beside an export the script lost 209 of 500 checks at 50 a second, and 19 at a round trip of 400 ms.
+A link now refuses only while it holds 256 checks or more. `TestChecksAreAnsweredWhileTheWayKeepsGrowing` fails without that. A client that has more than that in flight on a congested link is still refused the excess, since it cannot tell the link from the node.

@@ -8,7 +8,7 @@ import (
 // A node that cannot keep up reads its streams later and later, and would end by answering only checks that have
 // expired. So checks are refused here, where that costs it nothing, for as long as its queue is too long.
 //
-// A pause, a burst and a longer route make messages wait too, but only overload makes the wait go on growing.
+// A pause, a burst and a longer route make messages wait too, but overload makes the wait go on growing.
 const (
 	// maxQueueTime, beyond the node's distance, is how long a message may wait to be read.
 	maxQueueTime = 50 * time.Millisecond
@@ -17,6 +17,9 @@ const (
 	settleTime = 250 * time.Millisecond
 	episodeGap = 500 * time.Millisecond
 	maxEpisode = 10 * time.Second
+	// Fewer checks than leastBacklog are a millisecond's work. Their wait has another cause, such as a congested
+	// network, and refusing them would not shorten it.
+	leastBacklog = 256
 )
 
 // progress says how well a node is reading a link's messages.

@@ -21,7 +21,13 @@ const (
 	maxHedges = 1024
 )
 
-func (l *link) progress() progress { return progress(l.lastProgress.Load()) }
+func (l *link) progress() progress {
+	p := progress(l.lastProgress.Load())
+	if p == overloaded && l.held.Load() < leastBacklog {
+		return behind
+	}
+	return p
+}
 
 // noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
 func (l *link) noteRead(read uint16, now time.Time) {
