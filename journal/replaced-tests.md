@@ -54,7 +54,7 @@ Another reviewer (a model), which wrote none of these changes, read each one.
 |---|---|---|
 | bulk `TestAnIndexHoldsExactlyWhatWasAdded` | Removed with the validators' index | As strict: store's `TestAStagedSetHasExactlyTheRowsOfItsSlots` asks what replaced it for present, absent and nearly equal rows |
 | `TestUpgradeEndsWithoutADeadNode` | Three of its four imports into a mixed cluster must now be refused | **A weaker promise.** The old test was right, and the product gave up [those imports](sort-once.md#what-it-costs). The new one is exact about the refusals, and that they leave no row |
-| The rolling upgrades under load | A mixed cluster may refuse an import stream | **Weaker**, for the same reason. They excuse any passing failure of that call, whatever its cause, so no import need succeed while the cluster is mixed |
+| The rolling upgrades under load | A mixed cluster may refuse an import stream | **Weaker**, for the same reason. They first excused any passing failure of that call, and now excuse only two: an upgraded node's refusal, and an old node's report that too few regions took the rows |
 | `TestChecksAreRightWhenTheSkeletonDoesNotFit` | It turns off the halo and the cached results | Its assertions are all there, but it no longer ran a partial skeleton with the defaults. **Restored** as `TestChecksAreRightWhenTheHaloHasWhatTheSkeletonOmits`, without the count of rounds |
 | `TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash` | It stops the sort at the first freed file, not at the fiftieth segment | The same assertions |
 | `TestALoadNotesItsScenariosToo` | It looks for a scenario's row at the noted snapshot, and no longer compares that with the head | As strict about the rows |

@@ -7,6 +7,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -169,9 +170,13 @@ func (u *loadedUpgrade) interceptStream(
 	return open(ctx, desc, conn, method, append(options, grpc.OnFinish(func(err error) { _ = u.judge(began, conn, method, err) }))...)
 }
 
+// refusedUntilUpgraded matches what an upgraded node says of a large import, and what an old one says when upgraded nodes decline its rows.
+var refusedUntilUpgraded = regexp.MustCompile(`finish the upgrade first|could be stored in only \d of the \d regions`)
+
 // judge fails the test if a call that began when steady had the given value should not have been refused.
 func (u *loadedUpgrade) judge(began int64, conn *grpc.ClientConn, method string, err error) error {
-	if u.mixed.Load() && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName {
+	awaitsUpgrade := err != nil && refusedUntilUpgraded.MatchString(err.Error())
+	if u.mixed.Load() && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName && awaitsUpgrade {
 		return err
 	}
 	if refused(err) && began%2 == 1 && u.steady.Load() == began {
