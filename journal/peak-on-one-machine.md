@@ -87,3 +87,26 @@ thread starts, writes, reads and ends its checks, without grpc-go's transport. T
 Our first runs at 40 million gave nothing within 110 s. Starting takes 35 to 47 s. Verifying 150,000 answers takes 240 CPU-seconds, because the reference evaluator needs 15 ms for a
 `deep` check. And the first run after a load read the scenarios' 2.4 million rows back through Watch, since only the base's snapshot had been noted. The load now notes them all.
 For a sweep, `--sample 30000` saves most of the verifying.
+
+## Measured afterwards
+
+This is 2272eca3, which has [one tick for a process](one-tick.md) and [the cheaper generator](generator.md), with seed 9173, which nothing was tuned to:
+
+    SEED=9173 scripts/measure/peak.sh 1000000 1000000 1000000 1250000 1500000
+
+The virtual machine ran nothing else, and its 32 cores were divided as in the baseline. They waited 46 s for the host in the 7,524 s that they ran. There were 40 million tuples, and memory was not capped.
+The runs followed each other on one cluster. Each lasted 30 s after 5 s of warm-up, had a write for every 100 checks, and had over 150,000 answers verified. None was wrong, no check or write failed, and the generator shed nothing.
+
+| Checks a second | p50, p99, p99.9 ms | p99 of the worst class in any region | Worst second's p99; seconds over 10 ms | All servers' cores | Nodes, user + system | Generator | Its lateness at p99 |
+|---|---|---|---|---|---|---|---|
+| 1,000,000 | 2.1, 7.5, 15.0 | 11.9 | 14.1; 3 | 14.8 | 10.5 + 2.5 | 5.3 | 2.0 ms |
+| 1,000,000 | 2.2, 8.1, 14.4 | 10.6 | 13.4; 4 | 16.0 | 11.3 + 2.9 | 5.5 | 1.1 ms |
+| 1,000,000 | 2.1, 7.7, 13.4 | 12.5 | 13.8; 3 | 15.6 | 11.0 + 2.8 | 5.2 | 1.1 ms |
+| 1,250,000 | 2.6, 20, 61 | 46 | 76; 25 | 18.0 | 13.0 + 3.3 | 7.1 | 1.8 ms |
+| 1,500,000 | 3.3, 49, 113 | 63 | 105; 30 | 18.7 | 13.8 + 3.5 | 7.7 | 4.8 ms |
+
+At 1 million, checks as a whole hold 10 ms, at 63,000 to 68,000 for each core used, or 50,000 for each of the 20 set aside. **But the benchmark's verdict on all five runs is "missed"**: at 1 million,
+the `new-enemy` checks of the worst region were over 10 ms each time. No lower rate was run, so the top rate by that rule is not known. The generator was also more than 1 ms late in every run, which counts in these latencies.
+
+The links took 0.7 cores, and 0.3 to 0.4% of checks took a round. Writes had a median of 245 to 260 ms and a p99 of 570 to 600.
+The first measured second was slow in the last four runs, with a p99 of 14, 26, 58 and 153 ms, which the report's worst second does not reflect. We did not find out why. 200 million tuples under the cap were not run.
