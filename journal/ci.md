@@ -31,3 +31,17 @@ We named the tag for our own assertions `invariants`, as Pebble does. That turne
 
 With empty caches, the run took 874 s on a971cbf, while other work had about a quarter of the 32 cores for the first five minutes. The queue began its first test at 170 s, after compiling, and ended at 653 s.
 Two chains are as long. In `go test ./...`, `lab/sim` runs its seeds one after another, which took 543 s. The tests in real time with the race detector started at 323 s, and ended last.
+
+On e274ec0, with nothing else running, it took 738 s.
+
+## Shortening the two chains
+
+| Change | Before | After |
+|---|---|---|
+| `lab/sim` gives each seed a process, four at a time | 394 s | 232 s, with more seeds |
+| The three chaos tests overlap on 16 cores or more (`lab/e2e`, without the detector) | 206 s | 128 s |
+
+On 887e7250 every step but the queue had then ended by 511 s. The queue ended at 684 s, with other work beside it for the last three minutes. It now has the tests of the proxy, subproblems and loads, and it gets only what the other steps leave, so the run is bound by processor time and no longer by a chain.
+
+Starting the chaos tests earlier had a cost. With the detector, on a full machine, an import of theirs took 4 to 17 s, and `kill-layering` used up its two minutes without catching a merge of layers.
+We first gave it more tries. A reviewer (a model) objected that this loosened a fault test, so the limit stays, and those tests run at a higher priority instead.

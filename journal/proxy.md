@@ -183,3 +183,9 @@ Faults were tried on `pemba local`, with three regions of two cells, at 15,000 c
 - 5,000 checks that waited for a token filled their stream, and a check without one took 580 ms. Those that wait in spare memory no longer count against the stream.
 - The history and the clock of an HTTP request were first sent as `Grpc-Metadata-` headers, on the assumption that grpc-gateway passes those on. This version does not, so HTTP had neither protection until a test tried it. The gateway now names both headers.
 - In [five regions](unshipped/five-regions.md), a tenth of a lost region's checks had gone on failing. The first router chose a far node by its distance and the checks that it held, and only then refused the check if that node was overloaded. A node that is given nothing holds nothing, so it stayed the best choice. That is mended. It was found by reading, and is not proved to have been the cause.
+
+## A rare failure that is left
+
+`TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers` still fails about once in 1,000 runs: up to 128 of its 12,000 checks are neither answered within a second nor refused at once.
+With `leastBacklog` at 0, 128 and 256 it failed 1 of 1,800, 4 of 1,800 and 2 of 2,900 runs, so that limit is not the cause. Applying the limit only to the refusal, and not to the choice of a node, failed 2 of 800.
+Our guess is that one node sometimes gets nearly all the checks at first. Its queue then passes a second within the 400 ms or so that it takes to see a wait grow.
