@@ -63,12 +63,23 @@ func TestASlowNodeIsUsedOnlyOnceTheOthersAreOverloaded(t *testing.T) {
 	}
 	quick, slow := usual[0], usual[1]
 	slow.slow.Store(true)
+	quick.up().held.Store(leastBacklog)
 	for state, want := range map[progress]*node{keepingUp: quick, behind: quick, overloaded: slow} {
 		quick.up().lastProgress.Store(int32(state))
 		for pick := range uint64(2) {
 			if got := (&routes{usual: usual}).choose(&target{hash: pick << 33}); got.node != want {
 				t.Errorf("with the quick node in state %d, the slow one was chosen: %v", state, got.node == slow)
 			}
+		}
+	}
+}
+
+func TestALinkThatHoldsFewChecksIsAtMostBehind(t *testing.T) {
+	l := newLink(&node{router: unconnected(t)})
+	l.lastProgress.Store(int32(overloaded))
+	for held, want := range map[int32]progress{leastBacklog - 1: behind, leastBacklog: overloaded} {
+		if l.held.Store(held); l.progress() != want {
+			t.Errorf("with %d checks the link is in state %d, want %d", held, l.progress(), want)
 		}
 	}
 }
