@@ -74,3 +74,21 @@ The rest are single runs on four cores, and were not verified.
 | 100,000 and [a new arrow](new-arrow.md) that puts every document in the skeleton | **21%** | Failed |
 | 45,000 and `onboarding` on `mesh` at 20 million, on three cores | **0.9%**, so [the cause that was mended](skeleton-tracks.md) was not the only one | 1,080 |
 | 100,000 and a refill of 10 million between nodes of three cores. It took 8.2 s, against 5.5 idle | None | 9.4 |
+
+## Measured again
+
+This is 887e7250, which has [one tick for a process](one-tick.md), against 3be771b, with seed 9241. Each run was `scripts/measure/one-node.sh` on a fresh copy of that build's data, with `--duration 30s --warmup 10s --sample 100000`, and the two builds took turns.
+The three loads ran side by side on a 32-core virtual machine, each with four cores for the node and six for the newer build's generator. No check failed, and none of about 100,000 verified in each run was wrong.
+
+**The aim of 95% is still missed on all three.** The ratios rose on two, but the machine and the length of the runs also differ from those above.
+
+| Load | 3be771b, checks a CPU-second | 887e7250 | Ratio of medians | p99 of 3be771b, ms | Of 887e7250 | Peak memory, GB |
+|---|---|---|---|---|---|---|
+| `quillhouse`, 20 million, 200,000/s | 106,471, 106,867, 109,354 | 99,914, 99,345, 99,342 | 93% | 3.9, 3.8, 3.8 | 3.4, 3.3, 3.3 | 2.5 and 2.1 |
+| `mesh`, 10 million, 100,000/s | 54,700, 59,951, 59,712 | 49,288, 49,275, 51,124 | 83% | 4.5, 3.8, 3.8 | 3.4, 3.4, 3.3 | 1.9 and 1.3 |
+| `heavy-writes`, 20 million, 120,000/s | 74,225, 80,256, 76,942 | 64,716, 67,022, 70,156 | 87% | 4.5, 3.9, 4.0 | 3.8, 3.6, 3.4 | 2.9 and 3.3 |
+
+The newer build answers sooner: its median check took 1.4 to 1.5 ms against 1.6 to 1.8, and under `heavy-writes` its writes had a p99 of 9.5 to 10 ms against 17.
+These runs ended within a minute of the node's start, when [collapsing huge pages](new-arrow.md) still takes 3 to 4% of its CPU. A longer warm-up was not tried.
+
+After the load, the whole data directory took 29.3 B a tuple for `quillhouse`, against 30.7. For `mesh` it took 58.9 B, against 60.3.
