@@ -102,3 +102,20 @@ A small cache of admitted forms, and hashes in the client's index of rows, showe
 
 - I expected the load itself to be the whole cost. In a wide cell whose skeleton fits, every node then reads it all, and that grows with rows times nodes. With 48 nodes and 16 million rows, on a busy machine, it took 34 µs a row. In a profile of its start, two thirds was the owners' scan, which spelt and merged rows only to pass over most. They now skim the anchors that only one layer has.
 - A sort that was still running when its share was committed stored the rest under the same key. A crash at that moment would have lost slots that the commit had counted. Reading the code found it, and no seed had.
+
+## A load of 400 million
+
+This is a single run at 80cf4083, of 397,305,116 rows into one cell of four nodes. They shared 28 cores of a virtual machine with the generator. Tests ran on two other cores, and on the same disk.
+
+    SEED=9311 TUPLES=400000000 MEMORY=16GiB THREADS=7 SERVER_CORES=4-31 scripts/measure/load.sh
+
+| Phase | Seconds |
+|---|---|
+| Generating and sending | 75 |
+| Sorting, on the slowest node | 39 |
+| From then until the load returned, committed | 15 |
+| From then until the nodes came to rest | 100 |
+
+The first and third rows are worked out from the times in the nodes' logs. The load was committed in 129 s, or 3.1 million rows a second. A row had by then cost the generator 0.56 µs and the nodes 4.3, and it cost them 3.1 more afterwards.
+The largest node had reached 1.9 GB at the commit, and 6.5 GB at rest. For each row 72 B were written. The data directories held 63 B a row just after the commit, and 29 at rest.
+Then 14,076 checks were verified, and none was wrong.

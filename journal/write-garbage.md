@@ -89,6 +89,6 @@ The three loads ran side by side on a 32-core virtual machine, each with four co
 | `heavy-writes`, 20 million, 120,000/s | 74,225, 80,256, 76,942 | 64,716, 67,022, 70,156 | 87% | 4.5, 3.9, 4.0 | 3.8, 3.6, 3.4 | 2.9 and 3.3 |
 
 The newer build answers sooner: its median check took 1.4 to 1.5 ms against 1.6 to 1.8, and under `heavy-writes` its writes had a p99 of 9.5 to 10 ms against 17.
-These runs ended within a minute of the node's start, when [collapsing huge pages](new-arrow.md) still takes 3 to 4% of its CPU. A longer warm-up was not tried.
+These runs ended within a minute of the node's start, when [collapsing pages into huge ones](port.md) has taken about 3% of its CPU in other runs. A longer warm-up was not tried.
 
 After the load, the whole data directory took 29.3 B a tuple for `quillhouse`, against 30.7. For `mesh` it took 58.9 B, against 60.3.
