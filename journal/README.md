@@ -69,6 +69,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 - [Lookups](lookups.md)
 - [Covers: sorting and searching by permission](covers.md)
+- [AuthZEN as a translation](authzen.md)
 - [Tracing only what decided](traces.md)
 
 ## Storage

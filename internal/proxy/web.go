@@ -61,6 +61,7 @@ func newTransport(c Config) *http.Transport {
 // newWeb passes every other path to a node as it came, so the proxy need not know what the nodes serve.
 func (p *Proxy) newWeb() http.HandlerFunc {
 	own := p.Probes()
+	gateway.AddDescriptions(own)
 	relay := &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
 		Transport: toNodes{p}, ErrorHandler: writeError, ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),

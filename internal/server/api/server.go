@@ -152,6 +152,12 @@ func (s *Server) HTTP() http.Handler {
 			kind, _ := Classify(method)
 			return s.Budget.Open(client, kind)
 		},
+		ValidateCheck: func(item *v1.CheckBulkPermissionsRequestItem) error {
+			if _, err := checkOf(item); err != nil {
+				return statusOf(err).Err()
+			}
+			return nil
+		},
 		MaxMessageBytes: MaxMessageBytes,
 	})
 }

@@ -177,7 +177,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case refusal != nil:
 		http.Error(w, refusal.Message(), http.StatusServiceUnavailable)
 	default:
-		s.config.HTTP.ServeHTTP(w, r)
+		s.handleWeb(w, r)
 	}
 }
 

@@ -48,6 +48,14 @@ func Bearer(authorization string) string {
 	return authorization
 }
 
+// handleWeb tells the HTTP handler of TLS by the URL's scheme, since net/http never sees the handshake.
+func (s *Server) handleWeb(w http.ResponseWriter, r *http.Request) {
+	if s.config.TLS != nil {
+		r.URL.Scheme = "https"
+	}
+	s.config.HTTP.ServeHTTP(w, r)
+}
+
 // serveWeb runs the HTTP handler on a stream of HTTP/2.
 func (s *stream) serveWeb(r *http.Request) (err error) {
 	w := &webResponse{stream: s, header: http.Header{}, bodiless: r.Method == http.MethodHead}
@@ -57,7 +65,7 @@ func (s *stream) serveWeb(r *http.Request) (err error) {
 		}
 	}()
 	r.Body, r.RemoteAddr = io.NopCloser(s), s.call.conn.socket.RemoteAddr().String()
-	s.call.conn.server.config.HTTP.ServeHTTP(w, r.WithContext(s.ctx))
+	s.call.conn.server.handleWeb(w, r.WithContext(s.ctx))
 	w.WriteHeader(http.StatusOK)
 	return nil
 }

@@ -24,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/server/authzen"
 )
 
 const healthPath = "/healthz"
@@ -36,11 +37,13 @@ type Config struct {
 	Authenticate func(header string) error
 	// Open returns the grant that a call is charged to.
 	Open func(header, method string) *budget.Grant
+	// ValidateCheck is authzen.Service's Validate.
+	ValidateCheck func(*v1.CheckBulkPermissionsRequestItem) error
 	// MaxMessageBytes bounds the JSON of each message of a request.
 	MaxMessageBytes int64
 }
 
-// New returns the handler of /v1/... and /healthz.
+// New returns the handler of /v1/..., /healthz, /openapi.json and the paths of AuthZEN.
 func New(cfg Config) http.Handler {
 	conn := newLoopback()
 	cfg.Register(conn)
@@ -60,8 +63,17 @@ func New(cfg Config) http.Handler {
 	_ = v1.RegisterWatchServiceHandlerClient(ctx, mux, v1.NewWatchServiceClient(conn))
 	_ = v1.RegisterExperimentalServiceHandlerClient(ctx, mux, v1.NewExperimentalServiceClient(conn))
 	_ = listing.RegisterListServiceHandlerClient(ctx, mux, listing.NewListServiceClient(conn))
+	registerAuthZEN(mux, codec, authzen.Service{
+		Permissions: v1.NewPermissionsServiceClient(conn), Schema: v1.NewSchemaServiceClient(conn), Validate: cfg.ValidateCheck,
+	})
+	public := http.NewServeMux()
+	AddDescriptions(public)
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if handler, pattern := public.Handler(r); pattern != "" {
+			handler.ServeHTTP(w, r)
+			return
+		}
 		if r.URL.Path != healthPath {
 			if err := cmp.Or(cfg.Authenticate(r.Header.Get("Authorization")), refuseQuery(r.URL)); err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
@@ -75,6 +87,12 @@ func New(cfg Config) http.Handler {
 		mux.ServeHTTP(x, r)
 		x.finish()
 	})
+}
+
+// AddDescriptions adds the documents that describe the API. They need no key.
+func AddDescriptions(mux *http.ServeMux) {
+	mux.HandleFunc("GET /openapi.json", serveOpenAPI)
+	mux.HandleFunc(authzen.DiscoveryPattern, authzen.Discovery)
 }
 
 // routed opens the call's grant. This is the one hook that knows the method before the body is read.
