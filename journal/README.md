@@ -70,6 +70,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Lookups](lookups.md)
 - [Covers: sorting and searching by permission](covers.md)
 - [AuthZEN as a translation](authzen.md)
+- [A preview of a change of schema](schema-plan.md)
 - [Tracing only what decided](traces.md)
 
 ## Storage

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -32,6 +33,11 @@ func init() {
 // errTerminated tells an orchestrator's SIGTERM from a person's Ctrl-C, who should not be kept waiting.
 var errTerminated = fmt.Errorf("%w by SIGTERM", context.Canceled)
 
+// exitStatus ends a command that has printed its outcome already.
+type exitStatus int
+
+func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
+
 // Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
 // cancels the command's context, so that it can stop cleanly; a second one ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -59,6 +65,9 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		profileOnSignal(ctx, command.Name())
 	}
 	if err := root.ExecuteContext(ctx); err != nil {
+		if status, ok := errors.AsType[exitStatus](err); ok {
+			return int(status)
+		}
 		if _, json := slog.Default().Handler().(*slog.JSONHandler); json {
 			slog.Error("exiting", "error", err)
 		} else {
@@ -88,7 +97,7 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newCredentialsCommand(), newJoinCommand(), newLeaveCommand())
 
 	// Working with data.
-	root.AddCommand(newValidateCommand())
+	root.AddCommand(newValidateCommand(), newSchemaCommand())
 	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
 	root.AddCommand(newAuditCommand(), newUndoCommand())
 

@@ -98,3 +98,17 @@ func (b Bearer) GetRequestMetadata(context.Context, ...string) (map[string]strin
 
 // RequireTransportSecurity leaves that choice to whoever dials.
 func (Bearer) RequireTransportSecurity() bool { return false }
+
+// Filter converts a filter.
+func Filter(f tuple.Filter) *v1.RelationshipFilter {
+	m := &v1.RelationshipFilter{
+		ResourceType: f.ResourceType, OptionalResourceId: f.ResourceID, OptionalResourceIdPrefix: f.ResourceIDPrefix, OptionalRelation: f.Relation,
+	}
+	if f.SubjectType != "" {
+		m.OptionalSubjectFilter = &v1.SubjectFilter{SubjectType: f.SubjectType, OptionalSubjectId: f.SubjectID}
+		if f.HasSubjectRelation {
+			m.OptionalSubjectFilter.OptionalRelation = &v1.SubjectFilter_RelationFilter{Relation: f.SubjectRelation}
+		}
+	}
+	return m
+}

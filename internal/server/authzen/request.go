@@ -8,6 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // tokenKey names the token in the context of a request.
@@ -87,7 +89,7 @@ func atLeastAsFresh(token string) *v1.Consistency {
 	if token == "" {
 		return nil
 	}
-	return &v1.Consistency{Requirement: &v1.Consistency_AtLeastAsFresh{AtLeastAsFresh: &v1.ZedToken{Token: token}}}
+	return wire.AtLeast(&v1.ZedToken{Token: token})
 }
 
 // question is one evaluation.

@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // maxPage is the limit of a lookup, and the size of a page for which no limit is given.
@@ -166,7 +167,7 @@ func (s Service) searchActions(ctx context.Context, request object) (any, error)
 		return nil, err
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
-	checks := &v1.CheckBulkPermissionsRequest{Consistency: &v1.Consistency{Requirement: &v1.Consistency_AtExactSnapshot{AtExactSnapshot: at}}}
+	checks := &v1.CheckBulkPermissionsRequest{Consistency: wire.Exactly(at)}
 	for _, name := range names[:min(len(names), maxPage)] {
 		item := &v1.CheckBulkPermissionsRequestItem{Resource: resource, Permission: name, Subject: subject, Context: arguments}
 		if err := pay(ctx, question{item: item}); err != nil {

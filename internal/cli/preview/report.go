@@ -1,0 +1,206 @@
+package preview
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// Shift is how one answer would change.
+type Shift uint8
+
+// The last three involve an answer that depends on a request's context, or a check that fails.
+const (
+	same Shift = iota
+	Lose
+	Gain
+	MayLose
+	MayGain
+	MayDiffer
+	shifts
+)
+
+func (s Shift) String() string {
+	return [...]string{"keep it", "lose it", "gain it", "may lose it", "may gain it", "may lose or gain it"}[s]
+}
+
+func shiftBetween(before, after reference.Answer) Shift {
+	const no, yes, conditional = reference.No, reference.Yes, reference.Conditional
+	return [3][3]Shift{
+		no:          {yes: Gain, conditional: MayGain},
+		yes:         {no: Lose, conditional: MayLose},
+		conditional: {no: MayLose, yes: MayGain, conditional: MayDiffer},
+	}[before][after]
+}
+
+// Report is what a change of schema would do at one snapshot.
+type Report struct {
+	// Token is empty if the cluster has no schema.
+	Token string
+	// Refusal is why WriteSchema would refuse the change whatever the data. Nothing is evaluated then.
+	Refusal        error
+	Blockers       []Blocker
+	Added, Removed []schema.Member
+	// Effects has each relation or permission that might change, as it would be once the blockers were deleted.
+	Effects []*Effect
+}
+
+// Effect is what would become of one relation or permission.
+type Effect struct {
+	schema.Member
+	// Examined counts objects. Sampled says that there are more.
+	Examined int
+	Sampled  bool
+
+	data *snapshot
+	// mu guards tallies while the plan is made.
+	mu      sync.Mutex
+	tallies [shifts]tally
+}
+
+// tally is the answers that shift in one way.
+type tally struct {
+	objects  int
+	subjects map[subjectID]*Case
+}
+
+// Case is one subject's part of a shift.
+type Case struct {
+	Subject tuple.Subject
+	Objects int
+	// Example is the least id of those objects.
+	Example string
+}
+
+func (e *Effect) record(resource tuple.Object, shifted [shifts][]subjectID) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for shift, subjects := range shifted {
+		t := &e.tallies[shift]
+		if len(subjects) > 0 {
+			t.objects++
+		}
+		if t.subjects == nil {
+			t.subjects = map[subjectID]*Case{}
+		}
+		for _, id := range subjects {
+			c := t.subjects[id]
+			if c == nil {
+				c = &Case{Subject: e.data.subject(id), Example: resource.ID}
+				t.subjects[id] = c
+			}
+			c.Objects, c.Example = c.Objects+1, min(c.Example, resource.ID)
+		}
+	}
+}
+
+// Cases returns the subjects whose answers shift in one way, those with most objects first.
+func (e *Effect) Cases(shift Shift) []*Case {
+	return slices.SortedFunc(maps.Values(e.tallies[shift].subjects), func(a, b *Case) int {
+		return cmp.Or(b.Objects-a.Objects, strings.Compare(a.Subject.Relation, b.Subject.Relation),
+			strings.Compare(a.Subject.Type, b.Subject.Type), strings.Compare(a.Subject.ID, b.Subject.ID))
+	})
+}
+
+func (e *Effect) changes() bool {
+	return slices.ContainsFunc(e.tallies[:], func(t tally) bool { return t.objects > 0 })
+}
+
+// Verdict sums up a report. Its value is the command's exit status, where 1 is for errors.
+type Verdict int
+
+// Of the verdicts that apply, a report has the highest.
+const (
+	NoChange Verdict = 0
+	Unproved Verdict = 2
+	Changes  Verdict = 3
+	Blocked  Verdict = 4
+)
+
+func (v Verdict) String() string {
+	return map[Verdict]string{
+		NoChange: "No answer would change.",
+		Unproved: "The sample showed no difference, but other objects may. To examine all, give --sample 0 --time 0.",
+		Changes:  "Answers would change.",
+		Blocked:  "WriteSchema would refuse this schema.",
+	}[v]
+}
+
+// Verdict never takes a sample for proof.
+func (r *Report) Verdict() Verdict {
+	switch {
+	case r.Refusal != nil || len(r.Blockers) > 0:
+		return Blocked
+	case len(r.Removed) > 0 || slices.ContainsFunc(r.Effects, (*Effect).changes):
+		return Changes
+	case slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled }):
+		return Unproved
+	}
+	return NoChange
+}
+
+// Print writes the report for people.
+func (r *Report) Print(w io.Writer) {
+	if r.Token != "" {
+		fmt.Fprintf(w, "At the snapshot %s:\n", r.Token)
+	}
+	if r.Refusal != nil {
+		fmt.Fprintln(w, r.Refusal)
+	}
+	for _, b := range r.Blockers {
+		rows := count(b.Count, "relationship")
+		if b.Count == maxBlockers {
+			rows = "at least " + rows
+		}
+		fmt.Fprintf(w, "%s#%s no longer takes %s. First delete %s:\n", b.Filter.ResourceType, b.Filter.Relation, b.Form, rows)
+		for _, t := range b.Examples {
+			fmt.Fprintf(w, "    %s\n", t)
+		}
+	}
+	for _, m := range r.Added {
+		fmt.Fprintf(w, "%s#%s is new.\n", m.Type, m.Name)
+	}
+	for _, m := range r.Removed {
+		fmt.Fprintf(w, "%s#%s is removed, so checks of it would fail.\n", m.Type, m.Name)
+	}
+	for _, e := range r.Effects {
+		e.print(w)
+	}
+	fmt.Fprintln(w, r.Verdict())
+}
+
+func (e *Effect) print(w io.Writer) {
+	outcome, extent := "is the same", "all"
+	if e.changes() {
+		outcome = "changes"
+	}
+	if e.Sampled {
+		extent = "a sample of"
+	}
+	fmt.Fprintf(w, "%s#%s, on %s %s, %s.\n", e.Type, e.Name, extent, count(e.Examined, "object"), outcome)
+	for shift := range shifts {
+		cases := e.Cases(shift)
+		if len(cases) == 0 {
+			continue
+		}
+		fmt.Fprintf(w, "  These %s: %s, on %s.\n", shift, count(len(cases), "subject"), count(e.tallies[shift].objects, "object"))
+		for _, c := range cases[:min(len(cases), examples)] {
+			fmt.Fprintf(w, "    %s on %d, such as %s:%s\n", c.Subject, c.Objects, e.Type, c.Example)
+		}
+	}
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}

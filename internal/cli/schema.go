@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quillhouse.example/pemba/internal/cli/preview"
+	"quillhouse.example/pemba/internal/model/schema"
+)
+
+func newSchemaCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "schema", Short: "Preview a change of schema", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newPlanCommand())
+	return cmd
+}
+
+func newPlanCommand() *cobra.Command {
+	var client clientFlags
+	var limits preview.Limits
+	cmd := &cobra.Command{
+		Use:   "plan FILE",
+		Short: "Show who would gain and lose each permission under a new schema",
+		Long: `Evaluate the cluster's schema and the one in FILE on one snapshot, and show how they differ. Nothing is changed.
+The key needs the read and read-schema access.
+
+The exit status is 0 if no answer would change, 1 after an error, 2 if only a sample was examined and it
+showed no difference, 3 if answers would change, and 4 if WriteSchema would refuse the schema.`,
+		Example: "  pemba schema plan schema.zed --key secret",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			if limits.Objects < 0 || limits.Time < 0 {
+				return errors.New("--sample and --time cannot be negative")
+			}
+			text, err := os.ReadFile(paths[0])
+			if err != nil {
+				return err
+			}
+			next, err := schema.CompileWithImports(string(text), os.DirFS(filepath.Dir(paths[0])))
+			if err != nil {
+				return fmt.Errorf("%s: %w", paths[0], err)
+			}
+			conn, err := client.dial()
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			report, err := preview.Plan(cmd.Context(), conn, next, limits)
+			if err != nil {
+				return err
+			}
+			if report.Print(cmd.OutOrStdout()); report.Verdict() != preview.NoChange {
+				return exitStatus(report.Verdict())
+			}
+			return nil
+		},
+	}
+	client.register(cmd)
+	cmd.Flags().IntVar(&limits.Objects, "sample", 100_000, "the most objects of each type to examine, or 0 for all")
+	cmd.Flags().DurationVar(&limits.Time, "time", time.Minute, "how long to go on to further objects, or 0 for no limit")
+	return cmd
+}
