@@ -62,10 +62,10 @@ func (p *Pass) lacks(o *object, kinds []*plan.Kind) bool {
 }
 
 func (ps *peers) edge(i int) skeleton.Edge {
-	if i < len(ps.links.Plain) {
-		return ps.links.Plain[i]
+	if i < ps.links.Plain.Len() {
+		return ps.links.Plain.At(i)
 	}
-	return ps.links.Guarded[i-len(ps.links.Plain)].Edge
+	return ps.links.Guarded[i-ps.links.Plain.Len()].Edge
 }
 
 // subject returns the object that relationship i leads to.
@@ -93,10 +93,10 @@ func (ps *peers) payload(i int) tuple.Payload {
 	switch {
 	case ps.run.Len() > 0:
 		return ps.run.Payload(ps.index(i))
-	case i < len(ps.links.Plain):
+	case i < ps.links.Plain.Len():
 		return tuple.Payload{}
 	}
-	return ps.links.Guarded[i-len(ps.links.Plain)].Payload
+	return ps.links.Guarded[i-ps.links.Plain.Len()].Payload
 }
 
 // guard evaluates whether relationship i is in force.

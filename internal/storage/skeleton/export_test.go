@@ -27,3 +27,38 @@ func (k *Keeper) BrokenNestings() (broken int) {
 	}
 	return broken
 }
+
+// LimitNarrowGraphs has those that begin later give so many bits to a number.
+func (k *Keeper) LimitNarrowGraphs(bits int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.narrowBits = bits
+}
+
+// IsWide reports whether the graph that serves is.
+func (k *Keeper) IsWide() bool { return k.published().graph.isWide() }
+
+// Widen makes the graphs that begin later wide.
+func (k *Keeper) Widen() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.wide = true
+}
+
+// Skip has a wide graph go on from a number, and gives later tracks of some types lanes that no entry can hold.
+func (k *Keeper) Skip(to Vertex, types ...string) {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	g, unused := f.graph, new(shelf)
+	for i := g.blocks/shelfSize + 1; i < int(to/blockSize/shelfSize); i++ {
+		g.shelves[i] = unused
+	}
+	g.blocks, g.shelves[to/blockSize/shelfSize] = int(to/blockSize), new(shelf)
+	clear(g.next)
+	for _, name := range types {
+		for d := range directions {
+			f.tracks.taken[laneGroup{name, d}] += 1 << (positionBits - wordBits)
+		}
+	}
+}

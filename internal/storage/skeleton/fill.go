@@ -116,7 +116,7 @@ func (l *loader) number(edges []list.Edge, ends []Vertex) (err error) {
 func (l *loader) checkSize() error {
 	f := l.follower
 	f.reserve(f.graph.Bytes)
-	if f.graph.Bytes > f.keeper.config.MaxBytes || len(f.graph.slabs) > maxSlabs/2 {
+	if f.graph.Bytes > f.keeper.config.MaxBytes || len(f.graph.slabs) > fullSlabs {
 		return errFull
 	}
 	return nil
@@ -128,7 +128,7 @@ func (l *loader) stage(v Vertex, d direction, link Link) {
 	}
 	s := &l.staged[v/blockSize][d]
 	if link == (Link{Edge: link.Edge}) {
-		s.plain, l.stagedBytes = append(s.plain, uint64(v%blockSize)<<32|uint64(link.Edge)), l.stagedBytes+wordBytes
+		s.plain, l.stagedBytes = append(s.plain, uint64(v%blockSize)<<edgeBits|uint64(link.Edge)), l.stagedBytes+wordBytes
 		return
 	}
 	if s.guarded == nil {
@@ -143,7 +143,7 @@ func (l *loader) flush() error {
 	added := new([blockSize]Links)
 	for block := range l.staged {
 		for d := range directions {
-			if !l.staged[block][d].takeInto(added) {
+			if !l.staged[block][d].takeInto(added, f.graph.isWide()) {
 				continue
 			}
 			f.rewriting.Lock()
@@ -185,16 +185,18 @@ func (l *loader) begin() {
 }
 
 // takeInto empties the staged block into sorted links, and reports whether it had any.
-func (s *stagedBlock) takeInto(links *[blockSize]Links) bool {
+func (s *stagedBlock) takeInto(links *[blockSize]Links, isWide bool) bool {
 	if s.plain == nil && s.guarded == nil {
 		return false
 	}
 	clear(links[:])
 	slices.Sort(s.plain)
-	edges := make([]Edge, len(s.plain))
-	for i, pair := range s.plain {
-		l := &links[pair>>32]
-		edges[i], l.Plain = Edge(pair), edges[i-len(l.Plain):i+1]
+	words := make([]uint32, 0, len(s.plain)<<bit(isWide))
+	for _, pair := range s.plain {
+		l := &links[pair>>edgeBits]
+		start := len(words) - len(l.Plain.words)
+		words = appendEdge(words, Edge(pair%(1<<edgeBits)), isWide)
+		l.Plain = Edges{words[start:], isWide}
 	}
 	for v, guarded := range s.guarded {
 		slices.SortFunc(guarded, func(a, b Link) int { return cmp.Compare(a.Edge, b.Edge) })

@@ -44,6 +44,8 @@ type follower struct {
 	published atomic.Pointer[published]
 	// filled is set once it has had all the inner objects' links that it wants, and spent once it needs a successor.
 	filled, spent atomic.Bool
+	// narrow is set before spent, if the successor must be wide.
+	narrow atomic.Bool
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
 	wake    chan struct{}
@@ -111,7 +113,11 @@ func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted
 	}
 	f.wanted = wantedLayout(head.Plan, k.config.Source.Cluster(), omitted.types)
 	f.tracks = newTracks(f.wanted, f.mayKeepSubjects(), k.config.MaxBytes)
-	f.graph = newGraph(head.Revision, f.tracks.laneBits, k.config.MaxBytes, k.config.MaxObjects)
+	vertexBits := min(wordBits-f.tracks.laneBits, k.narrowBits)
+	if k.wide {
+		vertexBits, f.tracks.laneBits = wordBits, wideLaneBits
+	}
+	f.graph = newGraph(head.Revision, vertexBits, k.config.MaxBytes, k.config.MaxObjects)
 	f.extend(func(*plan.Kind) bool { return false }, down, up)
 	f.relayOut()
 	f.publish()
@@ -239,7 +245,7 @@ func (f *follower) checkSize() error {
 		f.shedSubjects(errFull)
 	}
 	f.reserve(f.graph.Bytes)
-	if f.graph.Bytes > limit || len(f.graph.slabs) > maxSlabs/2 {
+	if f.graph.Bytes > limit || len(f.graph.slabs) > fullSlabs {
 		return errFull
 	}
 	return nil

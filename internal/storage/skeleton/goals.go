@@ -84,7 +84,7 @@ func (e *Evaluator) followAll(v visit, links Links) {
 			e.addConjunct(v.goal, visit{vertex: e.graph.target(edge), action: a}, payload)
 		}
 	}
-	for _, edge := range links.Plain {
+	for edge := range links.Plain.all {
 		add(edge, tuple.Payload{})
 	}
 	for _, link := range links.Guarded {

@@ -31,10 +31,13 @@ type Vertex uint32
 const (
 	blockBits, shelfBits = 10, 9
 	blockSize, shelfSize = 1 << blockBits, 1 << shelfBits
-	shelves              = 1 << (32 - leastLaneBits - shelfBits - blockBits)
+	shelves              = 1 << (wordBits - shelfBits - blockBits)
 )
 
-var errFull = errors.New("the skeleton does not fit")
+var (
+	errFull   = errors.New("the skeleton does not fit")
+	errNarrow = errors.New("it has so many objects that their numbers need wider links")
+)
 
 type direction uint8
 
@@ -76,8 +79,9 @@ const entriesBytes = int(unsafe.Sizeof(entries{}))
 
 // graph is the skeleton over a range of revisions. Its numbers are never reused: it is replaced instead.
 type graph struct {
-	// vertexBits is how much of a word a number takes. An Edge has its lane in the rest.
-	vertexBits int
+	// vertexBits is how much of an Edge a number takes, and lastVertex has all those bits set.
+	vertexBits uint
+	lastVertex Vertex
 	dictionary [dictionaryShards]dictionaryShard
 	// A shelf, and a block's IDs, are set before any of their numbers is published.
 	shelves [shelves]*shelf
@@ -133,14 +137,15 @@ type chain struct {
 	first tuple.Revision
 }
 
-func newGraph(at tuple.Revision, laneBits, maxBytes, maxObjects int) *graph {
-	g := &graph{next: map[string]Vertex{}, vertexBits: 32 - laneBits, blocks: 1}
+func newGraph(at tuple.Revision, vertexBits, maxBytes, maxObjects int) *graph {
+	g := &graph{next: map[string]Vertex{}, vertexBits: uint(vertexBits), lastVertex: 1<<vertexBits - 1, blocks: 1}
 	g.blockBytes = min(maxBytes/slabShare, hugepage.BlockBytes)
-	g.maxBlocks = 1 << max(0, g.vertexBits-blockBits)
+	g.maxBlocks = min(1<<max(0, vertexBits-blockBits), shelves*shelfSize-1) // The number after the last must not wrap round.
 	if maxObjects > 0 {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/blockSize)
 	}
 	g.shelves[0] = new(shelf)
+	g.publishSlabs()
 	for p := range parts {
 		g.raiseOldest(p, at)
 	}
@@ -235,7 +240,7 @@ func (g *graph) intern(t *plan.Type, id ident.ID, by growth) (Vertex, error) {
 	v := g.next[t.Name]
 	if v%blockSize == 0 {
 		if g.blocks == g.maxBlocks {
-			return 0, errFull
+			return 0, g.noNumberLeft()
 		}
 		v = g.addBlock()
 	}
@@ -244,6 +249,18 @@ func (g *graph) intern(t *plan.Type, id ident.ID, by growth) (Vertex, error) {
 	g.insert(id, v, by)
 	g.Objects++
 	return v, nil
+}
+
+func (g *graph) noNumberLeft() error {
+	if g.isNearlyOutOfNumbers() {
+		return errNarrow
+	}
+	return errFull
+}
+
+// isNearlyOutOfNumbers reports whether a narrow graph has given out seven eighths of them.
+func (g *graph) isNearlyOutOfNumbers() bool {
+	return !g.isWide() && g.blocks*blockSize > int(g.lastVertex)/8*7
 }
 
 func (g *graph) addBlock() (first Vertex) {

@@ -65,6 +65,8 @@ type Keeper struct {
 	sizeBytes atomic.Int64
 	// yield is called between the slices of a flood.
 	yield func()
+	// narrowBits is the most that a narrow graph gives to a number. Tests lower it.
+	narrowBits int
 
 	mu sync.Mutex // Guards the rest, and each follower's backlog. It is taken before a follower's lock.
 	// head is the last that the keeper was told of.
@@ -76,6 +78,8 @@ type Keeper struct {
 	changes []stamped
 	// omitted is what has not fitted under the head's plan.
 	omitted omissions
+	// wide is set once a narrow graph has run short of numbers.
+	wide bool
 	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
 	failingSince, retryAt time.Time
 }
@@ -97,7 +101,7 @@ type published struct {
 
 // NewKeeper returns a keeper that holds nothing until it observes a replica, and runs.
 func NewKeeper(config Config) *Keeper {
-	return &Keeper{config: config, wake: make(chan struct{}, 1), yield: runtime.Gosched}
+	return &Keeper{config: config, wake: make(chan struct{}, 1), yield: runtime.Gosched, narrowBits: wordBits}
 }
 
 func (k *Keeper) published() *published {
@@ -270,6 +274,7 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 	if !needed || k.head == nil || k.head.Format < format.Level2 || time.Now().Before(k.retryAt) {
 		return nil
 	}
+	k.wide = k.wide || slices.ContainsFunc(k.followers, func(f *follower) bool { return f.narrow.Load() })
 	f := newFollower(ctx, k, k.head, k.omitted)
 	k.followers = append(k.followers, f)
 	k.running++
@@ -290,6 +295,8 @@ func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
 	switch {
 	case errors.As(cause, &full):
 		k.omitted = full.omitted
+	case errors.Is(cause, errNarrow):
+		k.wide = true
 	case errors.Is(cause, errFull):
 		k.omitted.subjects = true
 	case !f.filled.Load() && !errors.Is(cause, errGap):

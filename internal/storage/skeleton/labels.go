@@ -155,7 +155,7 @@ func (g *graph) eachEver(s *scratch, v Vertex, d direction, visit func(Vertex)) 
 	defer s.reset()
 	words, at := g.entry(v, d)
 	links := s.read(words, at, ever)
-	for _, e := range links.Plain {
+	for e := range links.Plain.all {
 		visit(g.target(e))
 	}
 	for _, link := range links.Guarded {

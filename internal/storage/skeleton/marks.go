@@ -12,8 +12,9 @@ type marks struct {
 const (
 	firstMarks, keptMarks = 1 << 9, 1 << 16
 
-	markSideBit        = 32 - leastLaneBits
+	markSideBit        = wordBits
 	markFlag    uint64 = 1 << (markSideBit + 1)
+	markSetBits        = wordBits - 2
 )
 
 type markResult uint8
@@ -34,7 +35,7 @@ func (m *marks) reset() {
 	m.count = 0
 }
 
-func markOf(s state) uint64 { return uint64(s.set)<<32 | markFlag | uint64(s.vertex) }
+func markOf(s state) uint64 { return uint64(s.set)<<(64-markSetBits) | markFlag | uint64(s.vertex) }
 
 // cell returns that of a mark, whose side is left out, or else the empty one where it belongs.
 func (m *marks) cell(mark uint64) *uint64 {

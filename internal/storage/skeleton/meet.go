@@ -341,7 +341,7 @@ func (m *meeting) setStep() {
 // eachNested visits the groups directly above or below one, given its links that way.
 func (v *View) eachNested(of setIndex, d direction, links Links, each func(membership)) {
 	g, moves := v.graph, v.layout.sets[of].moves[d]
-	for _, e := range links.Plain {
+	for e := range links.Plain.all {
 		for _, to := range moves.along(g.lane(e)) {
 			each(membership{state: state{g.target(e), to}})
 		}

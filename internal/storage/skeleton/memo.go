@@ -21,7 +21,7 @@ type memoSlot struct {
 	at entry
 	// since is the revision of its newest edit.
 	since tuple.Revision
-	plain []Edge
+	plain []uint32
 }
 
 // read is scratch.read, at a revision other than ever.
@@ -34,13 +34,13 @@ func (m *memo) read(s *scratch, words *slabTable, at entry, revision tuple.Revis
 	if slot.at == at && slot.since <= revision {
 		start := len(s.plain)
 		s.plain = append(s.plain, slot.plain...) // The slot may be taken while the caller still has them.
-		return Links{Plain: s.plain[start:]}
+		return Links{Plain: Edges{s.plain[start:], words.wide}}
 	}
 	links := s.read(words, at, revision)
 	// The payloads of guarded links lie in the slabs.
-	fits := len(links.Guarded) == 0 && len(links.Plain) <= maxShort
+	fits := len(links.Guarded) == 0 && links.Plain.Len() <= maxShort
 	if since := at.newestEdit(words); fits && since <= revision {
-		*slot = memoSlot{at, since, append(slot.plain[:0], links.Plain...)}
+		*slot = memoSlot{at, since, append(slot.plain[:0], links.Plain.words...)}
 	}
 	return links
 }

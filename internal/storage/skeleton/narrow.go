@@ -128,16 +128,16 @@ func (r *Reader) NarrowList(run list.Run) ([]int, bool) {
 }
 
 // warmTargets overlaps the waits for memory of a walk that is about to visit the far ends one by one.
-func (r *Reader) warmTargets(edges []Edge) {
-	if len(edges) < 2 {
+func (r *Reader) warmTargets(edges Edges) {
+	if edges.Len() < 2 {
 		return
 	}
 	var some [overlap]state
-	for i, e := range edges[:min(len(edges), overlap)] {
-		some[i].vertex = r.graph.target(e)
+	for i := range min(edges.Len(), overlap) {
+		some[i].vertex = r.graph.target(edges.At(i))
 		prefetch.One(r.graph.idPlace(some[i].vertex))
 	}
-	r.load(&r.loaded, some[:min(len(edges), overlap)], down)
+	r.load(&r.loaded, some[:min(edges.Len(), overlap)], down)
 }
 
 // narrowRuns is Narrow for each run of a searched set's links. They last until r.searched is reset.
@@ -162,16 +162,19 @@ func (r *Reader) selectTargets(s *scratch, run Links) Links {
 		all.vertices = slices.Compact(all.vertices)
 	}
 	plain, guarded := len(s.plain), len(s.guarded)
-	s.plain, s.guarded = appendLeading(s.plain, r.graph, run.Plain, all.vertices), appendLeading(s.guarded, r.graph, run.Guarded, all.vertices)
-	return Links{s.plain[plain:], s.guarded[guarded:]}
-}
-
-func appendLeading[T hasEdge](dst []T, g *graph, run []T, vertices []Vertex) []T {
-	for i := 0; i < len(vertices) && len(run) > 0; i++ {
-		at, found := position(run, g.edge(g.lane(run[0].edge()), vertices[i]))
-		if run = run[at:]; found {
-			dst = append(dst, run[0])
+	g, edges, links := r.graph, run.Plain, run.Guarded
+	for i := 0; i < len(all.vertices) && edges.Len() > 0; i++ {
+		e := g.edge(g.lane(edges.At(0)), all.vertices[i])
+		_, after, found := edges.cut(e)
+		if edges = after; found {
+			s.plain = appendEdge(s.plain, e, edges.wide)
 		}
 	}
-	return dst
+	for i := 0; i < len(all.vertices) && len(links) > 0; i++ {
+		at, found := position(links, g.edge(g.lane(links[0].Edge), all.vertices[i]))
+		if links = links[at:]; found {
+			s.guarded = append(s.guarded, links[0])
+		}
+	}
+	return Links{Edges{s.plain[plain:], edges.wide}, s.guarded[guarded:]}
 }

@@ -188,7 +188,8 @@ func (f *follower) persist(p part, r *read) error {
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		if err == nil || errors.Is(err, errFull) || !f.filled.Load() || time.Since(firstFailure) > keptTicks*tick || !pause.For(r.ctx, tick/4) {
+		isFinal := err == nil || errors.Is(err, errFull) || errors.Is(err, errNarrow)
+		if isFinal || !f.filled.Load() || time.Since(firstFailure) > keptTicks*tick || !pause.For(r.ctx, tick/4) {
 			return err
 		}
 	}
@@ -242,6 +243,8 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 		r.cancel()
 		f.reads[p] = f.reads[p][1:]
 		f.reveal()
+	case errors.Is(failure, errNarrow) && p == innerPart:
+		return failure
 	case p == subjectPart:
 		f.shedSubjects(failure)
 	default:

@@ -11,16 +11,6 @@ import (
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
-// Edge is a lane above the number of the vertex that it leads to. So sorted edges lie in runs of one kind.
-type Edge uint32
-
-// lane stands for a kind of relationship among those of one type and direction.
-type lane uint32
-
-func (g *graph) edge(l lane, v Vertex) Edge { return Edge(l)<<g.vertexBits | Edge(v) }
-func (g *graph) lane(e Edge) lane           { return lane(e >> (g.vertexBits % 32)) }
-func (g *graph) target(e Edge) Vertex       { return Vertex(e & (1<<(g.vertexBits%32) - 1)) }
-
 // Link is an edge with its condition and expiry.
 type Link struct {
 	Edge
@@ -30,30 +20,16 @@ type Link struct {
 // Links is some of a vertex's links, in order of their edges.
 type Links struct {
 	// Plain holds those with no payload, which are nearly all.
-	Plain   []Edge
+	Plain   Edges
 	Guarded []Link
 }
 
 // Len returns the number of links.
-func (l Links) Len() int { return len(l.Plain) + len(l.Guarded) }
+func (l Links) Len() int { return l.Plain.Len() + len(l.Guarded) }
 
 func (l Links) has(e Edge) bool {
 	_, guarded := position(l.Guarded, e)
-	return guarded || hasEdgeIn(l.Plain, e)
-}
-
-// countBelow returns how many sorted edges come before one. No branch depends on their values, so none is mispredicted.
-func countBelow(sorted []Edge, e Edge) (count int) {
-	for left := len(sorted); left > 0; left /= 2 {
-		isBelow := int((int64(sorted[count+left/2]) - int64(e)) >> 63) // All ones, or zero.
-		count += (left - left/2) & isBelow
-	}
-	return count
-}
-
-func hasEdgeIn(sorted []Edge, e Edge) bool {
-	i := countBelow(sorted, e)
-	return i < len(sorted) && sorted[i] == e
+	return guarded || l.Plain.has(e)
 }
 
 type edit struct {
@@ -67,12 +43,12 @@ type edit struct {
 //
 //	bits of its ID 16 | edited 1 | long 1 | number of edges 10 | position 36
 //
-// A single edge stands in place of the position. So a search passes most objects with one load. At the position is
+// A single edge stands in place of the position, if it fits. So a search passes most objects with one load. At the position is
 //
 //	short record: the edges
 //	long record:  number of plain edges | number of guarded links | the edges | the links
 //	edit:         the entry before it 64 | revision 64 | weight | cost | link
-//	link:         edge | length of the caveat's name, or removal | length of the context | expiry 64 | both, padded
+//	link:         edge 54 | length of the caveat's name, or removal 10 | length of the context | expiry 64 | both, padded
 type entry uint64
 
 const (
@@ -82,8 +58,10 @@ const (
 	maxShort         = 1<<10 - 1
 
 	recordHeader, editHeader, linkHeader = 2, 6, 5
-	removal                              = math.MaxUint32
-	wordBytes                            = 4
+	removal                              = 1<<nameBits - 1
+	// nameBits holds the length of a caveat's name, and leaves the rest of its word to a wide edge's lane.
+	nameBits  = wordBits - wideLaneBits
+	wordBytes = 4
 )
 
 func hashOf(id ident.ID) uint16 { return uint16(id.Lo) }
@@ -133,7 +111,7 @@ func (at entry) firstWords(words *slabTable) []uint32 {
 	}
 	all := words.from(at.position())
 	if at.isShort() {
-		return all[:at.shortLen()]
+		return all[:at.shortWords(words)]
 	}
 	return all[:min(len(all), usualWords)]
 }
@@ -145,12 +123,21 @@ func (at entry) prefetch(words *slabTable) {
 }
 
 // shortEdges returns the edges of a short record. A single one is put in room.
-func (at entry) shortEdges(words *slabTable, room *[1]Edge) []Edge {
+func (at entry) shortEdges(words *slabTable, room *[2]uint32) Edges {
+	size := at.shortWords(words)
 	if at.isInline() {
-		room[0] = Edge(at.position())
-		return room[:at.shortLen()]
+		room[0], room[1] = uint32(at), uint32(at.position()>>wordBits)
+		return Edges{room[:size], words.wide}
 	}
-	return edgesOf(words.from(at.position())[:at.shortLen()])
+	return Edges{words.from(at.position())[:size], words.wide}
+}
+
+func (at entry) shortWords(words *slabTable) uint32 { return at.shortLen() << bit(words.wide) }
+
+// splitLong splits a long record into its plain edges, the number of its guarded links, and the words that start with those.
+func splitLong(w []uint32, isWide bool) (_ Edges, guarded uint32, rest []uint32) {
+	end := recordHeader + int(w[0])<<bit(isWide)
+	return Edges{w[recordHeader:end], isWide}, w[1], w[end:]
 }
 
 func wide(words []uint32) uint64 { return uint64(words[0]) | uint64(words[1])<<32 }
@@ -161,10 +148,6 @@ func appendWide(words []uint32, n uint64) []uint32 { return append(words, uint32
 func (at entry) lastEdit(words *slabTable) (entry, tuple.Revision, []uint32) {
 	w := words.from(at.position())
 	return entry(wide(w)), tuple.Revision(wide(w[2:])), w[editHeader:]
-}
-
-func edgesOf(words []uint32) []Edge {
-	return unsafe.Slice((*Edge)(unsafe.SliceData(words)), len(words))
 }
 
 func bytesOf(words []uint32) []byte {
@@ -180,18 +163,24 @@ func appendLink(words []uint32, e *edit) []uint32 {
 	if e.remove {
 		caveatLen = removal
 	}
-	words = appendWide(append(words, uint32(e.Edge), caveatLen, uint32(len(e.Context))), uint64(e.Expires))
+	words = appendWide(append(words, uint32(e.Edge), uint32(e.Edge>>wordBits)<<nameBits|caveatLen, uint32(len(e.Context))), uint64(e.Expires))
 	text := bytesOf(words[len(words):end])
 	copy(text[copy(text, e.Caveat):], e.Context)
 	return words[:end]
 }
 
+func linkEdge(words []uint32) Edge { return Edge(words[0]) | Edge(words[1]>>nameBits)<<wordBits }
+
+// nameLen returns the length of a link's caveat's name, or removal.
+func nameLen(words []uint32) uint32 { return words[1] % (1 << nameBits) }
+
 // readLink copies no text: words never change once they have been published.
 func readLink(words []uint32) (e edit) {
-	if e.Edge, e.remove = Edge(words[0]), words[1] == removal; !e.remove {
-		if e.Expires = tuple.Time(wide(words[3:])); words[1]|words[2] != 0 {
-			text := unsafe.String(&bytesOf(words[linkHeader:])[0], words[1]+words[2])
-			e.Caveat, e.Context = text[:words[1]], text[words[1]:]
+	name := nameLen(words)
+	if e.Edge, e.remove = linkEdge(words), name == removal; !e.remove {
+		if e.Expires = tuple.Time(wide(words[3:])); name|words[2] != 0 {
+			text := unsafe.String(&bytesOf(words[linkHeader:])[0], name+words[2])
+			e.Caveat, e.Context = text[:name], text[name:]
 		}
 	}
 	return e
@@ -211,12 +200,12 @@ func recordOf(old entry, l Links) (at entry, size int) {
 	switch at = old & hashMask; {
 	case l.Len() == 0:
 		return at, 0
-	case len(l.Guarded) == 0 && len(l.Plain) == 1:
-		return at | 1<<positionBits | entry(l.Plain[0]), 0
-	case len(l.Guarded) == 0 && len(l.Plain) <= maxShort:
-		return at | entry(len(l.Plain))<<positionBits, len(l.Plain)
+	case len(l.Guarded) == 0 && l.Plain.Len() == 1 && l.Plain.At(0) < 1<<positionBits:
+		return at | 1<<positionBits | entry(l.Plain.At(0)), 0
+	case len(l.Guarded) == 0 && l.Plain.Len() > 1 && l.Plain.Len() <= maxShort:
+		return at | entry(l.Plain.Len())<<positionBits, len(l.Plain.words)
 	}
-	size = recordHeader + len(l.Plain)
+	size = recordHeader + len(l.Plain.words)
 	for i := range l.Guarded {
 		size += linkWords(&l.Guarded[i])
 	}
@@ -225,11 +214,9 @@ func recordOf(old entry, l Links) (at entry, size int) {
 
 func appendRecord(room []uint32, at entry, l Links) {
 	if !at.isShort() {
-		room = append(room, uint32(len(l.Plain)), uint32(len(l.Guarded)))
+		room = append(room, uint32(l.Plain.Len()), uint32(len(l.Guarded)))
 	}
-	start := len(room)
-	room = room[:start+len(l.Plain)]
-	copy(edgesOf(room[start:]), l.Plain)
+	room = append(room, l.Plain.words...)
 	for _, link := range l.Guarded {
 		room = appendLink(room, &edit{Link: link})
 	}
@@ -238,20 +225,20 @@ func appendRecord(room []uint32, at entry, l Links) {
 // recordWords returns the size of a record that is not inline.
 func (at entry) recordWords(words *slabTable) int {
 	if at.isShort() {
-		return int(at.shortLen())
+		return int(at.shortWords(words))
 	}
-	w := words.from(at.position())
-	size := recordHeader + int(w[0])
-	for range w[1] {
-		e := readLink(w[size:])
+	plain, guarded, rest := splitLong(words.from(at.position()), words.wide)
+	size := 0
+	for range guarded {
+		e := readLink(rest[size:])
 		size += linkWords(&e.Link)
 	}
-	return size
+	return recordHeader + len(plain.words) + size
 }
 
 // scratch is the memory of links that had to be put together. They live until it is reset.
 type scratch struct {
-	plain   []Edge
+	plain   []uint32
 	guarded []Link
 	edits   []edit
 }
@@ -275,16 +262,17 @@ const ever = tuple.Revision(math.MaxUint64)
 // read returns a vertex's links at a revision.
 func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Links {
 	if at.isShort() {
-		s.plain = append(s.plain, 0)
-		return Links{Plain: at.shortEdges(words, (*[1]Edge)(s.plain[len(s.plain)-1:]))}
+		s.plain = append(s.plain, 0, 0)
+		return Links{Plain: at.shortEdges(words, (*[2]uint32)(s.plain[len(s.plain)-2:]))}
 	}
 	if !at.edited() {
-		w, start := words.from(at.position()), len(s.guarded)
-		for rest, left := w[recordHeader+w[0]:], w[1]; left > 0; left-- {
+		plain, guarded, rest := splitLong(words.from(at.position()), words.wide)
+		start := len(s.guarded)
+		for range guarded {
 			e := readLink(rest)
 			s.guarded, rest = append(s.guarded, e.Link), rest[linkWords(&e.Link):]
 		}
-		return Links{edgesOf(w[recordHeader:][:w[0]]), s.guarded[start:]}
+		return Links{plain, s.guarded[start:]}
 	}
 	if plain, ok := s.readPlain(words, at, revision); ok {
 		return Links{Plain: plain}
@@ -304,43 +292,37 @@ func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Link
 }
 
 // readPlain is read for a short record under a few edits that have no payloads, as most are. It reports false for any other.
-func (s *scratch) readPlain(words *slabTable, at entry, revision tuple.Revision) ([]Edge, bool) {
+func (s *scratch) readPlain(words *slabTable, at entry, revision tuple.Revision) (Edges, bool) {
 	const fewEdits, fewLinks = 16, 256
 	type plainEdit struct {
 		edge   Edge
 		remove bool
 	}
 	if at.weight(words) > fewLinks {
-		return nil, false
+		return Edges{}, false
 	}
 	edits := make([]plainEdit, 0, fewEdits)
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
-		remove := link[1] == removal
-		hasPayload := !remove && link[1]|link[2]|link[3]|link[4] != 0
+		remove := nameLen(link) == removal
+		hasPayload := !remove && nameLen(link)|link[2]|link[3]|link[4] != 0
 		if hasPayload || len(edits) == fewEdits {
-			return nil, false
+			return Edges{}, false
 		}
 		if counts(made, remove, revision) {
-			edits = append(edits, plainEdit{Edge(link[0]), remove})
+			edits = append(edits, plainEdit{linkEdge(link), remove})
 		}
 		at = before
 	}
 	if !at.isShort() {
-		return nil, false
+		return Edges{}, false
 	}
 	start := len(s.plain)
-	s.plain = append(s.plain, at.shortEdges(words, new([1]Edge))...)
+	s.plain = append(s.plain, at.shortEdges(words, new([2]uint32)).words...)
 	for _, e := range slices.Backward(edits) {
-		i := start + countBelow(s.plain[start:], e.edge)
-		switch found := i < len(s.plain) && s.plain[i] == e.edge; {
-		case found && e.remove:
-			s.plain = slices.Delete(s.plain, i, i+1)
-		case !found && !e.remove:
-			s.plain = slices.Insert(s.plain, i, e.edge)
-		}
+		s.plain = editEdges(s.plain, start, words.wide, e.edge, e.remove)
 	}
-	return s.plain[start:], true
+	return Edges{s.plain[start:], words.wide}, true
 }
 
 // counts reports whether an edit is part of what is read at a revision.
@@ -357,26 +339,18 @@ func (s *scratch) merge(l Links, edits []edit) Links {
 		return l
 	}
 	slices.SortFunc(edits, func(a, b edit) int {
-		return cmp.Compare(uint64(a.Edge)<<32|uint64(a.age), uint64(b.Edge)<<32|uint64(b.age))
+		if a.Edge == b.Edge {
+			return int(a.age - b.age)
+		}
+		return int(a.Edge - b.Edge)
 	})
 	plain, guarded := len(s.plain), len(s.guarded)
 	for i := range edits {
-		e := &edits[i]
-		if i > 0 && e.Edge == edits[i-1].Edge {
-			continue
-		}
-		s.plain, l.Plain = moveBelow(s.plain, l.Plain, e.Edge)
-		s.guarded, l.Guarded = moveBelow(s.guarded, l.Guarded, e.Edge)
-		switch {
-		case e.remove:
-		case e.Payload == tuple.Payload{}:
-			s.plain = append(s.plain, e.Edge)
-		default:
-			s.guarded = append(s.guarded, e.Link)
+		if i == 0 || edits[i].Edge != edits[i-1].Edge {
+			s.mergeOne(&l, &edits[i])
 		}
 	}
-	s.plain, s.guarded = append(s.plain, l.Plain...), append(s.guarded, l.Guarded...)
-	return Links{s.plain[plain:], s.guarded[guarded:]}
+	return s.endMerge(l, plain, guarded)
 }
 
 // overlay returns the links of both. Those of the second replace any of the first with the same edges.
@@ -385,41 +359,40 @@ func (s *scratch) overlay(l, added Links) Links {
 		return added
 	}
 	plain, guarded := len(s.plain), len(s.guarded)
-	s.plain = appendOverlaid(s.plain, l.Plain, added.Plain, added.Guarded)
-	s.guarded = appendOverlaid(s.guarded, l.Guarded, added.Guarded, added.Plain)
-	return Links{s.plain[plain:], s.guarded[guarded:]}
-}
-
-// appendOverlaid merges sorted links, and leaves out the old ones whose edges are among the added or the others.
-func appendOverlaid[T, U hasEdge](dst, old, added []T, others []U) []T {
-	for _, link := range old {
-		for len(added) > 0 && added[0].edge() < link.edge() {
-			dst, added = append(dst, added[0]), added[1:]
+	for next := 0; next < added.Plain.Len() || len(added.Guarded) > 0; {
+		var e edit
+		hasPlain := next < added.Plain.Len()
+		if hasPlain && (len(added.Guarded) == 0 || added.Plain.At(next) < added.Guarded[0].Edge) {
+			e.Edge, next = added.Plain.At(next), next+1
+		} else {
+			e.Link, added.Guarded = added.Guarded[0], added.Guarded[1:]
 		}
-		for len(others) > 0 && others[0].edge() < link.edge() {
-			others = others[1:]
-		}
-		if (len(added) == 0 || added[0].edge() != link.edge()) && (len(others) == 0 || others[0].edge() != link.edge()) {
-			dst = append(dst, link)
-		}
+		s.mergeOne(&l, &e)
 	}
-	return append(dst, added...)
+	return s.endMerge(l, plain, guarded)
 }
 
-// hasEdge is an Edge or a Link.
-type hasEdge interface{ edge() Edge }
-
-func (e Edge) edge() Edge { return e }
-
-func position[T hasEdge](sorted []T, e Edge) (int, bool) {
-	return slices.BinarySearchFunc(sorted, e, func(t T, e Edge) int { return cmp.Compare(t.edge(), e) })
-}
-
-// moveBelow appends to dst what comes before an edge, and returns what comes after it.
-func moveBelow[T hasEdge](dst, sorted []T, e Edge) (_, after []T) {
-	i, found := position(sorted, e)
-	if dst = append(dst, sorted[:i]...); found {
-		i++
+// mergeOne moves to the scratch the links up to an edit's, as it leaves them.
+func (s *scratch) mergeOne(rest *Links, e *edit) {
+	before, after, _ := rest.Plain.cut(e.Edge)
+	s.plain, rest.Plain = append(s.plain, before.words...), after
+	i, found := position(rest.Guarded, e.Edge)
+	s.guarded, rest.Guarded = append(s.guarded, rest.Guarded[:i]...), rest.Guarded[i+int(bit(found)):]
+	switch {
+	case e.remove:
+	case e.Payload == tuple.Payload{}:
+		s.plain = appendEdge(s.plain, e.Edge, after.wide)
+	default:
+		s.guarded = append(s.guarded, e.Link)
 	}
-	return dst, sorted[i:]
+}
+
+// endMerge moves the rest of the links too, and returns those of the scratch from the given indices on.
+func (s *scratch) endMerge(rest Links, plain, guarded int) Links {
+	s.plain, s.guarded = append(s.plain, rest.Plain.words...), append(s.guarded, rest.Guarded...)
+	return Links{Edges{s.plain[plain:], rest.Plain.wide}, s.guarded[guarded:]}
+}
+
+func position(sorted []Link, e Edge) (int, bool) {
+	return slices.BinarySearchFunc(sorted, e, func(l Link, e Edge) int { return cmp.Compare(l.Edge, e) })
 }

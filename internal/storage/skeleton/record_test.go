@@ -35,13 +35,13 @@ func TestEditsAreReadAsIfReplayed(t *testing.T) {
 		for _, at := range entries {
 			for _, revision := range []tuple.Revision{tuple.Revision(random.IntN(revisions)), ever} {
 				links, got := s.read(words, at, revision), map[Edge]tuple.Payload{}
-				for _, e := range links.Plain {
+				for e := range links.Plain.all {
 					got[e] = tuple.Payload{}
 				}
 				for _, l := range links.Guarded {
 					got[l.Edge] = l.Payload
 				}
-				if want := replay(words, at, revision); !maps.Equal(got, want) || links.Len() != len(want) || !slices.IsSorted(links.Plain) {
+				if want := replay(words, at, revision); !maps.Equal(got, want) || links.Len() != len(want) || !slices.IsSorted(slices.Collect(links.Plain.all)) {
 					t.Fatalf("at revision %d the links are %v, want %v", revision, links, want)
 				}
 				_, plain := s.readPlain(words, at, revision)
@@ -55,13 +55,16 @@ func TestEditsAreReadAsIfReplayed(t *testing.T) {
 }
 
 func TestCountBelowAgreesWithABinarySearch(t *testing.T) {
-	var sorted []Edge
-	for length := range Edge(32) {
-		for e := range Edge(64) {
-			if want, _ := slices.BinarySearch(sorted, e<<26); countBelow(sorted, e<<26) != want {
-				t.Fatalf("%d of %v are below %d, want %d", countBelow(sorted, e<<26), sorted, e<<26, want)
+	for isWide, shift := range map[bool]int{false: wordBits - 6, true: edgeBits - 6} {
+		sorted, packed := []Edge(nil), Edges{wide: isWide}
+		for length := range Edge(32) {
+			for e := range Edge(64) {
+				if want, _ := slices.BinarySearch(sorted, e<<shift); packed.countBelow(e<<shift) != want {
+					t.Fatalf("%d of %v are below %d, want %d", packed.countBelow(e<<shift), sorted, e<<shift, want)
+				}
 			}
+			e := (2*length + 1) << shift
+			sorted, packed.words = append(sorted, e), appendEdge(packed.words, e, isWide)
 		}
-		sorted = append(sorted, (2*length+1)<<26)
 	}
 }

@@ -107,7 +107,7 @@ func (r *Reader) AppendTrail(trail []Vertex) []Vertex {
 		words, at := r.graph.entry(s.vertex, down)
 		links := r.searched.read(words, at, r.revision)
 		for _, m := range r.layout.sets[s.set].moves[down] {
-			if _, leads := slices.BinarySearch(links.Plain, r.graph.edge(m.lane, trail[len(trail)-1])); leads {
+			if links.Plain.has(r.graph.edge(m.lane, trail[len(trail)-1])) {
 				trail = append(trail, s.vertex)
 				break
 			}
@@ -202,7 +202,7 @@ func (r *Reader) descend(effort int) {
 			}
 			if at.isShort() && weight <= firstEffort { // Nearly always, so it is spared putting Links together.
 				r.spend(weight)
-				r.queue = r.expandPlain(r.queue, set, at.shortEdges(words, new([1]Edge)))
+				r.queue = r.expandPlain(r.queue, set, at.shortEdges(words, new([2]uint32)))
 				continue
 			}
 			if weight <= firstEffort || set.nested && !r.reachable.complete {
@@ -241,9 +241,9 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 	return states
 }
 
-func (r *Reader) expandPlain(states []state, from *set, edges []Edge) []state {
+func (r *Reader) expandPlain(states []state, from *set, edges Edges) []state {
 	g, moves := r.graph, from.moves[down]
-	for _, e := range edges {
+	for e := range edges.all {
 		for _, to := range moves.along(g.lane(e)) {
 			states = r.reach(states, state{g.target(e), to})
 		}

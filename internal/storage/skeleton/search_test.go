@@ -76,7 +76,14 @@ func (m *mesh) nestAll() {
 	}
 }
 
+// build has the skeleton read afresh, with tight labels.
 func (m *mesh) build() {
+	m.writeAll()
+	m.Reset(m.head.Snapshot)
+	synctest.Wait()
+}
+
+func (m *mesh) writeAll() {
 	m.setSchema(hierarchies)
 	m.nestAll()
 	rows := m.edges
@@ -87,7 +94,6 @@ func (m *mesh) build() {
 		rows = append(rows, testcluster.Touch(m.group(0, 2)+"#direct@user:*")...)
 	}
 	m.write(distinct(rows))
-	m.Reset(m.head.Snapshot)
 	synctest.Wait()
 }
 

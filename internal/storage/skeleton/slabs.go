@@ -12,6 +12,8 @@ const (
 	positionBits = 36
 	offsetBits   = 21
 	maxSlabs     = 1 << (positionBits - offsetBits)
+	// A graph is full at fullSlabs, which hold 240 GB. The rest are for the step that finds it so.
+	fullSlabs = maxSlabs - maxSlabs/8
 
 	leastSlabWords = 256
 	// A slab, or a block of any other array, takes at most a slabShare of the budget.
@@ -29,11 +31,15 @@ type slabTable struct {
 	slabs [][]uint32
 	// serial is not zero, and no other table in the process has it.
 	serial uint64
+	// wide is the graph's.
+	wide bool
 }
 
 var tablesMade atomic.Uint64
 
-func newSlabTable(slabs [][]uint32) *slabTable { return &slabTable{slabs, tablesMade.Add(1)} }
+func newSlabTable(slabs [][]uint32, isWide bool) *slabTable {
+	return &slabTable{slabs, tablesMade.Add(1), isWide}
+}
 
 func (t *slabTable) from(position uint64) []uint32 {
 	return t.slabs[position>>offsetBits][position%(1<<offsetBits):]
@@ -109,7 +115,7 @@ func (g *graph) publishSlabs() {
 			table[i] = s.words
 		}
 	}
-	g.table.Store(newSlabTable(table))
+	g.table.Store(newSlabTable(table, g.isWide()))
 }
 
 // free notes that no vertex leads to some words any more.

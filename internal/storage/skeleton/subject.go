@@ -67,9 +67,8 @@ func (s *subject) fillFilter(g *graph, words *[]uint64) {
 	filter := (*words)[start:]
 	clear(filter)
 	add := func(key uint32) { filter[int(key/64)&(len(filter)-1)] |= 1 << (key % 64) }
-	vertexMask := uint32(g.target(^Edge(0)))
-	for _, e := range s.links.Plain {
-		add(uint32(e) & vertexMask)
+	for e := range s.links.Plain.all {
+		add(uint32(g.target(e)))
 	}
 	for i := range s.links.Guarded {
 		add(uint32(g.target(s.links.Guarded[i].Edge)))
@@ -95,7 +94,7 @@ func (s *subject) membership(g *graph, kind heldKind, v Vertex, id ident.ID) (_ 
 		return tuple.Payload{}, false
 	}
 	edge := g.edge(kind.lane, v)
-	if found := hasEdgeIn(s.links.Plain, edge); found || len(s.links.Guarded) == 0 {
+	if found := s.links.Plain.has(edge); found || len(s.links.Guarded) == 0 {
 		return tuple.Payload{}, found
 	}
 	if i, found := position(s.links.Guarded, edge); found {
@@ -120,7 +119,7 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 		return nil, false
 	}
 	links := s.read(words, at, v.revision)
-	for _, e := range links.Plain {
+	for e := range links.Plain.all {
 		prefetch.One(v.graph.idPlace(v.graph.target(e)))
 	}
 	for l, kind := range v.layout.subjects[t.Index].kinds {
@@ -131,7 +130,7 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 		add := func(e Edge, payload tuple.Payload) {
 			b.Add(list.Entry{Tag: kind.Tag, ID: v.graph.id(v.graph.target(e)), Payload: payload, Limit: limits.Subject})
 		}
-		for _, e := range run.Plain {
+		for e := range run.Plain.all {
 			add(e, tuple.Payload{})
 		}
 		for _, link := range run.Guarded {
@@ -157,7 +156,7 @@ func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject) []membe
 		}
 	}
 	lanes := &v.layout.subjects[t.Index]
-	for _, e := range s.links.Plain {
+	for e := range s.links.Plain.all {
 		add(lanes.kind(v.graph.lane(e)), v.graph.target(e), false)
 	}
 	for _, link := range s.links.Guarded {

@@ -171,6 +171,9 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 		u := f.graph.Usage
 		if len(f.reads[innerPart])+len(f.reads[subjectPart]) == 0 && u.Objects > 2*(u.Relationships+u.Memberships)+f.keeper.config.MaxBytes/bytesPerDeadObject {
 			f.retire(errGarbage)
+		} else if f.graph.isNearlyOutOfNumbers() && int(f.graph.lastVertex)*objectBytes < f.keeper.config.MaxBytes {
+			f.narrow.Store(true)
+			f.retire(errNarrow)
 		}
 		return f.checkSize()
 	})

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// leastLaneBits leaves numbers for half a billion objects.
+	// leastLaneBits leaves a narrow graph numbers for half a billion objects.
 	leastLaneBits = 3
 	// mostMemberBits is the most that is taken from numbers for the sake of subjects.
 	mostMemberBits = 5
@@ -56,7 +56,7 @@ func groupOf(k *plan.Kind, d direction) laneGroup {
 
 // newTracks makes room for the lanes that a layout wants and one more, or for as many as the budget leaves numbers unused.
 func newTracks(wanted *layout, subjects bool, maxBytes int) tracks {
-	t := tracks{laneBits: max(leastLaneBits, 32-bits.Len(uint(maxBytes/objectBytes+2*blockSize))), named: map[trackName]*track{}, taken: map[laneGroup]lane{}}
+	t := tracks{laneBits: max(leastLaneBits, wordBits-bits.Len(uint(maxBytes/objectBytes+2*blockSize))), named: map[trackName]*track{}, taken: map[laneGroup]lane{}}
 	counts := map[laneGroup]uint{}
 	for _, k := range wanted.plan.Kinds {
 		for d := range directions {

@@ -155,7 +155,7 @@ func (m *meeting) nests(v *View, set setIndex, words *slabTable, at entry, child
 	}
 	plain := m.scratch.read(words, at, v.revision).Plain
 	for _, way := range v.layout.sets[set].moves[down] {
-		if slices.Contains(way.to, set) && hasEdgeIn(plain, v.graph.edge(way.lane, child)) {
+		if slices.Contains(way.to, set) && plain.has(v.graph.edge(way.lane, child)) {
 			return true
 		}
 	}

@@ -1,8 +1,6 @@
 package skeleton
 
 import (
-	"slices"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,23 +81,16 @@ func (v *View) Run(all Links, kind *plan.Kind) Links {
 
 // run returns the links of one lane.
 func (g *graph) run(all Links, l lane) (run Links) {
-	if n := len(all.Plain); n > 0 && g.lane(all.Plain[0]) == g.lane(all.Plain[n-1]) && len(all.Guarded) == 0 {
-		if g.lane(all.Plain[0]) == l {
+	if n := all.Plain.Len(); n > 0 && g.lane(all.Plain.At(0)) == g.lane(all.Plain.At(n-1)) && len(all.Guarded) == 0 {
+		if g.lane(all.Plain.At(0)) == l {
 			return all
 		}
 		return Links{}
 	}
-	first, last := g.edge(l, 0), g.edge(l, g.target(^Edge(0)))
-	start, _ := slices.BinarySearch(all.Plain, first)
-	end, found := slices.BinarySearch(all.Plain, last)
-	if found {
-		end++
-	}
-	if run.Plain = all.Plain[start:end]; len(all.Guarded) > 0 {
-		start, _ = position(all.Guarded, first)
-		if end, found = position(all.Guarded, last); found {
-			end++
-		}
+	first, next := g.edge(l, 0), g.edge(l+1, 0)
+	if run.Plain = all.Plain.slice(all.Plain.countBelow(first), all.Plain.countBelow(next)); len(all.Guarded) > 0 {
+		start, _ := position(all.Guarded, first)
+		end, _ := position(all.Guarded, next)
 		run.Guarded = all.Guarded[start:end]
 	}
 	return run

@@ -23,7 +23,7 @@ type opened struct {
 	words *slabTable
 	at    entry
 	// single is room for an edge that lies in the entry.
-	single [1]Edge
+	single [2]uint32
 }
 
 // enter does what can be done for a visit without waiting for memory, and queues the rest.
@@ -184,13 +184,13 @@ func (e *Evaluator) follow(c *checking, o *opened) {
 }
 
 // followPlain enters what some edges lead to. Most need only be queued or dropped, which it does without a branch.
-func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges []Edge) {
+func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges Edges) {
 	g, unusual := e.graph, lacks|proves|undecidable
 	if !c.subject.numbered {
 		unusual |= tests
 	}
 	next, before := e.next, len(e.next)
-	for _, edge := range edges {
+	for edge := range edges.all {
 		v := visit{vertex: g.target(edge), goal: goal, action: u.along(g.lane(edge))}
 		if v.action&unusual != 0 || c.subject.mayBeIn(uint32(v.vertex)) {
 			e.next = next
@@ -215,8 +215,12 @@ func (e *Evaluator) isEmpty(c *checking, o *opened, a action, links Links) bool 
 		return false
 	}
 	u := &e.table.unions[a.index()]
-	return !slices.ContainsFunc(links.Plain, func(edge Edge) bool { return u.along(e.graph.lane(edge)) != 0 }) &&
-		!slices.ContainsFunc(links.Guarded, func(l Link) bool { return u.along(e.graph.lane(l.Edge)) != 0 })
+	for edge := range links.Plain.all {
+		if u.along(e.graph.lane(edge)) != 0 {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(links.Guarded, func(l Link) bool { return u.along(e.graph.lane(l.Edge)) != 0 })
 }
 
 // isEmptyInList is isEmpty, for the resource's list.
@@ -242,7 +246,7 @@ func (c *checking) hasVisited(v visit) bool {
 		c.remembers, c.repeats = true, 0
 	}
 	isNew := func(goal int32) bool {
-		return goal >= 1<<(32-unionBits) || c.visited.mark(state{v.vertex, setIndex(uint32(goal)<<unionBits | v.action.index())}, down) == unmarked
+		return goal >= 1<<(markSetBits-unionBits) || c.visited.mark(state{v.vertex, setIndex(uint32(goal)<<unionBits | v.action.index())}, down) == unmarked
 	}
 	if !isNew(v.goal + 1) {
 		return true
