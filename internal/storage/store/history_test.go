@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -141,6 +142,27 @@ func TestAShardThatIsMergedInPartsKeepsItsPast(t *testing.T) {
 	}
 	w.restart()
 	w.compareAll()
+}
+
+func TestFewRowsWithLongContextsAreMergedIntoTablesThatCanBeResident(t *testing.T) {
+	s, updates := groupsStore(t), make([]tuple.Update, 2000)
+	s.largeListBytes = 256 << 10
+	for i := range updates {
+		u := &updates[i]
+		u.Tuple = tuple.MustParse(viewer)
+		u.Resource.ID, u.Caveat, u.Context = strconv.Itoa(i), "note", strings.Repeat("x", 1<<10)
+	}
+	applyOne(s, change.Body{Kind: change.Write, Updates: updates})
+	backlogs := s.backlogs(s.Layers(), s.Applied(), 0)
+	must.Do(s.mergeBases(t.Context(), backlogs, backlogs[0].urgency))
+	for _, l := range s.Layers().all {
+		if size := l.listBytesIn(allSlots); size > 2*s.largeListBytes {
+			t.Errorf("a file has %d bytes of lists, which is over twice the %d that merges aim for", size, s.largeListBytes)
+		}
+	}
+	if size := s.Layers().Memory().ListBytes; size < 4*s.largeListBytes {
+		t.Errorf("only %d bytes of lists were merged", size)
+	}
 }
 
 func TestOneRowsHistoryIsHeldAPieceAtATimeThoughManyFilesHaveIt(t *testing.T) {

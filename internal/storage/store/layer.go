@@ -81,6 +81,14 @@ func (l *layer) rowsIn(slots ident.SlotSet) int {
 	return l.segment.Rows() * l.Slots.Intersect(slots).Len() / max(l.SlotCount, 1)
 }
 
+// listBytesIn is rowsIn, for the size of lists.
+func (l *layer) listBytesIn(slots ident.SlotSet) (sizeBytes int) {
+	for _, t := range l.segment.Tables {
+		sizeBytes += t.ListBytes
+	}
+	return sizeBytes * l.Slots.Intersect(slots).Len() / max(l.SlotCount, 1)
+}
+
 var (
 	noLists = new(segment.Resident)
 	// These are the cells of a table that has no lists, and of one whose lists cannot be read in place.

@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 const (
@@ -22,10 +23,11 @@ const (
 	DefaultMergeRows = 4096
 	// A shard is worth merging once the rows above its bases are a part of them, and must be once they are as many.
 	worthwhileShare = 128
-	// Shards are merged into one file until it has smallFileRows, unless the store is cramped. One of over largeFileRows
-	// is merged in parts, so that no table's lists come near segment.MaxResidentBytes.
-	smallFileRows = 1 << 18
-	largeFileRows = 1 << 25
+	// Shards are merged into one file until it has smallFileRows, unless the store is cramped. One of over largeFileRows,
+	// or of over largeListBytes of lists, is merged in parts, so that no table's lists come near segment.MaxResidentBytes.
+	smallFileRows  = 1 << 18
+	largeFileRows  = 1 << 25
+	largeListBytes = segment.MaxResidentBytes / 2
 	// Imports are merged with each other into layers of up to maxLayerRows, and a slot should have at most maxDepth.
 	maxLayerRows = 1 << 24
 	maxDepth     = 48
@@ -60,6 +62,8 @@ type backlog struct {
 	crowded bool
 	// The rows in its bases, in the layers above them, and in its delta.
 	base, imported, written int
+	// listBytes is about the most that the lists of all those take.
+	listBytes int
 }
 
 // Run merges, joins, and keeps lists in memory, until the context ends or the disk fails.
@@ -144,13 +148,14 @@ func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgenc
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		rows := 0
+		rows, listBytes := 0, 0
 		for ; rows < fileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
-			slots, rows = slots.Union(b.slots), rows+b.base+b.imported+b.written
+			slots, rows, listBytes = slots.Union(b.slots), rows+b.base+b.imported+b.written, listBytes+b.listBytes
 			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
 		}
-		merges.Go(func() error { return s.mergeInParts(ctx, slots, rows/largeFileRows+1, s.pacer(level)) })
+		parts := max(rows/largeFileRows, listBytes/s.largeListBytes) + 1
+		merges.Go(func() error { return s.mergeInParts(ctx, slots, parts, s.pacer(level)) })
 	}
 	return merges.Wait()
 }
@@ -200,6 +205,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			if l.Last > applied || l.Slots.Intersect(b.slots).Empty() {
 				continue
 			}
+			b.listBytes += l.listBytesIn(b.slots)
 			if l.isBase() {
 				b.base += l.rowsIn(b.slots)
 			} else {
@@ -210,6 +216,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 		}
 		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
 			b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling
+			b.listBytes += written[shard].FileBytes
 			b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
 		}
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {

@@ -91,6 +91,8 @@ type Store struct {
 	compile                                 func(tuple.Revision, string) (*plan.Plan, error)
 	limits                                  list.Limits
 	listBytes, deltaBytes, mergeRowsAtLeast int
+	// largeListBytes is the constant, unless a test has lowered it.
+	largeListBytes int
 
 	// durable <= head.Revision <= advanced. Rows can be read from oldest to head.Revision.
 	head    atomic.Pointer[change.Checkpoint]
@@ -149,7 +151,8 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
-		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
+		largeListBytes: largeListBytes,
+		listBytes:      cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 		governor: cmp.Or(config.Governor, pace.New(nil)),
