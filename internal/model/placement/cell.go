@@ -9,8 +9,12 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 )
 
-// MaxCellWidth is the most members that a cell may have.
-const MaxCellWidth = 256
+const (
+	// MaxCellWidth is the most members that a cell may have. Each then owns one slot.
+	MaxCellWidth = ident.Slots
+	// earlierCellWidth is the most that a program reads which does not read format.Level4.
+	earlierCellWidth = 256
+)
 
 // Cell is a group of nodes in one region that together hold every slot once.
 type Cell struct {
@@ -54,7 +58,7 @@ func (c *Cell) Moving() bool {
 // Every node must compute the same table, so the method is part of the stored format.
 type Table struct {
 	members []*Member
-	owner   [ident.Slots]uint8
+	owner   [ident.Slots]uint16
 }
 
 func newTable(members []*Member) *Table {
@@ -78,7 +82,7 @@ func newTable(members []*Member) *Table {
 		if load[best]++; load[best] > share {
 			spare--
 		}
-		t.owner[slot] = uint8(best)
+		t.owner[slot] = uint16(best)
 	}
 	return t
 }

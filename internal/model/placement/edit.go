@@ -49,7 +49,11 @@ func (p *Placement) Join(node Member) (*Placement, error) {
 		return nil, err
 	}
 	node.State = Joining
-	return p.edit(func(*Member) bool { return true }, node)
+	next, err := p.edit(func(*Member) bool { return true }, node)
+	if err != nil {
+		return nil, err
+	}
+	return next, next.CheckFormat()
 }
 
 func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {

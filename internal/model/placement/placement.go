@@ -109,6 +109,19 @@ func build(level format.Level, members []Member) (*Placement, error) {
 	return p, nil
 }
 
+// CheckFormat returns an error if a program that reads no more than the format in force would refuse the placement.
+func (p *Placement) CheckFormat() error {
+	for _, r := range p.regions {
+		for _, c := range r.Cells {
+			if len(c.Members) > earlierCellWidth && p.format < format.Level4 {
+				return fmt.Errorf("cell %d of region %q would have %d nodes, and the limit is %d until every node and voter has been upgraded: "+
+					"finish the upgrade, or use more cells", c.Number, r.Name, len(c.Members), earlierCellWidth)
+			}
+		}
+	}
+	return nil
+}
+
 // runs splits sorted members wherever the key changes.
 func runs[K comparable](members []*Member, key func(*Member) K) [][]*Member {
 	var all [][]*Member

@@ -29,7 +29,7 @@ func nodes(prefix string, n int) []Member {
 func firstCell(p *Placement) *Cell { return p.Regions()[0].Cells[0] }
 
 func TestLoadsDifferByAtMostOneSlot(t *testing.T) {
-	for _, width := range []int{1, 2, 3, 7, 16, 33, MaxCellWidth} {
+	for _, width := range []int{1, 2, 3, 7, 16, 33, earlierCellWidth, earlierCellWidth + 1, MaxCellWidth} {
 		p := must(New(nodes("n", width)))
 		var all ident.SlotSet
 		for _, m := range p.Members() {
@@ -151,6 +151,22 @@ func TestRefusals(t *testing.T) {
 		if _, err := edit(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want an error about %q", err, want)
 		}
+	}
+}
+
+func TestACellGrowsPastWhatEarlierReleasesReadOnlyAfterAnUpgrade(t *testing.T) {
+	full, node := must(New(nodes("n", earlierCellWidth))), Member{Name: "new", Region: "east"}
+	for level := format.Level1; level < format.Level4; level++ {
+		encoded, err := full.WithFormat(level).Encode()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := must(Decode(encoded)).Join(node); err == nil || !strings.Contains(err.Error(), "finish the upgrade") {
+			t.Errorf("at format %d, joining a full cell gave %v", level, err)
+		}
+	}
+	if slots := must(full.Join(node)).Slots(node.Name); slots.Len() < ident.Slots/(earlierCellWidth+1) {
+		t.Errorf("the new node has %d slots", slots.Len())
 	}
 }
 

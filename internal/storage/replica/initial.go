@@ -35,6 +35,9 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 	initial = initial.WithFormat(r.config.Format.Reads())
 	turn := min(max(0, slices.Index(initial.Members(), initial.Member(r.config.Self.Name))), lastTurn)
 	for delay := time.Duration(turn) * proposalTurn; ; delay = retryPause {
+		if err := initial.CheckFormat(); err != nil {
+			return err
+		}
 		checkpoint, err := persist(ctx, r.log.Checkpoint)
 		if err != nil || checkpoint.PlacementRevision != 0 {
 			return err
