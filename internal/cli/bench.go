@@ -45,6 +45,7 @@ func newBenchCommand() *cobra.Command {
 	f.registerTraffic(cmd)
 	f.registerOutput(cmd)
 	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
+	cmd.Flags().IntVar(&f.processes, "processes", 0, "send the traffic from this many processes of one thread, which costs less; a multiple of the regions that get checks")
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
 	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand(), newBenchLagCommand())
 	cmd.AddCommand(newBenchOnboardCommand(), newBenchEchoCommand(), newBenchFloorCommand())
@@ -65,6 +66,11 @@ func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (er
 	defer func() { err = errors.Join(err, f.lag(context.WithoutCancel(ctx), cmd, 0)) }()
 	if err := f.lag(ctx, cmd, enemyLag); err != nil {
 		return err
+	}
+	if f.processes != 0 {
+		if s.Child, err = f.childCommand(cmd); err != nil {
+			return err
+		}
 	}
 	var r *report.Report
 	if top {
@@ -108,12 +114,16 @@ func newBenchRunCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.withSession(cmd, func(s *bench.Session) error {
+				ctx, cancel := context.WithCancel(cmd.Context())
+				defer cancel()
 				config := f.config(f.rate)
 				var err error
-				if config.Start, err = f.startTime(); err != nil {
+				if f.child {
+					config.Ready = func() (time.Time, error) { return bench.Ready(cmd.InOrStdin(), cmd.OutOrStdout(), cancel) }
+				} else if config.Start, err = f.startTime(); err != nil {
 					return err
 				}
-				result, err := driver.Run(cmd.Context(), s.World, s.Target, config)
+				result, err := driver.Run(ctx, s.World, s.Target, config)
 				if err != nil {
 					return err
 				}
@@ -126,6 +136,8 @@ func newBenchRunCommand() *cobra.Command {
 	f.registerData(cmd)
 	f.registerTraffic(cmd)
 	cmd.Flags().Var(&f.part, "part", "this machine's part, such as 2/8; rates are those of all parts together")
+	cmd.Flags().BoolVar(&f.child, "child", false, "this is one of the --processes of another pemba bench")
+	cobra.CheckErr(cmd.Flags().MarkHidden("child"))
 	f.registerRecord(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("record"))
 	return cmd
@@ -283,7 +295,7 @@ func (f *benchFlags) config(rate float64) driver.Config {
 	c := driver.Config{
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
-			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: f.part.Of,
+			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: cmp.Or(f.processes, f.part.Of),
 			Flood: f.flood, Failover: f.failover, Retry: f.retry, LookupRate: max(0, f.lookupRate),
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Proxies: f.proxies, Consistent: f.consistent, Timeout: f.timeout,

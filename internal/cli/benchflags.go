@@ -48,6 +48,9 @@ type benchFlags struct {
 	connections, bulk, sample   int
 	warmup, duration, timeout   time.Duration
 
+	processes int
+	child     bool
+
 	start  int64
 	record string
 
@@ -149,7 +152,11 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	session.Bars = showsBars()
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
-	go paceCollector(ctx, generatorBudgetBytes, alwaysBusy)
+	budgetBytes := int64(generatorBudgetBytes)
+	if f.child {
+		budgetBytes /= 4
+	}
+	go paceCollector(ctx, budgetBytes, alwaysBusy)
 	return use(session)
 }
 
@@ -266,6 +273,9 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 	}
 	if manifest.PID != 0 {
 		f.servers = append(f.servers, driver.Process{Name: "links", Role: report.RoleLinks, PID: manifest.PID})
+	}
+	if f.child {
+		f.servers = nil // Its parent measures them.
 	}
 	if os.Getenv(profilesVariable) != "" {
 		f.profiled = []int{os.Getpid()}

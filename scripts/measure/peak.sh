@@ -7,9 +7,10 @@
 #
 # With no argument it only loads the data, which WORK keeps. Set SCENARIOS empty for plain traffic,
 # and PEMBA_ROUTING_KEY empty for a client that has to learn owners from the nodes' hints.
-# PROFILE lists any of node, voter, local (the links) and bench. The TOP lines of their CPU profiles are printed, with all
+# PROFILE lists any of node, voter, local (the links) and run (the generator). The TOP lines of their CPU profiles are printed, with all
 # processes of a kind added up, and PPROF holds flags such as -cum. The last run's profiles stay in WORK/profiles,
 # its report in WORK/report.json, and every run's in WORK/reports.json.
+# PROCESSES is how many the generator has: by default one for each of its cores, if the regions can share them evenly.
 # REGIONS, CELLS, TUPLES, CAP, MEMORY, THREADS and the cores are as in cluster.sh.
 set -euo pipefail
 here=$(dirname "$0")
@@ -19,6 +20,7 @@ export PEMBA_ROUTING_KEY=${PEMBA_ROUTING_KEY-benchmark-routing}
 if [[ -z ${SERVER_CORES:-} ]]; then
 	export SERVER_CORES=0-19 LINK_CORES=${LINK_CORES:-20-21} GENERATOR_CORES=${GENERATOR_CORES:-22-31}
 fi
+: "${PROCESSES:=$(($(taskset -c "$GENERATOR_CORES" nproc) / ${REGIONS:-5} * ${REGIONS:-5}))}"
 if [[ -z ${WORK:-} ]]; then
 	WORK=$(mktemp -d)
 	trap 'rm -rf "$WORK"' EXIT
@@ -40,7 +42,7 @@ profile() {
 
 runs=()
 for run in "$@"; do
-	runs+=("--client stream ${SCENARIOS:+--scenario $SCENARIOS} --duration ${DURATION:-30s} --json - --rate $run")
+	runs+=("--client stream --processes $PROCESSES ${SCENARIOS:+--scenario $SCENARIOS} --duration ${DURATION:-30s} --json - --rate $run")
 done
 "$here/cluster.sh" "${runs[@]}" | while read -r line; do
 	if [[ $line != '{'* ]]; then

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,6 +35,8 @@ type Session struct {
 	// Progress gets notes and, if Bars is set, progress bars.
 	Progress io.Writer
 	Bars     bool
+	// Child, if set, returns the command for one part of a run. Each of the run's generators is then a process, which calls Ready.
+	Child func(ctx context.Context, part ChildPart) *exec.Cmd
 
 	dir   string
 	state *history.State
@@ -177,14 +180,14 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 			return err
 		})
 	}
-	result, err := driver.Run(ctx, s.World, s.Target, config)
+	measurement, records, err := s.drive(ctx, config)
 	close(ended)
 	if err := errors.Join(err, beside.Wait()); err != nil {
 		return nil, err
 	}
-	result.Measurement.Onboarded = onboarded
+	measurement.Onboarded = onboarded
 	if config.Sample == 0 {
-		return report.New(result.Measurement, nil), nil
+		return report.New(measurement, nil), nil
 	}
-	return s.verified(ctx, result.Measurement, result.Record)
+	return s.verified(ctx, measurement, records...)
 }

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math/bits"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -12,9 +13,10 @@ import (
 
 const (
 	freshFor = time.Second
-	// An old token is one of the oldTokens newest that are past history.MaxStaleness.
-	oldTokens   = 1 << 16
-	keptAcks    = 1 << 19
+	// An old token is one of the newest that are past history.MaxStaleness. All generators together have oldTokens of them.
+	oldTokens = 1 << 16
+	// keptFor is how many seconds' acks have room beside the old tokens.
+	keptFor     = 20 * time.Second
 	acksInChunk = 1024
 )
 
@@ -30,20 +32,27 @@ type ack struct {
 // acks holds the latest acknowledgements in order, for senders to read without a lock.
 // Number zero is the snapshot that the run started from, which has no probe.
 type acks struct {
-	ring [keptAcks]atomic.Pointer[ack]
+	// ring's length is a power of two. The collector scans it, so it is no longer than the rate of writes needs.
+	ring []atomic.Pointer[ack]
 	last atomic.Uint64
+	// oldTokens is this generator's share.
+	oldTokens uint64
 	// room and tokens hold many acks in each allocation, which shortens the collector's marking.
 	room   []ack
 	tokens texts
 }
 
-func newAcks(start history.Snapshot) *acks {
-	a := &acks{}
+// newAcks is for one of the generators that share a rate of writes.
+func newAcks(start history.Snapshot, writesPerSecond float64, generators int) *acks {
+	kept := uint((oldTokens + writesPerSecond*keptFor.Seconds()) / float64(generators))
+	a := &acks{ring: make([]atomic.Pointer[ack], 1<<bits.Len(kept)), oldTokens: uint64(max(1, oldTokens/generators))}
 	a.ring[0].Store(&ack{Snapshot: start, newest: start.Revision})
 	return a
 }
 
-func (a *acks) get(n uint64) *ack { return a.ring[n%keptAcks].Load() }
+func (a *acks) place(n uint64) *atomic.Pointer[ack] { return &a.ring[n&uint64(len(a.ring)-1)] }
+
+func (a *acks) get(n uint64) *ack { return a.place(n).Load() }
 
 // add returns the new ack. It must not be called concurrently.
 func (a *acks) add(written history.Snapshot, at time.Duration, probe workload.Query) *ack {
@@ -54,7 +63,7 @@ func (a *acks) add(written history.Snapshot, at time.Duration, probe workload.Qu
 	a.room = a.room[1:]
 	written.Token = a.tokens.add([]byte(written.Token))
 	*next = ack{Snapshot: written, at: at, probe: probe, newest: max(written.Revision, a.get(last).newest)}
-	a.ring[(last+1)%keptAcks].Store(next)
+	a.place(last + 1).Store(next)
 	a.last.Store(last + 1)
 	return next
 }
@@ -92,5 +101,5 @@ func (w *window) fresh(random *rand.Rand) *ack {
 }
 
 func (w *window) oldToken(random *rand.Rand) *ack {
-	return w.get(w.old - random.Uint64N(min(oldTokens, w.old+1)))
+	return w.get(w.old - random.Uint64N(min(w.oldTokens, w.old+1)))
 }

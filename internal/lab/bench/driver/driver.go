@@ -31,6 +31,8 @@ type Config struct {
 	Part int
 	// Start, if set, is when the warm-up begins. It keeps several machines' seconds aligned.
 	Start time.Time
+	// Ready is set in a generator that another process supervises. It is called once the connections are open, and returns Start.
+	Ready func() (time.Time, error)
 	// CheckRegions are where checks go, or everywhere if empty. Writes always go everywhere.
 	CheckRegions []string
 	// Proxies, if there are any, take all the checks. Each serves one region, and those replace CheckRegions.
@@ -75,6 +77,8 @@ const (
 	maxSeconds = 7200
 	// parallelCalls is how many calls run at once before and after the measured part.
 	parallelCalls = 64
+	// scenarioWrites bounds the writes that scenarios add in a second.
+	scenarioWrites = 300
 )
 
 // Check reports a setting that cannot be run.
@@ -106,6 +110,17 @@ func (c *Config) Check() error {
 		return errors.New("the consistent share must be from 0 to 1, the timeout at least 1 ms, and the sample not negative")
 	}
 	return nil
+}
+
+// Regions returns the regions that get checks.
+func (c *Config) Regions(t *target.Target) []string {
+	switch {
+	case len(c.Proxies) > 0:
+		return (&target.Target{Nodes: c.Proxies}).Regions()
+	case len(c.CheckRegions) > 0:
+		return c.CheckRegions
+	}
+	return t.Regions()
 }
 
 // run is one run in progress.
@@ -162,16 +177,6 @@ func gap(random *rand.Rand, perSecond float64) time.Duration {
 
 // Run sends the traffic, and returns once every call has ended and the writes have been read back.
 func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*Result, error) {
-	c.Spec, c.Proxied = w.Spec(), len(c.Proxies) > 0
-	if c.Proxied {
-		c.CheckRegions = nil
-	}
-	for _, p := range c.Proxies {
-		c.CheckRegions = append(c.CheckRegions, p.Region)
-	}
-	if err := c.Check(); err != nil {
-		return nil, err
-	}
 	r, err := newRun(w, t, c)
 	if err != nil {
 		return nil, err
@@ -183,7 +188,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes, c.Proxies))); err != nil {
 		return nil, err
 	}
-	if c.Start.IsZero() && !r.traffic.Has(workload.Cold) {
+	if c.Start.IsZero() && c.Ready == nil {
 		r.awaitWarm(ctx)
 	}
 	writeLines := writer.dialWriteLines(ctx)
@@ -192,16 +197,11 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if err != nil {
 		return nil, err
 	}
-	if !c.Start.IsZero() {
-		if time.Since(c.Start) > time.Second {
-			for _, s := range senders {
-				s.close()
-			}
-			return nil, fmt.Errorf("the start time passed %s ago", time.Since(c.Start).Round(time.Second))
+	if err := r.setOrigin(); err != nil {
+		for _, s := range senders {
+			s.close()
 		}
-		r.origin = time.Now().Add(time.Until(c.Start))
-	} else {
-		r.origin = time.Now()
+		return nil, err
 	}
 
 	var running sync.WaitGroup
@@ -222,7 +222,11 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Beside != nil {
 		running.Go(func() { c.Beside(ctx, r.origin) })
 	}
-	observed := r.observe(ctx)
+	nodes, proxies := r.checked, r.Proxies
+	if c.Ready != nil {
+		nodes, proxies = nil, nil // The supervisor asks them.
+	}
+	observed := r.observe(ctx, nodes, proxies)
 	running.Wait()
 	if err := r.audit(ctx); err != nil {
 		return nil, err
@@ -232,7 +236,33 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	return &Result{r.record, measurement}, nil
 }
 
+// setOrigin fixes the run's time zero.
+func (r *run) setOrigin() (err error) {
+	if r.Ready != nil {
+		if r.Start, err = r.Ready(); err != nil {
+			return err
+		}
+	}
+	r.origin = time.Now()
+	if r.Start.IsZero() {
+		return nil
+	}
+	wait := r.Start.Sub(r.origin)
+	if wait < -time.Second {
+		return fmt.Errorf("the start time passed %s ago", -wait.Round(time.Second))
+	}
+	r.origin = r.origin.Add(wait)
+	return nil
+}
+
 func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
+	c.Spec, c.Proxied = w.Spec(), len(c.Proxies) > 0
+	if c.Proxied {
+		c.CheckRegions = c.Regions(t)
+	}
+	if err := c.Check(); err != nil {
+		return nil, err
+	}
 	traffic, err := w.Traffic(c.Scenarios, c.Rate)
 	if err != nil {
 		return nil, err
@@ -267,7 +297,7 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 	checks := c.Rate*float64(c.Seconds) + c.PeakRate()*float64(c.Warmup)
 	// Growing these during the run would hold up the replies that wait for their lock.
 	r.record.Checks = make([]history.Check, 0, int(1.1*min(float64(c.Sample), checks))/c.Generators)
-	r.record.Writes = make(history.Writes, 0, int(1.1*(c.WriteRate+300)*r.length.Seconds())/c.Generators)
+	r.record.Writes = make(history.Writes, 0, int(1.1*(c.WriteRate+scenarioWrites)*r.length.Seconds())/c.Generators)
 	r.sampled = uint64(min(1, float64(c.Sample)/checks) * (1 << 63))
 	return r, nil
 }
@@ -278,7 +308,7 @@ func (r *run) greet(ctx context.Context, nodes []*target.Node) (err error) {
 		return fmt.Errorf("read the schema, which loading installs: %w", err)
 	}
 	r.record.Opaque = r.record.Start.Revision == 0
-	r.acks = newAcks(r.record.Start)
+	r.acks = newAcks(r.record.Start, r.WriteRate+scenarioWrites, r.Generators)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	for _, n := range nodes {

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -67,7 +66,7 @@ func (c *Config) UsualConnections(t *target.Target) int {
 	if c.Client != Stream {
 		return 4
 	}
-	regions := cmp.Or(len(c.CheckRegions), len(t.Regions()))
+	regions := len(c.Regions(t))
 	return min(1+int(c.PeakRate()/float64(c.Generators*regions)/checksPerStream), maxStreamClients)
 }
 

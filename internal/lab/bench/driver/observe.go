@@ -12,12 +12,30 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/cpu"
 	"quillhouse.example/pemba/internal/lab/bench/report"
 	"quillhouse.example/pemba/internal/lab/bench/target"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
+
+// Supervise is for a process whose children send the traffic. It calls c.Ready once the nodes are warm, and returns what
+// the servers and proxies did in the measured seconds. Reading that would make a child late.
+func Supervise(ctx context.Context, w *workload.World, t *target.Target, c Config) (*Result, error) {
+	r, err := newRun(w, t, c)
+	if err != nil {
+		return nil, err
+	}
+	r.awaitWarm(ctx)
+	if err := r.setOrigin(); err != nil {
+		return nil, err
+	}
+	return &Result{Measurement: r.observe(ctx, r.checked, r.Proxies)}, nil
+}
 
 // awaitWarm waits, up to a bound, while any node that gets checks is still reading its data into memory.
 func (r *run) awaitWarm(ctx context.Context) {
 	const patience, pollEvery = 5 * time.Minute, 250 * time.Millisecond
+	if r.traffic.Has(workload.Cold) {
+		return
+	}
 	began := time.Now()
 	for _, n := range r.checked {
 		for r.target.Metrics(ctx, n)["pemba_warming"] > 0 {
@@ -38,7 +56,7 @@ type observation struct {
 	metrics []target.Metrics
 }
 
-func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
+func (r *run) observeAt(ctx context.Context, at time.Duration, observed []*target.Node) observation {
 	var pids []int
 	for _, p := range r.Servers {
 		pids = append(pids, p.PID)
@@ -47,7 +65,6 @@ func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
 	if r.Measuring != nil {
 		r.Measuring(at < r.length)
 	}
-	observed := slices.Concat(r.checked, r.Proxies)
 	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(observed))}
 	var reading sync.WaitGroup
 	for i, n := range observed {
@@ -58,17 +75,18 @@ func (r *run) observeAt(ctx context.Context, at time.Duration) observation {
 }
 
 // observe returns what the servers did in the measured seconds, at their end.
-func (r *run) observe(ctx context.Context) *report.Measurement {
+func (r *run) observe(ctx context.Context, nodes, proxies []*target.Node) *report.Measurement {
 	out := &report.Measurement{Nodes: map[string]report.Node{}}
-	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second), r.observeAt(ctx, r.length)
+	observed := slices.Concat(nodes, proxies)
+	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second, observed), r.observeAt(ctx, r.length, observed)
 	host, _ := os.Hostname() // A generator's name is only a label.
 	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
 		used := after.times[i].Since(before.times[i])
 		out.Usage = append(out.Usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: used.Total().Seconds(), SystemSeconds: used.System.Seconds()})
 	}
-	for i, p := range r.Proxies {
+	for i, p := range proxies {
 		grown := func(name string) float64 {
-			return max(0, after.metrics[len(r.checked)+i][name]-before.metrics[len(r.checked)+i][name])
+			return max(0, after.metrics[len(nodes)+i][name]-before.metrics[len(nodes)+i][name])
 		}
 		out.Usage = append(out.Usage, report.Usage{Name: host + " " + p.Name, Role: report.RoleProxy, Seconds: grown("process_cpu_seconds_total")})
 		out.Gathering.Add(report.Gathering{
@@ -76,7 +94,7 @@ func (r *run) observe(ctx context.Context) *report.Measurement {
 			Bytes: grown("pemba_proxy_sent_bytes_total"), Resent: grown("pemba_proxy_resent_checks_total") + grown("pemba_proxy_hedged_checks_total"),
 		})
 	}
-	for i, m := range after.metrics[:len(r.checked)] {
+	for i, m := range after.metrics[:len(nodes)] {
 		if len(m) == 0 || len(before.metrics[i]) == 0 {
 			continue
 		}
@@ -91,7 +109,7 @@ func (r *run) observe(ctx context.Context) *report.Measurement {
 				node.Rounds[strings.TrimSuffix(label, `"}`)] = max(0, n-before.metrics[i][name])
 			}
 		}
-		out.Nodes[r.checked[i].Name] = node
+		out.Nodes[nodes[i].Name] = node
 	}
 	return out
 }

@@ -64,7 +64,7 @@ func newSender(r *run, index int, perSecond float64) *sender {
 		run: r, random: r.random(index), window: window{acks: r.acks}, byRegion: map[int][]*line{},
 		capacity: min(1<<18, 64+int(1.5*perSecond*r.Timeout.Seconds())),
 	}
-	if r.Retry || r.traffic.Has(workload.NewEnemy) {
+	if takesEnemies := r.traffic.Has(workload.NewEnemy) && r.Client != Stream; r.Retry || takesEnemies {
 		s.errands = make(chan errand, min(maxErrands, 4096+int(perSecond)))
 	}
 	return s

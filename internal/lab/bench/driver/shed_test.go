@@ -25,7 +25,7 @@ func TestOnlyALargeAndOldBacklogIsShedAndAllOfItCountsAsFailed(t *testing.T) {
 			settings := report.Settings{Rate: test.rate, Seconds: 10, Generators: 1}
 			r := &run{
 				Config: Config{Settings: settings}, meter: report.NewMeter(settings, []string{"here"}),
-				acks: newAcks(history.Snapshot{}), length: 10 * time.Second, items: 1,
+				acks: newAcks(history.Snapshot{}, 0, 1), length: 10 * time.Second, items: 1,
 			}
 			s := &sender{run: r, random: r.random(0), perSecond: test.rate, window: window{acks: r.acks}, home: []*line{{}}}
 

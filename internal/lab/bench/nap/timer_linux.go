@@ -44,12 +44,9 @@ func (t *Timer) setOnce(fd uintptr) bool {
 	return errno != 0
 }
 
-// Sleep may end early.
+// Sleep may end early. Even with no time to spare it goes through the poller, or a process with one thread would read no socket.
 func (t *Timer) Sleep(d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	if t.unset = d; t.file == nil || t.raw.Read(t.rang) != nil {
+	if t.unset = max(d, 1); t.file == nil || t.raw.Read(t.rang) != nil {
 		InKernel(d)
 	}
 }

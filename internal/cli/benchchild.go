@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"quillhouse.example/pemba/internal/lab/bench"
+)
+
+// childCommand returns what makes each of --processes: `pemba bench run` on one thread, with this command's flags.
+func (f *benchFlags) childCommand(cmd *cobra.Command) (func(context.Context, bench.ChildPart) *exec.Cmd, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	shared := []string{"bench", "run", "--child"}
+	known := newBenchRunCommand().Flags()
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if known.Lookup(flag.Name) == nil || slices.Contains([]string{"check-region", "proxy"}, flag.Name) {
+			return
+		}
+		values := []string{flag.Value.String()}
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			shared = append(shared, "--"+flag.Name+"="+value)
+		}
+	})
+	shared = append(shared, "--workload="+f.spec.Workload, fmt.Sprint("--tuples=", f.spec.Tuples), fmt.Sprint("--seed=", f.spec.Seed))
+	return func(ctx context.Context, part bench.ChildPart) *exec.Cmd {
+		own := []string{
+			fmt.Sprintf("--part=%d/%d", part.Index+1, f.processes), fmt.Sprint("--rate=", part.Rate),
+			"--check-region=" + part.Region, "--record=" + part.Record,
+		}
+		for _, p := range f.proxies {
+			if p.Region == part.Region {
+				own = append(own, "--proxy="+p.Addr)
+			}
+		}
+		child := exec.CommandContext(ctx, program, slices.Concat(shared, own)...)
+		child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
+		return child
+	}, nil
+}
