@@ -112,6 +112,15 @@ func TestNodesThatAllStutterGetFewHedges(t *testing.T) {
 }
 
 func TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers(t *testing.T) {
+	offerTwiceTheCapacity(t, docs)
+}
+
+// All of these checks prefer the same node.
+func TestOfferedTwiceWhatItsNodesTakeOfOneDocumentItDoesTheSame(t *testing.T) {
+	offerTwiceTheCapacity(t, 1)
+}
+
+func offerTwiceTheCapacity(t *testing.T, documents int) {
 	simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, "", func(w *world) {
 		const checkBytes, capacity, length = 26, 1000, 6 * time.Second
 		var mends []func()
@@ -124,7 +133,7 @@ func TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers(t *testin
 			for doc := range 2 * capacity / 50 {
 				checks.Go(func() {
 					began := time.Now()
-					_, err := w.client.CheckPermission(w.Context(), view(doc))
+					_, err := w.client.CheckPermission(w.Context(), view(doc%documents))
 					switch took := time.Since(began); {
 					case err == nil && took < time.Second:
 						inTime.Add(1)

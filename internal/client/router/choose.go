@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -93,11 +94,17 @@ func (t *target) among(count int, nodeAt func(int) *node) (best *link) {
 		case l == nil:
 		case l.progress() == keepingUp:
 			return l
-		case best == nil || l.progress() < best.progress():
+		case best == nil || l.isAheadOf(best):
 			best = l
 		}
 	}
 	return best
+}
+
+// isAheadOf compares two links that are not keeping up. If only progress counted, a node that most checks prefer would go on getting
+// them all, and its queue would be seconds long by the time that it had been seen to grow.
+func (l *link) isAheadOf(other *link) bool {
+	return cmp.Or(cmp.Compare(l.progress(), other.progress()), cmp.Compare(l.held.Load(), other.held.Load())) < 0
 }
 
 // elsewhere returns a link to another region, or nil. It prefers an owner of the resource.
