@@ -8,7 +8,8 @@ import (
 // A node that cannot keep up reads its streams later and later, and would end by answering only checks that have
 // expired. So checks are refused here, where that costs it nothing, for as long as its queue is too long.
 //
-// A pause, a burst and a longer route make messages wait too, but overload makes the wait go on growing.
+// A pause, a burst and a longer route make messages wait too, but overload makes the wait go on growing. A small client
+// cannot tell that from a congested network, so a node that many clients have overloaded also says that it is busy.
 const (
 	// maxQueueTime, beyond the node's distance, is how long a message may wait to be read.
 	maxQueueTime = 50 * time.Millisecond
@@ -43,6 +44,8 @@ type queue struct {
 	first, last time.Time
 	settled     time.Duration
 	grew        bool
+	// saidBusy is when the node last did.
+	saidBusy time.Time
 }
 
 func (q *queue) sent(now time.Time) { q.unread = append(q.unread, now) }
@@ -60,12 +63,15 @@ func (q *queue) update(read uint16, now time.Time, distance time.Duration) progr
 	switch wait := now.Sub(q.unread[0]) - distance; {
 	case wait <= lateTime:
 		return keepingUp
-	case wait > maxQueueTime && q.hasGrown(wait, now):
+	case wait > maxQueueTime && q.hasGrown(wait, now), wait >= maxQueueTime && q.isBusy(now):
 		return overloaded
 	default:
 		return behind
 	}
 }
+
+// isBusy reports whether the node has lately said that it is.
+func (q *queue) isBusy(now time.Time) bool { return now.Sub(q.saidBusy) < episodeGap }
 
 // isLong reports whether an episode of long waits is going on.
 func (q *queue) isLong(now time.Time) bool { return now.Sub(q.last) < episodeGap }

@@ -23,7 +23,7 @@ const (
 
 func (l *link) progress() progress {
 	p := progress(l.lastProgress.Load())
-	if p == overloaded && l.held.Load() < leastBacklog {
+	if p == overloaded && l.held.Load() < leastBacklog && !l.busy.Load() {
 		return behind
 	}
 	return p
@@ -37,6 +37,7 @@ func (l *link) noteRead(read uint16, now time.Time) {
 		p, l.queue.grew = overloaded, true
 	}
 	l.lastProgress.Store(int32(p))
+	l.busy.Store(l.queue.isBusy(now))
 	l.setAlarm(now)
 }
 
@@ -80,6 +81,9 @@ func (l *link) fallBehind() (hedges []*hedge) {
 		return nil
 	}
 	l.lastProgress.CompareAndSwap(int32(keepingUp), int32(behind))
+	if l.busy.Load() && l.awaitBusyNode(time.Now()) {
+		return nil
+	}
 	if l.queue.isLong(time.Now()) { // The other owner has had this one's new checks meanwhile, and needs no more.
 		return nil
 	}
@@ -102,6 +106,20 @@ func (l *link) fallBehind() (hedges []*hedge) {
 		l.alarm.Reset(max(confirmTime, time.Since(l.queue.unread[0])/4))
 	}
 	return hedges
+}
+
+// awaitBusyNode marks the node as overloaded once a message has waited too long. A busy node reads all of a small client's
+// messages at once, so its acknowledgements never show a queue. It reports false if the node is no longer busy. The caller holds l.mu.
+func (l *link) awaitBusyNode(now time.Time) bool {
+	if !l.queue.isBusy(now) {
+		return false
+	}
+	if left := l.queue.unread[0].Sub(now) + l.node.roundTrip() + maxQueueTime; left > 0 {
+		l.alarm.Reset(left)
+	} else {
+		l.lastProgress.Store(int32(overloaded))
+	}
+	return true
 }
 
 // hedge stands between a caller's check and two copies of it, which are on different links.

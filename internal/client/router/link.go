@@ -46,6 +46,8 @@ type link struct {
 	received atomic.Int64
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
+	// busy repeats queue.isBusy for routing.
+	busy atomic.Bool
 	// answers belongs to the goroutine that receives, and message to the one that sends.
 	answers []answer
 	message []byte

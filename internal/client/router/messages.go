@@ -166,6 +166,9 @@ func (l *link) take(message checkstream.NodeMessage) error {
 		close(l.answered)
 		l.answered = nil
 	}
+	if message.Busy {
+		l.queue.saidBusy = now
+	}
 	if message.Directory == nil {
 		l.noteRead(message.Read, now)
 	}

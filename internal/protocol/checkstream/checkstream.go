@@ -5,7 +5,7 @@
 // number of replies, in any order.
 //
 // If both ends set LevelHeader, the stream is of level 2. Each of the client's messages then begins with a Clock.
-// The node acknowledges each within a millisecond, numbers its directories, and adds its metadata to a failure.
+// The node acknowledges each within a millisecond, says when it is overloaded, numbers its directories, and adds its metadata to a failure.
 package checkstream
 
 import (
@@ -36,6 +36,8 @@ const (
 	// On a stream of level 2, these take the place of those above.
 	countedRepliesFollow
 	numberedDirectoryFollows
+	// busyRepliesFollow is countedRepliesFollow from a node that is overloaded.
+	busyRepliesFollow
 )
 
 // ErrMalformed reports a message that does not parse.
@@ -138,6 +140,13 @@ func Acknowledge(message []byte, read uint16) {
 	}
 }
 
+// MarkBusy has a message that has been acknowledged say that its node is overloaded. Only level 2 can.
+func MarkBusy(message []byte) {
+	if message[0] == countedRepliesFollow {
+		message[0] = busyRepliesFollow
+	}
+}
+
 // NodeMessage is one message from a node.
 type NodeMessage struct {
 	// Directory is nil in a message of replies.
@@ -146,6 +155,8 @@ type NodeMessage struct {
 	Replies []byte
 	// Read is as in Acknowledge, on a stream of level 2.
 	Read uint16
+	// Busy is as in MarkBusy.
+	Busy bool
 }
 
 // ReadNodeMessage parses all of a node's message but its replies.
@@ -159,9 +170,9 @@ func ReadNodeMessage(message []byte) (NodeMessage, error) {
 	case DirectoryFollows:
 		dir, err := ReadDirectory(body)
 		return NodeMessage{Directory: &dir}, err
-	case countedRepliesFollow:
+	case countedRepliesFollow, busyRepliesFollow:
 		if len(body) >= 2 {
-			return NodeMessage{Read: binary.BigEndian.Uint16(body), Replies: body[2:]}, nil
+			return NodeMessage{Read: binary.BigEndian.Uint16(body), Replies: body[2:], Busy: message[0] == busyRepliesFollow}, nil
 		}
 	case numberedDirectoryFollows:
 		if revision, size := binary.Uvarint(body); size > 0 {

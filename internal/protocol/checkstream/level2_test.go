@@ -28,12 +28,16 @@ func FuzzLevel2RoundTripsAndSurvivesAnyBytes(f *testing.F) {
 		failure := Reply{ID: number, Code: codes.NotFound, Message: text, Metadata: map[string]string{text: string(raw), "other": ""}}
 		encoded := AppendReply(BeginReplies(nil, true), &failure)
 		Acknowledge(encoded, uint16(number))
+		busy := number%2 == 1
+		if busy {
+			MarkBusy(encoded)
+		}
 		var metadata map[string]string
 		message, err := ReadNodeMessage(encoded)
 		if err == nil {
 			err = ReadReplies(message.Replies, func(r *Reply) { metadata = r.Metadata })
 		}
-		if err != nil || message.Read != uint16(number) || !maps.Equal(metadata, failure.Metadata) {
+		if err != nil || message.Read != uint16(number) || message.Busy != busy || !maps.Equal(metadata, failure.Metadata) {
 			t.Errorf("the failure came back with %d, %q, %v", message.Read, metadata, err)
 		}
 

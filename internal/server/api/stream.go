@@ -122,6 +122,9 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 
 // serveInline adds a message to a worker's batch without waiting for anything, or leaves it to read, which also makes every refusal.
 func (c *checkStream) serveInline(encoded string, batch front.Batch) (checks int, taken bool) {
+	if c.replies.inline.Overdue() {
+		c.replies.busy.Store(true)
+	}
 	message, ok := checkstream.Unwrap(encoded)
 	if !ok || c.ctx.Err() != nil || c.isFull() {
 		return 0, false

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -31,6 +32,8 @@ type streamReplies struct {
 	routine func() bool
 	// backlogged wakes the stream's handler, and sent its reader.
 	backlogged, sent chan struct{}
+	// busy has the next message say that this node is overloaded. The client then refuses checks, which costs the node nothing.
+	busy atomic.Bool
 
 	mu sync.Mutex // guards the fields below
 	// open counts the checks whose replies have not been sent, and unanswered those of them that have none yet.
@@ -133,6 +136,9 @@ func (r *streamReplies) flush() {
 		return
 	}
 	checkstream.Acknowledge(r.growing.bytes, r.read)
+	if r.busy.CompareAndSwap(true, false) {
+		checkstream.MarkBusy(r.growing.bytes)
+	}
 	if r.trySend() {
 		r.settle(r.growing.replies)
 		r.growing = streamMessage{bytes: r.growing.bytes[:0]}
