@@ -248,7 +248,7 @@ func (r *run) setOrigin() (err error) {
 		return nil
 	}
 	wait := r.Start.Sub(r.origin)
-	if wait < -time.Second {
+	if wait < -time.Second && r.Ready == nil { // A supervisor's time was still to come when it was chosen.
 		return fmt.Errorf("the start time passed %s ago", -wait.Round(time.Second))
 	}
 	r.origin = r.origin.Add(wait)
