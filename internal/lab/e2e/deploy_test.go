@@ -133,7 +133,9 @@ func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
 	list("west")
 	resume()
 
-	if token := client.MustWrite(testcluster.Touch(viewer(1, 1))); !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
+	// The node may have been away for 5 s, and must then refuse other checks until it has caught up. A fully consistent one waits for that.
+	token := client.MustWrite(testcluster.Touch(viewer(1, 1)))
+	if !client.MustAllow(wire.Latest(), viewer(1, 1)) || !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
 		t.Error("a write to the new voter is not seen")
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -33,6 +34,17 @@ func TestANodeFindsTheNewVoterAfterTheOldHasLeftAndRestarted(t *testing.T) {
 
 func TestANodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
 	missedSwap{nodes: 1, stop: true, relist: true}.run(t)
+}
+
+// A write needs only the voter, so its reply can come while the node still refuses checks. One that is fully consistent waits.
+func TestCallsThatWaitForTheNewVoterLeaveTheNodeServing(t *testing.T) {
+	missedSwap{nodes: 1, stop: true, relist: true}.then(t, func(t *testing.T, cluster *testcluster.Cluster) {
+		client := cluster.Nodes[0].Client()
+		token := client.MustWrite(testcluster.Touch(sharedPlan))
+		if !client.MustAllow(wire.Latest(), sharedPlan) || !client.MustAllow(wire.AtLeast(token), sharedPlan) {
+			t.Error("a write to the new voter is not seen")
+		}
+	})
 }
 
 // What the other node has followed may as well be a copy of the voter's disk, which was started and swapped elsewhere.
