@@ -25,7 +25,8 @@ type binary struct {
 	dir   string
 	path  string
 	tests []string
-	nice  bool
+	// exec is options.exec.
+	exec string
 }
 
 func (o options) buildFlags() []string {
@@ -74,7 +75,7 @@ func build(ctx context.Context, o options, dir string) ([]*binary, error) {
 		fields := strings.Split(strings.TrimSpace(line), "\t")
 		b := &binary{pkg: fields[0], name: strings.TrimPrefix(fields[0], fields[1]+"/"), dir: fields[2]}
 		b.path = filepath.Join(dir, b.name+".test")
-		b.nice = slices.Contains(o.nice, b.name)
+		b.exec = o.exec
 		binaries = append(binaries, b)
 		linking.Go(func() error {
 			if _, err := outputOf(o.goCommand(ctx, "test", "-c", "-vet=off", "-ldflags=-w", "-o", b.path, b.pkg)); err != nil {
@@ -90,8 +91,8 @@ func build(ctx context.Context, o options, dir string) ([]*binary, error) {
 
 func (b *binary) command(ctx context.Context, args ...string) *exec.Cmd {
 	argv := append([]string{b.path}, args...)
-	if b.nice {
-		argv = append([]string{"nice", "-n", "19"}, argv...)
+	if b.exec != "" {
+		argv = append([]string{b.exec}, argv...)
 	}
 	cmd := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	cmd.Dir = b.dir

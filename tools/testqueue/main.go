@@ -20,7 +20,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -33,8 +32,8 @@ type options struct {
 	capacity  capacity
 	costsFile string
 	record    string
-	// nice names the packages whose tests run at the lowest priority.
-	nice    []string
+	// exec is a program that runs each test binary, or empty.
+	exec    string
 	verbose bool
 }
 
@@ -47,10 +46,7 @@ func main() {
 	flag.IntVar(&o.capacity.memoryMiB, "memory-mib", 8192, "how much memory the running processes may be expected to need")
 	flag.StringVar(&o.costsFile, "costs", ".ci/costs.txt", "the `file` that says what tests cost in an earlier run")
 	flag.StringVar(&o.record, "record", "", "write this run's costs to a `file`")
-	flag.Func("nice", "run the tests of these `packages`, such as internal/lab/sim,internal/log/feed, at the lowest priority", func(names string) error {
-		o.nice = strings.Split(names, ",")
-		return nil
-	})
+	flag.StringVar(&o.exec, "exec", "", "run each test binary with this `program`, as go test does")
 	flag.BoolVar(&o.verbose, "v", false, "print the verdict of every test and subtest")
 	flag.Parse()
 	if o.packages = flag.Args(); len(o.packages) == 0 || o.capacity.processes < 1 {
