@@ -15,6 +15,7 @@ const defaultEcho = "127.0.0.1:50057"
 
 func newBenchEchoCommand() *cobra.Command {
 	var address string
+	var peers []string
 	cmd := &cobra.Command{
 		Use:   "echo",
 		Short: "Serve the bare echo that floor measures",
@@ -24,10 +25,11 @@ func newBenchEchoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return floor.Echo(cmd.Context(), listener)
+			return floor.Echo(cmd.Context(), listener, peers...)
 		},
 	}
 	cmd.Flags().StringVar(&address, "listen", defaultEcho, "`HOST:PORT` to serve on")
+	cmd.Flags().StringSliceVar(&peers, "peer", nil, "`HOST:PORT` of each other echo in this cell, for floor --requests")
 	return cmd
 }
 
@@ -63,6 +65,7 @@ func newBenchFloorCommand() *cobra.Command {
 	flags.StringVar(&c.Region, "region", "default", "this machine's `REGION`, for the report")
 	flags.Float64Var(&c.Rate, "rate", 5_000, "checks a second")
 	flags.BoolVar(&c.Gathered, "gathered", false, "send each server one packet a millisecond, as the Go client does, in place of one for each check")
+	flags.Float64Var(&c.Requests, "requests", 0, "requests that a server sends to its peers, in one round, before it answers a check")
 	flags.Var(&f.part, "part", "this machine's part, such as 2/8; the rate is that of all parts together")
 	f.registerRecord(cmd)
 	return cmd

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A cluster on real machines. Run each step on all of them at once, with the same settings and each one's own HOST.
 #
-#   machines.sh FOLDER HOST start | stop | erase | load
+#   machines.sh FOLDER HOST start | stop | erase | load | rest
 #   machines.sh FOLDER HOST proxy|direct NAME RATE WRITE_RATE [FLAGS]     one run, and then its floor
 #   machines.sh FOLDER HOST merge NAME                                    its report, on the control machine
 #
@@ -9,12 +9,17 @@
 # A role is voter, node, generator or, for one of them, control. Checks go to the regions that have generators.
 # The control machine keeps the verifier's state, and runs the onboarding scenario. Records reach it over HTTP, from Python's server.
 # It needs root for the cap on memory, which CAP=none lifts. Set SCENARIOS, WARMUP, DURATION and FLOOR (seconds) as you like.
+# CRASH=HOST kills that node CRASH_AT seconds into a run's measurement, starts it again at once, and times its return.
+#
+# For one cell of small machines, set CELLS=1, CAP=none, MEMORY to each node's --memory, and REQUESTS to the number of requests that a check
+# sends to peers, which the floor then sends too. Give each node's machine the step `rest` after `load`: it waits until the node is warm and idle.
+#
 # To rehearse on one machine, use loopback addresses as hosts, and give each its own WORK and its address as BIND. PORT is the first port.
 set -euo pipefail
 folder=$(realpath "$1") host=$2 step=$3
 shift 3
 : "${PEMBA:=pemba}" "${BENCH:=$PEMBA}" "${WORK:=/var/tmp/pemba-machines}" "${LOGS:=$WORK}" "${TUPLES:=200000000}" "${SEED:=1}" "${CELLS:=2}"
-: "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}"
+: "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}" "${CRASH_AT:=10}"
 export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing
 : "${PORT:=7000}" "${BIND:=0.0.0.0}"
 voter_port=$PORT node_port=$((PORT + 1)) api_port=$((PORT + 51)) echo_port=$((PORT + 57)) lag_port=$((PORT + 58))
@@ -62,12 +67,8 @@ describe() {
 		'$3 == "node" { printf "  - {name: %s, region: %s, address: \"%s:%d\", api: \"%s:%d\"}\n", $1, $2, $1, port, $1, api }' "$folder/machines"
 }
 
-start_node() {
-	local confine=() memory=()
-	if [[ $SCENARIOS == *new-enemy* && $host == "$(hosts node "$region" | tail -n 1)" ]]; then
-		echo "proxy: 127.0.0.1:$lag_port" >>"$WORK/cluster.yaml"
-		launch lag "$BENCH" bench lag --config "$WORK/cluster.yaml" --name "$host"
-	fi
+launch_node() {
+	local confine=() memory=(${MEMORY:+--memory "$MEMORY"})
 	if [[ $CAP != none ]]; then
 		# The node owns its share of the data set, and of ADDED, which is what the scenarios and the runs add.
 		local bytes=$(((TUPLES + ${ADDED:-0}) * CELLS / $(hosts node "$region" | wc -l) * 40 + (512 << 20))) cgroup=/sys/fs/cgroup/memory/pemba limit=memory.limit_in_bytes
@@ -77,7 +78,52 @@ start_node() {
 		confine=(sh -c 'echo $$ >"$0/cgroup.procs" && exec "$@"' $cgroup) memory=(--memory "$((bytes >> 20))MiB") # The node lowers it to what fits.
 	fi
 	launch node "${confine[@]}" "$PEMBA" node --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND" "${memory[@]}"
-	launch echo "$BENCH" bench echo --listen "$BIND:$echo_port"
+}
+
+start_node() {
+	if [[ $SCENARIOS == *new-enemy* && $host == "${LAGGING:-$(hosts node "$region" | tail -n 1)}" ]]; then
+		echo "proxy: 127.0.0.1:$lag_port" >>"$WORK/cluster.yaml"
+		launch lag "$BENCH" bench lag --config "$WORK/cluster.yaml" --name "$host"
+	fi
+	launch_node
+	launch echo "$BENCH" bench echo --listen "$BIND:$echo_port" --peer "$(hosts node "$region" | { grep -vxF "$host" || true; } | joined $echo_port)"
+}
+
+await_health() {
+	local deadline=$((SECONDS + 300))
+	until curl -sf -m 2 "http://$1:$api_port/healthz" >/dev/null; do
+		if ((SECONDS > deadline)); then echo "$1 has not served for five minutes" >&2 && exit 1; fi
+		sleep 0.1
+	done
+}
+
+metrics() { curl -sf -H "Authorization: Bearer $PEMBA_KEY" "http://$host:$api_port/metrics" | grep -E "^pemba_($1)"; }
+node_ticks() { awk '{ print $14 + $15 }' "/proc/$(cat "$WORK/pids/node")/stat"; }
+await_warmth() { until [[ $(metrics warming) == "pemba_warming 0" ]]; do node_ticks >/dev/null && sleep 0.5 || exit; done; }
+
+# rest waits until the node is warm and uses under a third of a core, and prints its sizes.
+rest() {
+	local before used
+	while await_warmth && before=$(node_ticks) && sleep 3 && used=$(($(node_ticks) - before)) && ((used > $(getconf CLK_TCK))); do :; done
+	echo "at rest after $SECONDS s, and $((before / $(getconf CLK_TCK))) s of CPU since its start;" \
+		"$(awk '/VmHWM/ { print int($2 * 1.024e-3) }' "/proc/$(cat "$WORK/pids/node")/status") MB of memory at most; $(du -sB MB "$WORK/data" | cut -f1) on disk"
+	metrics 'halo_|skeleton_|list_bytes|resident_bytes' >"$LOGS/sizes.txt"
+}
+
+# crash TIME kills the node at that time, and starts it again.
+crash() {
+	sleep $(($1 - $(date +%s)))
+	local killed=$EPOCHREALTIME pid
+	pid=$(cat "$WORK/pids/node")
+	since() { awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $killed }"; }
+	kill -KILL "$pid"
+	while grep -qsE '^(State:.[^Z]|Threads:.([2-9]|1[0-9]))' "/proc/$pid/status"; do sleep 0.05; done
+	echo "$host ended $(since) s after SIGKILL"
+	launch_node
+	await_health "$host"
+	echo "$host served after $(since) s"
+	await_warmth
+	echo "$host was warm after $(since) s"
 }
 
 start() {
@@ -89,11 +135,7 @@ start() {
 	voter) launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND" ;;
 	node) start_node ;;
 	generator) launch proxy "$BENCH" proxy --listen "127.0.0.1:$proxy_port" --plaintext --endpoint "$(hosts node "$region" | joined $api_port)" ;;
-	control)
-		for node in $(hosts node); do
-			curl -sSf --retry 300 --retry-delay 1 --retry-all-errors "http://$node:$api_port/healthz" >/dev/null 2>&1
-		done
-		;;
+	control) for node in $(hosts node); do await_health "$node"; done ;;
 	esac
 }
 
@@ -104,10 +146,13 @@ agree() {
 }
 
 run() {
-	local name=$1 rate=$2 through=() proxied=() start
+	local name=$1 rate=$2 through=() pattern=() start
 	start=$(agree "$name")
 	local times=(--start "$start" --warmup "${WARMUP}s" --duration "${DURATION}s") record=(--record "$records/$name.rec")
-	if [[ $step == proxy ]]; then through=(--proxy "127.0.0.1:$proxy_port") proxied=(--gathered); fi
+	if [[ $step == proxy ]]; then through=(--proxy "127.0.0.1:$proxy_port") pattern=(--gathered); fi
+	# In a cell so wide that checks send requests, a proxy has about one check for each packet.
+	if [[ -n ${REQUESTS:-} ]]; then pattern=(--requests "$REQUESTS"); fi
+	if [[ $host == "${CRASH:-}" ]]; then crash $((start + WARMUP + CRASH_AT)) & fi
 	case $role in
 	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
 	node) "$BENCH" bench cpu "${times[@]}" "${record[@]}" ;;
@@ -117,9 +162,10 @@ run() {
 			--check-region "$region" "${through[@]}" "${@:4}" || true # The merge judges the run.
 		;;
 	esac
+	wait
 	touch "$records/$name.ran"
 	if [[ $role == control ]]; then await_generators "$name.ran"; fi
-	if ((FLOOR > 0)); then floor "$name" "$rate" "${proxied[@]}"; fi
+	if ((FLOOR > 0)); then floor "$name" "$rate" "${pattern[@]}"; fi
 	touch "$records/$name.done"
 	if [[ $role == control ]]; then await_generators "$name.done"; fi
 }
@@ -155,7 +201,7 @@ merge() {
 case $step in
 start | stop) "$step" ;;
 erase) stop && rm -rf "$WORK"/{data,state,records} ;;
-load) if [[ $role == node ]]; then load "$@"; fi ;;
+load | rest) if [[ $role == node ]]; then "$step" "$@"; fi ;;
 proxy | direct) run "$@" ;;
 floor) floor "$@" ;;
 merge) if [[ $role == control ]]; then merge "$@"; fi ;;

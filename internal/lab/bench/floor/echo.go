@@ -8,18 +8,20 @@ import (
 	"net"
 )
 
-// A frame begins with its own size and that of its reply.
+// A frame begins with its own size, that of its reply, and the number of requests that the echo must send to its peers first.
 const (
-	headerBytes   = 8
+	headerBytes   = 12
 	maxFrameBytes = 1 << 20
 )
 
-type header struct{ size, replySize int }
+type header struct{ size, replySize, requests int }
 
 var padding [maxFrameBytes]byte
 
 func appendFrame(b []byte, h header) []byte {
-	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(h.size)), uint32(h.replySize))
+	for _, field := range [...]int{h.size, h.replySize, h.requests} {
+		b = binary.BigEndian.AppendUint32(b, uint32(field))
+	}
 	return append(b, padding[:h.size-headerBytes]...)
 }
 
@@ -28,22 +30,24 @@ func readFrame(in *bufio.Reader) (header, error) {
 	if err != nil {
 		return header{}, err
 	}
-	h := header{int(binary.BigEndian.Uint32(b)), int(binary.BigEndian.Uint32(b[4:]))}
-	if h.replySize < headerBytes || h.size < h.replySize || h.size > maxFrameBytes {
+	h := header{int(binary.BigEndian.Uint32(b)), int(binary.BigEndian.Uint32(b[4:])), int(binary.BigEndian.Uint32(b[8:]))}
+	if min(h.size, h.replySize) < headerBytes || max(h.size, h.replySize) > maxFrameBytes || h.requests > maxRequests {
 		return header{}, errors.New("the other end is not the benchmark's echo")
 	}
 	_, err = in.Discard(h.size)
 	return h, err
 }
 
-// Echo answers every frame until ctx ends.
-func Echo(ctx context.Context, listener net.Listener) error {
+// Echo answers every frame until ctx ends. The peers are the other echoes of its cell, for frames that call for requests.
+func Echo(ctx context.Context, listener net.Listener, peers ...string) error {
+	others := newCell(peers)
+	defer others.close()
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			go echo(ctx, conn)
+			go echo(ctx, conn, others)
 		case ctx.Err() != nil:
 			return nil
 		default:
@@ -53,17 +57,16 @@ func Echo(ctx context.Context, listener net.Listener) error {
 }
 
 // echo answers all that one read brings with one write.
-func echo(ctx context.Context, conn net.Conn) {
+func echo(ctx context.Context, conn net.Conn, others cell) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	var out []byte
 	for in := bufio.NewReaderSize(conn, 64<<10); ; {
 		h, err := readFrame(in)
-		if err != nil {
+		if err != nil || others.ask(ctx, h.requests) != nil {
 			return
 		}
-		h.size = h.replySize
-		out = appendFrame(out, h)
+		out = appendFrame(out, header{size: h.replySize, replySize: h.replySize})
 		if in.Buffered() > 0 && len(out) < maxFrameBytes {
 			continue
 		}

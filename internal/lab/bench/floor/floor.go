@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -41,6 +42,8 @@ type Config struct {
 	Part, Generators int
 	// Gathered sends each server one frame a millisecond, of the size of its checks. Otherwise each check is a frame.
 	Gathered bool
+	// Requests is how many requests, on average, a server sends to its peers before it answers a frame. They go in one round.
+	Requests float64
 	// Start, if set, is when the warm-up begins.
 	Start           time.Time
 	Warmup, Seconds int
@@ -65,6 +68,10 @@ func Run(ctx context.Context, c Config) (*driver.Result, error) {
 	switch {
 	case len(c.Echoes) == 0 || !(c.Rate >= 1 && c.Rate <= 1e8) || c.Seconds < 1 || c.Warmup < 0:
 		return nil, errors.New("a floor needs an echo server, a rate from 1 to 100 million a second, and at least 1 s")
+	case !(c.Requests >= 0 && c.Requests <= maxRequests):
+		return nil, fmt.Errorf("a check may send from 0 to %d requests", maxRequests)
+	case c.Requests > 0 && c.Gathered:
+		return nil, errors.New("a floor can gather its checks or send requests for each, but not both")
 	case !c.Start.IsZero() && time.Since(c.Start) > time.Second:
 		return nil, errors.New("the start time has passed")
 	}
@@ -113,7 +120,7 @@ func (r *run) sendEach(ctx context.Context, lines []*line, perSecond float64) {
 	for due := gap(); due < r.length && ctx.Err() == nil; {
 		r.napUntil(due)
 		for now := r.now(); due <= now && due < r.length; due += gap() {
-			r.add(lines[rand.IntN(len(lines))], header{callBytes, callReplyBytes}, due)
+			r.add(lines[rand.IntN(len(lines))], header{callBytes, callReplyBytes, int(r.Requests + rand.Float64())}, due)
 		}
 		flush(lines)
 	}
@@ -126,7 +133,7 @@ func (r *run) sendGathered(ctx context.Context, lines []*line, perSecond float64
 	for due := rand.N(time.Millisecond); due < r.length && ctx.Err() == nil; due += time.Millisecond {
 		r.napUntil(due)
 		for _, l := range lines {
-			r.add(l, header{headerBytes + checks*gatheredBytes, headerBytes + checks*gatheredReplyBytes}, due)
+			r.add(l, header{size: headerBytes + checks*gatheredBytes, replySize: headerBytes + checks*gatheredReplyBytes}, due)
 		}
 		flush(lines)
 	}
