@@ -120,7 +120,7 @@ func (r *run) sendEach(ctx context.Context, lines []*line, perSecond float64) {
 	for due := gap(); due < r.length && ctx.Err() == nil; {
 		r.napUntil(due)
 		for now := r.now(); due <= now && due < r.length; due += gap() {
-			r.add(lines[rand.IntN(len(lines))], header{callBytes, callReplyBytes, int(r.Requests + rand.Float64())}, due)
+			r.add(lines[rand.IntN(len(lines))], header{size: callBytes, replySize: callReplyBytes, requests: int(r.Requests + rand.Float64())}, due)
 		}
 		flush(lines)
 	}
@@ -146,6 +146,7 @@ func (r *run) napUntil(due time.Duration) {
 }
 
 func (r *run) add(l *line, h header, due time.Duration) {
+	h.due = due
 	l.out = appendFrame(l.out, h)
 	l.unanswered <- due
 	r.meter.Answered(report.Call{Due: due, Series: report.Lateness}, r.now(), 1, 0)
@@ -170,13 +171,17 @@ func (r *run) receive(l *line) {
 	in := bufio.NewReaderSize(l, 64<<10)
 	var err error
 	for due := range l.unanswered {
+		var reply header
 		if err == nil {
-			_, err = readFrame(in)
+			reply, err = readFrame(in)
 		}
-		if call := (report.Call{Due: due}); err == nil {
-			r.meter.Answered(call, r.now(), 1, 0)
+		if err == nil && (reply.due < 0 || reply.due >= r.length) {
+			err = errNoEcho
+		}
+		if err == nil {
+			r.meter.Answered(report.Call{Due: reply.due}, r.now(), 1, 0)
 		} else {
-			r.meter.Failed(call, l.RemoteAddr().String(), codes.Unavailable, 1)
+			r.meter.Failed(report.Call{Due: due}, l.RemoteAddr().String(), codes.Unavailable, 1)
 		}
 	}
 }
