@@ -7,8 +7,11 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+	"runtime"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -16,13 +19,15 @@ import (
 
 // A saved halo is
 //
-//	magic | size of the description u32 | description, in CBOR | buckets | CRC-32C of all that u32
+//	magic | size of the description u32 | description, in CBOR | directory | each bucket's columns | CRC-32C of all that u32
 //
-// and each bucket is: count u16 | size of its lists u16 | its columns. Long lists are left out, and are read again.
+// and the directory has, for each bucket: count u16 | size of its lists u16. Long lists are left out, and are read again.
 const (
-	magic               = "pemba halo 1\n"
+	magic               = "pemba halo 2\n"
 	maxDescriptionBytes = 16 << 20
 	bufferBytes         = 256 << 10
+	// The buckets are decoded on all cores, about sectionBytes at a time.
+	sectionBytes = 1 << 20
 )
 
 var (
@@ -40,6 +45,7 @@ type description struct {
 
 	// These are the table's.
 	Buckets int
+	Bytes   int
 	Types   []string
 	Layouts layouts
 	Cut     bool
@@ -67,13 +73,21 @@ func encode(ctx context.Context, w io.Writer, d description, buckets []*header, 
 	write := func(b []byte) { _, err = out.Write(b) } // The buffer repeats its first error.
 	write(le.AppendUint32([]byte(magic), uint32(len(described))))
 	write(described)
+	counts := make([]uint16, len(buckets))
+	for i, h := range buckets {
+		var listBytes uint16
+		if counts[i] = uint16(h.open().count); counts[i] > 0 {
+			listBytes = h.listBytes
+			pace()
+		}
+		write(le.AppendUint16(le.AppendUint16(out.AvailableBuffer(), counts[i]), listBytes))
+	}
 	for i := 0; i < len(buckets) && err == nil && ctx.Err() == nil; i++ {
 		b := buckets[i].open()
-		if buckets[i] = nil; b.count == 0 {
-			write(le.AppendUint32(out.AvailableBuffer(), 0))
+		// Objects may have been added since the directory was written. None of these lists names them.
+		if buckets[i], b.count = nil, int(counts[i]); b.count == 0 {
 			continue
 		}
-		write(le.AppendUint16(le.AppendUint16(out.AvailableBuffer(), uint16(b.count)), uint16(len(b.lists()))))
 		for _, column := range b.columns() {
 			write(column)
 		}
@@ -106,7 +120,7 @@ func (d *decoder) read(into []byte) []byte {
 }
 
 func (d *decoder) uint32() uint32 { return le.Uint32(d.read(d.word[:])) }
-func (d *decoder) uint16() int    { return int(le.Uint16(d.read(d.word[:2]))) }
+func (d *decoder) uint16() uint16 { return le.Uint16(d.read(d.word[:2])) }
 
 // decode reads no buckets unless accept, which must bound their number, has no error for the description.
 func decode(ctx context.Context, r io.Reader, maxBytes int, accept func(*description) error) (*savedHalo, error) {
@@ -121,16 +135,17 @@ func decode(ctx context.Context, r io.Reader, maxBytes int, accept func(*descrip
 	t := newTable(bits.TrailingZeros(uint(saved.Buckets)))
 	saved.table, t.types, t.layouts, t.cut = t, saved.Types, saved.Layouts, saved.Cut
 	t.wanting.fill()
-	for index := 0; index < len(t.buckets) && in.err == nil; index++ {
-		t.decodeBucket(in, index)
-		if int(t.sizeBytes.Load()) > maxBytes {
-			return nil, errOverSized
-		}
-		if ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
+	dir, sizeBytes := in.directory(saved.Buckets)
+	if sizeBytes > maxBytes {
+		return nil, errOverSized
 	}
-	if sum := in.sum; in.uint32() != sum || in.err != nil || !t.isSound() {
+	if err := t.decodeBuckets(ctx, in, dir); err != nil {
+		return nil, err
+	}
+	if int(t.sizeBytes.Load()) > maxBytes {
+		return nil, errOverSized
+	}
+	if sum := in.sum; in.uint32() != sum || in.err != nil {
 		return nil, errors.Join(errDamaged, in.err)
 	}
 	return saved, nil
@@ -141,48 +156,110 @@ func (d *description) isSound() bool {
 	return hasIndexBits && len(d.Types) > 0 && len(d.Types) <= typeCodes && d.Layouts != nil
 }
 
-func (t *table) decodeBucket(in *decoder, index int) {
-	count, listBytes := in.uint16(), in.uint16()
-	if count > maxEntries {
-		in.err = errDamaged
-	}
-	if count == 0 || in.err != nil {
-		return
-	}
-	b := newBucket(count, count, listBytes)
-	for _, column := range b.columns() {
-		in.read(column)
-	}
-	for position := range count {
-		if f := b.form(position); f.state() == long {
-			b.forms()[position] = byte(f.in(wanted))
-		}
-		t.counts[b.form(position)]++
-	}
-	t.publish(index, b)
+// directory has the sizes of a saved halo's buckets. With it each can be checked alone, while it is in the cache.
+type directory struct{ counts, listBytes []uint16 }
+
+func (d directory) columnBytes(index int) int {
+	return int(d.counts[index])*entryBytes + int(d.listBytes[index])
 }
 
-// isSound reports whether a table that has been decoded can be read without running past the end of anything.
-func (t *table) isSound() bool {
-	counts := make([]uint16, len(t.buckets)) // Those in the buckets would each be a wait for memory.
-	for index := range counts {
-		counts[index] = uint16(t.bucket(index).count)
-	}
-	for index := range t.buckets {
-		b, start := t.bucket(index), 0
-		for position := range b.count {
-			f, end := b.form(position), b.end(position)
-			hasType := f == 0 || (f.code() > 0 && f.code() < len(t.types))
-			if !hasType || end < start || end > len(b.lists()) || !b.list(position).isSound(counts) {
-				return false
-			}
-			start = end
+func (d *decoder) directory(buckets int) (_ directory, sizeBytes int) {
+	dir := directory{make([]uint16, buckets), make([]uint16, buckets)}
+	for i := range buckets {
+		dir.counts[i], dir.listBytes[i] = d.uint16(), d.uint16()
+		if hasStrayLists := dir.counts[i] == 0 && dir.listBytes[i] > 0; hasStrayLists || dir.counts[i] > maxEntries {
+			d.err = errDamaged
 		}
-		if b.count > 0 && start != len(b.lists()) {
+		sizeBytes += dir.columnBytes(i)
+	}
+	return dir, sizeBytes
+}
+
+// section is the columns of the buckets from first up to end.
+type section struct {
+	first, end int
+	columns    []byte
+}
+
+// readSection fills s with the buckets that follow, reusing its memory.
+func (d *decoder) readSection(s *section, dir directory, first int) {
+	sizeBytes := 0
+	for s.first, s.end = first, first; s.end < len(dir.counts) && sizeBytes < sectionBytes; s.end++ {
+		sizeBytes += dir.columnBytes(s.end)
+	}
+	s.columns = d.read(slices.Grow(s.columns[:0], sizeBytes)[:sizeBytes])
+}
+
+// decodeBuckets has workers take turns to read a section, which each then decodes while the others read.
+func (t *table) decodeBuckets(ctx context.Context, in *decoder, dir directory) error {
+	turn := make(chan struct{}, 1) // Guards in, next and the table's counts.
+	next := 0
+	take := func(s *section, decoded *formCounts) error {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		for f, count := range decoded {
+			t.counts[f] += count
+		}
+		in.readSection(s, dir, next)
+		next, *decoded = s.end, formCounts{}
+		return in.err
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() error {
+			var s section
+			var decoded formCounts
+			for ctx.Err() == nil {
+				if err := take(&s, &decoded); err != nil || !t.decodeSection(s, dir, &decoded) {
+					return errors.Join(errDamaged, err)
+				}
+				if s.first == s.end {
+					return nil
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return workers.Wait()
+}
+
+// decodeSection publishes a section's buckets and counts their forms. It reports whether they are all sound.
+func (t *table) decodeSection(s section, dir directory, decoded *formCounts) bool {
+	for index := s.first; index < s.end; index++ {
+		count := int(dir.counts[index])
+		if count == 0 {
+			continue
+		}
+		b := newBucket(count, count, int(dir.listBytes[index]))
+		for _, column := range b.columns() {
+			s.columns = s.columns[copy(column, s.columns):]
+		}
+		if !b.isSound(len(t.types), dir.counts) {
 			return false
 		}
+		for position := range count {
+			if f := b.form(position); f.state() == long {
+				b.forms()[position] = byte(f.in(wanted))
+			}
+			decoded[b.form(position)]++
+		}
+		t.publish(index, b)
 	}
 	return true
+}
+
+// isSound reports whether a bucket that has been decoded can be read without running past the end of anything.
+func (b *bucket) isSound(types int, counts []uint16) bool {
+	start, lists := 0, packed(b.lists())
+	for position := range b.count {
+		f, end := b.form(position), b.end(position)
+		hasType := f == 0 || (f.code() > 0 && f.code() < types)
+		if !hasType || end < start || end > len(lists) || !lists[start:end].isSound(counts) {
+			return false
+		}
+		start = end
+	}
+	return start == len(lists)
 }
 
 func (p packed) isSound(counts []uint16) bool {

@@ -28,8 +28,11 @@ const (
 	saveRevisions        = 1 << 16
 	// A save is due at once after a new schema, or if a part in grownShare of the lists have been read since the last.
 	grownShare = 8
-	// The old file stays while the new one is written only if a part in roomyShare of the disk is then still free.
-	roomyShare = 2
+	// However long saves take, one is due after mostRevisions, since the log is kept for only a few times as many.
+	mostRevisions = 4 << 20
+	// The file is only a convenience, so it gives way to the data. It is removed if the disk has under a part in marginShare
+	// of its size free, beyond the reserve, and is written only if that leaves twice as much.
+	marginShare = 8
 )
 
 // saving is when the halo was last saved.
@@ -45,6 +48,8 @@ type saving struct {
 func (h *Halo) isSaveDue(t *table) bool {
 	rest := idlePause
 	switch {
+	case h.head.Revision-h.savedRevision >= mostRevisions:
+		return !h.isSaving
 	case h.savedRevision < h.head.SchemaRevision, int(h.counts.Read-h.savedReads)*grownShare > t.lists():
 		rest = tick
 	case h.head.Revision-h.savedRevision >= saveRevisions || h.lastImport.After(h.savedAt):
@@ -66,7 +71,7 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	}
 	d := description{
 		Revision: h.head.Revision, SchemaRevision: h.head.SchemaRevision, Fingerprint: h.head.Plan.Fingerprint,
-		Buckets: len(t.buckets), Types: slices.Clone(t.types), Layouts: maps.Clone(t.layouts), Cut: t.cut,
+		Buckets: len(t.buckets), Bytes: int(t.sizeBytes.Load()), Types: slices.Clone(t.types), Layouts: maps.Clone(t.layouts), Cut: t.cut,
 		Scope: h.scope.Types, Rooted: h.rooted, Loosened: h.loosened,
 	}
 	buckets := make([]*header, len(t.buckets))
@@ -76,7 +81,7 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	h.isSaving, h.savedRevision, h.savedReads = true, d.Revision, h.counts.Read
 	background.Go(func() {
 		began := time.Now()
-		err := h.writeFile(ctx, d, buckets, t.sizeBytes.Load())
+		err := h.writeFile(ctx, d, buckets)
 		if err != nil && ctx.Err() == nil {
 			h.config.Logger.Warn("the halo could not be saved, so the next start will take longer to warm", "error", err)
 		}
@@ -89,17 +94,16 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	})
 }
 
-func (h *Halo) writeFile(ctx context.Context, d description, buckets []*header, sizeBytes int64) (err error) {
+func (h *Halo) writeFile(ctx context.Context, d description, buckets []*header) (err error) {
 	if d.Identity, err = h.config.Source.Identify(ctx, d.Revision); err != nil {
 		return err
 	}
 	files, temporary := h.config.FS, h.path()+".new"
-	if space := disk.Measure(files, h.config.Dir); space.Leaves(sizeBytes+space.TotalBytes/roomyShare) != nil {
+	neededBytes := d.Bytes + 2*d.Bytes/marginShare
+	if h.checkRoom(neededBytes) != nil {
 		h.removeFile()
 	}
-	// The file is only a convenience, so it leaves the data as much again as it takes, beyond the reserve.
-	space := disk.Measure(files, h.config.Dir)
-	if err := space.Leaves(2*sizeBytes + space.ReserveBytes()); err != nil {
+	if err := h.checkRoom(neededBytes); err != nil {
 		return err
 	}
 	file, err := files.Create(temporary, vfs.WriteCategoryUnspecified)
@@ -111,6 +115,19 @@ func (h *Halo) writeFile(ctx context.Context, d description, buckets []*header, 
 		return errors.Join(err, files.Remove(temporary))
 	}
 	return errors.Join(files.Rename(temporary, h.path()), disk.SyncDir(files, h.config.Dir))
+}
+
+// checkRoom returns disk.ErrNoRoom unless so much is free beyond the disk's reserve.
+func (h *Halo) checkRoom(sizeBytes int) error {
+	space := disk.Measure(h.config.FS, h.config.Dir)
+	return space.Leaves(int64(sizeBytes) + space.ReserveBytes())
+}
+
+// giveWay removes the file if the data may soon need its space.
+func (h *Halo) giveWay(t *table) {
+	if files := h.config.FS; files != nil && h.checkRoom(int(t.sizeBytes.Load())/marginShare) != nil && files.Remove(h.path()) == nil {
+		h.config.Logger.Warn("the saved halo is removed because the disk is short of space, so the next start will take longer to warm")
+	}
 }
 
 func (h *Halo) removeFile() {
@@ -127,7 +144,13 @@ func (h *Halo) readFile(ctx context.Context, scope Scope) *savedHalo {
 	var saved *savedHalo
 	file, err := h.config.FS.Open(h.path())
 	if err == nil {
-		saved, err = decode(ctx, file, scope.MaxBytes+scope.MaxBytes/batchShare, func(d *description) error { return h.judge(ctx, d) })
+		saved, err = decode(ctx, file, scope.MaxBytes+scope.MaxBytes/batchShare, func(d *description) error {
+			err := h.judge(ctx, d)
+			if err == nil { // The node is loading its own lists meanwhile, and both would not fit.
+				h.config.Source.Reserve(min(max(d.Bytes, 0), scope.MaxBytes))
+			}
+			return err
+		})
 		err = errors.Join(err, file.Close())
 	}
 	if err == nil {

@@ -34,6 +34,9 @@ func (n number) position() int            { return int(n % maxEntries) }
 // form is the code of an object's type, and its state. Codes begin at one, so the form of a free position is zero.
 type form uint8
 
+// formCounts has the number of positions with each form.
+type formCounts [256]int
+
 type state uint8
 
 const (
@@ -70,7 +73,7 @@ type table struct {
 	maxBytes int
 	// types holds the name of each code. The first is unused.
 	types   []string
-	counts  [256]int
+	counts  formCounts
 	layouts layouts
 	// wanting has a bit for each bucket that may have a wanted object.
 	wanting bitset

@@ -1,0 +1,89 @@
+package halo
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+func TestAHaloOfManySectionsIsRestoredWhole(t *testing.T) {
+	p, saved, random := plan.Compile(must.Get(schema.Compile(folderSchema))), newTable(14), rand.NewPCG(1, 4)
+	saved.maxBytes = math.MaxInt
+	chain := make([]ident.ID, 3*sectionBytes/(entryBytes+4))
+	for i := range chain {
+		chain[i] = ident.ID{Hi: random.Uint64(), Lo: random.Uint64()}
+	}
+	listOf := func(i int) list.List {
+		return list.List(nil).AppendPlainHeader(p.Kinds[0].Tag, 1).AppendID(chain[(i+1)%len(chain)])
+	}
+	for i, id := range chain {
+		n, _ := saved.name(p.Types[0], id)
+		l := saved.pack(nil, listOf(i), p)
+		r := saved.rewrite(n.index())
+		r.set(n, l)
+		r.commit()
+	}
+	buckets, file := make([]*header, len(saved.buckets)), new(bytes.Buffer)
+	for i := range buckets {
+		buckets[i] = saved.buckets[i].Load()
+	}
+	must.Do(encode(t.Context(), file, description{Buckets: len(buckets), Types: saved.types, Layouts: layouts{}}, buckets, func() {}))
+	restored := must.Get(decode(t.Context(), file, math.MaxInt, func(*description) error { return nil })).table
+	if restored.counts != saved.counts {
+		t.Errorf("it counts %d lists of %d", restored.lists(), saved.lists())
+	}
+	for i, id := range chain {
+		if l, _ := restored.appendList(nil, id, math.MaxInt); !bytes.Equal(l, listOf(i)) {
+			t.Fatalf("list %d is %x, want %x", i, l, listOf(i))
+		}
+	}
+}
+
+// sharedDisk has as much free space as a test says, beyond its reserve.
+type sharedDisk struct {
+	vfs.FS
+	spareBytes atomic.Int64
+}
+
+func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const totalBytes = 1 << 30
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: uint64(disk.Space{TotalBytes: totalBytes}.ReserveBytes() + d.spareBytes.Load())}, nil
+}
+
+func TestASavedHaloNeedsLittleMoreThanItsSizeAndGivesWayToTheData(t *testing.T) {
+	inWorld(t, func(w *world) {
+		files := &sharedDisk{FS: vfs.NewMem()}
+		w.stop()
+		w.files = files
+		w.start()
+		w.grow()
+		sizeBytes := w.table.Load().sizeBytes.Load()
+		for _, step := range []struct {
+			spareBytes int64
+			isSaved    bool
+		}{{sizeBytes, false}, {sizeBytes * 3 / 2, true}} {
+			files.spareBytes.Store(step.spareBytes)
+			time.Sleep(idlePause + tick)
+			if _, err := files.Stat(FileName); (err == nil) != step.isSaved {
+				t.Fatalf("with %d bytes to spare for a halo of %d: %v", step.spareBytes, sizeBytes, err)
+			}
+		}
+		files.spareBytes.Store(sizeBytes / 16)
+		time.Sleep(2 * tick)
+		if _, err := files.Stat(FileName); err == nil {
+			t.Error("the file stays on a disk that is nearly full")
+		}
+	})
+}
