@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -61,10 +62,17 @@ func (s *Store) Spare(next Spared) {
 // Pacer returns what a piece of background work calls between its steps, to give way to checks.
 func (s *Store) Pacer() func() { return s.pacer(needed) }
 
+// errOutgrown ends a loading of lists. That may take minutes, in which a halo can take most of their room.
+var errOutgrown = errors.New("the lists that were chosen no longer fit beside what is reserved")
+
 // keepLoaded has the right lists in memory after each change of the layers.
 func (s *Store) keepLoaded(ctx context.Context) error {
 	for level := overdue; ; level = needed {
-		if err := s.balance(ctx, level); err != nil {
+		err := errOutgrown
+		for errors.Is(err, errOutgrown) {
+			err = s.balance(ctx, level)
+		}
+		if err != nil {
 			return err
 		}
 		if level == overdue {
@@ -111,18 +119,34 @@ func (s *Store) balance(ctx context.Context, level urgency) error {
 	}
 	s.residentBytes.Store(int64(size))
 	loading, ctx := errgroup.WithContext(ctx)
-	if loading.SetLimit(1); level == overdue {
-		loading.SetLimit(2 * runtime.GOMAXPROCS(0))
-	}
+	loading.SetLimit(s.loaders(level))
 	wanted = slices.DeleteFunc(wanted, func(c candidate) bool { return c.Resident() != nil })
+	var outgrown error
+	reservedBytes := int(s.reservedBytes.Load())
 	for _, c := range wanted {
+		if int(s.reservedBytes.Load()) > max(reservedBytes, s.listBytes-size) {
+			outgrown = errOutgrown
+			break
+		}
 		loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
 	}
 	if err := loading.Wait(); err != nil || len(wanted) == 0 {
 		return err
 	}
 	s.rebind()
-	return nil
+	return outgrown
+}
+
+// loaders returns how many tables are loaded at once.
+func (s *Store) loaders(level urgency) int {
+	switch {
+	case level == overdue:
+		return 2 * runtime.GOMAXPROCS(0)
+	case s.governor.Busy():
+		return 1
+	default:
+		return runtime.GOMAXPROCS(0)
+	}
 }
 
 func (s *Store) rebind() {
