@@ -9,6 +9,7 @@
 # A role is voter, node, generator or, for one of them, control. Checks go to the regions that have generators.
 # The control machine keeps the verifier's state, and runs the onboarding scenario. Records reach it over HTTP, from Python's server.
 # It needs root for the cap on memory, which CAP=none lifts. Set SCENARIOS, WARMUP, DURATION and FLOOR (seconds) as you like.
+# LAGGING names the node that lags in the new-enemy scenario, in place of each region's last.
 # CRASH=HOST kills that node CRASH_AT seconds into a run's measurement, starts it again at once, and times its return.
 #
 # For one cell of small machines, set CELLS=1, CAP=none, MEMORY to each node's --memory, and REQUESTS to the number of requests that a check
