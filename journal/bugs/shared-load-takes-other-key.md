@@ -11,6 +11,8 @@ State: fixed before any release had it.
 **Fix.** A board's name depends on the key's name too. So all the rows are the committing key's, and revoking it stops the commit.
 
 **Cost.** The machines need the same key, though each may have its own secret. One with another key waits, and its message says so. Refusing it would let any key block a load whose name it knows.
-Revoking one of a key's secrets does not withdraw an offer that was made with it.
 
-**Test.** `TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt` fails without the fix.
+**A second way.** Revoking one of a key's secrets, or narrowing its access, left its offer standing for a minute. An offer now bears a digest of its line in the key file, and the first machine is given it only if its own node still has that line.
+Once the commit has begun, only revoking the first machine's secret stops it.
+
+**Test.** `TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt` and `TestAnOfferGoesWithTheSecretThatMadeIt` fail without the fixes.

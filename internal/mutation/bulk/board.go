@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"log/slog"
 	"maps"
 	"slices"
@@ -19,10 +20,13 @@ import (
 )
 
 const (
-	// postMethod takes a loading.Post, and replies with the node's verdict if the poster needs it.
+	// postMethod takes a signedPost, and replies with the node's verdict if the poster needs it.
 	postMethod = "bulk.post"
 	// maxBoardBytes bounds all the posts that a node remembers. A load of 30 billion rows takes 1 MiB.
+	// One key's posts may take no more than they leave free.
 	maxBoardBytes = 8 << 20
+	// A verdict is kept for as long as parts are, unless the posts take over roomyBoardBytes.
+	roomyBoardBytes = maxBoardBytes / 4
 	// offerBytes is what an offer takes besides its parts and its content.
 	offerBytes = 256
 )
@@ -34,7 +38,25 @@ type boards struct {
 	byName map[loading.ID]*board
 }
 
+// Poster says who made a post.
+type Poster struct {
+	// Key is the name of its key.
+	Key    string
+	Secret SecretDigest
+}
+
+// SecretDigest stands for one of a key's secrets, with its access.
+type SecretDigest = [sha256.Size]byte
+
+// signedPost is a post as the nodes pass it on. Its Load is the name of its board.
+type signedPost struct {
+	loading.Post
+	By Poster
+}
+
 type board struct {
+	// key is the name of the one whose clients post there.
+	key string
 	// offers are by their index. None is one that the verdict answers.
 	offers    map[int]postedOffer
 	verdict   *loading.Verdict
@@ -43,11 +65,13 @@ type board struct {
 
 type postedOffer struct {
 	loading.Offer
-	at time.Time
+	secret SecretDigest
+	at     time.Time
 }
 
 // Join gives a post to every node, and returns what they know of its load. The name is that of the load's board for the poster's key.
-func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post) (loading.Board, error) {
+// An offer counts only while its secret is among the valid ones of that key.
+func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post, by Poster, valid []SecretDigest) (loading.Board, error) {
 	routes := im.Replica.Routes()
 	committedAt, err := im.Store.CommittedAt(store.ImportID(post.Load))
 	if err != nil || routes.Placement == nil {
@@ -57,7 +81,8 @@ func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post
 		return loading.Board{}, err
 	}
 	post.Load = name
-	known, err := im.boards.post(time.Now(), post)
+	signed := signedPost{post, by}
+	known, err := im.boards.post(time.Now(), signed)
 	if err != nil {
 		return loading.Board{}, err
 	}
@@ -66,40 +91,38 @@ func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post
 		ask: func(m *placement.Member) (*loading.Verdict, error) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), keepTimeout)
 			defer cancel()
-			return mesh.Call[loading.Post, *loading.Verdict](ctx, im.Endpoint, mesh.Named(m.Name, m.Addr), postMethod, post)
+			return mesh.Call[signedPost, *loading.Verdict](ctx, im.Endpoint, mesh.Named(m.Name, m.Addr), postMethod, signed)
 		},
 		take: func(name string, v *loading.Verdict) bool {
 			verdicts = append(verdicts, v)
 			return enough(name, v)
 		},
 	})
-	view := im.boards.view(post.Load, &post.Offer, verdicts)
+	view := im.boards.view(post.Load, &post.Offer, verdicts, valid)
 	view.Committed = committedAt != 0
 	return view, ctx.Err()
 }
 
-func (im *Importer) servePost(_ context.Context, post loading.Post) (*loading.Verdict, error) {
+func (im *Importer) servePost(_ context.Context, post signedPost) (*loading.Verdict, error) {
 	return im.boards.post(time.Now(), post)
 }
 
 // post returns the load's verdict if it concerns the poster. Any concerns the first client, which must not use the offers that it answers.
-func (bs *boards) post(now time.Time, p loading.Post) (*loading.Verdict, error) {
+func (bs *boards) post(now time.Time, p signedPost) (*loading.Verdict, error) {
 	bs.mu.Lock()
 	defer bs.mu.Unlock()
-	if bs.sweep(now)+sizeOfOffer(&p.Offer)+sizeOfVerdict(p.Verdict) > maxBoardBytes {
-		return nil, fault.New(codes.ResourceExhausted, "", "too many loads are waiting for their machines; let some finish first")
+	allBytes, keyBytes := bs.sweep(now, p.By.Key)
+	b := cmp.Or(bs.byName[p.Load], &board{key: p.By.Key, offers: map[int]postedOffer{}})
+	if moreBytes := b.growth(&p.Post); moreBytes > 0 && keyBytes+moreBytes > maxBoardBytes-allBytes-moreBytes {
+		return nil, fault.New(codes.ResourceExhausted, "", "too many of this key's loads are waiting for their machines; let some finish first")
 	}
-	b := bs.byName[p.Load]
-	if b == nil {
-		b = &board{offers: map[int]postedOffer{}}
-		bs.byName[p.Load] = b
-	}
+	bs.byName[p.Load] = b
 	for _, other := range b.offers {
 		if other.Of != p.Offer.Of && other.Index != p.Offer.Index {
 			return nil, fault.New(codes.InvalidArgument, "", "this is part %v of the load, but another machine has sent part %v; they must agree on the number of parts", p.Offer.Member, other.Member)
 		}
 	}
-	b.offers[p.Offer.Index] = postedOffer{p.Offer, now}
+	b.offers[p.Offer.Index] = postedOffer{p.Offer, p.By.Secret, now}
 	if p.Verdict != nil && !b.verdict.Committed() {
 		b.verdict, b.verdictAt = p.Verdict, now
 	}
@@ -110,24 +133,41 @@ func (bs *boards) post(now time.Time, p loading.Post) (*loading.Verdict, error) 
 	return b.verdict.For(&p.Offer), nil
 }
 
-// sweep forgets what is old, and returns the size of the rest. Verdicts go sooner if they take half of the room.
-func (bs *boards) sweep(now time.Time) (sizeBytes int) {
+// sweep forgets what is old. It returns the size of the rest, and of one key's part of that.
+func (bs *boards) sweep(now time.Time, key string) (allBytes, keyBytes int) {
 	for name, b := range bs.byName {
 		maps.DeleteFunc(b.offers, func(_ int, o postedOffer) bool { return now.Sub(o.at) > loading.OfferLife })
 		life := partLife
-		if sizeBytes > maxBoardBytes/2 {
+		if allBytes > roomyBoardBytes {
 			life = loading.OfferLife
 		}
 		if len(b.offers) == 0 && now.Sub(b.verdictAt) > life {
 			delete(bs.byName, name)
 			continue
 		}
-		sizeBytes += sizeOfVerdict(b.verdict)
-		for _, o := range b.offers {
-			sizeBytes += sizeOfOffer(&o.Offer)
+		sizeBytes := b.sizeBytes()
+		if allBytes += sizeBytes; b.key == key {
+			keyBytes += sizeBytes
 		}
 	}
+	return allBytes, keyBytes
+}
+
+func (b *board) sizeBytes() int {
+	sizeBytes := sizeOfVerdict(b.verdict)
+	for _, o := range b.offers {
+		sizeBytes += sizeOfOffer(&o.Offer)
+	}
 	return sizeBytes
+}
+
+// growth is the most that a post adds to the board. One that only repeats an offer adds nothing, so a load that waits keeps its room.
+func (b *board) growth(p *loading.Post) int {
+	moreBytes := sizeOfOffer(&p.Offer) + sizeOfVerdict(p.Verdict)
+	if old, replaces := b.offers[p.Offer.Index]; replaces {
+		moreBytes -= sizeOfOffer(&old.Offer)
+	}
+	return moreBytes
 }
 
 func sizeOfOffer(o *loading.Offer) int {
@@ -145,7 +185,7 @@ func sizeOfVerdict(v *loading.Verdict) (sizeBytes int) {
 }
 
 // view returns a load's board as the poster of an offer sees it, given all the nodes' verdicts.
-func (bs *boards) view(name loading.ID, own *loading.Offer, verdicts []*loading.Verdict) (view loading.Board) {
+func (bs *boards) view(name loading.ID, own *loading.Offer, verdicts []*loading.Verdict, valid []SecretDigest) (view loading.Board) {
 	for _, v := range verdicts {
 		if v.Answers(own) {
 			return loading.Board{Verdict: v}
@@ -161,7 +201,7 @@ func (bs *boards) view(name loading.ID, own *loading.Offer, verdicts []*loading.
 	for index := range own.Of {
 		o, posted := b.offers[index]
 		answered := slices.ContainsFunc(verdicts, func(v *loading.Verdict) bool { return v.Answers(&o.Offer) })
-		if offers = append(offers, o.Offer); !posted || answered {
+		if offers = append(offers, o.Offer); !posted || answered || !slices.Contains(valid, o.secret) {
 			view.Missing = append(view.Missing, index)
 		}
 	}

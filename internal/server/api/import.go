@@ -167,9 +167,10 @@ func (s *Server) joinLoad(ctx context.Context, post loading.Post) (loading.Board
 		return loading.Board{}, err
 	}
 	// The commit is authorized and audited as its caller's alone, so each key has boards of its own.
-	pile := mask.pile(post.Load)
-	board := sha256.Sum256(append(pile[:], callerOf(ctx).lastKey().Name...))
-	return s.Importer.Join(ctx, loading.ID(board[:]), post)
+	pile, key := mask.pile(post.Load), callerOf(ctx).lastKey()
+	board := sha256.Sum256(append(pile[:], key.Name...))
+	poster := bulk.Poster{Key: key.Name, Secret: key.Digest(board[:])}
+	return s.Importer.Join(ctx, loading.ID(board[:]), post, poster, s.Keys.Digests(key.Name, board[:]))
 }
 
 func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {

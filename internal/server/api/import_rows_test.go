@@ -80,13 +80,19 @@ func TestAPileIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes(t *testing.T) {
 
 func TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt(t *testing.T) {
 	for _, access := range []string{"import", "import:doc"} {
-		t.Run(access, func(t *testing.T) { shareALoadAmongKeys(t, access) })
+		t.Run(access, func(t *testing.T) { shareALoadAmongKeys(t, access, "other", "") })
 	}
 }
 
-func shareALoadAmongKeys(t *testing.T, access string) {
+func TestAnOfferGoesWithTheSecretThatMadeIt(t *testing.T) {
+	t.Run("revoked", func(t *testing.T) { shareALoadAmongKeys(t, "import", "loader", "") })
+	t.Run("narrowed", func(t *testing.T) { shareALoadAmongKeys(t, "import", "loader", "loader check other\n") })
+}
+
+// shareALoadAmongKeys has a secret of the named key make an offer. Its line is then replaced.
+func shareALoadAmongKeys(t *testing.T, access, name, replacement string) {
 	loader := "loader " + access + " first\nloader " + access + " second"
-	withKeyFile(t, testcluster.Options{}, loader+"\nother "+access+" other", func(r rekeyed) {
+	withKeyFile(t, testcluster.Options{}, loader+"\n"+name+" "+access+" other", func(r rekeyed) {
 		load := loading.ID{1}
 		join := func(secret string, index int, row string) error {
 			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
@@ -101,7 +107,7 @@ func shareALoadAmongKeys(t *testing.T, access string) {
 			return err
 		}
 		_ = join("other", 1, "doc:plan#viewer@user:eve") // It gives up waiting, and its offer stays.
-		r.change(loader)
+		r.change(replacement + loader)
 		if err := join("first", 0, anaViews); err == nil {
 			r.Fatalf("a load was committed with the part of a revoked key: %v", everything(r.T, r.admin))
 		}
