@@ -45,7 +45,7 @@ func (t *task) heldList() (list.List, bool) {
 // run has the task go on by lists if the home declines.
 func (s homeSearch) run() {
 	t, e := s.task, s.task.engine
-	result, err := e.homes.Search(e.ctx, s.home, s.set, t.view.Snapshot, s.held)
+	result, err := e.homes.Search(e.ctx, s.home, s.set, t.view.Snapshot, s.held, t.request.Client)
 	isLast := t.arrived(1, func() {
 		switch {
 		case err != nil:

@@ -57,11 +57,11 @@ type Config struct {
 
 // Homes knows the homes of a node's own objects, and makes the node a home for others'.
 type Homes struct {
-	config Config
-	wake   chan struct{}
-	// searchers holds those that are idle, and waiting counts the searches that have been begun and not answered.
-	searchers          chan *subproblem.Searcher
-	waiting            atomic.Int32
+	config    Config
+	wake      chan struct{}
+	searchers searchers
+	// waitingBytes is the memory of the searches that have been begun and not answered.
+	waitingBytes       atomic.Int64
 	searched, declined atomic.Uint64
 
 	mu sync.RWMutex // Guards the rest.
@@ -92,10 +92,7 @@ func (h *Homes) stageNow() stage {
 
 // New starts to answer other nodes.
 func New(config Config) *Homes {
-	h := &Homes{config: config, wake: make(chan struct{}, 1), searchers: make(chan *subproblem.Searcher, runtime.GOMAXPROCS(0))}
-	for range cap(h.searchers) {
-		h.searchers <- new(subproblem.Searcher)
-	}
+	h := &Homes{config: config, wake: make(chan struct{}, 1), searchers: newSearchers(runtime.GOMAXPROCS(0))}
 	mesh.Handle(config.Endpoint, labelMethod, h.serveLabels)
 	mesh.Handle(config.Endpoint, introduceMethod, h.serveIntroductions)
 	mesh.Handle(config.Endpoint, searchMethod, h.serveSearch)

@@ -9,7 +9,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -25,10 +24,10 @@ const MaxHeldBytes = 64 << 10
 const (
 	// A home waits up to fillTime for its halo to have a hierarchy, since the asker would take far longer without it.
 	fillTime, searchTimeout = 1500 * time.Millisecond, 4 * time.Second
-	// It declines a search of over mostLinks, and refuses any while mostWaiting are unanswered.
-	mostLinks, mostWaiting = 1 << 22, 1 << 11
-	// A search gives way to other checks after quickLinks, which take about a millisecond.
-	quickLinks = 1 << 16
+	// It refuses a search while those that are unanswered take a part in waitingShare of its memory, within these bounds.
+	waitingShare, leastWaitingBytes, mostWaitingBytes = 64, 4 << 20, 32 << 20
+	// searchBytes is what one takes besides its subject's list, mostly for its goroutine.
+	searchBytes = 8 << 10
 )
 
 var (
@@ -45,6 +44,8 @@ type searchRequest struct {
 	Hi, Lo                   uint64
 	Held                     list.List
 	Cell                     cell
+	// Key is the name of the one that is charged for the search.
+	Key string
 }
 
 // searchReply is the body of a result, or is empty if the home declines.
@@ -53,7 +54,7 @@ type searchReply []byte
 // Search asks a home about a set, for the subject that has a list. The result holds for that subject and snapshot alone.
 // It has no body if the home has declined, so that the check must read lists. A home that is down, late or overloaded is an
 // error instead, since reading lists costs the cell tens of times as much, and would keep it overloaded.
-func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List) (subproblem.Result, error) {
+func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List, key string) (subproblem.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	result, answered := subproblem.Result{Set: set, From: at.Revision, Through: at.Revision}, false
@@ -62,7 +63,7 @@ func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set,
 		Request: func([]*ident.Slot) searchRequest {
 			return searchRequest{
 				Revision: at.Revision, SchemaRevision: at.SchemaRevision, Fingerprint: at.Plan.Fingerprint,
-				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held, Cell: h.ownCell(),
+				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held, Cell: h.ownCell(), Key: key,
 			}
 		},
 		Take: func(_ []*ident.Slot, reply searchReply) { result.Body, answered = reply, true },
@@ -77,8 +78,9 @@ func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set,
 }
 
 func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchReply, err error) {
-	defer h.waiting.Add(-1)
-	if h.waiting.Add(1) > mostWaiting {
+	sizeBytes := int64(searchBytes + len(q.Held))
+	defer h.waitingBytes.Add(-sizeBytes)
+	if int(h.waitingBytes.Add(sizeBytes)) > min(max(h.config.MemoryBytes/waitingShare, leastWaitingBytes), mostWaitingBytes) {
 		err = fault.Unavailable("too many searches are waiting")
 	} else {
 		reply, err = h.answer(ctx, &q)
@@ -113,9 +115,10 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 	}
 	for began := time.Now(); ; {
 		h.config.Halo.Invite(set.Relation.Type, set.ID)
-		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor()}
+		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor(), key: q.Key}
 		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Shapes: shapes, Skeleton: &view, Held: q.Held, Budget: budget}
-		reply, mayImprove := h.search(ctx, search, set)
+		reply, mayImprove := searchReply(nil), true
+		h.searchers.run(budget, func(s *subproblem.Searcher) { reply, mayImprove = searchFrom(s, search, set) })
 		waited := time.Since(began)
 		isWorthWaiting := mayImprove && budget.links <= mostLinks && waited < fillTime && h.config.Halo.IsInUse() && !h.config.Halo.State().Cut
 		if !isWorthWaiting || !pause.For(ctx, 5*time.Millisecond+waited/2) {
@@ -124,37 +127,14 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 	}
 }
 
-// search also reports whether a later one may do better, because the halo is reading lists or an import, or was being swept.
-func (h *Homes) search(ctx context.Context, search subproblem.Search, set subproblem.Set) (_ searchReply, mayImprove bool) {
-	select {
-	case s := <-h.searchers:
-		defer func() { h.searchers <- s }()
-		if !s.Begin(search) {
-			return nil, true
-		}
-		s.From(set)
-		if union, ok := s.Finish(); ok {
-			return union.BodyFor(set), s.Wanted() > 0
-		}
-	case <-ctx.Done():
+// searchFrom also reports whether a later search may do better, because the halo is reading lists or an import, or was being swept.
+func searchFrom(s *subproblem.Searcher, search subproblem.Search, set subproblem.Set) (_ searchReply, mayImprove bool) {
+	if !s.Begin(search) {
+		return nil, true
+	}
+	s.From(set)
+	if union, ok := s.Finish(); ok {
+		return union.BodyFor(set), s.Wanted() > 0
 	}
 	return nil, true
-}
-
-type searchBudget struct {
-	ctx      context.Context
-	governor *pace.Governor
-	links    int
-	step     func()
-}
-
-func (b *searchBudget) Allows(links int) bool {
-	if b.links += links; b.links <= quickLinks {
-		return true
-	}
-	if b.step == nil {
-		b.step = pace.Pacer(b.governor.Context(b.ctx, pace.Owner{Class: pace.LongChecks}))
-	}
-	b.step()
-	return b.links <= mostLinks && b.ctx.Err() == nil
 }

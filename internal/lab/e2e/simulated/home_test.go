@@ -28,12 +28,12 @@ type tangled struct {
 	random *rand.Rand
 }
 
-func inTangle(t *testing.T, test func(tangled)) { inChangingTangle(t, func(*meshed) {}, test) }
+func inTangle(t *testing.T, test func(tangled)) { inChangingTangle(t, 1, func(*meshed) {}, test) }
 
 // inChangingTangle calls change again and again until the labels have settled.
-func inChangingTangle(t *testing.T, change func(*meshed), test func(tangled)) {
+func inChangingTangle(t *testing.T, cells int, change func(*meshed), test func(tangled)) {
 	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
-	inMesh(t, testcluster.Options{Nodes: 8, Cells: 1, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
+	inMesh(t, testcluster.Options{Nodes: 8 * cells, Cells: cells, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
 		var rows []string
 		for n := range lattices * latticeLevels * latticeWidth {
 			lattice, level, i := n/(latticeLevels*latticeWidth), n/latticeWidth%latticeLevels, n%latticeWidth
@@ -161,6 +161,21 @@ func TestARestartedHomeSearchesAgain(t *testing.T) {
 	})
 }
 
+func TestTheOtherCellsHomeAnswersForOneThatIsDown(t *testing.T) {
+	inChangingTangle(t, 2, func(*meshed) {}, func(m tangled) {
+		m.compareLattices(m.edit())
+		homes := slices.DeleteFunc(slices.Clone(m.Nodes), func(p *testcluster.Process) bool {
+			return p == m.asker || p.Node.Engine.Stats().Homes.Searched == 0
+		})
+		homes[0].Crash()
+		m.compareLattices(m.cut(testcluster.Delete))
+		for _, p := range m.Nodes {
+			m.Network.Cut(homes[1].Name, p.Name)
+		}
+		m.compareLattices(m.cut(testcluster.Touch))
+	})
+}
+
 func TestLabelsSettleThoughNewGroupsNeverStopComing(t *testing.T) {
 	var last []string
 	count := 0
@@ -174,7 +189,7 @@ func TestLabelsSettleThoughNewGroupsNeverStopComing(t *testing.T) {
 		last = rows
 		time.Sleep(200 * time.Millisecond)
 	}
-	inChangingTangle(t, replaceGroups, func(m tangled) {
+	inChangingTangle(t, 1, replaceGroups, func(m tangled) {
 		m.compareLattices(m.asker.Node.Replica.Head())
 		if answered, _ := m.searches(); answered == 0 {
 			m.Error("no home has answered")
