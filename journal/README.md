@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Covers: sorting and searching by permission](covers.md)
 - [AuthZEN as a translation](authzen.md)
 - [A preview of a change of schema](schema-plan.md)
+- [Real ids](real-ids.md)
 - [Tracing only what decided](traces.md)
 
 ## Storage

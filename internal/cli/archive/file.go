@@ -116,6 +116,7 @@ func (c Columns) read(l *lines, visit visitor) {
 
 // checkText refuses a row in the text form whose context would be read as another.
 func (c Columns) checkText(text string) error {
+	_, text, _ = strings.Cut(text, "[") // An id may have braces too.
 	start := strings.IndexByte(text, '{')
 	if start < 0 {
 		return nil

@@ -37,6 +37,7 @@ const (
 	//   - the call for the idempotency keys of past records, and the records in which a restore inherits keys and a trail.
 	//   - the demotion of a silent voter, in the log's lists of members.
 	//   - the log's time, and the leader's word that writes need not wait to be gathered, in voters' answers to pings.
+	//   - schemas that use extended ids.
 	//   - segments without lists, in copies of slots.
 	//   - reads of the relationships of many subjects at once, which covers need.
 	//   - streams on which a node sends its proposals in batches, where each was a call.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -30,6 +31,17 @@ func (s *Schema) CheckName(typeName, relation string) error {
 	return nil
 }
 
+// CheckIDs refuses ids of valid syntax that the schema has not opted in to. Either may be empty.
+func (s *Schema) CheckIDs(resourceID, subjectID string) error {
+	if s != nil && s.ExtendedIDs {
+		return nil
+	}
+	if err := cmp.Or(tuple.RefuseExtended("resource id", resourceID), tuple.RefuseExtended("subject id", subjectID)); err != nil {
+		return fault.New(codes.InvalidArgument, "", "%v", err)
+	}
+	return nil
+}
+
 func unknownDefinition(typeName, where string) error {
 	return fault.New(codes.FailedPrecondition, "UNKNOWN_DEFINITION", "object definition `%s` not found%s", abbreviate(typeName), where).
 		With("definition_name", abbreviate(typeName))
@@ -43,7 +55,7 @@ func unknownRelation(typeName, relation, where string) error {
 
 // CheckUpdate reports why the schema does not admit the update. A deletion may leave out the caveat and expiry.
 func (s *Schema) CheckUpdate(u tuple.Update) error {
-	if err := s.CheckQuery(u.Resource.Type, u.Relation, u.Subject.Type, u.Subject.Relation); err != nil {
+	if err := cmp.Or(s.CheckIDs(u.Resource.ID, u.Subject.ID), s.CheckQuery(u.Resource.Type, u.Relation, u.Subject.Type, u.Subject.Relation)); err != nil {
 		return err
 	}
 	r, form := s.Member(Member{u.Resource.Type, u.Relation}), formOf(u.Tuple)

@@ -74,6 +74,7 @@ func (c compiler) compile(text string) (_ *Schema, err error) {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
+	s.ExtendedIDs = source.extendedIDs
 	if err := c.payForExpansion(source); err != nil {
 		return nil, err
 	}

@@ -18,6 +18,9 @@ func InvalidFilter(f tuple.Filter, cause string) error {
 // It accepts a subject that the relation does not allow. A job that offboards a user asks that of every
 // relation, and "no such relationships" is then the answer that it wants.
 func (s *Schema) CheckFilter(f tuple.Filter) error {
+	if err := s.CheckIDs(f.ResourceID+f.ResourceIDPrefix, f.SubjectID); err != nil {
+		return err
+	}
 	if f.ResourceType != "" {
 		if err := s.CheckName(f.ResourceType, f.Relation); err != nil {
 			return err

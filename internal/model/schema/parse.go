@@ -28,6 +28,7 @@ type file struct {
 	definitions []*block
 	partials    map[string]*block
 	caveats     []*Caveat
+	extendedIDs bool
 	// sizeBytes includes the files in imported, which says of each whether it has been read to its end.
 	sizeBytes int
 	imported  map[string]bool
@@ -97,7 +98,7 @@ func (p *parser) parse(name, text string, f *file) error {
 			p.fail(start, "expected `definition` or `caveat`, found %s", start)
 		}
 	}
-	f.text = p.lexer.strictText()
+	f.text, f.extendedIDs = p.lexer.strictText(), f.extendedIDs || p.flags["extended_ids"]
 	return p.err
 }
 
@@ -196,10 +197,10 @@ func (p *parser) declare(what string, form *regexp.Regexp) token {
 
 func (p *parser) useFlag(start token, late bool) {
 	switch flag := p.token; flag.text {
-	case "expiration", "self", "typechecking", "partial", "import":
+	case "expiration", "extended_ids", "self", "typechecking", "partial", "import":
 		p.flags[flag.text] = true
 	default:
-		p.fail(flag, "expected expiration, import, partial, self or typechecking after `use`, found %s", flag)
+		p.fail(flag, "expected expiration, extended_ids, import, partial, self or typechecking after `use`, found %s", flag)
 	}
 	if late {
 		p.fail(start, "`use` must come before every definition and caveat")

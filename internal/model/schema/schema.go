@@ -19,6 +19,8 @@ type Schema struct {
 	Caveats     []*Caveat
 	// Expires is set if some relation takes relationships that expire.
 	Expires bool
+	// ExtendedIDs is set if ids need not be plain. No later schema can unset it.
+	ExtendedIDs bool
 
 	definitions map[string]*Definition
 	caveats     map[string]*Caveat

@@ -39,6 +39,9 @@ func Stranded(old, next *Schema, pay Payer) ([]Strand, error) {
 	if old == nil {
 		return nil, nil
 	}
+	if old.ExtendedIDs && !next.ExtendedIDs {
+		return nil, unsafeChange("cannot remove `use extended_ids`, since relationships with such ids could then be neither read nor deleted")
+	}
 	for _, c := range old.Caveats {
 		if err := keepsParameters(c, next.Caveat(c.Name)); err != nil {
 			return nil, err

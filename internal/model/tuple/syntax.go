@@ -2,6 +2,7 @@ package tuple
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -20,8 +21,17 @@ const (
 	nameStart class = 1 << iota
 	nameMiddle
 	nameEnd
-	idByte
+	plainIDByte
+	extendedIDByte
+
+	idByte = plainIDByte | extendedIDByte
 )
+
+// neverFirst would sort an id before the wildcard. A spreadsheet also puts ' before a cell's text.
+const neverFirst = "%'"
+
+// mangledNumber is what a spreadsheet makes of a long number.
+var mangledNumber = regexp.MustCompile(`^\d\.\d+[Ee]\+\d+$`)
 
 var classes = func() (table [256]class) {
 	mark := func(c class, chars string) {
@@ -33,6 +43,7 @@ var classes = func() (table [256]class) {
 	mark(nameMiddle|nameEnd|idByte, "0123456789")
 	mark(nameMiddle|idByte, "_")
 	mark(idByte, "ABCDEFGHIJKLMNOPQRSTUVWXYZ/|-=+")
+	mark(extendedIDByte, "@.~{}"+neverFirst)
 	return table
 }()
 
@@ -45,8 +56,21 @@ func allOf(c class, s string) bool {
 	return true
 }
 
-// ValidID reports whether s is an object id. The wildcard is not one.
-func ValidID(s string) bool { return s != "" && len(s) <= MaxIDBytes && allOf(idByte, s) }
+// PlainID reports whether s is an object id under every schema. The wildcard is not one.
+func PlainID(s string) bool { return s != "" && len(s) <= MaxIDBytes && allOf(plainIDByte, s) }
+
+// ValidID reports whether s is an object id under a schema that uses extended ids.
+func ValidID(s string) bool {
+	if s == "" || len(s) > MaxIDBytes || !allOf(extendedIDByte, s) || s < Wildcard {
+		return false
+	}
+	return len(s) < 2 || s[1] != '.' || !mangledNumber.MatchString(s)
+}
+
+// RefuseExtended refuses an id that is valid only under a schema that uses extended ids.
+func RefuseExtended(field, id string) error {
+	return require(id == Wildcard || allOf(plainIDByte, id), field, id, extendedRule)
+}
 
 // ValidRelation reports whether s is the name of a relation or a permission.
 func ValidRelation(s string) bool {
@@ -73,7 +97,7 @@ func ValidType(s string) bool {
 
 // ValidCaveat reports whether s is the name of a caveat.
 func ValidCaveat(s string) bool {
-	return ValidID(s) && len(s) <= MaxCaveatBytes && !strings.ContainsAny(s, "=+") && !strings.ContainsAny(s[:1], "/|-")
+	return PlainID(s) && len(s) <= MaxCaveatBytes && !strings.ContainsAny(s, "=+") && !strings.ContainsAny(s[:1], "/|-")
 }
 
 // SyntaxError reports a field whose text breaks its rule.
@@ -85,6 +109,7 @@ type SyntaxError struct {
 
 const (
 	idRule       = "use 1 to 1024 of the characters a-z A-Z 0-9 / _ | - = +"
+	extendedRule = idRule + ", or put `use extended_ids` at the top of the schema"
 	relationRule = "use 3 to 64 of the characters a-z 0-9 _, starting with a letter and not ending with _"
 	typeRule     = relationRule + ", after optional prefix/ parts of the same form, up to 128 in all"
 	caveatRule   = "use 1 to 128 of the characters a-z A-Z 0-9 / _ | -, not starting with / | or -"

@@ -137,8 +137,8 @@ func parse(text string) (t Tuple, err error) {
 		}
 		text = text[:at]
 	}
-	left, subject, hasSubject := strings.Cut(text, "@")
-	resource, relation, hasRelation := strings.Cut(left, "#")
+	resource, rest, hasRelation := strings.Cut(text, "#")
+	relation, subject, hasSubject := strings.Cut(rest, "@") // Either id may have an @ too.
 	if !hasSubject || !hasRelation {
 		return t, errors.New("expected the form type:id#relation@type:id")
 	}

@@ -55,7 +55,9 @@ func TestParseNamesTheCause(t *testing.T) {
 		"doc:*#viewer@user:ana":               "resource id",
 		"Doc:plan#viewer@user:ana":            "resource type",
 		"doc:plan#ab@user:ana":                "invalid relation",
-		"doc:plan#viewer@user:a.b":            "subject id",
+		"doc:plan#viewer@user:a,b":            "subject id",
+		"doc:plan#viewer@user:'007":           "subject id",
+		"doc:1.23E+15#viewer@user:ana":        "resource id",
 		"doc:plan#viewer@user:ana#":           "subject relation",
 		"doc:plan#viewer@user:*#member":       "wildcard",
 		"doc:plan#viewer@user:ana[office":     "expected ]",
@@ -76,12 +78,13 @@ func TestSyntaxAgreesWithPatterns(t *testing.T) {
 		pattern  *regexp.Regexp
 		maxBytes int
 	}{
-		{ValidID, regexp.MustCompile(`^[a-zA-Z0-9/_|\-=+]+$`), MaxIDBytes},
+		{ValidID, regexp.MustCompile(`^[\w/|=+@.~{}-][\w/|=+@.~{}%'-]*$`), MaxIDBytes},
+		{PlainID, regexp.MustCompile(`^[a-zA-Z0-9/_|\-=+]+$`), MaxIDBytes},
 		{ValidRelation, regexp.MustCompile(`^[a-z][a-z0-9_]{1,62}[a-z0-9]$`), MaxRelationBytes},
 		{ValidType, regexp.MustCompile(`^([a-z][a-z0-9_]{1,61}[a-z0-9]/)*[a-z][a-z0-9_]{1,62}[a-z0-9]$`), MaxTypeBytes},
 		{ValidCaveat, regexp.MustCompile(`^[a-zA-Z0-9_][a-zA-Z0-9/_|-]{0,127}$`), MaxCaveatBytes},
 	}
-	pieces := []string{"a", "ab", "abc", "9", "_", "/", "Z", "|", "-", "=", "+", "*", ".", " ", "\n", "é", strings.Repeat("x", 61), strings.Repeat("y", 1022)}
+	pieces := []string{"a", "ab", "abc", "9", "_", "/", "Z", "|", "-", "=", "+", "*", ".", "@", "%", "'", "{~}", ":", "#", " ", "\n", "é", strings.Repeat("x", 61), strings.Repeat("y", 1022)}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 20_000 {
 		var s string

@@ -42,7 +42,7 @@ func (a *admission) check(t *tuple.Tuple) error {
 	f := formOf(t)
 	recent := &a.recent[f.hint()%len(a.recent)]
 	if f.Relation != "" && *recent == f && t.Context == "" {
-		return nil
+		return a.schema.CheckIDs(t.Resource.ID, t.Subject.ID)
 	}
 	if err := a.schema.CheckUpdate(tuple.Update{Tuple: *t}); err != nil {
 		return err

@@ -4,7 +4,11 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -22,6 +26,9 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
 	receipt, err := w.commit(ctx, key.of(describeSchema(text)), func(a *attempt) error {
+		if next.ExtendedIDs && a.snap.Format < format.Level4 {
+			return fault.New(codes.FailedPrecondition, "", "`use extended_ids` needs every voter and node to be upgraded first")
+		}
 		strandBytes := 0
 		strands, err := schema.Stranded(a.snap.Schema, next, func(sizeBytes int) error {
 			strandBytes += sizeBytes

@@ -90,7 +90,7 @@ func (m *merge) skip(l *list, through string) {
 
 // justBefore returns a string that sorts before id, and after every valid id that does.
 func justBefore(id string) string {
-	return id[:len(id)-1] + string([]byte{id[len(id)-1] - 1, '~'})
+	return id[:len(id)-1] + string([]byte{id[len(id)-1] - 1, '~' + 1})
 }
 
 // requeue puts the leaf in its heap, unless it has ended.

@@ -30,7 +30,7 @@ const (
 	// maxClassBytes bounds the answers that one lookup remembers.
 	maxClassBytes = 4 << 20
 	// unnamedID is an id that no relationship can name, so that only wildcards give it anything.
-	unnamedID = "."
+	unnamedID = "?"
 	// noWildcardYet follows the id in a position until a wildcard has been emitted. It sorts before every character of an id.
 	noWildcardYet = "!"
 )

@@ -94,6 +94,12 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 		return nil, nil, err
 	}
 	for i := range requests {
+		if err := snap.Schema.CheckIDs(requests[i].Resource.ID, requests[i].Subject.ID); err != nil {
+			if _, bulk := call.(*v1.CheckBulkPermissionsRequest); bulk {
+				err = inItem("items", i, err)
+			}
+			return nil, nil, err
+		}
 		requests[i].Client = client
 	}
 	outcomes, err = s.checkInReach(ctx, snap, requests)

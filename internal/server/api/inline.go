@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/meter"
@@ -126,7 +127,7 @@ func (c *inlineCall) accept(message string) bool {
 	for i := range c.message.Items {
 		item := &c.message.Items[i]
 		permitted := c.key.Covers(item.Resource.Type) && inReach(reach, item.Subject)
-		if contextBytes += len(item.Context); contextBytes > maxInlineContextBytes || !permitted || !prepare(item) {
+		if contextBytes += len(item.Context); contextBytes > maxInlineContextBytes || !permitted || !prepare(c.snapshot.Schema, item) {
 			return false
 		}
 	}
@@ -153,8 +154,13 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 }
 
 // prepare decodes a check's context, and reports whether the check is valid.
-func prepare(item *wire.Check) bool {
-	if request := requestOf(item, ""); validateCheck(&request) != nil || item.Subject.ID == tuple.Wildcard {
+func prepare(s *schema.Schema, item *wire.Check) bool {
+	validID := tuple.PlainID
+	if s.ExtendedIDs {
+		validID = tuple.ValidID
+	}
+	validRelations := tuple.ValidRelation(item.Permission) && (item.Subject.Relation == "" || tuple.ValidRelation(item.Subject.Relation))
+	if !validRelations || !tuple.ValidType(item.Resource.Type) || !tuple.ValidType(item.Subject.Type) || !validID(item.Resource.ID) || !validID(item.Subject.ID) {
 		return false
 	}
 	if item.Context != "" {

@@ -49,7 +49,8 @@ func resourcesQueryOf(m resourcesMessage) (lookup.ResourcesQuery, error) {
 
 // checkResourcesQuery refuses a query that is out of the call's reach, or does not fit the schema.
 func checkResourcesQuery(ctx context.Context, s *schema.Schema, q lookup.ResourcesQuery) error {
-	err := cmp.Or(reachOf(ctx, s).CheckSubject(q.Subject.Type, q.Subject.Relation), s.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation))
+	err := cmp.Or(s.CheckIDs("", q.Subject.ID), reachOf(ctx, s).CheckSubject(q.Subject.Type, q.Subject.Relation),
+		s.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation))
 	if err == nil && q.Subject.ID == tuple.Wildcard {
 		return fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED", "the subject of a lookup cannot be a wildcard; name one subject").
 			With("field", "subject.object_id")
@@ -158,8 +159,8 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 	requests, client := make([]check.Request, len(ids)), s.clientOf(ctx)
 	for i, id := range ids {
 		requests[i] = check.Request{Resource: tuple.Object{Type: q.Type, ID: id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context, Client: client}
-		if err := requests[i].Resource.Validate(); err != nil {
-			return nil, inItem("ids", i, invalid(err))
+		if err := cmp.Or(invalid(requests[i].Resource.Validate()), v.Schema.CheckIDs(id, "")); err != nil {
+			return nil, inItem("ids", i, err)
 		}
 	}
 	outcomes, err := s.Checker.CheckAll(ctx, v.Snapshot, requests)

@@ -79,7 +79,7 @@ func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.Serve
 		return err
 	}
 	defer v.close()
-	if err := reachOf(stream.Context(), v.Schema).CheckSubject(q.SubjectType, q.SubjectRelation); err != nil {
+	if err := cmp.Or(v.Schema.CheckIDs(q.Resource.ID, ""), reachOf(stream.Context(), v.Schema).CheckSubject(q.SubjectType, q.SubjectRelation)); err != nil {
 		return err
 	}
 	if err := v.Schema.CheckQuery(q.Resource.Type, q.Permission, q.SubjectType, q.SubjectRelation); err != nil {
@@ -163,7 +163,7 @@ func (s *Server) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermiss
 		return nil, err
 	}
 	defer v.close()
-	if err := v.Schema.CheckName(set.Type, set.Relation); err != nil {
+	if err := cmp.Or(v.Schema.CheckIDs(set.ID, ""), v.Schema.CheckName(set.Type, set.Relation)); err != nil {
 		return nil, err
 	}
 	tree, err := s.lookups.Expand(ctx, v.Snapshot, set)

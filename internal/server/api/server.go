@@ -153,7 +153,8 @@ func (s *Server) HTTP() http.Handler {
 			return s.Budget.Open(client, kind)
 		},
 		ValidateCheck: func(item *v1.CheckBulkPermissionsRequestItem) error {
-			if _, err := checkOf(item); err != nil {
+			r, err := checkOf(item)
+			if err = cmp.Or(err, s.Replica.Head().Schema.CheckIDs(r.Resource.ID, r.Subject.ID)); err != nil {
 				return statusOf(err).Err()
 			}
 			return nil

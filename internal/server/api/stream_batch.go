@@ -87,7 +87,7 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 		_, ready := c.readyFor(q.Token, head)
 		if err := cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)); err != nil {
 			b.refuse(q, err)
-		} else if fresh && !q.FullyConsistent && ready && inReach(reach, q.Subject) && prepare(&item) {
+		} else if fresh && !q.FullyConsistent && ready && inReach(reach, q.Subject) && prepare(head.Schema, &item) {
 			request := requestOf(&item, c.client)
 			batch.Start(head, &request, b, i)
 		} else {

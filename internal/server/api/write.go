@@ -65,9 +65,15 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 	return &v1.WriteRelationshipsResponse{WrittenAt: s.token(rev)}, nil
 }
 
-// admitInReach refuses a request that names a subject beyond the reach of the call's key.
+// admitInReach refuses a request that names a subject beyond the reach of the call's key. It also says which update has an id
+// that the schema does not allow.
 func admitInReach(ctx context.Context, request *write.Request) write.Admit {
 	return func(in *schema.Schema) error {
+		for i, u := range request.Updates {
+			if err := in.CheckIDs(u.Resource.ID, u.Subject.ID); err != nil {
+				return inItem("updates", i, err)
+			}
+		}
 		reach := reachOf(ctx, in)
 		return cmp.Or(checkSubjects(reach, request.Updates, updateSubject), checkSubjects(reach, request.Preconditions, preconditionSubject))
 	}
