@@ -64,6 +64,8 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	}
 	if d.After != 0 {
 		m.after = w.endOf(ctx, d.After, d.Filter)
+	} else if d.AllowPartial {
+		m.after = w.bookmarks.of(d.Filter)
 	}
 	last, losses := new(change.Proposal), 0
 	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
@@ -114,6 +116,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	if err != nil {
 		return Deleted{}, err
 	}
+	w.markEnd(&m)
 	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
 }
 

@@ -72,6 +72,8 @@ type Log interface {
 type Writer struct {
 	graph Graph
 	log   Log
+
+	bookmarks bookmarks
 }
 
 // New returns a writer that reads from graph and proposes to log.

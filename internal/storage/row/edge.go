@@ -91,3 +91,8 @@ func Cut(b []byte) (s, rest []byte, ok bool) {
 	}
 	return b[n : n+int(size)], b[n+int(size):], true
 }
+
+// HasPrefix reports whether a name starts with the prefix.
+func HasPrefix(name []byte, prefix string) bool {
+	return string(name[:min(len(name), len(prefix))]) == prefix
+}

@@ -142,8 +142,8 @@ func (r *blockReader) read(s *Segment, x *index, i int) ([]byte, error) {
 // blockWriter cuts a series of records into blocks, and writes them an extent at a time.
 type blockWriter struct {
 	blockBytes int
-	// entries is the index of the blocks that have been written.
-	entries []byte
+	// entries is the index of the blocks that have been written, and runs has the runSet of each.
+	entries, runs []byte
 	// buffer holds the blocks that have ended, and then the records of the open one.
 	buffer, text []byte
 	ended        []bufferedBlock
@@ -156,6 +156,7 @@ type blockWriter struct {
 type bufferedBlock struct {
 	first      uint64
 	continued  bool
+	runs       runSet
 	start, end int
 }
 
@@ -165,7 +166,7 @@ func (b *blockWriter) begin(w *Writer, hi uint64, size int) {
 		b.endBlock(w)
 	}
 	if len(b.buffer) == b.open.start {
-		b.open.first, b.open.continued = hi, b.any && hi == b.last
+		b.open.first, b.open.continued, b.open.runs = hi, b.any && hi == b.last, 0
 	}
 	b.last, b.any = hi, true
 }
@@ -198,6 +199,7 @@ func (b *blockWriter) flush(w *Writer) {
 		end := block.end - crc32.Size
 		le.PutUint32(b.buffer[end:], w.checksum(b.buffer[block.start:end], e.Page))
 		b.entries = appendEntry(b.entries, block.first, e, block.continued)
+		b.runs = le.AppendUint64(b.runs, uint64(block.runs))
 	}
 	b.buffer = pad(b.buffer, len(b.buffer))
 	w.write(b.buffer)
@@ -210,11 +212,11 @@ func (b *blockWriter) writeLong(w *Writer, parts ...[]byte) {
 	b.entries = appendEntry(b.entries, b.open.first, w.writeBlock(parts...), b.open.continued)
 }
 
-// finish returns the entries of the index, and starts another series.
-func (b *blockWriter) finish(w *Writer) []byte {
+// finish returns the entries of the index and the blocks' runs, and starts another series.
+func (b *blockWriter) finish(w *Writer) (entries, runs []byte) {
 	b.endBlock(w)
 	b.flush(w)
-	entries := b.entries
-	b.entries, b.any = nil, false
-	return entries
+	entries, runs = b.entries, b.runs
+	b.entries, b.runs, b.any = nil, nil, false
+	return entries, runs
 }

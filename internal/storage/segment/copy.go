@@ -185,6 +185,7 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 			r := &w.table.Runs[c.state.run-1]
 			r.Unused = false
 			w.table.Rows++
+			w.rows.open.runs |= runBit(c.state.run)
 			if !listed {
 				w.addEntry(r, c.peer, c.state.form, c.payload)
 			}

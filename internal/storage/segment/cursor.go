@@ -168,8 +168,12 @@ func (c *Cursor) firstRow(number, block int) []byte {
 
 // enter moves to the first row of a block.
 func (c *Cursor) enter(number, block int) bool {
-	c.table, c.number, c.block, c.records = c.segment.Tables[number], number, block-1, record{}
+	c.standBefore(number, block)
 	return c.nextRecord() && c.readRow()
+}
+
+func (c *Cursor) standBefore(number, block int) {
+	c.table, c.number, c.block, c.records = c.segment.Tables[number], number, block-1, record{}
 }
 
 // nextBlock moves to just before the first record of the next block.
@@ -209,7 +213,10 @@ func (c *Cursor) cutRecord() (ok bool) {
 }
 
 // nextRecord moves to just before the first row of the next record.
-func (c *Cursor) nextRecord() bool {
+func (c *Cursor) nextRecord() bool { return c.openRecord() && c.hashName() }
+
+// openRecord is nextRecord, but leaves the ID of a named anchor to hashName.
+func (c *Cursor) openRecord() bool {
 	if len(c.records.bytes) == 0 && !c.nextBlock() || !c.cutRecord() {
 		return false
 	}
@@ -224,7 +231,14 @@ func (c *Cursor) nextRecord() bool {
 		return c.stop(errMalformed)
 	}
 	c.name, c.spelledRun = unpack(c.name[:0], packed, f), 0
-	c.anchor = ident.Of(&c.segment.cluster, c.table.anchorType(), c.name)
+	return true
+}
+
+// hashName returns true.
+func (c *Cursor) hashName() bool {
+	if len(c.name) > 0 {
+		c.anchor = ident.Of(&c.segment.cluster, c.table.anchorType(), c.name)
+	}
 	return true
 }
 

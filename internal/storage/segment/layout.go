@@ -52,9 +52,14 @@ func (r *run) prepare(side row.Side, limits list.Limits) {
 
 // kind returns the run's kind, or nil if the plan lacks it.
 func (r *run) kind(p *plan.Plan, d *description) *plan.Kind {
-	names := bytes.Split(r.Names, []byte{0})
-	e := row.Edge{Side: row.Side(d.Prefix[0]), AnchorType: d.anchorType(), Relation: names[0], PeerType: names[1], SubjectRelation: names[2]}
-	return list.KindOf(p, &e, r.Wildcard)
+	return list.KindOf(p, new(r.edge(d)), r.Wildcard)
+}
+
+// edge returns one without ids, which stands for all the rows of a sound run.
+func (r *run) edge(d *description) row.Edge {
+	relation, rest, _ := bytes.Cut(r.Names, []byte{0})
+	peerType, rest, _ := bytes.Cut(rest, []byte{0})
+	return row.Edge{Side: row.Side(d.Prefix[0]), AnchorType: d.anchorType(), Relation: relation, PeerType: peerType, SubjectRelation: rest[:len(rest)-1]}
 }
 
 func layoutOf(kind *plan.Kind, side row.Side) layout {

@@ -99,6 +99,8 @@ type description struct {
 	EarliestExpiry tuple.Time `cbor:"6,keyasint"`
 	// TooLong holds the anchors whose lists have been left out for their size.
 	TooLong []ident.ID `cbor:"11,keyasint,omitempty"`
+	// BlockRuns holds a runSet for each block. It is empty in a table of subjects, and in the files of earlier releases.
+	BlockRuns []byte `cbor:"12,keyasint,omitempty"`
 
 	RowIndex  extent `cbor:"7,keyasint"`
 	ListIndex extent `cbor:"8,keyasint"`
@@ -116,6 +118,9 @@ type Table struct {
 	resident    atomic.Pointer[Resident]
 	// firstRows maps the blocks that searches within one long anchor have passed through to their first positions.
 	firstRows sync.Map
+	// blocksSearched counts those that were read for a prefix of ids. It is negative once IndexNames has been called.
+	blocksSearched atomic.Int64
+	names          atomic.Pointer[nameIndex]
 }
 
 // Open reads a segment's footer and indexes or, in the old format, all of it. If it succeeds, the file is closed by the last Release.
@@ -208,7 +213,8 @@ func (s *Segment) openTable(d description, limits list.Limits) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(d.Prefix) < 2 || row.TableLen(d.Prefix) != len(d.Prefix) || t.rows.len() == 0 ||
+	runsFit := len(d.BlockRuns) == 0 || len(d.BlockRuns) == t.rows.len()*runSetBytes
+	if len(d.Prefix) < 2 || row.TableLen(d.Prefix) != len(d.Prefix) || t.rows.len() == 0 || !runsFit ||
 		d.Lists < 0 || d.Lists > d.ListBytes || int64(d.ListBytes) > mostListBytesPerByte*s.SizeBytes ||
 		slices.ContainsFunc(d.Runs, func(r run) bool { return !r.isSound() }) {
 		return nil, fmt.Errorf("%w: a table's description is malformed", disk.ErrCorrupt)
@@ -228,7 +234,9 @@ func (t *Table) AnchorType() string { return string(t.anchorType()) }
 func (d *description) anchorType() []byte { return d.Prefix[1 : len(d.Prefix)-1] }
 
 // IndexBytes returns the memory that the table takes while it is open.
-func (t *Table) IndexBytes() int { return t.rows.sizeBytes() + t.lists.sizeBytes() }
+func (t *Table) IndexBytes() int {
+	return t.rows.sizeBytes() + t.lists.sizeBytes() + len(t.BlockRuns) + t.NameIndexBytes()
+}
 
 // Table returns the table whose rows start with the prefix, or nil.
 func (s *Segment) Table(prefix []byte) *Table {

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"bytes"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -37,8 +35,7 @@ func (c *Cursor) Edge() (peer ident.ID, payload tuple.Payload, err error) {
 // wildcard, or empty.
 func (c *Cursor) RunEdges() (edges []row.Edge) {
 	for _, r := range c.table.Runs {
-		names := bytes.Split(r.Names, []byte{0})
-		e := row.Edge{Relation: names[0], PeerType: names[1], SubjectRelation: names[2]}
+		e := r.edge(&c.table.description)
 		if r.Wildcard {
 			e.PeerID = []byte(tuple.Wildcard)
 		}

@@ -93,6 +93,7 @@ type Writer struct {
 	named     bool
 	anchor    ident.ID
 	record    record
+	runs      runSet
 	rowsStart recordOffset
 	state     rowState
 	lister    lister
@@ -299,6 +300,7 @@ func (w *Writer) addRow(next rowState, peer, payload []byte) {
 		w.encodeRow(next, peer, payload)
 	}
 	w.table.Rows++
+	w.runs |= runBit(next.run)
 	w.addEntry(&w.table.Runs[next.run-1], peer, next.form, payload)
 }
 
@@ -345,6 +347,7 @@ func (w *Writer) addRecord(anchor ident.ID, r record) {
 	b := &w.rows
 	b.begin(w, anchor.Hi, len(sized)+len(marked)+len(r.bytes)+len(r.text)/textWeight)
 	b.buffer, b.text = append(append(append(b.buffer, sized...), marked...), r.bytes...), append(b.text, r.text...)
+	b.open.runs, w.runs = b.open.runs|w.runs, 0
 }
 
 func (w *Writer) addList(anchor ident.ID, l list.List) {
@@ -396,7 +399,11 @@ func (w *Writer) endTable() {
 	if w.table.Rows == 0 {
 		return
 	}
-	rows, lists := w.rows.finish(w), w.lists.finish(w)
+	rows, runs := w.rows.finish(w)
+	lists, _ := w.lists.finish(w)
+	if row.Side(w.table.Prefix[0]) == row.ByResource {
+		w.table.BlockRuns = runs
+	}
 	w.table.RowIndex = w.writeBlock(rows)
 	if w.storesLists() || len(lists) > 0 {
 		w.table.ListIndex = w.writeBlock(lists)

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 // stepsBeforeSeek is how many rows a cursor steps over before it seeks past the rest. A step moves
@@ -30,6 +31,8 @@ type selection struct {
 	prefix []byte
 	// probing is set if the prefix will name one anchor after another, and most are absent.
 	probing bool
+	// sieve, unless it is nil, lets each segment pass over rows. What the cursor says of a row that it does not select may be wrong.
+	sieve *segment.Sieve
 
 	// The sources: all that hold a part of the snapshot at, or else the given ones.
 	snapshot, delta bool
@@ -157,6 +160,9 @@ func (c *cursor) openLayer(l *layer) bool {
 	source := c.addSource(&slots)
 	source.layer, source.gap = l, 0
 	source.rows.Reset(l.segment)
+	if source.sifts = c.sieve != nil; source.sifts {
+		source.sifter.Reset(&source.rows, c.sieve)
+	}
 	return true
 }
 
@@ -190,6 +196,7 @@ func (c *cursor) closeSources() {
 		if s.layer != nil {
 			s.layer.segment.Release()
 			s.rows.Reset(nil)
+			s.sifter.Reset(nil, nil)
 		} else {
 			s.written.Close()
 		}

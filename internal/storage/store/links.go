@@ -13,13 +13,11 @@ import (
 func (s *Store) ScanRuns(
 	ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(_ row.Position, _ *row.Edge, selected bool) bool,
 ) error {
-	var run []byte
-	return s.examine(ctx, f, slots, at, after, func(c *cursor, e *row.Edge) bool {
-		selected := f.SubjectRelation == string(e.SubjectRelation) && mayMatch(e, &f)
+	return s.examine(ctx, f, selection{at: at, slots: &slots}, after, func(c *cursor, e *row.Edge) bool {
+		selected := mayMatch(e, &f)
 		more := visit(c.position, e, selected)
 		if more && !selected {
-			run = append(run[:0], c.position[:len(c.position)-len(e.PeerID)-1]...)
-			c.skip(run)
+			c.passMismatches(e, &f)
 		}
 		return more
 	})

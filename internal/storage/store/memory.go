@@ -30,8 +30,10 @@ func (s *Store) IsLoaded() bool {
 // ListBytes returns Config.ListBytes.
 func (s *Store) ListBytes() int { return s.listBytes }
 
-// ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will.
-func (s *Store) ResidentBytes() int { return int(s.residentBytes.Load() + s.reservedBytes.Load()) }
+// ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will, and the size of any indexes of names.
+func (s *Store) ResidentBytes() int {
+	return int(s.residentBytes.Load() + s.reservedBytes.Load() + s.nameIndexBytes.Load())
+}
 
 // Reserve sets aside so much of Config.ListBytes for the skeleton. It goes in steps, so that lists seldom move.
 func (s *Store) Reserve(sizeBytes int) {

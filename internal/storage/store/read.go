@@ -3,12 +3,10 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"context"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 )
@@ -110,114 +108,3 @@ func (r *entryReader) read(into *list.Entry, p *plan.Plan, v *Layers, position r
 	*into = list.Entry{Tag: r.kind.Tag, ID: ident.Of(&v.cluster, r.PeerType, r.PeerID), Payload: r.Payload, Limit: v.limits.Of(side, r.kind)}
 	return true, nil
 }
-
-// scanSide returns the side that a scan reads, and as much of its anchor as the filter fixes.
-func scanSide(f tuple.Filter) (row.Side, tuple.Object) {
-	resource := tuple.Object{Type: f.ResourceType, ID: f.ResourceID}
-	switch {
-	case f.ResourceType != "" && f.ResourceID != "":
-		return row.ByResource, resource
-	case f.SubjectType != "" && f.SubjectID != "":
-		return row.BySubject, tuple.Object{Type: f.SubjectType, ID: f.SubjectID}
-	default:
-		return row.ByResource, tuple.Object{Type: f.ResourceType}
-	}
-}
-
-// ScanSlot returns the one slot that Scan reads for the filter, or false if it reads them all.
-func ScanSlot(cluster *ident.Cluster, f tuple.Filter) (ident.Slot, bool) {
-	_, anchor := scanSide(f)
-	return cluster.Of(anchor).Slot(), anchor.ID != ""
-}
-
-// ScanPosition returns the position at which Scan, given the filter, visits the relationship.
-func ScanPosition(cluster *ident.Cluster, f tuple.Filter, k tuple.Key) row.Position {
-	side, _ := scanSide(f)
-	anchor, _ := side.Ends(&k)
-	return row.AppendPosition(nil, side, cluster.Of(*anchor), &k)
-}
-
-// scanStart returns the longest key that the position of everything that the filter selects starts with.
-func scanStart(cluster *ident.Cluster, f tuple.Filter) []byte {
-	side, anchor := scanSide(f)
-	switch {
-	case anchor.Type == "":
-		return []byte{byte(side)}
-	case anchor.ID == "":
-		return row.AppendTable(nil, side, anchor.Type)
-	}
-	start := row.AppendAnchor(nil, side, anchor.Type, cluster.Of(anchor))
-	peerType, peerID := f.SubjectType, f.SubjectID
-	if side == row.BySubject {
-		peerType, peerID = f.ResourceType, f.ResourceID
-	}
-	if f.Relation == "" {
-		return start
-	}
-	if start = row.AppendName(start, f.Relation); peerType == "" {
-		return start
-	}
-	if start = row.AppendName(start, peerType); !f.HasSubjectRelation {
-		return start
-	}
-	if start = row.AppendName(start, f.SubjectRelation); peerID == "" {
-		return start
-	}
-	return row.AppendName(start, peerID)
-}
-
-// Scan visits, in order of position, the relationships that match the filter, lie in the slots and come
-// after the given position, until visit returns false. Expired ones are included. A position is valid
-// only during its visit, and only with the same filter; an empty one is the start.
-func (s *Store) Scan(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(row.Position, tuple.Tuple) bool) error {
-	var t tuple.Tuple
-	return s.examine(ctx, f, slots, at, after, func(c *cursor, e *row.Edge) bool {
-		if !mayMatch(e, &f) {
-			return true
-		}
-		e.Overwrite(&t)
-		return !f.Matches(t.Key) || visit(c.position, t)
-	})
-}
-
-// examine visits every row in the range that holds what a filter selects, until visit returns false.
-func (s *Store) examine(ctx context.Context, f tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit func(*cursor, *row.Edge) bool) error {
-	start := scanStart(&s.head.Load().Cluster, f)
-	from := start
-	if len(after) > 0 && bytes.Compare(after, start) >= 0 {
-		if !bytes.HasPrefix(after, start) {
-			return nil
-		}
-		from = row.Past(bytes.Clone(after))
-	}
-	step := pace.Pacer(ctx)
-	step()
-	c, err := s.open(selection{at: at, slots: &slots, prefix: start, snapshot: true})
-	if err != nil {
-		return err
-	}
-	var e row.Edge
-	c.seek(from)
-	for examined := 1; ctx.Err() == nil && c.next() && !c.stop(e.Decode(c.position, c.value)); examined++ {
-		if examined%rowsPerPace == 0 {
-			step()
-		}
-		if !visit(c, &e) {
-			break
-		}
-	}
-	return cmp.Or(c.close(), ctx.Err())
-}
-
-// mayMatch rules out most of what a filter does not select, before anything is allocated for it.
-func mayMatch(e *row.Edge, f *tuple.Filter) bool {
-	peerType, resourceID, subjectID := f.SubjectType, e.AnchorID, e.PeerID
-	if e.Side == row.BySubject {
-		peerType, resourceID, subjectID = f.ResourceType, e.PeerID, e.AnchorID
-	}
-	prefix := resourceID[:min(len(resourceID), len(f.ResourceIDPrefix))]
-	return allows(f.Relation, e.Relation) && allows(peerType, e.PeerType) &&
-		string(prefix) == f.ResourceIDPrefix && allows(f.ResourceID, resourceID) && allows(f.SubjectID, subjectID)
-}
-
-func allows(field string, name []byte) bool { return field == "" || field == string(name) }

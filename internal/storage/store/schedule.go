@@ -70,6 +70,7 @@ type backlog struct {
 func (s *Store) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.keepLoaded(ctx) })
+	group.Go(func() error { return s.keepNamesIndexed(ctx) })
 	group.Go(func() error { return s.keepMerging(ctx) })
 	group.Go(func() error { return s.keepJoining(ctx) })
 	return group.Wait()

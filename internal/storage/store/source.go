@@ -26,6 +26,9 @@ type source struct {
 
 	layer *layer
 	rows  segment.Cursor
+	// sifter moves rows if sifts is set.
+	sifter segment.Sifter
+	sifts  bool
 	// copyable is set in a merge that may take its rows as they are.
 	copyable bool
 	// gap is what nextGap returned for gapFrom.
@@ -96,7 +99,7 @@ func (s *source) standBefore(table, key []byte) bool {
 // load reads the row that a lazy source stands before. The source may then be lazy again, further on.
 func (s *source) load() {
 	if s.layer != nil {
-		s.settleLayer(s.rows.Seek(s.key))
+		s.settleLayer(s.seekRow())
 		return
 	}
 	c, prefix := s.cursor, s.key[:row.TableLen(s.key)]
@@ -119,13 +122,23 @@ func (s *source) load() {
 	s.settleDelta()
 }
 
-func (s *source) next() {
-	if s.layer != nil {
-		s.settleLayer(s.rows.Next())
-		return
+func (s *source) seekRow() bool {
+	if s.sifts {
+		return s.sifter.Seek(s.key)
 	}
-	s.at++
-	s.settleDelta()
+	return s.rows.Seek(s.key)
+}
+
+func (s *source) next() {
+	switch {
+	case s.layer == nil:
+		s.at++
+		s.settleDelta()
+	case s.sifts:
+		s.settleLayer(s.sifter.Next())
+	default:
+		s.settleLayer(s.rows.Next())
+	}
 }
 
 func (s *source) settleDelta() {

@@ -138,10 +138,12 @@ type Store struct {
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
 	reservedBytes atomic.Int64
-	spared        atomic.Pointer[Spared]
+	// nameIndexBytes is what the tables' indexes of names took when a prefix was last sought.
+	nameIndexBytes atomic.Int64
+	spared         atomic.Pointer[Spared]
 
-	mergeWanted, joinWanted, layersChanged, loaded chan struct{}
-	lastFile, scratchFiles                         atomic.Uint64
+	mergeWanted, joinWanted, layersChanged, prefixSought, loaded chan struct{}
+	lastFile, scratchFiles                                       atomic.Uint64
 }
 
 // Open opens the store in the directory, or creates an empty one. It holds no slot until Hold, and neither
@@ -155,7 +157,8 @@ func Open(config Config) (*Store, error) {
 		listBytes:      cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
-		governor: cmp.Or(config.Governor, pace.New(nil)),
+		prefixSought: make(chan struct{}, 1),
+		governor:     cmp.Or(config.Governor, pace.New(nil)),
 	}
 	s.sortBytes, s.pileTurn = cmp.Or(config.SortBytes, defaultBytes), semaphore.NewWeighted(1)
 	s.partSorting = newSortMemory(s.sortBytes)
