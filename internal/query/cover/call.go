@@ -29,7 +29,9 @@ const (
 type call struct {
 	*Engine
 	Query
-	at *replica.Snapshot
+	at        *replica.Snapshot
+	publicity lookup.Publicity
+	countErr  error
 
 	// sets holds the operands that have been listed, and walking those that are being listed.
 	sets    map[operand]*set

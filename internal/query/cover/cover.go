@@ -86,11 +86,15 @@ func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cov
 		Engine: e, Query: q, at: at, memory: budget.Part{Grant: budget.FromContext(ctx)}, step: pace.Pacer(ctx),
 		sets: map[operand]*set{}, doubts: map[operand]int{}, tried: map[operand]int{}, relations: map[tuple.Filter]*relation{},
 	}
+	c.publicity = lookup.Publicity{Schema: at.Schema, HasMany: func(filter tuple.Filter) bool { return c.hasManyPublic(ctx, filter) }}
 	d := newDraft(c)
 	for _, step := range []func(context.Context) error{d.listGrants, d.listOthers, d.chooseParents, d.decideNamed} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}
+	}
+	if c.countErr != nil {
+		return nil, c.countErr
 	}
 	return &d.cover, nil
 }

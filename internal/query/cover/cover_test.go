@@ -145,3 +145,15 @@ func TestPermissionsThatEachNameTheNextTwiceStaySmall(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnIntersectionIsListedByTheWildcardsThatAreStored(t *testing.T) {
+	rows := []string{"folder:top#viewer@user:ana", "doc:d1#viewer@user:ana", "doc:d2#viewer@user:*"}
+	for i := range 100 {
+		rows = append(rows, fmt.Sprintf("doc:d%d#parent@folder:top", i))
+	}
+	w := worldOf(caseOf(foldersWith(withBans, "permission view = viewer & parent->view"), rows))
+	got := describe(must.Get(w.engine().Cover(t.Context(), w.snapshot, anaViews())))
+	if got != "exact ids[d1 d2]" || w.read["doc#parent"] > 0 {
+		t.Errorf("got %s, after reading %v", got, w.read)
+	}
+}

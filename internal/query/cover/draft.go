@@ -33,7 +33,7 @@ type parents struct {
 type column struct{ relation, objectType string }
 
 func newDraft(c *call) *draft {
-	f := compile(c.at.Schema, c.Type, &schema.Expr{Op: schema.OpRef, Name: c.Permission}, c.Through)
+	f := compile(&c.publicity, c.Type, &schema.Expr{Op: schema.OpRef, Name: c.Permission}, c.Through)
 	return &draft{call: c, formula: f, listed: make([]*set, len(f.leaves)), parents: make([][]parents, len(f.leaves)), cover: Cover{Exact: true}}
 }
 

@@ -54,7 +54,7 @@ const maxInlinedTerms = 1024
 
 // compiler makes one formula.
 type compiler struct {
-	schema   *schema.Schema
+	*lookup.Publicity
 	typeName string
 	// through holds the relations that the application has. A permission that uses one is replaced by its body.
 	through []string
@@ -64,8 +64,8 @@ type compiler struct {
 	within []string
 }
 
-func compile(s *schema.Schema, typeName string, e *schema.Expr, through []string) *formula {
-	c := compiler{schema: s, typeName: typeName, through: through}
+func compile(p *lookup.Publicity, typeName string, e *schema.Expr, through []string) *formula {
+	c := compiler{Publicity: p, typeName: typeName, through: through}
 	root := c.compile(e, role{covering: true})
 	return &formula{root, c.leaves}
 }
@@ -101,7 +101,7 @@ func (c *compiler) inline(e *schema.Expr, r role) (_ term, ok bool) {
 	if len(c.through) == 0 || e.Op != schema.OpRef || c.terms > maxInlinedTerms || slices.Contains(c.within, e.Name) {
 		return term{}, false
 	}
-	expr := c.schema.Definition(c.typeName).Relation(e.Name).Expr
+	expr := c.Schema.Definition(c.typeName).Relation(e.Name).Expr
 	if expr == nil {
 		return term{}, false
 	}
@@ -119,7 +119,7 @@ func (c *compiler) inline(e *schema.Expr, r role) (_ term, ok bool) {
 // narrowest returns the operand that stands for an intersection. As in a lookup, that is the first that is not public.
 // But an arrow such as org->member would list all of an organisation's documents, so an operand without one goes first.
 func (c *compiler) narrowest(e *schema.Expr) int {
-	isPrivate := func(arg *schema.Expr) bool { return !lookup.Public(c.schema, c.typeName, arg) }
+	isPrivate := func(arg *schema.Expr) bool { return !c.IsPublic(c.typeName, arg) }
 	if i := slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !c.hasOtherArrow(arg) && isPrivate(arg) }); i >= 0 {
 		return i
 	}
@@ -136,7 +136,7 @@ func (c *compiler) hasOtherArrow(e *schema.Expr) (found bool) {
 				found = found || !slices.Contains(c.through, e.Name)
 			case e.Op == schema.OpRef && !seen[e.Name]:
 				seen[e.Name] = true
-				pending = append(pending, c.schema.Definition(c.typeName).Relation(e.Name).Expr)
+				pending = append(pending, c.Schema.Definition(c.typeName).Relation(e.Name).Expr)
 			}
 		})
 	}

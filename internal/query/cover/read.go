@@ -1,6 +1,7 @@
 package cover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -10,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -74,6 +76,22 @@ func (c *call) seek(ctx context.Context, filter tuple.Filter, subjects []string,
 		}
 		return c.charge(ctx, sizeOf(links))
 	})
+}
+
+// hasManyPublic is as in lookup.Publicity. A failure goes to countErr.
+func (c *call) hasManyPublic(ctx context.Context, filter tuple.Filter) bool {
+	filter.SubjectID = ""
+	count := 0
+	err := c.graph.LinksTo(ctx, c.at, filter, []string{tuple.Wildcard}, func(links []replica.Link, _ int) error {
+		if count += len(links); count >= lookup.ManyPublic {
+			return errTooWide
+		}
+		return nil
+	})
+	if !errors.Is(err, errTooWide) {
+		c.countErr = cmp.Or(c.countErr, err)
+	}
+	return err != nil
 }
 
 func (c *call) sweepIfCheaper(ctx context.Context, filter tuple.Filter, r *relation) (err error) {

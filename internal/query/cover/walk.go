@@ -121,7 +121,7 @@ func (w *walk) plan(ctx context.Context, root operand) error {
 		}
 		ways := len(probes)
 		if n.op == schema.OpRef && w.at.Schema.Member(n.member()).Expr != nil {
-			n.formula = compile(w.at.Schema, n.typeName, w.at.Schema.Member(n.member()).Expr, nil)
+			n.formula = compile(&w.publicity, n.typeName, w.at.Schema.Member(n.member()).Expr, nil)
 			ways += len(n.formula.leaves)
 			for _, l := range n.formula.leaves {
 				if l.covering {

@@ -61,6 +61,8 @@ const (
 	pruned
 	// byLevel is pruned too, and reads all that is nearer before anything farther.
 	byLevel
+	// byCounts goes by level too, and judges a relation public by the wildcards that it has, not by those that it allows.
+	byCounts
 )
 
 func orderAt(s *replica.Snapshot) order {
@@ -69,8 +71,10 @@ func orderAt(s *replica.Snapshot) order {
 		return unpruned
 	case s.Format < format.Level3:
 		return pruned
+	case s.Format < format.Level4:
+		return byLevel
 	}
-	return byLevel
+	return byCounts
 }
 
 func memberOf(set tuple.Subject) schema.Member {
@@ -79,7 +83,7 @@ func memberOf(set tuple.Subject) schema.Member {
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
 	a := &ascent{
-		plan:  newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot)),
+		plan:  newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot), c.hasMany),
 		query: q, distinct: newDistinct(c.sizes.distinct), known: new(eval.Known), cluster: c.graph.Cluster(),
 	}
 	a.start()

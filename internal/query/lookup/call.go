@@ -28,6 +28,8 @@ type call struct {
 	chargedBytes int
 	// snapshot is where relationships are read.
 	snapshot *replica.Snapshot
+	// hasMany is as in Publicity.
+	hasMany func(tuple.Filter) bool
 }
 
 // page does a bounded amount of work. Pages do not nest.

@@ -41,14 +41,15 @@ type rule struct {
 	arrow operand
 }
 
-func newPlan(s *schema.Schema, goal schema.Member, o order) *plan {
+func newPlan(s *schema.Schema, goal schema.Member, o order, hasMany func(tuple.Filter) bool) *plan {
 	p := &plan{
 		schema: s, goal: goal, order: o, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
 		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{}, remainders: map[remainderKey]*remainder{},
 	}
+	publicity := &Publicity{Schema: s, HasMany: hasMany, ignoresArrows: o < pruned}
 	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
 	for i := 0; i < len(members); i++ {
-		for _, input := range p.add(members[i]) {
+		for _, input := range p.add(members[i], publicity) {
 			if input.Name != "" && !seen[input] {
 				seen[input] = true
 				members = append(members, input)
@@ -59,7 +60,7 @@ func newPlan(s *schema.Schema, goal schema.Member, o order) *plan {
 }
 
 // add records the rules that lead to m, and returns the members that they start from.
-func (p *plan) add(m schema.Member) (inputs []schema.Member) {
+func (p *plan) add(m schema.Member, publicity *Publicity) (inputs []schema.Member) {
 	record := func(rules map[schema.Member][]rule, from schema.Member, r rule) {
 		rules[from] = appendNew(rules[from], r)
 		inputs = append(inputs, from)
@@ -79,7 +80,7 @@ func (p *plan) add(m schema.Member) (inputs []schema.Member) {
 		return inputs
 	}
 	narrowest := func(e *schema.Expr) int {
-		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !isPublic(p.schema, p.order, m.Type, arg) }))
+		return max(0, slices.IndexFunc(e.Args, func(arg *schema.Expr) bool { return !publicity.IsPublic(m.Type, arg) }))
 	}
 	operands(relation.Expr, wholeAnswer, narrowest, func(e *schema.Expr, r role) {
 		switch e.Op {
@@ -106,32 +107,6 @@ func appendNew(rules []rule, r rule) []rule {
 		return rules
 	}
 	return append(rules, r)
-}
-
-// Public reports whether an expression names a relation that allows a wildcard, or follows an arrow to nothing
-// but wildcards. It then probably holds for far more resources than the rest of an intersection does.
-func Public(s *schema.Schema, typeName string, e *schema.Expr) bool {
-	return isPublic(s, byLevel, typeName, e)
-}
-
-func isPublic(s *schema.Schema, o order, typeName string, e *schema.Expr) (found bool) {
-	e.Walk(func(e *schema.Expr) {
-		switch {
-		case e.Op == schema.OpRef:
-			allowed := s.Member(schema.Member{Type: typeName, Name: e.Name}).Allowed
-			found = found || slices.ContainsFunc(allowed, func(a schema.Allowed) bool { return a.Wildcard })
-		case e.Op == schema.OpArrow && o >= pruned:
-			found = found || !slices.ContainsFunc(s.Targets(typeName, e), func(m schema.Member) bool { return namesSubjects(s, m) })
-		}
-	})
-	return found
-}
-
-// namesSubjects reports whether a relation behind m can name a subject.
-func namesSubjects(s *schema.Schema, m schema.Member) bool {
-	return slices.ContainsFunc(s.Sources(m), func(source schema.Member) bool {
-		return slices.ContainsFunc(s.Member(source).Allowed, func(a schema.Allowed) bool { return !a.Wildcard && a.Relation == "" })
-	})
 }
 
 // closure returns m and the permissions of the same object that it leads to, each with its best role.

@@ -42,7 +42,9 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q)}
 	a := e.unpark(key, position)
 	if a == nil {
-		a = c.newAscent(q)
+		if a, err = c.beginAscent(ctx, q); err != nil {
+			return err
+		}
 	}
 	if err := c.charge(ctx, a.sizeBytes()); err != nil {
 		return err
