@@ -67,6 +67,7 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 			if err := decode(request); err != nil {
 				return err
 			}
+			traceIfAsked(ctx, key, request)
 			now, err := caller.ask(request)
 			key = cmp.Or(now, key)
 			return err

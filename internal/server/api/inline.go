@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/authzed/authzed-go/pkg/requestmeta"
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -85,7 +84,7 @@ type inlineCall struct {
 func (m *inlineMethod) start(call *front.Call, message string) bool {
 	c := m.calls.Get().(*inlineCall)
 	c.key, _ = m.server.Keys.Authorize(call.Authorization(), "") // The ordinary handler says why not.
-	if call.HasHeader(string(requestmeta.RequestServerVersion)) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
+	if needsHandler(call) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
 		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || m.server.lostTime(call.Header(checkstream.ClockHeader)) || !c.accept(message) {
 		m.calls.Put(c)
 		return false

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/authzed/authzed-go/pkg/requestmeta"
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/status"
 
@@ -74,7 +73,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	header, head := call.Authorization(), s.Replica.Head()
 	key, err := s.Keys.Authorize(header, writeMethod)
 	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 || !s.inHistory(call.Values(checkstream.HistoryHeader)) ||
-		call.HasHeader(string(requestmeta.RequestServerVersion)) || s.Tracer != nil && call.HasHeader("traceparent") {
+		needsHandler(call) || s.Tracer != nil && call.HasHeader("traceparent") {
 		return false
 	}
 	w := idleWrites.Get().(*inlineWrite)
