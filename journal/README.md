@@ -69,6 +69,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 - [Lookups](lookups.md)
 - [Covers: sorting and searching by permission](covers.md)
+- [Filters that cost what they return](filters.md)
 - [AuthZEN as a translation](authzen.md)
 - [A preview of a change of schema](schema-plan.md)
 - [Real ids](real-ids.md)

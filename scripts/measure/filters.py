@@ -83,6 +83,9 @@ def measure(directory):
     print("| Filter | Rows | First read, ms | Read | Precondition | Deletion |\n|---|--:|--:|--:|--:|--:|")
     for name, shape in SHAPES.items():
         first, text = post("relationships/read", {"relationshipFilter": shape})
+        if first > 100:  # Two passes start an index.
+            post("relationships/read", {"relationshipFilter": shape})
+            time.sleep(DOCUMENTS / 500000)
         read = median("relationships/read", {"relationshipFilter": shape})
         deletion = post("relationships/delete", {"relationshipFilter": shape})[0]
         guarded = median("relationships/write", {"optionalPreconditions": [{"operation": "OPERATION_MUST_NOT_MATCH", "filter": shape}]})
