@@ -73,6 +73,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [AuthZEN as a translation](authzen.md)
 - [A preview of a change of schema](schema-plan.md)
 - [Real ids](real-ids.md)
+- [A way in from OpenFGA](openfga.md)
 - [Tracing only what decided](traces.md)
 
 ## Storage

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/archive"
+	"quillhouse.example/pemba/internal/cli/openfga"
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
@@ -30,7 +31,8 @@ func newImportCommand() *cobra.Command {
 		Long: "Load files of relationships into a cluster that has its schema. A file has one on each line, as in\n" +
 			"doc:plan#viewer@user:ana, or is CSV or JSON Lines with the columns resource_type, resource_id, relation,\n" +
 			"subject_type and subject_id, and optionally subject_relation, caveat, context and expiry.\n" +
-			"A name that ends in .gz is unzipped, and - is standard input.\n\n" +
+			"A name that ends in .gz is unzipped, and - is standard input.\n" +
+			"A .fga.yaml file is an OpenFGA store, whose model becomes the schema of a cluster that has none.\n\n" +
 			"All the rows appear at once, or none do. After a failure, --resume sends only what was not yet staged.\n" +
 			"It needs the note that the first run left on this machine, unless both have the same --id.\n\n" +
 			"Several machines share one commit if each has its own files, its own --part and the same --id.",
@@ -48,6 +50,9 @@ func newImportCommand() *cobra.Command {
 			}
 			if cmd.Flags().Changed("id") && f.importer.ID == "" {
 				return errors.New("--id is empty; give the run a name, such as grants-2030-01-07")
+			}
+			if slices.ContainsFunc(names, openfga.Claims) {
+				return f.importOpenFGA(cmd, names, dryRun)
 			}
 			var files []archive.File
 			for _, name := range names {

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/cli/preview"
@@ -15,10 +16,39 @@ import (
 
 func newSchemaCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "schema", Short: "Preview a change of schema", Args: cobra.NoArgs,
+		Use: "schema", Short: "Preview or make a change of schema", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newPlanCommand())
+	cmd.AddCommand(newPlanCommand(), newWriteSchemaCommand())
+	return cmd
+}
+
+// newWriteSchemaCommand is for the schemas that zed cannot parse.
+func newWriteSchemaCommand() *cobra.Command {
+	var client clientFlags
+	cmd := &cobra.Command{
+		Use: "write FILE", Short: "Replace the cluster's schema", Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			text, err := os.ReadFile(paths[0])
+			if err != nil {
+				return err
+			}
+			if _, err := schema.Compile(string(text)); err != nil {
+				return fmt.Errorf("%s: %w", paths[0], err)
+			}
+			conn, err := client.dial()
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			written, err := v1.NewSchemaServiceClient(conn).WriteSchema(cmd.Context(), &v1.WriteSchemaRequest{Schema: string(text)})
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the schema, with the token %s.\n", written.GetWrittenAt().GetToken())
+			}
+			return err
+		},
+	}
+	client.register(cmd)
 	return cmd
 }
 

@@ -2,11 +2,11 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"quillhouse.example/pemba/internal/cli/openfga"
 	"quillhouse.example/pemba/internal/lab/scenario"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -20,13 +20,15 @@ func newValidateCommand() *cobra.Command {
 A .zed file is compiled, with the files that it imports. Any other file is read as YAML in the format of "zed validate": a schema,
 sample relationships, assertions and expected relations. The exit status is 0 only if all of them hold.
 
-Every arrow that can match nothing is reported: as a failure if that widens access, and otherwise as a warning.`,
+Every arrow that can match nothing is reported: as a failure if that widens access, and otherwise as a warning.
+
+A .fga, .fga.yaml or fga.mod file is OpenFGA's. It is translated, its tests are run, and the schema is printed.`,
 		Example: "  pemba validate examples/sharing.yaml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			failed := 0
 			for _, path := range paths {
-				if !validate(cmd.OutOrStdout(), path) {
+				if !validate(cmd, path) {
 					failed++
 				}
 			}
@@ -38,7 +40,11 @@ Every arrow that can match nothing is reported: as a failure if that widens acce
 	}
 }
 
-func validate(out io.Writer, path string) (ok bool) {
+func validate(cmd *cobra.Command, path string) (ok bool) {
+	if openfga.Claims(path) {
+		return validateOpenFGA(cmd, path)
+	}
+	out := cmd.OutOrStdout()
 	var failures []string
 	s, err := scenario.Load(path)
 	if err == nil {

@@ -1,0 +1,121 @@
+package openfga
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+type test struct {
+	Name, Description string
+	tupleSources      `yaml:",inline"`
+	Check             []struct {
+		User, Object   string
+		Users, Objects []string
+		Context        map[string]any
+		Assertions     map[string]bool
+	}
+	ListObjects []struct {
+		User, Type string
+		Context    map[string]any
+		Assertions map[string][]string
+	} `yaml:"list_objects"`
+	ListUsers []struct {
+		Object     string
+		UserFilter []struct{ Type, Relation string } `yaml:"user_filter"`
+		Context    map[string]any
+		Assertions map[string]struct{ Users []string }
+	} `yaml:"list_users"`
+}
+
+// testRun has the reference evaluator answer one test. A list is judged by checking everything that could be in it.
+type testRun struct {
+	*translation
+	reference.Evaluator
+	name       string
+	rows       []tuple.Tuple
+	assertions int
+	failures   []error
+}
+
+func (r *testRun) run(t test) {
+	for _, c := range t.Check {
+		for _, user := range oneOrMore(c.User, c.Users) {
+			for _, object := range oneOrMore(c.Object, c.Objects) {
+				for _, relation := range sortedKeys(c.Assertions) {
+					r.assertions++
+					r.expect(r.object(object), relation, r.subject(user), c.Context, c.Assertions[relation])
+				}
+			}
+		}
+	}
+	for _, l := range t.ListObjects {
+		for _, relation := range sortedKeys(l.Assertions) {
+			r.assertions++
+			for candidate, listed := range r.candidates(l.Type, "", l.Assertions[relation]) {
+				r.expect(candidate.Object, relation, r.subject(l.User), l.Context, listed)
+			}
+		}
+	}
+	for _, l := range t.ListUsers {
+		for _, relation := range sortedKeys(l.Assertions) {
+			for _, filter := range l.UserFilter {
+				r.assertions++
+				// A list may leave out those whom its wildcard allows.
+				users := l.Assertions[relation].Users
+				everyone := slices.Contains(users, filter.Type+":"+tuple.Wildcard)
+				for candidate, listed := range r.candidates(filter.Type, filter.Relation, users) {
+					if listed || !everyone {
+						r.expect(r.object(l.Object), relation, candidate, l.Context, listed)
+					}
+				}
+			}
+		}
+	}
+	slices.SortFunc(r.failures, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+}
+
+func oneOrMore(one string, more []string) []string {
+	if one == "" && len(more) > 0 {
+		return more
+	}
+	return append(more, one)
+}
+
+// candidates returns what a list has, as true, and whatever else of that form the relationships name, as false.
+func (r *testRun) candidates(of, relation string, list []string) map[tuple.Subject]bool {
+	listed := map[tuple.Subject]bool{}
+	of, relation = r.of(typeName, of), r.of(relationName, relation)
+	for _, row := range r.rows {
+		for _, object := range []tuple.Object{row.Resource, row.Subject.Object} {
+			if candidate := (tuple.Subject{Object: object, Relation: relation}); object.Type == of && candidate.Validate() == nil {
+				listed[candidate] = false
+			}
+		}
+	}
+	for _, text := range list {
+		listed[r.subject(text)] = true
+	}
+	return listed
+}
+
+func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Subject, context map[string]any, allowed bool) {
+	q := reference.Query{Resource: object, Permission: r.of(relationName, relation), Subject: subject}
+	var result reference.Result
+	text, err := json.Marshal(context) // As in a request, times become text and numbers doubles.
+	if err == nil {
+		err = json.Unmarshal(text, &q.Context)
+	}
+	if err == nil {
+		result, err = r.Check(q)
+	}
+	if err != nil {
+		r.failures = append(r.failures, fmt.Errorf("test %q: %v: %w", r.name, q, err))
+	} else if allowed != (result.Answer == reference.Yes) {
+		r.failures = append(r.failures, fmt.Errorf("test %q: %v is %v, but the test expects %t", r.name, q, result.Answer, allowed))
+	}
+}
