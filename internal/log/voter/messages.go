@@ -40,7 +40,7 @@ func (c *core) open(in *inbound, e *envelope) {
 		return
 	}
 	p.activeAt = c.uptime()
-	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.Runs})
+	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.runs})
 	if c.life.Diverged(p.id) {
 		e.messages = nil
 	}
@@ -122,7 +122,7 @@ func (c *core) flushLink(p *peer, l *link) {
 		return
 	}
 	l.filling = nil
-	e.Identity, e.Runs = c.life.Preamble()
+	e.Identity, e.runs = c.life.Preamble()
 	if !l.send(e) && l == p.bulk && c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}
