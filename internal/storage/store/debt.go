@@ -54,7 +54,7 @@ func (s *Store) deltaBudget() int {
 // NeedsMending reports whether slots that lack an import, and so cannot be merged, have filled the delta's budget.
 func (s *Store) NeedsMending() bool {
 	v := s.layers.Load()
-	return s.debtOf(v, v.missedImport) > neededDebt
+	return !v.missedImport.Empty() && s.debtOf(v, v.missedImport) > neededDebt
 }
 
 // WriteLimit returns the weight of the writes that the node can take each second, or zero if it sets no limit.

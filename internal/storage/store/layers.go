@@ -26,7 +26,14 @@ const (
 
 func shardOf(slot ident.Slot) int { return int(slot / slotsPerShard) }
 
-func slotsOfShard(shard int) ident.SlotSet { return slotRange(shard*slotsPerShard, slotsPerShard) }
+func slotsOfShard(shard int) ident.SlotSet { return shardSlots[shard] }
+
+var shardSlots = func() (sets [shards]ident.SlotSet) {
+	for shard := range sets {
+		sets[shard] = slotRange(shard*slotsPerShard, slotsPerShard)
+	}
+	return sets
+}()
 
 func slotRange(first, count int) (slots ident.SlotSet) {
 	for i := range count {

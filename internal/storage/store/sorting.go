@@ -96,10 +96,13 @@ func (j *sorting) run(ctx context.Context, slots ident.SlotSet, take func(sorted
 
 func shardsOf(slots ident.SlotSet) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for shard := range shards {
-			if !slots.Intersect(slotsOfShard(shard)).Empty() && !yield(shard) {
+		last := -1
+		for slot := range slots.All() {
+			shard := shardOf(slot)
+			if shard != last && !yield(shard) {
 				return
 			}
+			last = shard
 		}
 	}
 }
