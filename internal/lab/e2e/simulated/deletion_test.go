@@ -56,7 +56,8 @@ func TestActiveUsersCanBeOffboarded(t *testing.T) {
 				for i := 0; ctx.Err() == nil; i++ {
 					writers.Go(func() {
 						began := time.Now()
-						if _, err := busy.Write(t.Context(), activity(i)); err != nil || time.Since(began) > 2*time.Second {
+						_, err := busy.Write(t.Context(), activity(i))
+						if heldUp := !*realClock && time.Since(began) > 2*time.Second; err != nil || heldUp {
 							t.Errorf("a write by %s took %v of simulated time: %v", user, time.Since(began), err)
 						}
 					})
