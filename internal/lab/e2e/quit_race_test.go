@@ -11,7 +11,7 @@ import (
 )
 
 // Faults such as kill-layering read from the stacks of SIGQUIT what their victim was doing. If that signal interrupts
-// the race detector's own code, where a busy node spends most of its time, Go crashes before it has printed them.
+// the race detector's own code, where a busy node spends most of its time, Go can crash before it has printed them.
 // A panic prints the same stacks, and ends the process as abruptly.
 func init() {
 	if os.Getenv(asProgram) == "" {
