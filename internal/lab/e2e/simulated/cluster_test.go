@@ -1,7 +1,6 @@
 package simulated
 
 import (
-	"flag"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,13 +9,11 @@ import (
 	"quillhouse.example/pemba/internal/query/check"
 )
 
-var realClock = flag.Bool("real-clock", false, "use the real clock, on which work takes time and timers interrupt it")
-
 // simulate runs a test on a cluster of its own, beside other tests, on either clock.
 // One that waits for minutes uses testcluster.Simulate, which never uses the real one.
 func simulate(t *testing.T, options testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
 	t.Parallel()
-	if *realClock {
+	if *testcluster.RealClock {
 		test(t, testcluster.Start(t, options))
 		return
 	}

@@ -57,7 +57,7 @@ func TestActiveUsersCanBeOffboarded(t *testing.T) {
 					writers.Go(func() {
 						began := time.Now()
 						_, err := busy.Write(t.Context(), activity(i))
-						if heldUp := !*realClock && time.Since(began) > 2*time.Second; err != nil || heldUp {
+						if heldUp := !*testcluster.RealClock && time.Since(began) > 2*time.Second; err != nil || heldUp {
 							t.Errorf("a write by %s took %v of simulated time: %v", user, time.Since(began), err)
 						}
 					})

@@ -18,7 +18,7 @@ import (
 // would leave may have both the result of a merge and its inputs, whose removal is never synced.
 // Only the simulated clock can tell that no merge is under way, so on the real one it gives nil.
 func segmentRows(p *testcluster.Process) map[string]int {
-	if *realClock {
+	if *testcluster.RealClock {
 		return nil
 	}
 	time.Sleep(time.Second) // A segment that is being written cannot be opened.
@@ -53,7 +53,7 @@ func wantMended(t *testing.T, p *testcluster.Process, before map[string]int, rel
 			added += rows
 		}
 	}
-	if !*realClock && (kept < largeImport || added > 2*relationships) {
+	if !*testcluster.RealClock && (kept < largeImport || added > 2*relationships) {
 		t.Errorf("%s had segments with the rows %v, and has %v", p.Name, before, now)
 	}
 }
