@@ -102,7 +102,7 @@ func (r *Router) send(k *Check, b *Batch) {
 			r.finish(k, nil, errOverloaded)
 			return
 		}
-		if l.enqueue(k, b) {
+		if routes.around(l, &k.target, k.Query.Token).enqueue(k, b) {
 			return
 		}
 	}

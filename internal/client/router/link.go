@@ -47,7 +47,8 @@ type link struct {
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
 	// busy repeats queue.isBusy for routing.
-	busy atomic.Bool
+	busy     atomic.Bool
+	position position
 	// answers belongs to the goroutine that receives, and message to the one that sends.
 	answers []answer
 	message []byte

@@ -176,5 +176,5 @@ func (l *link) take(message checkstream.NodeMessage) error {
 	if message.Directory != nil {
 		return l.node.router.learn(l, message.Directory)
 	}
-	return l.takeReplies(message.Replies, now)
+	return l.takeReplies(message, now)
 }

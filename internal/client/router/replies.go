@@ -21,13 +21,16 @@ type answer struct {
 func (a *answer) succeeded() bool { return a.receiver != nil && a.reply.Outcome != checkstream.Failed }
 
 // takeReplies settles the checks that a message answers, as far as it parses.
-func (l *link) takeReplies(replies []byte, now time.Time) error {
-	err := checkstream.ReadReplies(replies, func(reply *checkstream.Reply) {
+func (l *link) takeReplies(message checkstream.NodeMessage, now time.Time) error {
+	var at string
+	err := checkstream.ReadReplies(message.Replies, func(reply *checkstream.Reply) {
+		at = reply.Token
 		l.answers = append(l.answers, answer{reply: *reply})
 		if len(l.answers) == repliesAtOnce {
 			l.settleAnswers(now)
 		}
 	})
+	l.notePosition(l.node.router.routes.Load(), message.Read, at)
 	l.settleAnswers(now)
 	return err
 }

@@ -79,8 +79,22 @@ func Issuer(text string) ([]byte, error) {
 
 // RevisionOf returns the revision that a token claims, or zero if the text is no token.
 func RevisionOf(text string) tuple.Revision {
-	claim, _ := Read(text)
-	return tuple.Revision(claim.Revision)
+	var raw [tokenBytes]byte
+	if !unpack(&raw, strings.TrimSpace(text)) || raw[0] != tokenFormat {
+		return 0
+	}
+	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
+}
+
+// unpack decodes a text that has the length of a token, without allocating.
+func unpack(raw *[tokenBytes]byte, text string) bool {
+	if len(text) != tokenChars {
+		return false
+	}
+	var chars [tokenChars]byte
+	copy(chars[:], text)
+	n, err := encoding.Decode(raw[:], chars[:])
+	return err == nil && n == tokenBytes
 }
 
 func unverified(text string) ([]byte, error) {
@@ -96,22 +110,18 @@ func unverified(text string) ([]byte, error) {
 func (l Lineage) Decode(c *ident.Cluster, text string) (Stamp, error) {
 	text = strings.TrimSpace(text)
 	cause := errGarbled
-	if len(text) == tokenChars {
-		var chars [tokenChars]byte
-		var raw [tokenBytes]byte
-		copy(chars[:], text)
-		if n, err := encoding.Decode(raw[:], chars[:]); err == nil {
-			issuer := l.issuer(c)
-			if !bears(raw[:], &issuer) {
-				if err := l.refusalOf(raw[:n]); err != nil {
-					return Stamp{}, err
-				}
+	var raw [tokenBytes]byte
+	if unpack(&raw, text) {
+		issuer := l.issuer(c)
+		if !bears(raw[:], &issuer) {
+			if err := l.refusalOf(raw[:]); err != nil {
+				return Stamp{}, err
 			}
-			var at Stamp
-			if at, _, cause = verify(&issuer, tokenFormat, raw[:n]); cause == nil {
-				at.Revision -= l.offset()
-				return at, nil
-			}
+		}
+		var at Stamp
+		if at, _, cause = verify(&issuer, tokenFormat, raw[:]); cause == nil {
+			at.Revision -= l.offset()
+			return at, nil
 		}
 	}
 	if isSpiceDB(text) {
