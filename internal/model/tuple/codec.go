@@ -167,15 +167,27 @@ func (d *Decoder) Uint64() uint64 {
 }
 
 // Text reads what AppendString wrote.
-func (d *Decoder) Text() string { return d.Fixed(d.Uvarint()) }
+func (d *Decoder) Text() string {
+	if s := d.rest; s != "" && s[0] < 0x80 && int(s[0]) < len(s) { // Nearly every length is one byte.
+		end := 1 + int(s[0])
+		d.rest = s[end:]
+		return s[1:end]
+	}
+	return d.Fixed(d.Uvarint())
+}
 
 // Key reads what AppendKey wrote.
-func (d *Decoder) Key() Key {
-	return Key{
-		Resource: Object{Type: d.Text(), ID: d.Text()},
-		Relation: d.Text(),
-		Subject:  Subject{Object: Object{Type: d.Text(), ID: d.Text()}, Relation: d.Text()},
-	}
+func (d *Decoder) Key() (k Key) {
+	d.KeyInto(&k)
+	return k
+}
+
+// KeyInto is Key without the copy.
+func (d *Decoder) KeyInto(k *Key) {
+	k.Resource.Type, k.Resource.ID = d.Text(), d.Text()
+	k.Relation = d.Text()
+	k.Subject.Type, k.Subject.ID = d.Text(), d.Text()
+	k.Subject.Relation = d.Text()
 }
 
 // Payload reads what AppendPayload wrote.

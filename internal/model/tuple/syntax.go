@@ -47,13 +47,15 @@ var classes = func() (table [256]class) {
 	return table
 }()
 
-func allOf(c class, s string) bool {
-	for i := range len(s) {
-		if classes[s[i]]&c == 0 {
-			return false
-		}
+// allOf reports whether every byte may play a role. Nearly all names are valid, so it never stops early.
+func allOf(role class, s string) bool {
+	for ; len(s) >= 4; s = s[4:] {
+		role &= classes[s[0]] & classes[s[1]] & classes[s[2]] & classes[s[3]]
 	}
-	return true
+	for i := range len(s) {
+		role &= classes[s[i]]
+	}
+	return role != 0
 }
 
 // PlainID reports whether s is an object id under every schema. The wildcard is not one.
@@ -83,16 +85,14 @@ func ValidType(s string) bool {
 	if len(s) > MaxTypeBytes {
 		return false
 	}
-	for {
-		part, rest, prefix := strings.Cut(s, "/")
-		if !prefix {
-			return ValidRelation(part)
-		}
-		if len(part) == MaxRelationBytes || !ValidRelation(part) {
+	for !ValidRelation(s) {
+		prefix, rest, found := strings.Cut(s, "/")
+		if !found || len(prefix) == MaxRelationBytes || !ValidRelation(prefix) {
 			return false
 		}
 		s = rest
 	}
+	return true
 }
 
 // ValidCaveat reports whether s is the name of a caveat.

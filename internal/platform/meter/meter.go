@@ -69,7 +69,10 @@ func (m *Meter) Method(name string) *Method {
 }
 
 // Observe counts a call that has ended.
-func (m *Method) Observe(code codes.Code, took time.Duration) {
+func (m *Method) Observe(code codes.Code, took time.Duration) { m.ObserveAll(code, took, 1) }
+
+// ObserveAll counts calls that began and ended together.
+func (m *Method) ObserveAll(code codes.Code, took time.Duration, calls int) {
 	if int(code) >= len(m.byCode) {
 		code = codes.Unknown
 	}
@@ -81,9 +84,9 @@ func (m *Method) Observe(code codes.Code, took time.Duration) {
 	if lower := lowerBound(bucket); bucket < len(Bounds) && took > lower {
 		part += int((took - lower - 1) * parts / (Bounds[bucket] - lower))
 	}
-	m.byCode[code].Add(1)
-	m.byPart[part].Add(1)
-	m.nanos.Add(int64(took))
+	m.byCode[code].Add(uint64(calls))
+	m.byPart[part].Add(uint64(calls))
+	m.nanos.Add(int64(took) * int64(calls))
 }
 
 // Refused counts calls that never began, and so have no latency.

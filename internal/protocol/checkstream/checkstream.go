@@ -11,6 +11,7 @@ package checkstream
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -80,19 +81,22 @@ func AppendQuery(b []byte, q *Query) []byte {
 	return tuple.AppendString(tuple.AppendString(b, q.Token), q.Context)
 }
 
-// ReadQueries visits the queries of a client's message, as far as it parses. They are valid during the visit.
-func ReadQueries(message string, visit func(*Query)) error {
-	var q Query
-	for d := tuple.NewDecoder(message); d.Len() > 0; visit(&q) {
+// ReadQueries appends the queries of a client's message to a list, as far as it parses.
+func ReadQueries(queries []Query, message string) ([]Query, error) {
+	for d := tuple.NewDecoder(message); d.Len() > 0; {
+		last := len(queries)
+		queries = slices.Grow(queries, 1)[:last+1]
+		q := &queries[last] // Every field is set in place, since a query is too large to copy cheaply.
 		q.ID = d.Uvarint()
 		flags := d.Byte()
 		q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
-		q.Key, q.Token, q.Context = d.Key(), d.Text(), d.Text()
+		d.KeyInto(&q.Key)
+		q.Token, q.Context = d.Text(), d.Text()
 		if d.Err() != nil || flags&^(fullyConsistent|wantsSlot) != 0 {
-			return ErrMalformed
+			return queries[:last], ErrMalformed
 		}
 	}
-	return nil
+	return queries, nil
 }
 
 // Outcome says which fields of a Reply are set.

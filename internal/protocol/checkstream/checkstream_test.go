@@ -27,7 +27,13 @@ func FuzzMessages(f *testing.F) {
 	f.Add(AppendReply(AppendReply(nil, &Reply{Outcome: Conditional, Token: "t", Missing: []string{"day"}}), &Reply{Code: codes.Internal}))
 	f.Add((&Directory{Cluster: "c", Node: "n", Placement: []byte{1}}).Message()[1:])
 	f.Fuzz(func(t *testing.T, message []byte) {
-		reencoded(t, message, func(b []byte, visit func(*Query)) error { return ReadQueries(string(b), visit) }, AppendQuery)
+		reencoded(t, message, func(b []byte, visit func(*Query)) error {
+			queries, err := ReadQueries(nil, string(b))
+			for i := range queries {
+				visit(&queries[i])
+			}
+			return err
+		}, AppendQuery)
 		var wrapper wrapperspb.BytesValue
 		if inner, ok := Unwrap(string(message)); ok && (proto.Unmarshal(message, &wrapper) != nil || string(wrapper.GetValue()) != inner) {
 			t.Fatalf("it unwraps to %q, and for protobuf to %q", inner, wrapper.GetValue())

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -31,7 +32,7 @@ func (e *Engine) NewBatch() *Batch { return &Batch{engine: e} }
 // Start adds a check at a snapshot that the node has applied. If all that it needs is in memory,
 // the receiver has its outcome by the end of the next Flush.
 func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
-	permission, subjectType := snapshot.Plan.Type(r.Resource.Type).Relation(r.Permission), snapshot.Plan.Type(r.Subject.Type)
+	permission, subjectType := b.resolve(snapshot, r)
 	isUserset := r.Subject.Relation != ""
 	if permission == nil || subjectType == nil || (isUserset && subjectType.Relation(r.Subject.Relation) == nil) {
 		to.Checked(tag, Outcome{Err: snapshot.Schema.CheckQuery(r.Resource.Type, r.Permission, r.Subject.Type, r.Subject.Relation)})
@@ -53,6 +54,20 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 	}
 }
 
+// resolve finds a check's names in the plan. Most checks have those of the one before.
+func (b *Batch) resolve(snapshot *replica.Snapshot, r *Request) (permission *plan.Relation, subjectType *plan.Type) {
+	if snapshot == b.snapshot {
+		last := &b.decider.checks[len(b.decider.checks)-1]
+		switch sameTypes := last.Permission.Type.Name == r.Resource.Type && last.SubjectType.Name == r.Subject.Type; {
+		case sameTypes && last.Permission.Name == r.Permission:
+			return last.Permission, last.SubjectType
+		case sameTypes:
+			return last.Permission.Type.Relation(r.Permission), last.SubjectType
+		}
+	}
+	return snapshot.Plan.Type(r.Resource.Type).Relation(r.Permission), snapshot.Plan.Type(r.Subject.Type)
+}
+
 // Flush runs the checks that have been added.
 func (b *Batch) Flush() {
 	e, d, snapshot := b.engine, b.decider, b.snapshot
@@ -65,7 +80,7 @@ func (b *Batch) Flush() {
 	for i := range d.checks {
 		c, s := &d.checks[i], &d.started[i]
 		if c.Verdict != skeleton.Undecided {
-			s.receiver.Checked(s.tag, Outcome{Result: Result{Answer: answerOfBatch(c.Verdict)}})
+			s.receiver.Checked(s.tag, Outcome{Result: Result{Answer: answerOfBatch(c.Verdict)}, Prompt: true})
 			continue
 		}
 		t := e.newTask(view, graph, c, s)

@@ -63,6 +63,8 @@ type Result struct {
 type Outcome struct {
 	Result
 	Err error
+	// Prompt marks a plain yes or no that a Batch gives from its own Start or Flush. Its receiver needs no lock.
+	Prompt bool
 	// crowded is set if the check was refused memory.
 	crowded bool
 }

@@ -153,23 +153,31 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 }
 
 // prepare decodes a check's context, and reports whether the check is valid.
-func prepare(s *schema.Schema, item *wire.Check) bool {
+func prepare(s *schema.Schema, item *wire.Check) (valid bool) {
+	item.Arguments, valid = argumentsOf(item.Context)
+	return valid && isValidCheck(s, &item.Resource, item.Permission, &item.Subject)
+}
+
+// isValidCheck reports whether every name in a check is valid under a schema. Its subject cannot be the wildcard.
+func isValidCheck(s *schema.Schema, resource *tuple.Object, permission string, subject *tuple.Subject) bool {
 	validID := tuple.PlainID
 	if s.ExtendedIDs {
 		validID = tuple.ValidID
 	}
-	validRelations := tuple.ValidRelation(item.Permission) && (item.Subject.Relation == "" || tuple.ValidRelation(item.Subject.Relation))
-	if !validRelations || !tuple.ValidType(item.Resource.Type) || !tuple.ValidType(item.Subject.Type) || !validID(item.Resource.ID) || !validID(item.Subject.ID) {
-		return false
+	validRelations := tuple.ValidRelation(permission) && (subject.Relation == "" || tuple.ValidRelation(subject.Relation))
+	return validRelations && tuple.ValidType(resource.Type) && tuple.ValidType(subject.Type) && validID(resource.ID) && validID(subject.ID)
+}
+
+// argumentsOf decodes a check's context, which may be empty.
+func argumentsOf(context string) (_ map[string]any, valid bool) {
+	if context == "" {
+		return nil, true
 	}
-	if item.Context != "" {
-		var arguments structpb.Struct
-		if len(item.Context) > maxRequestContextBytes || proto.Unmarshal([]byte(item.Context), &arguments) != nil {
-			return false
-		}
-		item.Arguments = arguments.AsMap()
+	var arguments structpb.Struct
+	if len(context) > maxRequestContextBytes || proto.Unmarshal([]byte(context), &arguments) != nil {
+		return nil, false
 	}
-	return true
+	return arguments.AsMap(), true
 }
 
 func (c *inlineCall) Context() context.Context { return c.call.Context() }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -26,8 +27,15 @@ type streamBatch struct {
 	// token names the snapshot of the checks that could start at once.
 	token   string
 	queries []checkstream.Query
-	// users counts the unanswered queries, and whoever read the batch until it has started them all.
+	// prompt holds the answers that came at once, until sendReady. They share its lock, clock and counters.
+	prompt []promptAnswer
+	// users counts the queries that have no reply yet, and whoever read the batch until it has started them all.
 	users atomic.Int32
+}
+
+type promptAnswer struct {
+	query  int32
+	answer check.Answer
 }
 
 var streamBatches = sync.Pool{New: func() any { return new(streamBatch) }}
@@ -35,7 +43,7 @@ var streamBatches = sync.Pool{New: func() any { return new(streamBatch) }}
 func (b *streamBatch) release() {
 	if b.users.Add(-1) == 0 {
 		clear(b.queries)
-		b.checkStream, b.key, b.queries = nil, nil, b.queries[:0]
+		b.checkStream, b.key, b.queries, b.prompt = nil, nil, b.queries[:0], b.prompt[:0]
 		streamBatches.Put(b)
 	}
 }
@@ -54,11 +62,11 @@ func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 		return nil, err
 	}
 	b := streamBatches.Get().(*streamBatch)
-	if err := checkstream.ReadQueries(queries, func(q *checkstream.Query) { b.queries = append(b.queries, *q) }); err != nil {
+	if b.queries, err = checkstream.ReadQueries(b.queries, queries); err != nil {
 		return nil, invalid(err)
 	}
 	if cap(b.queries) > 4*len(b.queries) { // A few checks that wait would keep room that nobody is charged for.
-		b.queries = append([]checkstream.Query(nil), b.queries...)
+		b.queries, b.prompt = append([]checkstream.Query(nil), b.queries...), nil
 	}
 	b.checkStream, b.key = c, key
 	b.users.Store(1)
@@ -80,15 +88,20 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 	head := c.Checker.Snapshot(c.Replica.Head(), 0)
 	b.arrived, b.token = time.Now(), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
 	b.users.Add(int32(len(b.queries)))
-	reach := key.Reach(head.Schema)
+	reach, request := key.Reach(head.Schema), check.Request{Client: c.client}
 	for i := range b.queries {
 		q := &b.queries[i]
-		item := wire.Check{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Context: q.Context}
+		if !key.May(auth.Check) || !key.Covers(q.Resource.Type) {
+			b.refuse(q, cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)))
+			continue
+		}
 		_, ready := c.readyFor(q.Token, head)
-		if err := cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)); err != nil {
-			b.refuse(q, err)
-		} else if fresh && !q.FullyConsistent && ready && inReach(reach, q.Subject) && prepare(head.Schema, &item) {
-			request := requestOf(&item, c.client)
+		ready = ready && fresh && !q.FullyConsistent && inReach(reach, q.Subject) && isValidCheck(head.Schema, &q.Resource, q.Relation, &q.Subject)
+		if ready {
+			request.Context, ready = argumentsOf(q.Context)
+		}
+		if ready {
+			request.Resource, request.Permission, request.Subject = q.Resource, q.Relation, q.Subject
 			batch.Start(head, &request, b, i)
 		} else {
 			b.startSlowly(q)
@@ -98,8 +111,25 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 
 // sendReady sends the replies of the checks that did not have to wait.
 func (b *streamBatch) sendReady() {
-	b.replies.endBatch(len(b.queries) == 0)
+	took := time.Since(b.arrived)
+	b.Meter.Checked(0, len(b.prompt))
+	b.checks.ObserveAll(codes.OK, took, len(b.prompt))
+	b.replies.endBatch(len(b.queries) == 0, b.promptReplies)
+	for i := 0; i < len(b.prompt) && b.isSlow(took); i++ {
+		b.reportSlow(int(b.prompt[i].query), check.Outcome{Result: check.Result{Answer: b.prompt[i].answer}}, took)
+	}
+	b.users.Add(-int32(len(b.prompt)))
 	b.release()
+}
+
+func (b *streamBatch) promptReplies(yield func(*checkstream.Reply) bool) {
+	var r checkstream.Reply
+	for _, p := range b.prompt {
+		b.fillReply(&r, &b.queries[p.query], permissionshipOf(p.answer), b.token)
+		if !yield(&r) {
+			return
+		}
+	}
 }
 
 func (b *streamBatch) refuse(q *checkstream.Query, err error) {
@@ -112,11 +142,19 @@ func (b *streamBatch) Context() context.Context { return b.ctx }
 
 // Checked takes the outcome of a query.
 func (b *streamBatch) Checked(i int, o check.Outcome) {
+	if o.Prompt {
+		b.prompt = append(b.prompt, promptAnswer{int32(i), o.Answer})
+		return
+	}
 	defer b.release()
 	b.count(&o)
 	if took := b.answer(&b.queries[i], permissionshipOf(o.Answer), o.Missing, b.token, o.Err); b.isSlow(took) {
-		b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.queries[i].Key, 1, []check.Outcome{o}})
+		b.reportSlow(i, o, took)
 	}
+}
+
+func (b *streamBatch) reportSlow(i int, o check.Outcome, took time.Duration) {
+	b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.queries[i].Key, 1, []check.Outcome{o}})
 }
 
 func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
@@ -165,24 +203,34 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 
 // answer returns how long the query took.
 func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) time.Duration {
-	r := checkstream.Reply{ID: q.ID, HasSlot: q.WantsSlot, Outcome: checkstream.Denied, Token: at}
-	if q.WantsSlot {
-		r.Slot = b.Replica.Cluster().Of(q.Resource).Slot()
-	}
-	switch {
-	case err != nil:
+	r := checkstream.Reply{Missing: missing}
+	if err == nil {
+		b.fillReply(&r, q, answer, at)
+	} else {
 		status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
 		r = checkstream.Reply{ID: q.ID, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
 		if b.level2 {
 			r.Metadata = fault.MetadataOf(status)
 		}
-	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
-		r.Outcome = checkstream.Allowed
-	case answer == v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
-		r.Outcome, r.Missing = checkstream.Conditional, missing
 	}
 	took := time.Since(b.arrived)
 	b.checks.Observe(r.Code, took)
 	b.replies.add(&r)
 	return took
+}
+
+// fillReply sets the fields that every answer has.
+func (b *streamBatch) fillReply(r *checkstream.Reply, q *checkstream.Query, answer v1.CheckPermissionResponse_Permissionship, at string) {
+	r.ID, r.HasSlot, r.Token = q.ID, q.WantsSlot, at
+	if q.WantsSlot {
+		r.Slot = b.Replica.Cluster().Of(q.Resource).Slot()
+	}
+	switch answer {
+	case v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
+		r.Outcome = checkstream.Allowed
+	case v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
+		r.Outcome = checkstream.Conditional
+	default:
+		r.Outcome = checkstream.Denied
+	}
 }

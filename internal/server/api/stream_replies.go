@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,11 +77,14 @@ func (r *streamReplies) beginBatch(checks int) {
 	r.starting++
 }
 
-// endBatch sends the replies that are ready. A batch of no checks is a ping, and gets a message of no replies.
+// endBatch adds the replies that came at once, and sends all that are ready. A batch of no checks is a ping, and gets a message of no replies.
 // So, at level 2, does a batch that still has no reply after replyDelay.
-func (r *streamReplies) endBatch(isPing bool) {
+func (r *streamReplies) endBatch(isPing bool, prompt iter.Seq[*checkstream.Reply]) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for reply := range prompt {
+		r.append(reply)
+	}
 	r.starting--
 	r.read++
 	switch {
@@ -102,6 +106,11 @@ func (r *streamReplies) beginMessage() {
 func (r *streamReplies) add(reply *checkstream.Reply) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.append(reply)
+}
+
+// append may empty the reply's token. The caller holds r.mu.
+func (r *streamReplies) append(reply *checkstream.Reply) {
 	r.beginMessage()
 	if reply.Token == r.lastToken {
 		reply.Token = ""
