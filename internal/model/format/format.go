@@ -45,6 +45,7 @@ const (
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.
 	//   - subproblems and their results, and requests for many lists at once, from which nodes make their halos.
 	//   - unsorted rows of imports, orders to sort them, and the posts of the clients of one load.
+	//   - the lists that go with a check which is handed over.
 	//   - the labels of tangled hierarchies, referrals to their homes, and searches there.
 	Level4
 

@@ -38,6 +38,7 @@ type handover struct {
 	Revision tuple.Revision
 	Client   string
 	Request  []byte
+	Enclosed check.Enclosure
 }
 
 // helpers remembers which peers are worth handing calls to.
@@ -76,7 +77,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if within(&s.helpers.refusedAt, refusedFor) || !within(&s.helpers.helpedAt, laggingFor) && s.reaches(ctx, revision) {
 		return false
 	}
-	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx)}
+	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx), Enclosed: s.Checker.Enclose(checks)}
 	if call.Request, err = req.MarshalVT(); err != nil {
 		return false
 	}
@@ -141,6 +142,7 @@ func (s *Server) takeOver(ctx context.Context, h handover) (reply []byte, err er
 	if !s.reaches(ctx, h.Revision) {
 		return nil, fault.Unavailable("this node has not reached the token either")
 	}
+	s.Checker.Accept(h.Enclosed)
 	grant := s.Budget.Open(h.Client, budget.Checks)
 	defer grant.Close()
 	ctx = budget.NewContext(context.WithValue(ctx, handedOver{}, h.Client), grant)

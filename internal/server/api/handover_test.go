@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,6 +31,39 @@ func TestACallWithTracingIsNotHandedOver(t *testing.T) {
 		}
 		if handedOver[false] == 0 || handedOver[true] > 0 {
 			t.Errorf("calls answered by a peer, by whether they were traced: %v", handedOver)
+		}
+	})
+}
+
+func TestAPeerAnswersACheckThatIsHandedOverWithoutAskingForItsList(t *testing.T) {
+	simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		handedOver := 0
+		for i, lagging := range cluster.Nodes {
+			other := cluster.Nodes[1-i]
+			cluster.Network.Delay(cluster.Voters[0].Name, lagging.Name, 300*time.Millisecond)
+			for n := range 24 { // Either node owns some.
+				doc := fmt.Sprintf("doc:plan%d-%d", i, n)
+				other.Client().MustWrite(testcluster.Touch(doc + "#viewer@user:ana"))
+				time.Sleep(time.Second)
+				swapped := other.Client().MustWrite(append(testcluster.Delete(doc+"#viewer@user:ana"), testcluster.Touch(doc+"#viewer@user:bob")...))
+				asked := other.Node.Engine.Stats().Remote
+				for user, want := range map[string]bool{"ana": false, "bob": true} {
+					if lagging.Client().MustAllow(wire.AtLeast(swapped), doc+"#view@user:"+user) != want {
+						t.Errorf("the answer for %s is from before the token", user)
+					}
+				}
+				if lagging.Node.Replica.Head().Revision >= testcluster.Revision(swapped) {
+					continue
+				}
+				handedOver++
+				if more := other.Node.Engine.Stats().Remote - asked; more > 0 {
+					t.Errorf("the peer asked for %d lists", more)
+				}
+			}
+			cluster.Network.Delay(cluster.Voters[0].Name, lagging.Name, 0)
+		}
+		if handedOver == 0 {
+			t.Error("no check was handed over")
 		}
 	})
 }
