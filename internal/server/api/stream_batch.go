@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,7 @@ import (
 // streamBatch is the checks of one message on a stream.
 type streamBatch struct {
 	*checkStream
+	pool    *sync.Pool
 	key     *auth.Key
 	arrived time.Time
 	// token names the snapshot of the checks that could start at once.
@@ -38,13 +40,22 @@ type promptAnswer struct {
 	answer check.Answer
 }
 
-var streamBatches = sync.Pool{New: func() any { return new(streamBatch) }}
+// streamBatches has a pool for each length of message, in bits, so that a batch usually has about the room that it needs.
+var streamBatches [bits.UintSize]sync.Pool
+
+func newStreamBatch(sizeBytes int) *streamBatch {
+	pool := &streamBatches[bits.Len(uint(sizeBytes))]
+	if b, ok := pool.Get().(*streamBatch); ok {
+		return b
+	}
+	return &streamBatch{pool: pool}
+}
 
 func (b *streamBatch) release() {
 	if b.users.Add(-1) == 0 {
 		clear(b.queries)
 		b.checkStream, b.key, b.queries, b.prompt = nil, nil, b.queries[:0], b.prompt[:0]
-		streamBatches.Put(b)
+		b.pool.Put(b)
 	}
 }
 
@@ -61,7 +72,7 @@ func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := streamBatches.Get().(*streamBatch)
+	b := newStreamBatch(len(queries))
 	if b.queries, err = checkstream.ReadQueries(b.queries, queries); err != nil {
 		return nil, invalid(err)
 	}
