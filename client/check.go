@@ -62,6 +62,10 @@ func (c *Client) Start(ctx context.Context, check Check, done func(Result, error
 }
 
 func (c *Client) start(ctx context.Context, check *Check, receiver router.Receiver) {
+	if router.Assumes(ctx) {
+		c.startAlone(ctx, check, receiver)
+		return
+	}
 	k := router.Check{Expires: time.Now().Add(router.CheckTimeout), Context: ctx, Receiver: receiver}
 	if err := check.fill(&k.Query); err != nil {
 		receiver.Checked(nil, err)

@@ -43,9 +43,11 @@ In memory it costs nothing until somebody reads by prefix. The price is that the
 | Type and relation | 1,070 | 1.2 | 4.1 |
 | Relation | 1,326 | 1.9 | 4.5 |
 | Type and subject type | 1,012 | 1.9 | 4.5 |
-| Type and prefix: first read | 972 | 152 | 1,904 |
-| Type and prefix: once indexed | 982 | 3.3 | |
+| Type and prefix: first read | 972 | 152 | 1,615 to 1,904 |
+| Type and prefix: once indexed | 982 | 3.3 | 5.4 |
 | Dropping an unused relation | 908 | 4.2 | 6.0 |
+
+At 50 million the index takes some tens of seconds to build, and reads by prefix took over a second meanwhile. The indexed figure is from a second run, which waited for it.
 
 ## What is left
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/server/api"
@@ -130,6 +131,9 @@ func (p toNodes) RoundTrip(r *http.Request) (_ *http.Response, err error) {
 	}
 	defer k.release()
 	response, err := k.RoundTrip(p.transport, r)
+	if err == nil {
+		err = router.ConfirmAssumed(gateway.MethodOf(r.URL.Path), r, response)
+	}
 	if err != nil {
 		return nil, statusOf(err).Err()
 	}

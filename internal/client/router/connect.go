@@ -217,6 +217,7 @@ func (g *Group) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, err
 	if g.config.Dial != nil {
 		options = append(options, grpc.WithContextDialer(g.config.Dial))
 	}
+	options = append(options, grpc.WithChainUnaryInterceptor(confirmUnary), grpc.WithChainStreamInterceptor(confirmStream))
 	return grpc.NewClient("passthrough:///"+addr, append(options, g.config.DialOptions...)...)
 }
 

@@ -37,6 +37,8 @@ type Request struct {
 	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.
 	// A check may go on reading it after a CheckAll that has failed.
 	Known *eval.Known
+	// Assumed, unless it is nil, holds relationships that the check takes as stored, under the plan of its snapshot.
+	Assumed *eval.Assumed
 }
 
 // Answer is the outcome of a check.

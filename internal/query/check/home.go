@@ -39,6 +39,7 @@ func (t *task) heldList() (list.List, bool) {
 		r, found := t.view.Find(&name, new(store.Scratch))
 		held, ok = r.List, found
 	}
+	held = q.Assumed.SubjectList(q.Subject, held)
 	return held, ok && len(held) <= home.MaxHeldBytes && !held.HasOverflowed()
 }
 

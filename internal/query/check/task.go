@@ -81,7 +81,7 @@ func (e *Engine) newTask(view resident.View, graph skeleton.View, c *skeleton.Ch
 		Resource: c.Resource, Permission: c.Permission,
 		Subject: c.Subject, SubjectType: c.SubjectType, SubjectName: r.Subject.ID,
 		SubjectRelation: c.SubjectType.Relation(r.Subject.Relation),
-		Context:         r.Context, Lenient: r.Lenient, Known: r.Known,
+		Context:         r.Context, Lenient: r.Lenient, Known: r.Known, Assumed: r.Assumed,
 	}}
 	return t
 }

@@ -36,6 +36,8 @@ type Engine struct {
 	cache   *Cache
 	busy    func() bool
 	sizes   sizes
+	// assumed holds relationships that the graph lacks, and that the checker takes as stored.
+	assumed []tuple.Key
 }
 
 // sizes are the engine's tuning, which tests shrink.
@@ -55,6 +57,12 @@ func New(graph Graph, checker lookup.Checker, cache *Cache, busy func() bool) *E
 	return &Engine{graph: graph, checker: checker, cache: cache, busy: busy, sizes: sizes{
 		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 128, maxSweptRows: 8 << 20,
 	}}
+}
+
+// Assuming returns an engine that adds some relationships to each snapshot, as the checker must. They never enter the cache.
+func (e Engine) Assuming(keys []tuple.Key, checker lookup.Checker) *Engine {
+	e.assumed, e.checker = keys, checker
+	return &e
 }
 
 // Query asks for a cover.

@@ -195,6 +195,11 @@ func (d *draft) decideNamed(ctx context.Context) (err error) {
 			}
 		}
 	}
+	for _, k := range d.assumed {
+		if k.Resource.Type == d.Type && slices.Contains(d.Through, k.Relation) { // The application's copy lacks it.
+			named.add(k.Resource.ID)
+		}
+	}
 	sets, values := slices.Clone(d.listed), make([]lookup.Truth, len(d.listed))
 	for i, l := range d.formula.leaves {
 		if l.hinders && sets[i] == nil {

@@ -41,6 +41,30 @@ type relation struct {
 	tableRows int
 	// view is nil until the whole relation is in memory.
 	view *view
+	// assumed holds the request's own, by subject.
+	assumed map[string][]replica.Link
+}
+
+func (c *call) newRelation(filter tuple.Filter) *relation {
+	r := &relation{assumed: map[string][]replica.Link{}}
+	for _, k := range c.assumed {
+		if c.tick(); filter.Matches(k) {
+			r.assumed[k.Subject.ID] = append(r.assumed[k.Subject.ID], replica.Link{ResourceID: k.Resource.ID, SubjectID: k.Subject.ID})
+		}
+	}
+	return r
+}
+
+// readAssumed may repeat a stored link. It has no condition, so whichever comes first, it is the one that counts.
+func (r *relation) readAssumed(subjects []string, visit func(*replica.Link) error) error {
+	for i := 0; len(r.assumed) > 0 && i < len(subjects); i++ {
+		for _, link := range r.assumed[subjects[i]] {
+			if err := visit(&link); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // read visits the relationships that match a filter and name one of the subjects, one at a time.
@@ -50,8 +74,11 @@ func (c *call) read(ctx context.Context, filter tuple.Filter, subjects []string,
 	}
 	r := c.relations[filter]
 	if r == nil {
-		r = new(relation)
+		r = c.newRelation(filter)
 		c.relations[filter] = r
+	}
+	if err := r.readAssumed(subjects, visit); err != nil {
+		return err
 	}
 	r.sought += len(subjects)
 	if err := c.sweepIfCheaper(ctx, filter, r); err != nil {

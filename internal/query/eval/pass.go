@@ -58,8 +58,9 @@ type Query struct {
 	Context map[string]any
 	// Lenient passes over exclusions and conditions.
 	Lenient bool
-	// Known may be nil.
-	Known *Known
+	// Known and Assumed may be nil.
+	Known   *Known
+	Assumed *Assumed
 }
 
 // Verdict is what is known of whether the subject is in a set.
@@ -136,8 +137,8 @@ type Pass struct {
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	for {
-		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), false
-		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil)
+		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), q.Assumed.barsSearches()
+		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil && !p.walksAll)
 		if len(out.Cycle) > 0 && (p.sought || p.searchedHalo || fetched.unions > 0) { // Those keep no record of the steps that they pass.
 			p.walksAll = true
 			out = p.run(q, view, fetched, effort, false)
@@ -170,13 +171,15 @@ func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
 		p.view.Shapes = nil
 	}
 	p.begin(effort, view.Skeleton)
-	widened := p.fetched.widening > 0
-	p.held = lazyList{list: p.fetched.subject, looked: widened, found: widened}
+	q := p.query
+	if p.held = (lazyList{}); p.fetched.widening > 0 {
+		p.held = lazyList{list: q.Assumed.SubjectList(q.Subject, p.fetched.subject), looked: true, found: true}
+	}
 	p.current, p.lackedProbes = -1, 0
 	p.wants, p.postponed = p.wants[:0], p.postponed[:0]
 	p.reader.Reset(view.Skeleton, &p.spending)
-	q := p.query
-	p.subjectNumbered = q.SubjectRelation == nil && view.Skeleton.HasSubjects(q.SubjectType, q.Permission) && p.reader.SeekNumbered(q.SubjectType, q.Subject)
+	isStored := q.SubjectRelation == nil && !q.Assumed.hasMemberships(q.Subject)
+	p.subjectNumbered = isStored && view.Skeleton.HasSubjects(q.SubjectType, q.Permission) && p.reader.SeekNumbered(q.SubjectType, q.Subject)
 	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
 	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
 	p.searchedHalo, p.openSteps = false, 0

@@ -63,6 +63,8 @@ func (p *Pass) subjectList() (list.List, bool) {
 	if !p.held.looked {
 		if p.held = p.lookUp(list.RefOf(list.Subject, p.query.SubjectType, p.query.Subject)); !p.held.found {
 			p.wants = append(p.wants, Want{Name: list.Name{Side: list.Subject, Type: p.query.SubjectType, ID: p.query.Subject}})
+		} else {
+			p.held.list = p.query.Assumed.SubjectList(p.query.Subject, p.held.list)
 		}
 	}
 	return p.held.list, p.held.found
@@ -70,11 +72,12 @@ func (p *Pass) subjectList() (list.List, bool) {
 
 // relation evaluates whether the subject is in one relation or permission of an object.
 func (p *Pass) relation(o *object, r *plan.Relation) value {
-	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.usable {
+	isStored := !p.query.Assumed.touches(o)
+	if o.found && o.tags&r.Tags == 0 && r.Tags != 0 && p.usable && isStored {
 		return no // The object has no such relationships.
 	}
 	// Direct members cannot lead back here, so they need not be remembered.
-	if r.Expr == nil && p.lacks(o, r.Usersets) && !p.isSubject(o, r) {
+	if r.Expr == nil && isStored && p.lacks(o, r.Usersets) && !p.isSubject(o, r) {
 		return p.direct(o, r)
 	}
 	if p.exhausted() {
@@ -180,6 +183,13 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 
 // any evaluates whether target holds on some subject of the object's relationships of one kind.
 func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
+	if p.query.Assumed.touches(o) {
+		return p.anyWithAssumed(o, kind, target)
+	}
+	return p.anyStored(o, kind, target)
+}
+
+func (p *Pass) anyStored(o *object, kind *plan.Kind, target *plan.Relation) value {
 	ps, ok := p.peersOf(o, kind)
 	if !ok {
 		return wanted
@@ -213,6 +223,9 @@ func (p *Pass) all(o *object, steps []plan.Step) value {
 		ps, ok := p.peersOf(o, step.Kind)
 		if !ok {
 			return wanted
+		}
+		if p.query.Assumed.touches(o) {
+			p.assumePeers(&ps, o, step.Kind)
 		}
 		for i := 0; i < ps.len() && v != no && !p.exhausted(); i++ {
 			if expired, _ := ps.terms(i, p.view.Time); !expired {
@@ -259,6 +272,8 @@ func (p *Pass) names(o *object, kind *plan.Kind) value {
 	var ok bool
 	sought := p.query.Subject
 	switch {
+	case p.query.Assumed.touches(o) && p.query.Assumed.names(o, kind, sought):
+		return yes
 	case kind.Wildcard:
 		ps, ok = p.peersOf(o, kind)
 	case kind.Held && p.subjectNumbered:

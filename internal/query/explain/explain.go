@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -57,8 +58,8 @@ type Step struct {
 
 // Graph is the relationships at one snapshot.
 type Graph struct {
-	Replica  *replica.Replica
-	Checker  *check.Engine
+	Replica  lookup.Graph
+	Checker  lookup.Checker
 	Snapshot *replica.Snapshot
 }
 

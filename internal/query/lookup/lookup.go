@@ -39,6 +39,8 @@ type Engine struct {
 	busy    func() bool
 	sizes   sizes
 	parking parking
+	// oneCall is set if no walk may outlive its call.
+	oneCall bool
 }
 
 // sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
@@ -58,6 +60,11 @@ func New(graph Graph, checker Checker, busy func() bool) *Engine {
 		graph: graph, checker: checker, busy: busy,
 		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
 	}
+}
+
+// ForOneCall returns an engine like this one, for a graph that only one call sees. Each page of a lookup then repeats the reads of those before it.
+func (e *Engine) ForOneCall(graph Graph, checker Checker) *Engine {
+	return &Engine{graph: graph, checker: checker, busy: e.busy, sizes: e.sizes, oneCall: true}
 }
 
 // Found is one id in the answer of a lookup.

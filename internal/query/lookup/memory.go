@@ -74,7 +74,7 @@ func (c *call) keepUp(ctx context.Context, sizeBytes int) error {
 
 // park keeps a copy of the walk, unless replaying it would be cheap or there is no room.
 func (c *call) park(ctx context.Context, key walkKey, a *ascent) {
-	if a.steps <= 3 && a.position <= uint64(c.sizes.firstRows) {
+	if isCheap := a.steps <= 3 && a.position <= uint64(c.sizes.firstRows); isCheap || c.oneCall {
 		return
 	}
 	grant := budget.FromContext(ctx)

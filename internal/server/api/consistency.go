@@ -72,7 +72,16 @@ func (s *Server) snapshot(ctx context.Context, c *v1.Consistency) (*replica.Snap
 	return s.reach(ctx, want)
 }
 
-func (s *Server) reach(ctx context.Context, want consistency) (snap *replica.Snapshot, err error) {
+// reach returns the snapshot for a call, if its schema admits the relationships that the call has brought.
+func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot, error) {
+	snap, err := s.meet(ctx, want)
+	if err != nil {
+		return nil, err
+	}
+	return snap, checkAssumed(ctx, snap.Schema)
+}
+
+func (s *Server) meet(ctx context.Context, want consistency) (snap *replica.Snapshot, err error) {
 	switch want.mode {
 	case token.FullyConsistent, token.AfterSpiceDB:
 		snap, err = s.latest(ctx)

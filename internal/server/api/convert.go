@@ -30,12 +30,16 @@ func invalidf(format string, args ...any) error {
 
 // inItem says which item of a request's list an error is about.
 func inItem(list string, index int, err error) error {
+	return inPart(fmt.Sprintf("%s[%d]", list, index), err)
+}
+
+func inPart(part string, err error) error {
 	var known *fault.Error
 	if !errors.As(err, &known) {
 		return err
 	}
 	located := *known
-	located.Message = fmt.Sprintf("%s[%d]: %s", list, index, known.Message)
+	located.Message = part + ": " + known.Message
 	return &located
 }
 

@@ -63,6 +63,9 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 			return nil, err
 		}
 		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method, metadata.ValueFromIncomingContext(ctx, checkstream.NotAfterHeader))
+		if ctx, err = s.withAssumed(ctx, method); err != nil {
+			return nil, err
+		}
 		resp, err = handler(impl, ctx, func(request any) error {
 			if err := decode(request); err != nil {
 				return err
@@ -94,6 +97,9 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 			return err
 		}
 		ctx, caller := s.withCaller(ctx, key, authorizationOf(ctx), method, metadata.ValueFromIncomingContext(ctx, checkstream.NotAfterHeader))
+		if ctx, err = s.withAssumed(ctx, method); err != nil {
+			return err
+		}
 		err = desc.Handler(impl, &keyedStream{ServerStream: stream, ctx: ctx, caller: caller, desc: desc})
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")

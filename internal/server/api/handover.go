@@ -71,6 +71,9 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false
 	}
+	if assumedIn(ctx) != nil { // A peer is sent no headers.
+		return false
+	}
 	if checkSubjects(reachOf(ctx, s.Replica.Head().Schema), checks, requestSubject) != nil { // A peer does not know the key.
 		return false
 	}

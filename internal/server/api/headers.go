@@ -7,6 +7,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -15,7 +16,7 @@ import (
 func needsHandler(call *front.Call) bool {
 	return !call.HasOnlyHeaders(func(name, _ string) bool {
 		switch name {
-		case string(requestmeta.RequestServerVersion), string(requestmeta.RequestDebugInformation):
+		case string(requestmeta.RequestServerVersion), string(requestmeta.RequestDebugInformation), wire.AssumeHeader:
 			return false
 		}
 		return true

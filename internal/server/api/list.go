@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -92,10 +91,11 @@ func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingSer
 			return inItem("through", i, err)
 		}
 	}
-	if s.Replica.Head().Format < format.Level4 {
-		return fault.New(codes.FailedPrecondition, "", "covers need every process of the cluster to run this version; finish the upgrade")
+	if err := s.requireUpgraded("covers"); err != nil {
+		return err
 	}
-	found, err := s.covers.Cover(ctx, v.Snapshot, cover.Query{ResourcesQuery: q, Through: req.GetThrough(), Client: s.clientOf(ctx)})
+	covers := s.covers.Assuming(assumedIn(ctx), s.checkerOf(ctx))
+	found, err := covers.Cover(ctx, v.Snapshot, cover.Query{ResourcesQuery: q, Through: req.GetThrough(), Client: s.clientOf(ctx)})
 	for last := false; err == nil && !last; {
 		part := takePart(found)
 		part.CoveredAt, last = v.token, part.Last
@@ -163,7 +163,7 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 			return nil, inItem("ids", i, err)
 		}
 	}
-	outcomes, err := s.Checker.CheckAll(ctx, v.Snapshot, requests)
+	outcomes, err := s.checkerOf(ctx).CheckAll(ctx, v.Snapshot, requests)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +193,7 @@ func (s *Server) Count(ctx context.Context, req *listing.CountRequest) (*listing
 		return nil, err
 	}
 	defer v.close()
-	count, err := s.lookups.Count(ctx, v.Snapshot, q, int(cmp.Or(req.GetOptionalLimit(), defaultCount)))
+	count, err := s.lookupsOf(ctx).Count(ctx, v.Snapshot, q, int(cmp.Or(req.GetOptionalLimit(), defaultCount)))
 	if err != nil {
 		return nil, err
 	}

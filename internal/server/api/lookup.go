@@ -45,7 +45,7 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 		v.next.Revision = v.resumes
 	}
 	run := func(emit func(lookup.Found) error) error {
-		return s.lookups.Resources(stream.Context(), v.Snapshot, q, page, emit)
+		return s.lookupsOf(stream.Context()).Resources(stream.Context(), v.Snapshot, q, page, emit)
 	}
 	if batchSize > 0 {
 		return (&lookupBatcher{stream: stream, view: v, size: batchSize}).send(run)
@@ -86,7 +86,7 @@ func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.Serve
 		return err
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalConcreteLimit())}
-	return s.lookups.Subjects(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
+	return s.lookupsOf(stream.Context()).Subjects(stream.Context(), v.Snapshot, q, page, func(found lookup.Found) error {
 		return stream.Send(subjectsResponse(v, found))
 	})
 }
@@ -99,7 +99,7 @@ type lookupMessage interface {
 }
 
 // openLookup checks the limit, converts the caveat context into *arguments, and opens a view whose
-// cursors are tied to that context as well as to the query. If they keep the first page's revision, since says how much
+// cursors are tied to that context, and to any assumed relationships, as well as to the query. If they keep the first page's revision, since says how much
 // later a position's own page was answered.
 func (s *Server) openLookup(
 	ctx context.Context, m lookupMessage, limit uint32, arguments *map[string]any, since func(position []byte) tuple.Revision, query ...string,
@@ -114,7 +114,11 @@ func (s *Server) openLookup(
 	if err != nil {
 		return nil, invalid(err)
 	}
-	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), append(query, encoded), func(from token.Cursor, want consistency) (consistency, error) {
+	query = append(query, encoded)
+	if keys := assumedIn(ctx); keys != nil {
+		query = append(query, wire.FormatAssumed(keys))
+	}
+	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), query, func(from token.Cursor, want consistency) (consistency, error) {
 		resumed := want
 		if want.Revision < from.Revision { // An older snapshot than the cursor's could lack what has been allowed since before the first page.
 			resumed.Stamp = from.Stamp()
@@ -166,7 +170,7 @@ func (s *Server) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermiss
 	if err := cmp.Or(v.Schema.CheckIDs(set.ID, ""), v.Schema.CheckName(set.Type, set.Relation)); err != nil {
 		return nil, err
 	}
-	tree, err := s.lookups.Expand(ctx, v.Snapshot, set)
+	tree, err := s.lookupsOf(ctx).Expand(ctx, v.Snapshot, set)
 	if err != nil {
 		return nil, err
 	}

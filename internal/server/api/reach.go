@@ -73,10 +73,10 @@ func (s *Server) checkImported(ctx context.Context, rows []tuple.Tuple) error {
 func (s *Server) checkInReach(ctx context.Context, snap *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
 	reach := reachOf(ctx, snap.Schema)
 	if checkSubjects(reach, requests, requestSubject) == nil {
-		return s.Checker.CheckAll(ctx, snap, requests)
+		return s.checkerOf(ctx).CheckAll(ctx, snap, requests)
 	}
 	reached := slices.DeleteFunc(slices.Clone(requests), func(r check.Request) bool { return !inReach(reach, r.Subject) })
-	answers, err := s.Checker.CheckAll(ctx, snap, reached)
+	answers, err := s.checkerOf(ctx).CheckAll(ctx, snap, reached)
 	if err != nil {
 		return nil, err
 	}

@@ -259,3 +259,16 @@ func TestAKeyThatOnlyWritesCanUseTheGoClient(t *testing.T) {
 		must.Get(c.Write(t.Context(), &v1.WriteRelationshipsRequest{Updates: must.Get(wire.Updates(testcluster.Touch("docs/doc:plan#viewer@user:bo")))}))
 	})
 }
+
+// withKeys runs a test on a cluster that has the tenants' graph and a key file.
+func withKeys(t *testing.T, o testcluster.Options, keys string, test func(*testing.T, *testcluster.Cluster)) {
+	path := filepath.Join(t.TempDir(), "keys")
+	must.Do(os.WriteFile(path, []byte(keys), 0o600))
+	o.Configure = func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }
+	simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Client) {
+		admin.MustWriteSchema(tenants)
+		admin.MustWrite(testcluster.Touch(tenantRows...))
+		time.Sleep(time.Second)
+		test(t, cluster)
+	})
+}

@@ -45,11 +45,12 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 	}
 	bounded, cancel := context.WithTimeout(ctx, explainFor)
 	defer cancel()
+	graph, checker := s.graphOf(ctx)
 	for i, o := range outcomes {
 		if o.Err != nil {
 			continue
 		}
-		root, err := explain.Graph{Replica: s.Replica, Checker: s.Checker, Snapshot: snap}.Explain(bounded, &requests[i], o.Result)
+		root, err := explain.Graph{Replica: graph, Checker: checker, Snapshot: snap}.Explain(bounded, &requests[i], o.Result)
 		if err != nil {
 			return nil, err
 		}

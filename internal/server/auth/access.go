@@ -17,7 +17,7 @@ import (
 )
 
 // Calls is a set of kinds of call.
-type Calls uint16
+type Calls uint32
 
 // The kinds of call. Explain is a check's trace, and Status is the status page and the metrics.
 const (
@@ -38,6 +38,8 @@ const (
 	Administer
 	// Route lets a client know the cluster's hash key. Only a key that names it has it.
 	Route
+	// Assume lets a call bring relationships of its own. Only a key that names it has it.
+	Assume
 
 	readOnly  = Write - 1
 	readWrite = Administer<<1 - 1
@@ -48,7 +50,7 @@ const (
 var callNames = map[string]Calls{
 	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "audit": Audit,
 	"read-schema": ReadSchema, "status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
-	"route": Route,
+	"route": Route, "assume": Assume,
 }
 
 // String returns the name of one kind, as a key file has it.

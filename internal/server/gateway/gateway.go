@@ -24,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/authzen"
 )
 
@@ -121,7 +122,7 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 // that is not ASCII, and a write would then go unprotected.
 func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	md := metadata.MD{}
-	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader} {
+	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader, wire.AssumeHeader} {
 		md.Set(name, r.Header.Values(name)...)
 	}
 	return md

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+// Relationship puts a subject, or with SubjectRelation a set of subjects, in a relation of a resource.
+type Relationship struct {
+	Resource        Object
+	Relation        string
+	Subject         Object
+	SubjectRelation string
+}
+
+// Assume returns a context whose checks, lookups and lists are answered as if up to 1,000 further relationships were
+// stored, such as the groups in a sign-on token. The key needs assume access. Any other call with that context is refused.
+func Assume(ctx context.Context, relationships ...Relationship) (context.Context, error) {
+	keys := make([]tuple.Key, len(relationships))
+	for i, r := range relationships {
+		keys[i] = tuple.Key{Resource: tuple.Object(r.Resource), Relation: r.Relation, Subject: tuple.Subject{Object: tuple.Object(r.Subject), Relation: r.SubjectRelation}}
+		if err := keys[i].Validate(); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "relationships[%d]: %v", i, err)
+		}
+	}
+	if len(keys) == 0 {
+		return ctx, nil
+	}
+	return metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, wire.FormatAssumed(keys)), nil
+}
+
+// request returns the check as a standard call, which can have headers of its own.
+func (check *Check) request() (request *v1.CheckPermissionRequest, err error) {
+	of := Resources{Subject: check.Subject, SubjectRelation: check.SubjectRelation, Context: check.Context, Token: check.Token, FullyConsistent: check.FullyConsistent}
+	request = &v1.CheckPermissionRequest{Consistency: of.consistency(), Resource: wire.Object(tuple.Object(check.Resource)), Permission: check.Permission, Subject: of.subject()}
+	request.Context, err = of.arguments()
+	return request, err
+}
+
+func (c *Client) checkAlone(ctx context.Context, request *v1.CheckPermissionRequest) (*checkstream.Reply, error) {
+	response, err := v1.NewPermissionsServiceClient(c).CheckPermission(ctx, request)
+	reply := &checkstream.Reply{Token: response.GetCheckedAt().GetToken(), Missing: response.GetPartialCaveatInfo().GetMissingRequiredContext()}
+	switch response.GetPermissionship() {
+	case v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION:
+		reply.Outcome = checkstream.Allowed
+	case v1.CheckPermissionResponse_PERMISSIONSHIP_CONDITIONAL_PERMISSION:
+		reply.Outcome = checkstream.Conditional
+	default:
+		reply.Outcome = checkstream.Denied
+	}
+	return reply, err
+}
+
+// startAlone makes a check that cannot share a message with others.
+func (c *Client) startAlone(ctx context.Context, check *Check, receiver router.Receiver) {
+	request, err := check.request()
+	if err != nil {
+		receiver.Checked(nil, err)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, router.CheckTimeout)
+		defer cancel()
+		receiver.Checked(c.checkAlone(ctx, request))
+	}()
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/query/assumed"
+	"quillhouse.example/pemba/internal/query/lookup"
+	"quillhouse.example/pemba/internal/server/auth"
+)
+
+// A call may bring relationships of its own, in a header. An ignored ban would allow, so the guard reads that header for
+// every call, and refuses it unless the call's handler takes its graph and its checks from here.
+
+// assumedBytes is the memory of one such relationship, parsed and indexed.
+const assumedBytes = 640
+
+type assumedKey struct{}
+
+// withAssumed returns the context of a call, with the relationships in its header if it has any.
+func (s *Server) withAssumed(ctx context.Context, method string) (context.Context, error) {
+	values := metadata.ValueFromIncomingContext(ctx, wire.AssumeHeader)
+	if len(values) == 0 {
+		return ctx, nil
+	}
+	if !wire.TakesAssumed(method) {
+		return nil, invalidf("this call does not take the header Pemba-Assume; send that only with checks, lookups and lists")
+	}
+	keys, err := wire.ParseAssumed(values)
+	if err != nil {
+		return nil, invalidf("the header Pemba-Assume: %v", err)
+	}
+	if err := s.admitAssumed(ctx, keys); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(keys, compareKeys)
+	if keys = slices.Compact(keys); len(keys) > 0 {
+		ctx = context.WithValue(ctx, assumedKey{}, assumed.New(s.Replica, s.Checker, keys))
+	}
+	return ctx, grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, strconv.Itoa(len(keys))))
+}
+
+func (s *Server) admitAssumed(ctx context.Context, keys []tuple.Key) error {
+	_, err := callerOf(ctx).require(func(key *auth.Key) error {
+		return cmp.Or(key.Require(auth.Assume), requireTypes(key, keys, func(k tuple.Key) string { return k.Resource.Type }))
+	})
+	// Until the upgrade has ended, the caller's next request could reach a node that ignores the header.
+	if err = cmp.Or(err, s.requireUpgraded("relationships in a request")); err != nil {
+		return err
+	}
+	return budget.FromContext(ctx).Await(ctx, budget.Excess(len(keys)*assumedBytes))
+}
+
+// requireUpgraded refuses some things until the cluster has reached format.Level4.
+func (s *Server) requireUpgraded(things string) error {
+	if s.Replica.Head().Format < format.Level4 {
+		return fault.New(codes.FailedPrecondition, "", "%s need every process of the cluster to run this version; finish the upgrade", things)
+	}
+	return nil
+}
+
+func compareKeys(a, b tuple.Key) int {
+	if a.Resource.ID != b.Resource.ID {
+		return cmp.Compare(a.Resource.ID, b.Resource.ID)
+	}
+	return cmp.Or(cmp.Compare(a.Resource.Type, b.Resource.Type), cmp.Compare(a.Relation, b.Relation),
+		cmp.Compare(a.Subject.ID, b.Subject.ID), cmp.Compare(a.Subject.Type, b.Subject.Type), cmp.Compare(a.Subject.Relation, b.Subject.Relation))
+}
+
+// assumedIn returns the relationships that a call has brought, in order.
+func assumedIn(ctx context.Context) []tuple.Key {
+	if g, ok := ctx.Value(assumedKey{}).(*assumed.Graph); ok {
+		return g.Keys
+	}
+	return nil
+}
+
+// graphOf returns what a call reads from and checks with.
+func (s *Server) graphOf(ctx context.Context) (lookup.Graph, lookup.Checker) {
+	if g, ok := ctx.Value(assumedKey{}).(*assumed.Graph); ok {
+		return g, g
+	}
+	return s.Replica, s.Checker
+}
+
+func (s *Server) checkerOf(ctx context.Context) lookup.Checker {
+	_, checker := s.graphOf(ctx)
+	return checker
+}
+
+func (s *Server) lookupsOf(ctx context.Context) *lookup.Engine {
+	if assumedIn(ctx) == nil {
+		return s.lookups
+	}
+	return s.lookups.ForOneCall(s.graphOf(ctx))
+}
+
+// checkAssumed refuses a call whose relationships are out of its reach, or could not be written under a schema.
+func checkAssumed(ctx context.Context, in *schema.Schema) error {
+	keys := assumedIn(ctx)
+	if keys == nil {
+		return nil
+	}
+	reach := reachOf(ctx, in)
+	for _, k := range keys {
+		if err := cmp.Or(reach.CheckSubject(k.Subject.Type, k.Subject.Relation), in.CheckUpdate(tuple.Update{Tuple: tuple.Tuple{Key: k}})); err != nil {
+			return inPart("the header Pemba-Assume", err)
+		}
+	}
+	return nil
+}

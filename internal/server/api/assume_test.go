@@ -1,0 +1,133 @@
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/api"
+)
+
+const assumingKeys = "sso read-write,assume sso\ndocs check,lookup,assume:docs/* docs\n"
+
+func assuming(t *testing.T, header string) context.Context {
+	return metadata.AppendToOutgoingContext(t.Context(), wire.AssumeHeader, header)
+}
+
+const boInEng, boMayView = "people/team:eng#member@user:bo", "docs/doc:plan#view@user:bo"
+
+func TestTheGoClientAssumesAThousandGroups(t *testing.T) {
+	withKeys(t, sharded, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		c, bo := goClientOf(t, cluster.Nodes[0], "sso"), client.Object{Type: "user", ID: "bo"}
+		var groups []client.Relationship
+		for _, id := range append(numbered("%036d", wire.MaxAssumed-1), "eng") {
+			groups = append(groups, client.Relationship{Resource: client.Object{Type: "people/team", ID: id}, Relation: "member", Subject: bo})
+		}
+		for ctx, want := range map[context.Context]bool{must.Get(client.Assume(t.Context(), groups...)): true, t.Context(): false} {
+			got := must.Get(c.Check(ctx, client.Check{Resource: client.Object{Type: "docs/doc", ID: "plan"}, Permission: "view", Subject: bo}))
+			cover := must.Get(c.Cover(ctx, client.Resources{Type: "docs/doc", Permission: "view", Subject: bo}))
+			if got.Allowed != want || got.Token == "" || slices.Contains(cover.IDs, "plan") != want {
+				t.Errorf("got %+v and %+v; want %v", got, cover, want)
+			}
+		}
+		groups[0].Resource.ID = "x,eng"
+		wantError(t, errorOf(client.Assume(t.Context(), groups...)), codes.InvalidArgument, "", "relationships[0]")
+	})
+}
+
+func TestAssumedRelationshipsOverHTTPCountInTracesTreesAndAuthZEN(t *testing.T) {
+	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		const plan = `{"resource": {"objectType": "docs/doc", "objectId": "plan"}, "permission": "view"`
+		for _, c := range []struct{ path, body, want string }{
+			{"/v1/permissions/check", plan + `, "withTracing": true, "subject": {"object": {"objectType": "user", "objectId": "bo"}}}`, `"guests"`},
+			{"/v1/permissions/expand", plan + "}", `"guests"`},
+			{"/access/v1/evaluation", `{"resource": {"type": "docs/doc", "id": "plan"}, "action": {"name": "view"}, "subject": {"type": "user", "id": "bo"}}`, "true"},
+		} {
+			request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, c.path, strings.NewReader(c.body)), httptest.NewRecorder()
+			request.Header = http.Header{"Authorization": {"Bearer sso"}, "Pemba-Assume": {"people/team:guests#member@user:bo", "docs/doc:plan#team@people/team:guests"}}
+			if cluster.Nodes[0].Node.HTTP.ServeHTTP(reply, request); !strings.Contains(reply.Body.String(), c.want) {
+				t.Errorf("%s gives %d %s", c.path, reply.Code, reply.Body)
+			}
+		}
+	})
+}
+
+func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
+	withKeys(t, testcluster.Options{Format: format.Level3}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		p := cluster.Nodes[0]
+		try := func(key, header string) error {
+			return errorOf(connectAs(t, p, key).CheckPermission(assuming(t, header), checkRequest(nil, boMayView)))
+		}
+		wantError(t, try("sso", boInEng), codes.FailedPrecondition, "", "finish the upgrade")
+		cluster.RaiseFormat()
+		wantError(t, try(testcluster.Key, boInEng), codes.PermissionDenied, "", "lacks the assume access")
+		wantError(t, try(testcluster.Key, ""), codes.PermissionDenied, "", "lacks the assume access")
+		wantError(t, try("docs", boInEng), codes.PermissionDenied, "", "people/team")
+		wantError(t, try("docs", "docs/doc:plan#viewer@user:bo"), codes.OK, "", "")
+		wantError(t, try("sso", "eng"), codes.InvalidArgument, "", "Pemba-Assume")
+		wantError(t, try("sso", boMayView), codes.InvalidArgument, "CANNOT_UPDATE_PERMISSION", "Pemba-Assume")
+		wantError(t, try("sso", "docs/doc:plan#viewer@user:*"), codes.InvalidArgument, "INVALID_SUBJECT_TYPE", "Pemba-Assume")
+		wantError(t, try("sso", "group:eng#member@user:bo"), codes.FailedPrecondition, "UNKNOWN_DEFINITION", "Pemba-Assume")
+
+		sso := connectAs(t, p, "sso")
+		wantError(t, errorOf(sso.Write(assuming(t, boInEng), testcluster.Touch(boInEng))), codes.InvalidArgument, "", "does not take")
+		for _, service := range api.Services() {
+			methods := slices.Clone(service.Streams)
+			for _, m := range service.Methods {
+				methods = append(methods, grpc.StreamDesc{StreamName: m.MethodName})
+			}
+			for _, m := range methods {
+				if name := fmt.Sprintf("/%s/%s", service.ServiceName, m.StreamName); !wire.TakesAssumed(name) {
+					wantError(t, sso.Conn.Invoke(assuming(t, boInEng), name, new(emptypb.Empty), new(emptypb.Empty)), codes.InvalidArgument, "", "does not take")
+				}
+			}
+		}
+	})
+}
+
+func TestACursorIsTiedToItsAssumedRelationships(t *testing.T) {
+	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		sso := connectAs(t, cluster.Nodes[0], "sso")
+		request := &v1.LookupResourcesRequest{ResourceObjectType: "docs/doc", Permission: "view", Subject: relationship(boInEng).Subject, OptionalLimit: 1}
+		request.OptionalCursor = must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:a,b#viewer@user:bo"), request)))[0].AfterResultCursor
+		if next := must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:b,a,a#viewer@user:bo"), request))); len(next) != 1 || next[0].ResourceObjectId != "b" {
+			t.Errorf("the second page is %v", next)
+		}
+		for _, ctx := range []context.Context{t.Context(), assuming(t, boInEng)} {
+			wantError(t, errorOf(drain(sso.LookupResources(ctx, request))), codes.FailedPrecondition, "INVALID_CURSOR", "")
+		}
+	})
+}
+
+func TestANodeThatIsBehindATokenKeepsAnAssumedBan(t *testing.T) {
+	withKeys(t, sharded, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		behind := cluster.Nodes[2]
+		sso := connectAs(t, behind, "sso")
+		cluster.SlowLinks(testcluster.Names(cluster.Voters...), testcluster.Names(behind), netem.Slowness{Delay: 300 * time.Millisecond})
+		token := cluster.Nodes[0].Client().MustWrite(testcluster.Touch(boInEng, "people/team:left#member@user:bo"))
+		if behind.Node.Replica.Head().Revision >= testcluster.Revision(token) {
+			t.Fatal("the node is not behind")
+		}
+		reply := must.Get(sso.CheckPermission(assuming(t, "people/team:eng#barred@people/team:left#staff"), checkRequest(wire.AtLeast(token), boMayView)))
+		if reply.Permissionship != v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION {
+			t.Errorf("got %v", reply)
+		}
+	})
+}
