@@ -47,6 +47,8 @@ func newBenchCommand() *cobra.Command {
 	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
 	cmd.Flags().IntVar(&f.processes, "processes", 0, "send the traffic from this many processes of one thread, which costs less; a multiple of the regions that get checks")
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
+	f.registerStart(cmd)
+	cmd.MarkFlagsMutuallyExclusive("top", "start")
 	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand(), newBenchLagCommand())
 	cmd.AddCommand(newBenchOnboardCommand(), newBenchEchoCommand(), newBenchFloorCommand())
 	return cmd
@@ -56,6 +58,9 @@ func newBenchCommand() *cobra.Command {
 func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (err error) {
 	ctx, config := cmd.Context(), f.config(f.rate)
 	if err := config.Check(); err != nil {
+		return err
+	}
+	if config.Start, err = f.startTime(); err != nil {
 		return err
 	}
 	if f.sample > 0 {
@@ -263,8 +268,12 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 
 // registerRecord adds the flags of a command that is one machine's part of a run.
 func (f *benchFlags) registerRecord(cmd *cobra.Command) {
-	cmd.Flags().Int64Var(&f.start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
+	f.registerStart(cmd)
 	cmd.Flags().StringVar(&f.record, "record", "", "`FILE` to write, for merge")
+}
+
+func (f *benchFlags) registerStart(cmd *cobra.Command) {
+	cmd.Flags().Int64Var(&f.start, "start", 0, "when the warm-up begins, in Unix `SECONDS`")
 }
 
 // startTime is zero if the run may begin at once.

@@ -48,18 +48,24 @@ start() {
 	await test -f "$manifest"
 }
 
+# relaunch NAME [PREFIX...] starts a process that has been killed.
+relaunch() {
+	local entry='.nodes[] | select(.name == $name)' command
+	mapfile -t command < <(jq -r --arg name "$1" "$entry.command[]" "$manifest")
+	launch "cluster/$1.log" "${@:2}" "${command[@]}"
+	jq --arg name "$1" "($entry.pid) = $pid" "$manifest" >"$scratch/manifest" && cp "$scratch/manifest" "$manifest"
+}
+
 # confine_nodes kills the nodes, and starts each again under its cap with none of its files in the page cache.
 confine_nodes() {
-	local nodes='.nodes[] | select(.role == "node")' name api command
+	local nodes='.nodes[] | select(.role == "node")' name api
 	kill -KILL $(jq "$nodes.pid" "$manifest")
 	sleep 1
 	uncache "$WORK/cluster"
 	since=$SECONDS
 	for name in $(jq -r "$nodes.name" "$manifest"); do
 		cap "$name" $((TUPLES * CELLS / NODES))
-		mapfile -t command < <(jq -r "$nodes | select(.name == \"$name\").command[]" "$manifest")
-		launch "cluster/$name.log" "${confine[@]}" "${command[@]}"
-		jq "($nodes | select(.name == \"$name\").pid) = $pid" "$manifest" >"$scratch/manifest" && cp "$scratch/manifest" "$manifest"
+		relaunch "$name" "${confine[@]}"
 	done
 	for api in $(jq -r "$nodes.api" "$manifest"); do await curl -sf "http://$api/healthz"; done
 }

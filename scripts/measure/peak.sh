@@ -14,13 +14,7 @@
 # REGIONS, CELLS, TUPLES, CAP, MEMORY, THREADS and the cores are as in cluster.sh.
 set -euo pipefail
 here=$(dirname "$0")
-export SPREAD=1 CELLS=${CELLS:-1} TUPLES=${TUPLES:-40000000} SETTLE=${SETTLE:-10}
-export NODES=${NODES:-$((4 * CELLS))} SCENARIOS=${SCENARIOS-huge-group,hot-folder,deep,new-enemy}
-export PEMBA_ROUTING_KEY=${PEMBA_ROUTING_KEY-benchmark-routing}
-if [[ -z ${SERVER_CORES:-} ]]; then
-	export SERVER_CORES=0-19 LINK_CORES=${LINK_CORES:-20-21} GENERATOR_CORES=${GENERATOR_CORES:-22-31}
-fi
-: "${PROCESSES:=$(($(taskset -c "$GENERATOR_CORES" nproc) / ${REGIONS:-5} * ${REGIONS:-5}))}"
+source "$here/peak-settings.sh"
 if [[ -z ${WORK:-} ]]; then
 	WORK=$(mktemp -d)
 	trap 'rm -rf "$WORK"' EXIT
@@ -42,7 +36,7 @@ profile() {
 
 runs=()
 for run in "$@"; do
-	runs+=("--client stream --processes $PROCESSES ${SCENARIOS:+--scenario $SCENARIOS} --duration ${DURATION:-30s} --json - --rate $run")
+	runs+=("$traffic --duration ${DURATION:-30s} --json - --rate $run")
 done
 "$here/cluster.sh" "${runs[@]}" | while read -r line; do
 	if [[ $line != '{'* ]]; then

@@ -2,10 +2,13 @@
 //
 // The benchmark reads tuples back, which cannot show the loss of a write that a later one undid or repeated.
 // This reads the run's stretch of the log through Watch, and wants each write whole, at the revision of its token.
+//
+//	logcheck -endpoint HOST:PORT -key KEY RECORD...
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -25,22 +28,46 @@ import (
 func main() {
 	endpoint := flag.String("endpoint", "127.0.0.1:50051", "a node's plaintext `address`")
 	key := flag.String("key", "", "client key")
-	record := flag.String("record", "", "the `file` that the run wrote")
 	flag.Parse()
-	if err := run(context.Background(), *endpoint, *key, *record); err != nil {
+	if err := run(context.Background(), *endpoint, *key, flag.Args()); err != nil {
 		fmt.Fprintln(os.Stderr, "logcheck:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, endpoint, key, path string) error {
-	result, err := driver.ReadResult(path)
+// readRecords joins the writes of one run's generators.
+func readRecords(paths []string) (whole *history.Record, _ error) {
+	for _, path := range paths {
+		result, err := driver.ReadResult(path)
+		if err != nil {
+			return nil, err
+		}
+		switch part := result.Record; {
+		case part == nil: // It is of a server's CPU time, or of the floor.
+		case part.End.Revision == 0:
+			return nil, fmt.Errorf("%s is not of a verified run", path)
+		case whole == nil:
+			whole = part
+		default:
+			whole.Writes = append(whole.Writes, part.Writes...)
+			if part.Start.Revision < whole.Start.Revision {
+				whole.Start = part.Start
+			}
+			if part.End.Revision > whole.End.Revision {
+				whole.End = part.End
+			}
+		}
+	}
+	if whole == nil {
+		return nil, errors.New("name the records that the run's generators wrote")
+	}
+	return whole, nil
+}
+
+func run(ctx context.Context, endpoint, key string, paths []string) error {
+	record, err := readRecords(paths)
 	if err != nil {
 		return err
-	}
-	record := result.Record
-	if record == nil || record.End.Revision == 0 {
-		return fmt.Errorf("%s is not a generator's record of a verified run", path)
 	}
 	world, err := workload.New(record.Spec)
 	if err != nil {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -96,7 +97,7 @@ func (s *Session) driveChildren(ctx context.Context, config driver.Config) ([]*d
 	unready.Add(count + 1)
 	agree := sync.OnceValue(func() time.Time {
 		unready.Wait()
-		return time.Now().Add(startLead)
+		return cmp.Or(config.Start, time.Now().Add(startLead))
 	})
 	// Each of the goroutines below arrives exactly once, even if it fails first.
 	group, ctx := errgroup.WithContext(ctx)

@@ -98,8 +98,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("a bulk call has at most %d checks", maxBulk)
 	case c.Bulk > 0 && c.Client == Stream:
 		return errors.New("the stream client makes its own batches, and sends no bulk calls")
-	case len(c.Proxies) > 0 && (c.Client == Stream || c.Failover || c.Retry):
-		return errors.New("a proxy is for ordinary clients, and does their failover and retries")
+	case len(c.Proxies) > 0 && (c.Client == Stream || c.Retry):
+		return errors.New("a proxy is for ordinary clients, and does their retries")
 	case c.Retry && c.Client == Stream:
 		return errors.New("the stream client makes its own retries")
 	case c.Connections < 1 || c.Connections > 1024:
@@ -238,6 +238,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 
 // setOrigin fixes the run's time zero.
 func (r *run) setOrigin() (err error) {
+	fixed := !r.Start.IsZero()
 	if r.Ready != nil {
 		if r.Start, err = r.Ready(); err != nil {
 			return err
@@ -248,7 +249,7 @@ func (r *run) setOrigin() (err error) {
 		return nil
 	}
 	wait := r.Start.Sub(r.origin)
-	if wait < -time.Second && r.Ready == nil { // A supervisor's time was still to come when it was chosen.
+	if fixed && wait < -time.Second {
 		return fmt.Errorf("the start time passed %s ago", -wait.Round(time.Second))
 	}
 	r.origin = r.origin.Add(wait)

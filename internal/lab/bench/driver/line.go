@@ -81,7 +81,8 @@ func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, er
 	}
 	home, checks := len(dialed)*r.Connections, r.Rate/float64(r.Generators)
 	count := r.senders(home)
-	if r.Failover && r.Client != Stream {
+	routed := r.Client == Stream || r.Proxied // The router has its own failover.
+	if r.Failover && !routed {
 		count = min(count, r.Connections) // Each sender has a line to each node.
 		dialed = slices.Concat(dialed, slices.DeleteFunc(slices.Clone(spares), func(n *target.Node) bool { return slices.Contains(r.checked, n) }))
 	}
@@ -93,8 +94,8 @@ func (r *run) connect(ctx context.Context, spares []*target.Node) ([]*sender, er
 	group.SetLimit(parallelCalls)
 	for i := range len(dialed) * r.Connections {
 		s, l := senders[i%count], &line{endpoint: r.endpoint(dialed[i/r.Connections]), dialed: make(chan channel, 1)}
-		if l.sender = s; r.Client == Stream {
-			l.health = nil // It has its own failover.
+		if l.sender = s; routed {
+			l.health = nil
 		}
 		s.lines, s.byRegion[l.region] = append(s.lines, l), append(s.byRegion[l.region], l)
 		if i < home {

@@ -197,6 +197,6 @@ func (w *writer) end(a *attempt, snapshot history.Snapshot, code codes.Code) *ac
 	}
 	entry.Revision = snapshot.Revision
 	w.record.Writes = append(w.record.Writes, entry)
-	w.meter.Answered(w.place(a), entry.Done, 1, 0)
+	w.meter.Acknowledged(w.place(a), entry.Done)
 	return w.acks.add(snapshot, entry.Done, a.Probe)
 }

@@ -124,7 +124,9 @@ type Measurement struct {
 	// Failures counts failed calls, warm-up included, under a description of each kind.
 	Failures map[string]uint64
 	// Shed counts the checks, warm-up included, that a generator was too far behind to send. Their cells have them as failed.
-	Shed      uint64
+	Shed uint64
+	// FirstAcks has, for each second from the warm-up's first, when the first of the writes that were due in it was acknowledged.
+	FirstAcks map[int]time.Duration
 	Usage     []Usage
 	Nodes     map[string]Node
 	Gathering Gathering
@@ -171,7 +173,10 @@ func (m *Measurement) Add(other *Measurement) error {
 	m.Onboarded = append(m.Onboarded, other.Onboarded...)
 	m.Gathering.Add(other.Gathering)
 	if m.Failures == nil {
-		m.Failures, m.Nodes = map[string]uint64{}, map[string]Node{}
+		m.Failures, m.Nodes, m.FirstAcks = map[string]uint64{}, map[string]Node{}, map[int]time.Duration{}
+	}
+	for second, at := range other.FirstAcks {
+		noteAck(m.FirstAcks, second, at)
 	}
 	maps.Copy(m.Nodes, other.Nodes)
 	for kind, n := range other.Failures {
@@ -184,6 +189,12 @@ func (m *Measurement) Add(other *Measurement) error {
 	return m.Floor.Add(other.Floor)
 }
 
+func noteAck(firstAcks map[int]time.Duration, second int, at time.Duration) {
+	if first, ok := firstAcks[second]; !ok || at < first {
+		firstAcks[second] = at
+	}
+}
+
 // Meter counts latencies during a run. It is safe for concurrent use.
 type Meter struct {
 	settings Settings
@@ -191,8 +202,9 @@ type Meter struct {
 	cells    []liveCell
 	shed     atomic.Uint64
 
-	mu       sync.Mutex // guards failures
-	failures map[failure]uint64
+	mu        sync.Mutex // guards the rest
+	failures  map[failure]uint64
+	firstAcks map[int]time.Duration
 }
 
 type liveCell struct {
@@ -209,7 +221,7 @@ type failure struct {
 // NewMeter returns a meter for a run in the given regions.
 func NewMeter(s Settings, regions []string) *Meter {
 	return &Meter{
-		settings: s, regions: regions, failures: map[failure]uint64{},
+		settings: s, regions: regions, failures: map[failure]uint64{}, firstAcks: map[int]time.Duration{},
 		cells: make([]liveCell, (s.Warmup+s.Seconds)*len(regions)*int(seriesCount)),
 	}
 }
@@ -236,6 +248,14 @@ func (m *Meter) Answered(c Call, at time.Duration, n, allowed int) {
 	}
 }
 
+// Acknowledged counts a write that was, at the given time.
+func (m *Meter) Acknowledged(c Call, at time.Duration) {
+	m.Answered(c, at, 1, 0)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	noteAck(m.firstAcks, int(c.Due/time.Second), at)
+}
+
 // Failed counts n items of a call that got no answer.
 func (m *Meter) Failed(c Call, node string, code codes.Code, n int) {
 	m.cell(c).counts[failedBucket].Add(uint32(n))
@@ -257,7 +277,7 @@ func (m *Meter) Shed(c Call, n int) {
 
 // Measurement returns the counts, once the run is over.
 func (m *Meter) Measurement(part int) *Measurement {
-	out := &Measurement{Settings: m.settings, Parts: []int{part}, Failures: map[string]uint64{}, Shed: m.shed.Load()}
+	out := &Measurement{Settings: m.settings, Parts: []int{part}, Failures: map[string]uint64{}, Shed: m.shed.Load(), FirstAcks: m.firstAcks}
 	for i := range m.cells {
 		live, row := &m.cells[i], i/int(seriesCount)
 		cell := Cell{

@@ -5,6 +5,7 @@ package report
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
@@ -25,6 +26,8 @@ type Report struct {
 	Writes          Row     `json:"writes"`
 	RegionWrites    []Row   `json:"region_writes"`
 	AllowedShare    float64 `json:"allowed_share"`
+	// WriteResumption has, for each second from the warm-up's first, the time from its start until a write that was due since then had been acknowledged.
+	WriteResumption []Millis `json:"write_resumption_ms"`
 	// Lookups holds the time to the last result of each kind of lookup.
 	Lookups []Row `json:"lookups,omitempty"`
 	// Minutes repeats the checks and the writes for each minute of a run that measures over one.
@@ -138,7 +141,7 @@ func New(m *Measurement, verification *verify.Result) *Report {
 		checks.Series, writes.Series = nil, nil
 		r.Minutes = append(r.Minutes, Minute{checks, writes})
 	}
-	r.Nodes, r.Rounds = m.Nodes, m.rounds()
+	r.Nodes, r.Rounds, r.WriteResumption = m.Nodes, m.rounds(), m.writeResumption()
 	r.AllowedShare = float64(allowed) / float64(max(1, r.Checks.Answered))
 	r.Held = r.Checks.Answered > 0 && r.Worst().P99 <= targetMillis
 	r.CPU = m.cpu(r.Checks.PerSecond + r.FullyConsistent.PerSecond)
@@ -208,6 +211,17 @@ func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
 
 func (h *histogram) summary() Latency {
 	return Latency{h.count() - h[failedBucket], h[failedBucket], h.quantile(0.5), h.quantile(0.99), h.quantile(0.999)}
+}
+
+func (m *Measurement) writeResumption() []Millis {
+	waits, first := make([]Millis, m.Settings.Warmup+m.Settings.Seconds), math.Inf(1)
+	for second := range slices.Backward(waits) {
+		if at, ok := m.FirstAcks[second]; ok {
+			first = min(first, at.Seconds())
+		}
+		waits[second] = Millis(1000 * (first - float64(second)))
+	}
+	return waits
 }
 
 func (m *Measurement) rounds() map[string]float64 {

@@ -3,6 +3,7 @@ package report
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,5 +75,21 @@ func TestALongRunReportsEachMinute(t *testing.T) {
 	minutes := New(m.Measurement(0), nil).Minutes
 	if len(minutes) != 3 || minutes[0].Checks.Failed != 0 || minutes[1].Checks.Failed != 7 || minutes[2].Checks.PerSecond != 100 || minutes[2].Writes.PerSecond != 3 {
 		t.Errorf("got %+v", minutes)
+	}
+}
+
+func TestWritesResumeWithTheFirstAcknowledgementOfALaterOne(t *testing.T) {
+	settings, total := Settings{Seconds: 4, Generators: 2}, &Measurement{}
+	for part, writes := range []map[int]int{{125: 250, 875: 1125, 1250: 2750}, {250: 500, 2125: 2500}} {
+		meter := NewMeter(settings, []string{"east"})
+		for due, done := range writes {
+			meter.Acknowledged(Call{Due: time.Duration(due) * time.Millisecond, Series: Writes}, time.Duration(done)*time.Millisecond)
+		}
+		if err := total.Add(meter.Measurement(part)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := New(total, nil).WriteResumption; !slices.Equal(got, []Millis{250, 1500, 500, Millis(math.Inf(1))}) {
+		t.Errorf("got %v", got)
 	}
 }
