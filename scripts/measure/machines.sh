@@ -8,9 +8,12 @@
 # FOLDER holds what `pemba credentials FOLDER/credentials` wrote, and a file `machines` with a line "HOST REGION ROLE" for each.
 # A role is voter, node, generator or, for one of them, control. Checks go to the regions that have generators.
 # The control machine keeps the verifier's state, and runs the onboarding scenario. Records reach it over HTTP, from Python's server.
+# With OFFLINE=1 a merge asks no node, so it can run beside the next run. Then merge every run, in order.
 # It needs root for the cap on memory, which CAP=none lifts. Set SCENARIOS, WARMUP, DURATION and FLOOR (seconds) as you like.
 # LAGGING names the node that lags in the new-enemy scenario, in place of each region's last.
 # CRASH=HOST kills that node CRASH_AT seconds into a run's measurement, starts it again at once, and times its return.
+# FAULTS lists events as SECOND:ACTION:WHO, such as "10:KILL:leader 20:start:leader 30:STOP:b 40:CONT:b". WHO is a host, a region, or the first leader
+# that the list names. faults.jq sums up such a run's report. If LOGCHECK names the built tools/logcheck, merge looks for every acknowledged write in the log.
 #
 # For one cell of small machines, set CELLS=1, CAP=none, MEMORY to each node's --memory, and REQUESTS to the number of requests that a check
 # sends to peers, which the floor then sends too. Give each node's machine the step `rest` after `load`: it waits until the node is warm and idle.
@@ -127,13 +130,32 @@ crash() {
 	echo "$host was warm after $(since) s"
 }
 
+launch_voter() { launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND"; }
+sleep_until() { sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 0 ? left : 0) }")"; }
+
+# faults TIME does this machine's part of FAULTS, whose seconds count from that time.
+faults() {
+	local event second action who leader=
+	for event in $FAULTS; do
+		IFS=: read -r second action who <<<"$event"
+		if [[ $who == leader && $role == voter ]]; then
+			sleep_until $(($1 + second - 1))
+			who=${leader:=$(host=$(hosts node | head -n 1) metrics 'voter_leader.* 1$' | cut -d'"' -f2)}
+		fi
+		if [[ $who != "$host" && $who != "$region" ]]; then continue; fi
+		sleep_until $(($1 + second))
+		if [[ $action == start ]]; then "launch_$role"; else kill "-$action" "$(cat "$WORK/pids/$role")"; fi
+		echo "$action at $second s"
+	done
+}
+
 start() {
 	printf 'benchmark read-write %s\n' "$PEMBA_KEY" >"$WORK/keys"
 	if "$PEMBA" proxy --help >/dev/null 2>&1; then echo "proxy route $PEMBA_ROUTING_KEY" >>"$WORK/keys"; fi
 	describe >"$WORK/cluster.yaml"
 	launch records python3 -m http.server -b "$BIND" -d "$records" $records_port
 	case $role in
-	voter) launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND" ;;
+	voter) launch_voter ;;
 	node) start_node ;;
 	generator) launch proxy "$BENCH" proxy --listen "127.0.0.1:$proxy_port" --plaintext --endpoint "$(hosts node "$region" | joined $api_port)" ;;
 	control) for node in $(hosts node); do await_health "$node"; done ;;
@@ -154,6 +176,7 @@ run() {
 	# In a cell so wide that checks send requests, a proxy has about one check for each packet.
 	if [[ -n ${REQUESTS:-} ]]; then pattern=(--requests "$REQUESTS"); fi
 	if [[ $host == "${CRASH:-}" ]]; then crash $((start + WARMUP + CRASH_AT)) & fi
+	if [[ -n ${FAULTS:-} && $role =~ voter|node ]]; then faults $((start + WARMUP)) & fi
 	case $role in
 	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
 	node) "$BENCH" bench cpu "${times[@]}" "${record[@]}" ;;
@@ -194,8 +217,12 @@ merge() {
 	awk -v port=$records_port -v name="$1" -v to="$gathered" '{ for (i = 0; i < 2; i++) { kind = i ? "floor" : "rec"
 		printf "url = http://%s:%d/%s.%s\noutput = %s/%s.%s\n", $1, port, name, kind, to, $1, kind } }' "$folder/machines" |
 		curl -sf --parallel --connect-timeout 5 --config - 2>/dev/null || true
+	local node asked=()
+	node=$(hosts node | head -n 1):$api_port
 	# With a node to ask, the verifier first reads any writes that were committed between runs.
-	"$BENCH" bench merge --plaintext --endpoint "$(hosts node | head -n 1):$api_port" --state "$WORK/state" --json "$LOGS/$1.json" "${@:2}" "$gathered"/* | tee "$LOGS/$1.txt"
+	if [[ -z ${OFFLINE:-} ]]; then asked=(--plaintext --endpoint "$node"); fi
+	if [[ -n ${LOGCHECK:-} ]]; then "$LOGCHECK" -endpoint "$node" -key "$PEMBA_KEY" "$gathered"/* 2>&1 | tee "$LOGS/$1.logcheck"; fi
+	"$BENCH" bench merge "${asked[@]}" --state "$WORK/state" --json "$LOGS/$1.json" "${@:2}" "$gathered"/* | tee "$LOGS/$1.txt"
 	rm -r "$gathered"
 }
 
