@@ -38,3 +38,19 @@ func TestASmallClientRefusesChecksOnlyWhileItsNodeSaysThatItIsBusy(t *testing.T)
 		}
 	})
 }
+
+func TestOnlyANodeThatKeepsUpStandsInForAnOverloadedOwner(t *testing.T) {
+	r := &Router{ctx: t.Context()}
+	owner, other := newLink(&node{router: r}), newLink(&node{router: r})
+	owner.node.link.Store(owner)
+	other.node.link.Store(other)
+	owner.lastProgress.Store(int32(overloaded))
+	owner.held.Store(leastBacklog)
+	routes := routes{usual: []*node{owner.node, other.node}, cells: []*cell{{nodes: []*node{owner.node}}}}
+	for p, want := range map[progress]*link{keepingUp: other, behind: owner} {
+		other.lastProgress.Store(int32(p))
+		if routes.choose(&target{located: true}) != want {
+			t.Errorf("when the other node's progress is %d, the wrong one is chosen", p)
+		}
+	}
+}

@@ -60,9 +60,18 @@ func (r *routes) choose(t *target) *link {
 
 // atHome returns a link in the home region, or nil. It prefers an owner of the resource.
 func (r *routes) atHome(t *target) *link {
-	if l := r.owner(t); l != nil && l.progress() != overloaded {
+	owner := r.owner(t)
+	if owner != nil && owner.progress() != overloaded {
+		return owner
+	}
+	// Another node must ask the owner, which about doubles a check's cost. So only one with time to spare stands in.
+	if l := r.anyAtHome(t); owner == nil || (l != nil && l.progress() == keepingUp) {
 		return l
 	}
+	return owner
+}
+
+func (r *routes) anyAtHome(t *target) *link {
 	if l := t.among(len(r.usual), func(i int) *node { return r.usual[i] }); l != nil {
 		return l
 	}
