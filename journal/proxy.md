@@ -184,8 +184,45 @@ Faults were tried on `pemba local`, with three regions of two cells, at 15,000 c
 - The history and the clock of an HTTP request were first sent as `Grpc-Metadata-` headers, on the assumption that grpc-gateway passes those on. This version does not, so HTTP had neither protection until a test tried it. The gateway now names both headers.
 - In [five regions](unshipped/five-regions.md), a tenth of a lost region's checks had gone on failing. The first router chose a far node by its distance and the checks that it held, and only then refused the check if that node was overloaded. A node that is given nothing holds nothing, so it stayed the best choice. That is mended. It was found by reading, and is not proved to have been the cause.
 
-## A rare failure that is left
+## Overload, again
 
-`TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers` still fails about once in 1,000 runs: up to 128 of its 12,000 checks are neither answered within a second nor refused at once.
-With `leastBacklog` at 0, 128 and 256 it failed 1 of 1,800, 4 of 1,800 and 2 of 2,900 runs, so that limit is not the cause. Applying the limit only to the refusal, and not to the choice of a node, failed 2 of 800.
-Our guess is that one node sometimes gets nearly all the checks at first. Its queue then passes a second within the 400 ms or so that it takes to see a wait grow.
+### A test that failed once in 1,000 runs
+
+In `TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers`, up to 128 of 12,000 checks were sometimes neither answered within a second nor refused at once. We first suspected `leastBacklog`, wrongly: at 0, 128 and 256 it failed 1 of 1,800, 4 of 1,800 and 2 of 2,900 runs.
+
+The cause was the random seed that divides the test's 40 documents between its two nodes. When both nodes were behind, a check went to the one that it preferred. If that one had three quarters of the documents, its queue passed a second in the
+400 ms that it takes to see a wait grow. With a single document the test failed every time, by 157 checks. Of two nodes that are equally behind, a check now goes to the one that holds fewer. Both forms of the test then passed 750 times.
+
+### Many small clients
+
+A link refuses checks only while it holds 256, because a small client [cannot tell an overloaded node from a congested network](bugs/slow-link-fails-all-checks.md). So enough small clients could drive a node to answer nothing in time.
+
+| Option | Verdict |
+|---|---|
+| The node refuses the checks of a message that has waited long, as it does ordinary calls | Not built. It must still parse and answer each, the refusal comes after 100 ms, and the router would try two more nodes |
+| The node measures a message's age by the client's clock | That includes the network's delay, which is the thing to leave out |
+| **The node's acknowledgement says that it is busy** | It costs no byte. The node says so under the rule by which it refuses ordinary calls. For the next half second, a link refuses checks while a message has waited 50 ms |
+
+One core served `portal` to 200 Go clients, on a busy machine. These are single runs of 6 s, with a deadline of 3 s:
+
+| Offered a second | Answered in time, before | After |
+|---|---|---|
+| 100,000 | 97,600, with a median of 260 ms | 90,400, with a median of 31 ms |
+| 220,000 | 1,600 | 95,100 |
+
+### Who stands in for an overloaded owner
+
+Its checks used to go to any other node, which then had to ask that same owner. A cell of four nodes on two cores was offered 400,000 checks a second, in one run each:
+
+| An overloaded owner's checks go | Answered a second | Took a round |
+|---|---|---|
+| To any node that is not overloaded | 185,000 | 22% |
+| Nowhere: they are refused | 233,000 | 2% |
+| **To a node that is keeping up, if there is one** | 232,000 | 4% |
+
+The last was kept, since it still gets round one congested link.
+
+## What is left of the cost
+
+At 50,000 checks a second, `perf` puts 49% of the proxy's time in system calls. It sends eight packets in a millisecond, four to the nodes and four to the application, and those are 27%. Waking up is 11%. None of its own functions has over 1.5%.
+Sleeping through the nodes' replies until the next tick could save most of that 11%, but would delay every call that is not a check. It was not built.
