@@ -24,9 +24,10 @@ type tail struct {
 	state sequence.State
 	// index is a committed Raft entry at which the log had reached state.
 	index uint64
-	// runs ends at state.Revision.
-	runs  []run
-	bytes int
+	// runs ends at state.Revision, with the records of newest.
+	runs   []run
+	bytes  int
+	newest *sequence.Batch
 	// released is set while the last batch is a sitting leader's. A leader's first may rename the history, and the records
 	// that it inherited must not reach a node under the old name: the node may hold others with the same revisions.
 	released bool
@@ -87,7 +88,7 @@ func (t *tail) reset(state sequence.State, index uint64) {
 func (t *tail) append(b *sequence.Batch, state sequence.State, index uint64, maxBytes int, release bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.released = release
+	t.released, t.newest = release, b
 	t.runs = append(t.runs, runOf(b))
 	t.bytes += runOf(b).footprint()
 	for t.bytes > maxBytes && len(t.runs) > 1 {
@@ -141,6 +142,16 @@ func (v *Voter) Read(ctx context.Context, after tuple.Revision, maxBytes int) ([
 		return records[:len(records)-len(change.SkipRecords(records, int(raised-after)))], raised, err
 	}
 	return records, last, err
+}
+
+// Packed returns records that Read has just returned as a block of S2, if the log holds them so, or else nil.
+func (v *Voter) Packed(records []byte) []byte {
+	v.tail.mu.Lock()
+	defer v.tail.mu.Unlock()
+	if b := v.tail.newest; b != nil && len(b.Records) == len(records) && &b.Records[0] == &records[0] {
+		return b.Packed
+	}
+	return nil
 }
 
 func (v *Voter) formatRevision() tuple.Revision {

@@ -30,6 +30,7 @@ const (
 	// Level4 is that of the fifth. It adds:
 	//   - an import's relationships by their IDs, which nodes send each other for their skeletons.
 	//   - a version of the log's entries at which a voter of the fourth release stops.
+	//   - compressed records in the log's entries, and one string for the small proposals that a voter forwards.
 	//   - terms, in the first record of each leader and in tokens.
 	//   - calls by which the operator has a voter skip a copy that it cannot finish, accept a step of its clock, or note a rollback.
 	//   - the voters' objections to a slow leader, and the trials of their links. A voter that reads it makes them at once,

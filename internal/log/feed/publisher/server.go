@@ -179,7 +179,7 @@ func (s *Server) pump() {
 		default:
 			s.window.SetNear(s.alone())
 			applied = appliedBy(applied, len(records))
-			s.window.Add(relay.Batch{After: after, Last: last, Records: records, AppliedBy: applied})
+			s.window.Add(relay.Batch{After: after, Last: last, Records: records, Packed: s.log.Packed(records), AppliedBy: applied})
 			if backlogBytes += len(records); last >= head || backlogBytes > relay.WindowBytes {
 				backlogBytes = 0
 				s.window.Add(relay.Batch{After: head, Last: head})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"weak"
 
@@ -111,7 +112,10 @@ func (f *sharedFrame) pack(cluster message.ClusterName, b Batch) *mesh.Packed {
 	packed := f.packed.Value()
 	if packed == nil || f.name != cluster {
 		packed = new(mesh.Packed)
-		packed.Set(AppendFrame(make([]byte, 0, frameHeaderBytes+len(b.Records)), cluster, b))
+		header := AppendFrame(nil, cluster, Batch{After: b.After, Last: b.Last})
+		if b.Packed == nil || packed.Join(header, b.Packed) != nil {
+			packed.Set(slices.Concat(header, b.Records))
+		}
 		f.name, f.packed = cluster, weak.Make(packed)
 	}
 	return packed

@@ -29,6 +29,8 @@ type Batch struct {
 	Records     []byte
 	// AppliedBy is when nodes beside a voter should have applied the batch. It is set only in the voter's window.
 	AppliedBy time.Time
+	// Packed, unless it is nil, is Records as a block of S2. A window keeps it only for its newest batch.
+	Packed []byte
 	// shared is set in a window, on a batch that has not been joined with another.
 	shared *sharedFrame
 }
@@ -72,6 +74,9 @@ func (w *Window) Add(b Batch) {
 	}
 	if !w.near.Load() || b.large() {
 		b.shared = new(sharedFrame)
+	}
+	if n := len(w.batches); n > 0 {
+		w.batches[n-1].Packed = nil
 	}
 	w.batches = append(w.batches, b)
 	w.bytes += len(b.Records)

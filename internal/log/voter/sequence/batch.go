@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/s2"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -32,6 +34,14 @@ const (
 const (
 	plainFlag = 1 << iota
 	breakFlag
+	packedFlag
+)
+
+// Records are packed only between these sizes: fewer gain nothing, and more would hold up the voter's loop. Raft bounds
+// its queues by the entries' sizes, so none may stand for more than maxPackingRatio times its own.
+const (
+	leastPackedBytes, mostPackedBytes = 1 << 10, 1 << 20
+	maxPackingRatio                   = 8
 )
 
 // Batch is the content of one Raft entry.
@@ -57,6 +67,28 @@ type Batch struct {
 	Verdicts []Verdict
 	// Records is a run of encoded records.
 	Records []byte
+	// Packed, unless it is nil, is Records as a block of S2, which the entry then holds in their place.
+	Packed []byte
+}
+
+// pack compresses the records once, for every link and disk that they will pass.
+func (b *Batch) pack(buffer []byte) (reusable []byte) {
+	b.Packed = nil
+	if b.Format < format.Level4 || len(b.Records) < leastPackedBytes || len(b.Records) > mostPackedBytes {
+		return buffer
+	}
+	buffer = s2.Encode(buffer[:cap(buffer)], b.Records) //nolint:staticcheck // The mesh carries S2, and not its successor.
+	if len(buffer) < len(b.Records) && maxPackingRatio*len(buffer) >= len(b.Records) {
+		b.Packed = buffer
+	}
+	return buffer
+}
+
+func unpack(packed []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(packed); err != nil || size > mostPackedBytes {
+		return nil, s2.ErrCorrupt
+	}
+	return s2.Decode(nil, packed)
 }
 
 // Verdict answers a request that added no record.
@@ -90,8 +122,12 @@ func (b *Batch) Receipt(index int) change.Receipt {
 
 // Encode returns the batch as a Raft entry holds it.
 func (b *Batch) Encode() []byte {
-	data := make([]byte, 0, 80+16*len(b.IDs)+32*len(b.Keys)+len(b.Records))
-	data = append(data, batchVersion, 0)
+	records, flags := b.Records, byte(0)
+	if b.Packed != nil {
+		records, flags = b.Packed, packedFlag
+	}
+	data := make([]byte, 0, 80+16*len(b.IDs)+32*len(b.Keys)+len(records))
+	data = append(data, batchVersion, flags)
 	if b.Plain {
 		data[1] |= plainFlag
 	}
@@ -121,7 +157,7 @@ func (b *Batch) Encode() []byte {
 		data[0] = keyedVersion
 		data = b.appendKeys(data)
 	}
-	return append(data, b.Records...)
+	return append(data, records...)
 }
 
 func (b *Batch) appendKeys(data []byte) []byte {
@@ -137,7 +173,7 @@ func (b *Batch) appendKeys(data []byte) []byte {
 	return data
 }
 
-// DecodeBatch reads what Encode wrote. The batch's Records are part of data.
+// DecodeBatch reads what Encode wrote. The batch refers to data.
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
@@ -171,6 +207,13 @@ func DecodeBatch(data []byte) (*Batch, error) {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)
 	}
 	b.Records = r.rest
+	if flags&packedFlag != 0 {
+		records, err := unpack(r.rest)
+		if err != nil {
+			return nil, fmt.Errorf("unpack a log entry: %w", tuple.ErrCorrupt)
+		}
+		b.Records, b.Packed = records, r.rest
+	}
 	return b, nil
 }
 

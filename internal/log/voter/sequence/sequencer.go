@@ -36,6 +36,8 @@ type Sequencer struct {
 	doubted   uint32
 	// owedTerm, if set, is the number of a term that is to begin once the format allows it.
 	owedTerm uint32
+	// packing is the memory of batch.Packed.
+	packing []byte
 }
 
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
@@ -78,6 +80,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 func (s *Sequencer) Finish() []byte {
 	s.batch.Time, s.batch.Horizon, s.batch.Trimmed, s.batch.Uptime = s.state.Time, s.state.Horizon, s.state.Trimmed, s.state.Uptime
 	s.batch.Format = s.state.Format()
+	s.packing = s.batch.pack(s.packing)
 	return s.batch.Encode()
 }
 
