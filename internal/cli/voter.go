@@ -10,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/threads"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -57,6 +58,7 @@ func newVoterCommand() *cobra.Command {
 				}
 				v.ServeProbes(listener)
 			}
+			go threads.Economize(cmd.Context())
 			return runUntilStopped(cmd.Context(), v, host.Logger, func() {})
 		},
 	}
