@@ -1,16 +1,23 @@
 package voter
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // maxGuessBytes bounds the entries that a follower is sent before it is known to need them.
 const maxGuessBytes = 64 << 10
+
+// usualForwardBytes is about what a busy follower forwards at once.
+const usualForwardBytes = 6 << 10
 
 // greet accepts a stream from another voter.
 func (c *core) greet(h life.Hello, in *inbound) error {
@@ -90,7 +97,12 @@ func (c *core) sendRaft(m *raftpb.Message) {
 
 func (c *core) sendRequest(p *peer, l *link, r request) {
 	e := c.envelopeFor(p, l, r.footprint())
-	e.Requests, e.urgent = append(e.Requests, r), true
+	e.urgent = true
+	if r.Trim == nil && r.lane() == Small && c.machine.Format() >= format.Level4 {
+		e.Proposals = protowire.AppendBytes(slices.Grow(e.Proposals, max(usualForwardBytes-len(e.Proposals), 0)), r.Proposal)
+	} else {
+		e.Requests = append(e.Requests, r)
+	}
 }
 
 // envelopeFor returns the envelope to which size more bytes for a link should be added.

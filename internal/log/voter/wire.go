@@ -7,6 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
@@ -30,6 +31,8 @@ type envelope struct {
 	Identity *life.Identity `cbor:"6,keyasint,omitempty"`
 	// Padding only takes time to carry. See sendTrial.
 	Padding []byte `cbor:"7,keyasint,omitempty"`
+	// Proposals holds more Requests, each after its length, from format.Level4 on. They are much cheaper to decode.
+	Proposals []byte `cbor:"8,keyasint,omitempty"`
 
 	// runs is Runs, decoded. Envelopes share it, so it is immutable.
 	runs []incarnation
@@ -147,6 +150,14 @@ func decodeEnvelope(frame []byte, last *lastRuns) (_ *envelope, err error) {
 			return nil, err
 		}
 		e.messages = append(e.messages, m)
+	}
+	e.Requests = slices.Grow(e.Requests, len(e.Proposals)/updateBytes)
+	for rest := e.Proposals; len(rest) > 0; {
+		proposal, size := protowire.ConsumeBytes(rest)
+		if size < 0 {
+			return nil, protowire.ParseError(size)
+		}
+		e.Requests, rest = append(e.Requests, request{Proposal: proposal}), rest[size:]
 	}
 	d := decoders.Get().(*change.ProposalDecoder)
 	defer decoders.Put(d)
