@@ -92,8 +92,8 @@ func (c *Cache) Apply(records []list.Resolved, head *replica.Snapshot) {
 		c.Reset(head)
 		return
 	}
-	for i := range records {
-		s.apply(&records[i], c.limits)
+	for len(records) > 0 {
+		records = s.applySome(records, c.limits)
 	}
 	if touched != nil {
 		s.void(last.Revision, touched)
@@ -115,18 +115,20 @@ func (s *state) outlasts(next *plan.Plan) bool {
 	return next.Keeps(s.plan) && !slices.ContainsFunc(slices.Concat(s.retired, next.Dropped(s.plan)), reused)
 }
 
-func (s *state) apply(record *list.Resolved, limits list.Limits) {
-	s.begin(record.Revision)
-	for i := range record.Changes {
-		c := &record.Changes[i]
-		if c.Kind == nil {
-			continue
-		}
-		for _, side := range [...]list.Side{list.Resource, list.Subject, list.Probe} {
-			if side.Holds(c.Kind) {
-				s.edit(c.Edit(side, limits))
+// applySome applies the first few records, and returns the rest.
+func (s *state) applySome(records []list.Resolved, limits list.Limits) []list.Resolved {
+	s.begin()
+	defer s.end()
+	for ; len(records) > 0 && len(s.touched) < touchesAtOnce; records = records[1:] {
+		s.applied = records[0].Revision
+		for i := range records[0].Changes {
+			c := &records[0].Changes[i]
+			for _, side := range [...]list.Side{list.Resource, list.Subject, list.Probe} {
+				if side.Holds(c.Kind) {
+					s.edit(c.Edit(side, limits))
+				}
 			}
 		}
 	}
-	s.end()
+	return records
 }

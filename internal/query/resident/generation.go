@@ -2,10 +2,12 @@ package resident
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -33,11 +35,20 @@ type generation struct {
 	mu      sync.Mutex
 	applied tuple.Revision
 	recent  recent
-	// touched holds the lists that the record being applied edits.
-	touched []list.Key
+	// touched holds, in order, the lists whose edits are in recent, and not yet in edited or the copies.
+	touched []touch
 	edits   []list.Edit
 	scratch list.List
 }
+
+// touch says that a record has edited a list.
+type touch struct {
+	key      list.Key
+	revision tuple.Revision
+}
+
+// The edits of several records are taken together, so that their waits for memory overlap, until there are touchesAtOnce.
+const touchesAtOnce = 64
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	return &generation{since: since, copies: arena.New(maxBytes), applied: since, recent: newRecent(since, maxBytes)}
@@ -52,17 +63,16 @@ func (g *generation) limit(maxBytes int) {
 	}
 }
 
-// begin and end enclose the edits of one record, so that no list is adopted half way through it.
-func (g *generation) begin(revision tuple.Revision) {
+// begin and end enclose the edits of whole records, so that no list is adopted half way through one.
+func (g *generation) begin() {
 	g.mu.Lock()
 	g.recent.age(g.applied)
-	g.applied = revision
 }
 
+// edit notes an edit at the applied revision.
 func (g *generation) edit(key list.Key, e list.Edit) {
 	if g.recent.add(key, g.applied, e) {
-		g.lastEdit(key).Store(uint64(g.applied))
-		g.touched = append(g.touched, key)
+		g.touched = append(g.touched, touch{key, g.applied})
 	}
 }
 
@@ -71,8 +81,9 @@ const _ = uint(list.ShortKeyBits-arena.SuffixBits) + uint(arena.SuffixBits-list.
 
 // void ends the range of the copies that an import touches. Its rows do not pass through the log, so they cannot be edited.
 func (g *generation) void(revision tuple.Revision, touched *list.Touched) {
-	g.begin(revision)
+	g.begin()
 	defer g.end()
+	g.applied = revision
 	g.recent.addImport(revision, touched)
 	g.imported.Store(uint64(revision))
 	g.copies.Outdate(touched.Keys(), revision)
@@ -95,24 +106,30 @@ func (g *generation) unchanged(r *Reading) bool {
 
 func (g *generation) end() {
 	defer g.mu.Unlock()
-	for _, key := range g.touched {
-		g.copies.PrefetchCell(key)
+	for _, t := range g.touched {
+		prefetch.One(g.lastEdit(t.key))
+		g.copies.PrefetchCell(t.key)
 	}
-	for _, key := range g.touched {
-		g.copies.PrefetchValue(key)
+	for _, t := range g.touched {
+		g.lastEdit(t.key).Store(uint64(t.revision))
 	}
-	for _, key := range g.touched {
-		switch v, found := g.copies.Newest(key); {
-		case !found || v.Stale:
-		case len(v.Value) > longBytes:
-			g.copies.Put(key, arena.Version{From: g.applied, Stale: true})
-		default:
-			g.edits, _ = g.recent.between(g.edits[:0], key, g.applied-1, g.applied)
-			g.scratch = list.Apply(g.scratch[:0], v.Value, g.edits)
-			g.copies.Put(key, arena.Version{From: g.applied, Value: g.scratch, Weight: g.scratch.Count()})
-		}
+	notCopied := func(t touch) bool { return !g.copies.PrefetchValue(t.key) }
+	for _, t := range slices.DeleteFunc(g.touched, notCopied) {
+		g.editCopy(t)
 	}
 	g.touched = g.touched[:0]
+}
+
+func (g *generation) editCopy(t touch) {
+	switch v, found := g.copies.Newest(t.key); {
+	case !found || v.Stale:
+	case len(v.Value) > longBytes:
+		g.copies.Put(t.key, arena.Version{From: t.revision, Stale: true})
+	default:
+		g.edits, _ = g.recent.between(g.edits[:0], t.key, t.revision-1, t.revision)
+		g.scratch = list.Apply(g.scratch[:0], v.Value, g.edits)
+		g.copies.Put(t.key, arena.Version{From: t.revision, Value: g.scratch, Weight: g.scratch.Count()})
+	}
 }
 
 // advance returns a list as it is at a later revision. It holds the lock only to find the edits.

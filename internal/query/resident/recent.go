@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -30,8 +32,9 @@ type recent struct {
 type span struct {
 	after tuple.Revision
 	// last holds the newest edit of the lists that share a hash, as one more than its index in edits.
-	last  *[spanHashes]int32
-	edits []pastEdit
+	last     *[spanHashes]int32
+	edits    []pastEdit
+	payloads []tuple.Payload
 	// newest is the index of the first edit of the last revision.
 	newest  int32
 	imports []pastImport
@@ -42,11 +45,24 @@ type pastImport struct {
 	revision tuple.Revision
 }
 
+// pastEdit has no pointer, and fills one cache line. Every node writes one for each end of each change.
 type pastEdit struct {
-	list.Edit
 	key      list.Key
+	peer     ident.ID
 	revision tuple.Revision
-	previous int32
+	limit    int
+	tag      plan.Tag
+	// previous and payload are one more than an index in the span's edits and payloads, or zero for none.
+	previous, payload int32
+	remove            bool
+}
+
+func (s *span) editOf(e *pastEdit) list.Edit {
+	edit := list.Edit{Entry: list.Entry{Tag: e.tag, ID: e.peer, Limit: e.limit}, Remove: e.remove}
+	if e.payload != 0 {
+		edit.Payload = s.payloads[e.payload-1]
+	}
+	return edit
 }
 
 func newRecent(after tuple.Revision, cacheBytes int) recent {
@@ -91,7 +107,12 @@ func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
 	}
 	last := &s.last[key.Lo%spanHashes]
 	earlier := *last
-	s.edits = append(s.edits, pastEdit{Edit: e, key: key, revision: revision, previous: earlier})
+	past := pastEdit{key: key, peer: e.ID, revision: revision, limit: e.Limit, tag: e.Tag, previous: earlier, remove: e.Remove}
+	if e.Payload != (tuple.Payload{}) {
+		s.payloads = append(s.payloads, e.Payload)
+		past.payload = int32(len(s.payloads))
+	}
+	s.edits = append(s.edits, past)
 	*last = int32(len(s.edits))
 	for earlier > s.newest && s.edits[earlier-1].key != key {
 		earlier = s.edits[earlier-1].previous
@@ -105,7 +126,7 @@ func (r *recent) between(edits []list.Edit, key list.Key, after, through tuple.R
 	for _, s := range [...]*span{&r.newer, &r.older} {
 		for i := s.last[key.Lo%spanHashes]; i != 0 && s.edits[i-1].revision > after; i = s.edits[i-1].previous {
 			if e := &s.edits[i-1]; e.revision <= through && e.key == key {
-				edits, last = append(edits, e.Edit), max(last, e.revision)
+				edits, last = append(edits, s.editOf(e)), max(last, e.revision)
 			}
 		}
 		if s.after <= after {

@@ -257,10 +257,10 @@ type Size struct {
 // Size measures some slots.
 func (r *Rows) Size(slots ident.SlotSet) Size {
 	size := Size{Offset: math.MaxInt64}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
 	for slot := range slots.Intersect(r.Occupied()).All() {
-		r.mu.RLock()
-		c, buffered := *r.slots[slot], int(r.filling.slots[slot].rows+r.draining.slots[slot].rows)
-		r.mu.RUnlock()
+		c, buffered := r.slots[slot], int(r.filling.slots[slot].rows+r.draining.slots[slot].rows)
 		size.Rows, size.FileBytes = size.Rows+c.rows+buffered, size.FileBytes+c.fileBytes
 		size.MemoryBytes += fingerprintBytes*(cap(c.fingerprints)+buffered) + cap(c.pieces)*int(unsafe.Sizeof(piece{}))
 		if len(c.pieces) > 0 {
