@@ -19,10 +19,9 @@ import (
 const (
 	// queueCapacity bounds how far the disk may fall behind the head, counting each record and each update.
 	queueCapacity = 1 << 18
-	// Unless a read needs them, records wait up to gatherTime for a batch of gatherChanges. Larger batches
-	// would cost less still, but would keep a thread from checks for milliseconds at a time.
+	// Unless a read needs them, records wait up to gatherTime for a batch of gatherChanges.
 	gatherTime    = 50 * time.Millisecond
-	gatherChanges = 512
+	gatherChanges = 4096
 	// syncInterval is about how much of the log a node replays after a power cut. No write waits for it.
 	syncInterval = 2 * time.Second
 )
