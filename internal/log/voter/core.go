@@ -157,7 +157,7 @@ func (c *core) round() (wait time.Duration) {
 	}
 	c.flushDisk()
 	c.flushCallers()
-	c.flushPeers(c.sequencer != nil && wait > 0 && wait <= shortestCadence)
+	c.flushPeers()
 	return wait
 }
 

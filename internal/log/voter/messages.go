@@ -88,7 +88,6 @@ func (c *core) sendRaft(m *raftpb.Message) {
 	}
 	e := c.envelopeFor(p, l, proto.Size(m))
 	e.messages = append(e.messages, m)
-	e.urgent = e.urgent || m.GetType() != raftpb.MsgApp || len(m.GetEntries()) > 0
 	if m.GetType() == raftpb.MsgSnap {
 		// A snapshot is one small message. If it is lost, Raft's next probe finds that out.
 		c.raft.ReportSnapshot(p.id, raft.SnapshotFinish)
@@ -97,7 +96,6 @@ func (c *core) sendRaft(m *raftpb.Message) {
 
 func (c *core) sendRequest(p *peer, l *link, r request) {
 	e := c.envelopeFor(p, l, r.footprint())
-	e.urgent = true
 	if r.Trim == nil && r.lane() == Small && c.machine.Format() >= format.Level4 {
 		e.Proposals = protowire.AppendBytes(slices.Grow(e.Proposals, max(usualForwardBytes-len(e.Proposals), 0)), r.Proposal)
 	} else {
@@ -117,14 +115,12 @@ func (c *core) envelopeFor(p *peer, l *link, size int) *envelope {
 	return l.filling
 }
 
-// flushPeers sends the round's envelopes. If a batch is about to follow, news of commits waits to travel with it.
-func (c *core) flushPeers(batchDue bool) {
+// flushPeers sends the round's envelopes.
+func (c *core) flushPeers() {
 	for _, p := range c.peers {
 		c.flushLink(p, p.control)
 		c.flushLink(p, p.heavy)
-		if e := p.bulk.filling; e != nil && (e.urgent || !batchDue) {
-			c.flushLink(p, p.bulk)
-		}
+		c.flushLink(p, p.bulk)
 	}
 }
 

@@ -22,10 +22,10 @@ func (c *core) reach() time.Duration {
 }
 
 // headStart is how long before the farthest node this voter hears of a commit. The news leaves the leader for
-// all followers at once, with the next batch at the latest.
+// all followers at once.
 func (c *core) headStart() time.Duration {
 	if c.leader == c.id {
-		return c.reach()/2 + c.haste().Shorten(shortestCadence)
+		return c.reach() / 2
 	}
 	if p := c.peers[c.leader]; p != nil && p.report != nil {
 		return max(p.report.Reach-p.roundTrip(), 0) / 2

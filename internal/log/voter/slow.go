@@ -81,7 +81,7 @@ func (c *core) sendTrial(t *fitness.Trial) {
 	for _, id := range t.Peers {
 		p := c.peers[id]
 		e := c.envelopeFor(p, p.bulk, len(padding))
-		e.Ping, e.Padding, e.urgent = &ping{Incarnation: c.life.Claim().Run + t.Number, Applied: historyOf(&c.machine.Checkpoint).Last}, padding, true
+		e.Ping, e.Padding = &ping{Incarnation: c.life.Claim().Run + t.Number, Applied: historyOf(&c.machine.Checkpoint).Last}, padding
 	}
 }
 

@@ -39,8 +39,6 @@ type envelope struct {
 	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
 	messages []*raftpb.Message
 	bytes    int
-	// urgent is set if it holds more than appends with no entries, which only bring news of commits.
-	urgent bool
 }
 
 type incarnation = life.Incarnation
