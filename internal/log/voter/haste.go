@@ -33,10 +33,12 @@ func (o *overlaps) tick() { o.perSecond *= 1 - rateGain }
 
 func (o *overlaps) haste() Haste { return Haste(max(1-o.perSecond/busyOverlaps, 0)) }
 
+func (c *core) mayHasten() bool { return !c.nodeIsStrained && c.machine.Format() >= format.Level4 }
+
 // haste is the leader's, as last heard.
 func (c *core) haste() Haste {
 	switch leader := c.peers[c.leader]; {
-	case c.nodeIsStrained || c.machine.Format() < format.Level4:
+	case !c.mayHasten():
 		return 0
 	case c.leader == c.id:
 		return c.overlaps.haste()
@@ -44,4 +46,19 @@ func (c *core) haste() Haste {
 		return leader.report.Haste
 	}
 	return 0
+}
+
+// Beside a trip of farReach, what an acknowledgement allows for busy nodes hardly counts. In one region it would be
+// most of a write's time, so only leastAllowed of it is kept there, unless a node is strained.
+const (
+	farReach     = 16 * time.Millisecond
+	leastAllowed = 1.0 / 8
+)
+
+// deliveryHaste applies to a commit's way to the nodes.
+func (c *core) deliveryHaste() Haste {
+	if !c.mayHasten() {
+		return 0
+	}
+	return max(c.haste(), 1-leastAllowed-Haste(c.reach())/Haste(farReach))
 }

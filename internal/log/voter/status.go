@@ -62,8 +62,8 @@ type Status struct {
 	Offset Offset
 	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
 	HeadStart time.Duration
-	// Haste is how far the log is from needing its writes gathered.
-	Haste Haste `cbor:",omitempty"`
+	// Haste is how far the log is from needing its writes gathered. DeliveryHaste shortens the waits after a commit.
+	Haste, DeliveryHaste Haste `cbor:",omitempty"`
 	// Hauling is set while a large record is on its way to the nodes, which makes everything behind it late.
 	Hauling bool
 	// Reseated is set once the members have ever changed.
@@ -117,7 +117,7 @@ func (c *core) publishStatus() {
 		Unvouched: own.Unvouched, Awaiting: own.Awaiting, Testimony: survey.Self, CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.life.Roster().Index > recovery.Founding.Index,
-		SeatedAt: c.life.Roster().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(),
+		SeatedAt: c.life.Roster().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
 	s.Displaced, s.FormerAddrs = own.Displaced, own.FormerAddrs
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()

@@ -30,7 +30,7 @@ func (s *Server) hold(ctx context.Context, revision tuple.Revision) time.Duratio
 		return 0
 	}
 	log := s.log.Status()
-	hold := time.Until(b.AppliedBy) + min(log.HeadStart+s.gap.get(log.Haste)+log.Haste.Shorten(spreadTime), message.MaxHold)
+	hold := time.Until(b.AppliedBy) + min(log.HeadStart+s.gap.get(log.DeliveryHaste)+log.DeliveryHaste.Shorten(spreadTime), message.MaxHold)
 	if hold < shortestSleep {
 		return 0
 	}

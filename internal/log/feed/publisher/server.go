@@ -186,7 +186,7 @@ func (s *Server) pump() {
 			}
 			s.gap.follow(s.log.Checkpoint())
 			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
-			if gap := s.gap.get(s.log.Status().Haste); gap >= shortestSleep && len(records) < message.BatchBytes/2 && !s.alone() {
+			if gap := s.gap.get(s.log.Status().DeliveryHaste); gap >= shortestSleep && len(records) < message.BatchBytes/2 && !s.alone() {
 				pause.For(s.ctx, gap)
 			}
 		}
