@@ -195,7 +195,7 @@ func (d *door) remove(unwanted func(*proposal) bool) {
 func (d *door) deliver(p *proposal, revision tuple.Revision, now time.Time) {
 	if n := len(d.unapplied); n > 0 {
 		if last := &d.unapplied[n-1]; last.queue == p.queue && revision == last.revision+1 &&
-			last.bytes < lightBytes && p.admittedAt.Sub(last.admittedAt).Abs() < frameGap {
+			last.bytes < lightBytes && p.admittedAt.Sub(last.admittedAt).Abs() < longestFrameGap {
 			last.bytes, last.revision = last.bytes+p.weightBytes, revision
 			return
 		}

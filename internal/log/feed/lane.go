@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// With gatherProposals lately sent or unanswered, more are sure to follow, so frameGap is left between frames.
+	// With gatherProposals lately sent or unanswered, more are sure to follow, so a gap is left between frames.
 	gatherProposals = 12
-	frameGap        = 4 * time.Millisecond
+	// A frame costs the node and its voter as much as ten writes. The gap is a tripShare of a trip to the log, within these bounds.
+	tripShare                         = 8
+	shortestFrameGap, longestFrameGap = 4 * time.Millisecond, 8 * time.Millisecond
 	// If a gap gathers nothing, because every writer is waiting for its answer, frames leave at once for eagerTime.
 	eagerTime = 100 * time.Millisecond
 	// applyPoll is how often a lane whose window is full looks at how far the node has applied the log.
@@ -160,7 +162,8 @@ func (l *lane) awaitReady(ctx context.Context) bool {
 func (l *lane) gather() {
 	l.mu.Lock()
 	busy := max(l.frameSize, int(l.unanswered.Load())) >= gatherProposals && l.sentAt.After(l.eagerUntil)
-	left := frameGap - time.Since(l.sentAt)
+	gap := min(max(l.door.leastTrip/tripShare, shortestFrameGap), longestFrameGap)
+	left := gap - time.Since(l.sentAt)
 	l.mu.Unlock()
 	if !busy || left <= 0 {
 		return
@@ -168,7 +171,7 @@ func (l *lane) gather() {
 	time.Sleep(left)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.unanswered.Load() == 0 && time.Since(l.arrivedAt) > frameGap/2 {
+	if l.unanswered.Load() == 0 && time.Since(l.arrivedAt) > gap/2 {
 		l.eagerUntil = time.Now().Add(eagerTime)
 	}
 }
