@@ -3,7 +3,6 @@ package voter
 import (
 	"time"
 
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -52,13 +51,13 @@ func (c *core) hauling() bool {
 		return c.queues[Large].backlog.bytes > 0
 	}
 	p := c.peers[c.leader]
-	return p != nil && p.report != nil && p.report.Hauling && c.uptime()-p.heardAt < forgetTicks*tickInterval
+	return p != nil && p.report != nil && p.report.Hauling && c.uptime()-c.reportedAt(p) < forgetTicks*tickInterval
 }
 
 func (c *core) drainBacklogs() {
 	applied := c.followedHere()
-	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound && p.report.Followed != 0 {
+	for _, p := range c.soundVoters() {
+		if p.report.Followed != 0 {
 			applied = min(applied, p.report.Followed)
 		}
 	}

@@ -157,7 +157,7 @@ func (c *core) settledTime() tuple.Time {
 
 // hearTime takes the log's time from a peer's report, if that cannot have lain in a socket for long.
 func (c *core) hearTime(p *peer) {
-	prompt := p.heardAt-p.report.Ping.Uptime < healthyTime
+	prompt := c.reportedAt(p)-p.report.Ping.Uptime < healthyTime
 	if !c.timeIsSettled && p.report.SettledTime != 0 && prompt && !c.life.Diverged(p.id) {
 		c.followLogTime(p.report.SettledTime)
 		c.timeIsSettled = true
@@ -171,7 +171,7 @@ func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
 	if time.Since(askedAt) >= healthyTime || askedAt.Before(c.jumpedAt) {
 		return 0, false
 	}
-	likely := p.report.Clock + micros(c.uptime()-p.heardAt+p.roundTrip()/2)
+	likely := p.report.Clock + micros(c.uptime()-c.reportedAt(p)+p.roundTrip()/2)
 	if latest := p.report.Clock + micros(time.Since(askedAt)); likely < own && own <= latest {
 		return own, true
 	}

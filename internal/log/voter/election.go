@@ -191,9 +191,9 @@ func (v *Voter) Resign(ctx context.Context) {
 // placeInLine counts the live voters that would make a better leader.
 func (c *core) placeInLine() (place int) {
 	own := c.cost()
-	for _, p := range c.healthyVoters() {
+	for _, p := range c.soundVoters() {
 		better := cmp.Or(cmp.Compare(c.costOf(p), own), cmp.Compare(p.id, c.id)) < 0
-		if better && p.report.Standing == recovery.Sound && c.inTouch(p) && !c.fitness.PassesOver(p.id, c.uptime()) {
+		if better && c.inTouch(p) && !c.fitness.PassesOver(p.id, c.uptime()) {
 			place++
 		}
 	}
@@ -243,18 +243,16 @@ func (c *core) unelectable(last recovery.Position) bool {
 
 // inTouch reports whether a healthy voter has been heard from as lately as a leader must be.
 func (c *core) inTouch(p *peer) bool {
-	return !p.doubted && c.uptime()-p.heardAt < forgetTicks*tickInterval
+	return !p.doubted && c.uptime()-c.reportedAt(p) < forgetTicks*tickInterval
 }
 
 // hearsMajority reports whether a majority has sent anything as lately as a leader must.
 func (c *core) hearsMajority() bool {
-	heard := 1
-	for id, p := range c.peers {
-		if c.life.Roster().Votes(id) && c.uptime()-p.activeAt < campaignTicks*tickInterval {
-			heard++
-		}
-	}
-	return heard >= c.life.Roster().Quorum()
+	heard := c.otherVoters(func(p *peer) bool {
+		activeAt, _ := c.life.Heard(p.id)
+		return c.uptime()-activeAt < campaignTicks*tickInterval
+	})
+	return 1+len(heard) >= c.life.Roster().Quorum()
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
@@ -262,8 +260,8 @@ func (c *core) successor() (best *peer) {
 	if !c.leads() {
 		return nil
 	}
-	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound && c.keepsUp(p.id) && !c.members.Replacing(p.id) && (best == nil || c.costOf(p) < c.costOf(best)) {
+	for _, p := range c.soundVoters() {
+		if c.keepsUp(p.id) && !c.members.Replacing(p.id) && (best == nil || c.costOf(p) < c.costOf(best)) {
 			best = p
 		}
 	}

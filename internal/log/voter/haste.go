@@ -42,7 +42,7 @@ func (c *core) haste() Haste {
 		return 0
 	case c.leader == c.id:
 		return c.overlaps.haste()
-	case leader != nil && c.healthy(leader):
+	case c.healthy(leader):
 		return leader.report.Haste
 	}
 	return 0

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
 // Each node says how many bytes of writes a second it can take, by weight, without delaying its checks or outgrowing
@@ -42,10 +40,8 @@ func (v *Voter) nodesLimits() []int {
 // tickLimit takes the cluster's limit from the voters' last reports.
 func (c *core) tickLimit() {
 	limits := slices.Clone(c.nodesLimits())
-	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound {
-			limits = append(limits, p.report.Limits...)
-		}
+	for _, p := range c.soundVoters() {
+		limits = append(limits, p.report.Limits...)
 	}
 	if c.limit = NoLimit; len(limits) > 0 {
 		slices.Sort(limits)

@@ -46,7 +46,6 @@ func (c *core) open(in *inbound, e *envelope) {
 		in.stream.Close()
 		return
 	}
-	p.activeAt = c.uptime()
 	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.runs})
 	if c.life.Diverged(p.id) {
 		e.messages = nil

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
 const (
@@ -36,11 +37,10 @@ type peer struct {
 
 	// epoch counts the peer's restarts that this voter has heard of.
 	epoch int
-	// activeAt is when the peer last sent anything, and heardAt when it sent report, which may be nil.
-	activeAt, heardAt time.Duration
-	report            *report
-	trips             []time.Duration
-	distance          distance
+	// report is its last answer to a ping, or nil. Package life knows when that came, and whether it is still good.
+	report   *report
+	trips    []time.Duration
+	distance distance
 	// receivedBytes counts what its streams have brought. Their goroutines add to it.
 	receivedBytes atomic.Int64
 	// doubted is set if a stream from the peer has ended since that report.
@@ -80,12 +80,25 @@ func (p *peer) roundTrip() time.Duration {
 	return slices.Min(p.trips)
 }
 
-func (c *core) healthy(p *peer) bool { return p.report != nil && c.uptime()-p.heardAt < healthyTime }
+func (c *core) healthy(p *peer) bool {
+	return p != nil && p.report != nil && c.life.Healthy(p.id, c.uptime())
+}
 
-// healthyVoters returns the other voters that have reported lately.
-func (c *core) healthyVoters() (voters []*peer) {
+// sound reports whether a peer is healthy, and has recovered.
+func (c *core) sound(p *peer) bool { return c.healthy(p) && p.report.Standing == recovery.Sound }
+
+func (c *core) reportedAt(p *peer) time.Duration {
+	_, answeredAt := c.life.Heard(p.id)
+	return answeredAt
+}
+
+func (c *core) healthyVoters() []*peer { return c.otherVoters(c.healthy) }
+
+func (c *core) soundVoters() []*peer { return c.otherVoters(c.sound) }
+
+func (c *core) otherVoters(test func(*peer) bool) (voters []*peer) {
 	for _, s := range c.life.Roster().Seats {
-		if p := c.peers[s.ID()]; p != nil && s.Voting() && c.healthy(p) {
+		if p := c.peers[s.ID()]; p != nil && s.Voting() && test(p) {
 			voters = append(voters, p)
 		}
 	}
@@ -96,7 +109,7 @@ func (c *core) healthyVoters() (voters []*peer) {
 func (c *core) connect(m Member) {
 	p := c.peers[m.ID()]
 	if p == nil {
-		p = &peer{id: m.ID(), activeAt: c.uptime(), disconnect: func() {}}
+		p = &peer{id: m.ID(), disconnect: func() {}}
 		c.peers[p.id] = p
 	}
 	p.Member, p.distance = m, distance{}
@@ -155,9 +168,10 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 		c.hearTrial(r.Ping)
 		return
 	}
-	p.report, p.heardAt, p.doubted = r, c.uptime(), false
-	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], p.heardAt-r.Ping.Uptime)
-	p.distance.add(p.heardAt-r.Ping.Uptime, p.heardAt)
+	now := c.uptime()
+	p.report, p.doubted = r, false
+	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
+	p.distance.add(now-r.Ping.Uptime, now)
 	c.tell(life.Answered{From: p.id, Cluster: cluster, Testimony: r.Testimony})
 	c.hearTime(p)
 }

@@ -1,10 +1,6 @@
 package voter
 
-import (
-	"time"
-
-	"quillhouse.example/pemba/internal/log/voter/recovery"
-)
+import "time"
 
 // SetOnwardTrip tells the other voters of the round trip from this one to the farthest node that it feeds.
 func (v *Voter) SetOnwardTrip(trip time.Duration) { v.onwardTrip.Store(int64(trip)) }
@@ -13,10 +9,8 @@ func (v *Voter) SetOnwardTrip(trip time.Duration) { v.onwardTrip.Store(int64(tri
 // Every voter reports its own, so that the others know a new leader's as soon as they know of the leader.
 func (c *core) reach() time.Duration {
 	farthest := time.Duration(c.onwardTrip.Load())
-	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound {
-			farthest = max(farthest, p.roundTrip()+p.report.OnwardTrip)
-		}
+	for _, p := range c.soundVoters() {
+		farthest = max(farthest, p.roundTrip()+p.report.OnwardTrip)
 	}
 	return farthest
 }

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
@@ -88,7 +87,7 @@ func (c *core) completeSwap() {
 	}
 	for i, s := range c.members.Seats {
 		p := c.peers[s.ID()]
-		if s.Learner && p != nil && c.healthy(p) && p.report.Standing == recovery.Sound && !p.report.LacksKeys && c.keepsUp(p.id) {
+		if s.Learner && c.sound(p) && !p.report.LacksKeys && c.keepsUp(p.id) {
 			if c.promotionObstacle(s) != "" {
 				continue
 			}
@@ -106,7 +105,7 @@ func (c *core) promotionObstacle(learner seat) string {
 		return fmt.Sprintf("voter %s gets no vote until its name is on the disk of %s. Start, replace or remove any voter that is down",
 			learner.Name, unaware)
 	}
-	if p := c.peers[learner.ID()]; p != nil && c.healthy(p) && p.report.LacksTrail && c.isUp(learner.Replaces) {
+	if p := c.peers[learner.ID()]; c.healthy(p) && p.report.LacksTrail && c.isUp(learner.Replaces) {
 		return fmt.Sprintf("voter %s gets no vote until it has copied the audit trail", learner.Name)
 	}
 	return ""

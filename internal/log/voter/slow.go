@@ -50,7 +50,7 @@ func (c *core) fitnessView() fitness.View {
 			continue
 		}
 		// A ping that is still unanswered was sent within pingTicks of the last that was answered.
-		trip := max(p.heardAt, v.Now-pingTicks*tickInterval) - p.report.Ping.Uptime
+		trip := max(c.reportedAt(p), v.Now-pingTicks*tickInterval) - p.report.Ping.Uptime
 		v.Peers = append(v.Peers, fitness.Peer{
 			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace, ReceivedBytes: p.receivedBytes.Load(), Opinion: c.opinionOf(p),
 		})

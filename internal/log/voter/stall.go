@@ -3,8 +3,6 @@ package voter
 import (
 	"slices"
 	"time"
-
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
 // Heartbeats need no disk, so Raft alone would let a voter whose disk hangs lead for ever, and commit nothing.
@@ -35,8 +33,8 @@ func (c *core) stalled() bool { return c.busyTime() > slowDiskTime }
 // majoritysSyncTime returns how long the quickest majority takes to sync, or false if too few voters are known.
 func (c *core) majoritysSyncTime() (time.Duration, bool) {
 	times := []time.Duration{c.syncTime()}
-	for _, p := range c.healthyVoters() {
-		if p.report.Standing == recovery.Sound && !p.doubted {
+	for _, p := range c.soundVoters() {
+		if !p.doubted {
 			times = append(times, p.report.SyncTime)
 		}
 	}

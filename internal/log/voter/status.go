@@ -135,7 +135,7 @@ func (c *core) publishStatus() {
 		if p := c.peers[seat.ID()]; p != nil {
 			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
 			peer.Sluggish = c.fitness.Sluggish(p.id)
-			peer.Healthy = c.healthy(p) && p.report.Standing == recovery.Sound
+			peer.Healthy = c.sound(p)
 		}
 		s.Peers = append(s.Peers, peer)
 	}

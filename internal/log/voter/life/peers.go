@@ -78,8 +78,21 @@ func (m *Machine) peer(id uint64) *peer {
 	return nil
 }
 
-func (m *Machine) healthy(p *peer) bool {
-	return p != nil && p.said != nil && m.view.Now-p.heardAt < HealthyTime
+func (p *peer) healthyAt(now time.Duration) bool {
+	return p != nil && p.said != nil && now-p.heardAt < HealthyTime
+}
+
+func (m *Machine) healthy(p *peer) bool { return p.healthyAt(m.view.Now) }
+
+// Healthy reports whether a peer's present run has answered a ping lately.
+func (m *Machine) Healthy(voter uint64, now time.Duration) bool { return m.peer(voter).healthyAt(now) }
+
+// Heard returns when a peer last sent anything, and when it last answered a ping.
+func (m *Machine) Heard(voter uint64) (activeAt, answeredAt time.Duration) {
+	if p := m.peer(voter); p != nil {
+		return p.activeAt, p.heardAt
+	}
+	return 0, 0
 }
 
 // witnesses returns a roster's other voters that have answered lately.
