@@ -30,13 +30,11 @@ func (c *core) hedgeRequests() {
 	}
 	slices.SortFunc(overdue, func(a, b *pending) int { return cmp.Compare(a.place, b.place) })
 	for _, p := range overdue {
-		p.hedged = true
+		p.hedged, p.repeated = true, true
 		c.sendRequest(leader, leader.heavy, p.request)
 	}
 }
 
-// mayHedge is false for a write with an idempotency key, since one copy might be refused for want of room for the key,
-// and the other then be committed.
 func (p *pending) mayHedge() bool {
-	return p.isWrite && p.lane() == Small && p.resendAt != 0 && !p.hedged && !p.named.Keyed()
+	return p.isWrite && p.lane() == Small && p.resendAt != 0 && !p.hedged
 }

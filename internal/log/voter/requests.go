@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -122,6 +123,8 @@ type pending struct {
 	settled  bool
 	// hedged is set once the leader has been sent it by a second link. See hedge.go.
 	hedged bool
+	// repeated is set once the log may meet it more than once.
+	repeated bool
 }
 
 // abandoned returns why nobody waits for a request or for any copy of it, or else nil.
@@ -169,8 +172,11 @@ func (c *core) settleBatch(batch *sequence.Batch) {
 		if p == nil {
 			continue
 		}
-		if errors.Is(err, change.ErrConflict) {
+		switch {
+		case errors.Is(err, change.ErrConflict):
 			err = change.ConflictError{Revision: c.machine.Revision}
+		case errors.Is(err, change.ErrKeysFull) && p.repeated: // Every other verdict holds for a later copy too.
+			err = fault.Unavailable("the log had no room for the write's idempotency key, but may yet commit a second copy of the write")
 		}
 		c.settle(p, verdict.Receipt, err)
 	}
@@ -245,7 +251,7 @@ func (c *core) resendRequests(lost func(*pending) bool) {
 			c.settle(p, change.Receipt{}, cause)
 		} else if o := &c.outboxes[p.lane()]; p.resendAt != 0 {
 			p.resendAt, o.unsent, o.sentBytes = 0, append(o.unsent, p), o.sentBytes-p.footprint()
-			resent = true
+			p.repeated, resent = true, true
 		}
 	}
 	for lane := Small; resent && lane < Lanes; lane++ {
