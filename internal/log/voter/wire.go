@@ -150,12 +150,12 @@ func decodeEnvelope(frame []byte, last *lastRuns) (_ *envelope, err error) {
 		e.messages = append(e.messages, m)
 	}
 	e.Requests = slices.Grow(e.Requests, len(e.Proposals)/updateBytes)
-	for rest := e.Proposals; len(rest) > 0; {
-		proposal, size := protowire.ConsumeBytes(rest)
+	for len(e.Proposals) > 0 {
+		proposal, size := protowire.ConsumeBytes(e.Proposals)
 		if size < 0 {
 			return nil, protowire.ParseError(size)
 		}
-		e.Requests, rest = append(e.Requests, request{Proposal: proposal}), rest[size:]
+		e.Requests, e.Proposals = append(e.Requests, request{Proposal: proposal}), e.Proposals[size:]
 	}
 	d := decoders.Get().(*change.ProposalDecoder)
 	defer decoders.Put(d)

@@ -9,7 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 func TestEachEnvelopeOfAStreamKeepsItsOwnRunsInTheReleasedForm(t *testing.T) {
@@ -48,6 +50,7 @@ func FuzzFrames(f *testing.F) {
 		Runs: encode([]incarnation{{Voter: 1, Run: 2}}), Raft: [][]byte{heartbeat}, Requests: []request{{Trim: &trim{Through: 7}}},
 		Ping: &ping{Incarnation: 2}, Report: &report{Testimony: life.Testimony{Roster: members}},
 	}))
+	f.Add(encode(envelope{Proposals: tuple.AppendString(nil, change.AppendProposal(nil, &change.Proposal{Body: change.Body{Kind: change.Write}}))}))
 	f.Add(encode(snapshot{Version: format.Newest, Members: members}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		if e, err := decodeEnvelope(frame, new(lastRuns)); err == nil {
