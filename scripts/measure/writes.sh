@@ -3,9 +3,11 @@
 #
 #   serve         the CPU time of pemba serve, at 20,000 writes/s
 #   cluster       that of three voters and three nodes
+#   peak          that of five regions of four nodes
 #   eighth        that of eight nodes in one cell, of which only the first takes writes
 #   flood=RATE    three regions of four nodes, with the voters on one core. Another key checks and writes meanwhile
 #   silent        five regions at 20,000 writes/s, whose leader is stopped for 3 s
+#   killed        the same, but the leader is killed
 #
 #   TUPLES=1000000 scripts/measure/writes.sh serve cluster flood=100000 flood=1000000
 #
@@ -49,8 +51,8 @@ for run in "$@"; do
 		bench load --endpoint "127.0.0.1:$PORT" >"$WORK/load.log" 2>&1
 		flood -endpoint "127.0.0.1:$PORT" -pid "$pid" | tail -n 2
 		;;
-	cluster)
-		cluster --regions 3 --nodes 1 --cells 1 --threads 4
+	cluster | peak)
+		if [[ $run == peak ]]; then cluster --regions 5 --nodes 4 --cells 1; else cluster --regions 3 --nodes 1 --cells 1 --threads 4; fi
 		flood -endpoint "$(list 'select(.role == "node").api')" -pid "$(list .pid)" | tail -n 2
 		;;
 	eighth)
@@ -72,11 +74,16 @@ for run in "$@"; do
 		echo "$generators generators, of which the first saw:"
 		tail -n 1 "$WORK/flood-1" | tr -s ' '
 		;;
-	silent)
+	silent | killed)
 		cluster --regions 5 --nodes 1 --cells 1 --threads 3
 		leader=$(grep -h 'the log has a leader' "$(list 'select(.name == "asia-east-log").output')" | tail -n 1 | grep -oE '[a-z]+-[a-z]+-log' | tail -n 1)
 		victim=$(list "select(.name == \"$leader\").pid")
-		(sleep 6 && kill -STOP "$victim" && sleep 3 && kill -CONT "$victim") &
+		if [[ $run == killed ]]; then
+			(sleep 6 && kill -KILL "$victim") &
+			shape=
+		else
+			(sleep 6 && kill -STOP "$victim" && sleep 3 && kill -CONT "$victim") &
+		fi
 		echo "$leader is stopped; the slowest second, and the mean:"
 		SECONDS_EACH=8 flood -endpoint "$(list 'select(.role == "node").api')" -start $((EPOCHSECONDS + 4)) >"$WORK/flood-1"
 		sort -n -k 5 <(sed '1d;$d' "$WORK/flood-1") | tail -n 1
