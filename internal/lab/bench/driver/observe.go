@@ -74,21 +74,32 @@ func (r *run) observeAt(ctx context.Context, at time.Duration, observed []*targe
 	return o
 }
 
+// firstObservation is a little before the measured seconds, if the warm-up has their load. Observing takes the generator's cores for tens of milliseconds.
+func (r *run) firstObservation() time.Duration {
+	warmup := time.Duration(r.Warmup) * time.Second
+	if warmup < 2*time.Second || r.Flood > 0 {
+		return warmup
+	}
+	return warmup - time.Second/2
+}
+
 // observe returns what the servers did in the measured seconds, at their end.
 func (r *run) observe(ctx context.Context, nodes, proxies []*target.Node) *report.Measurement {
 	out := &report.Measurement{Nodes: map[string]report.Node{}}
 	observed := slices.Concat(nodes, proxies)
-	before, after := r.observeAt(ctx, time.Duration(r.Warmup)*time.Second, observed), r.observeAt(ctx, r.length, observed)
+	from := r.firstObservation()
+	before, after := r.observeAt(ctx, from, observed), r.observeAt(ctx, r.length, observed)
+	measured := float64(r.Seconds) / (r.length - from).Seconds()
 	host, _ := os.Hostname() // A generator's name is only a label.
 	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
 		used := after.times[i].Since(before.times[i])
-		out.Usage = append(out.Usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: used.Total().Seconds(), SystemSeconds: used.System.Seconds()})
+		out.Usage = append(out.Usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: measured * used.Total().Seconds(), SystemSeconds: measured * used.System.Seconds()})
 	}
 	for i, p := range proxies {
 		grown := func(name string) float64 {
 			return max(0, after.metrics[len(nodes)+i][name]-before.metrics[len(nodes)+i][name])
 		}
-		out.Usage = append(out.Usage, report.Usage{Name: host + " " + p.Name, Role: report.RoleProxy, Seconds: grown("process_cpu_seconds_total")})
+		out.Usage = append(out.Usage, report.Usage{Name: host + " " + p.Name, Role: report.RoleProxy, Seconds: measured * grown("process_cpu_seconds_total")})
 		out.Gathering.Add(report.Gathering{
 			Checks: grown("pemba_proxy_sent_checks_total"), Messages: grown("pemba_proxy_sent_messages_total"),
 			Bytes: grown("pemba_proxy_sent_bytes_total"), Resent: grown("pemba_proxy_resent_checks_total") + grown("pemba_proxy_hedged_checks_total"),
