@@ -46,6 +46,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [A skeleton that is extended while it serves](skeleton-tracks.md)
 - [Edits of the skeleton that held up the log](skeleton-pages.md)
 - [Filling the skeleton, and following imports](skeleton-transfer.md)
+- [Saving the skeleton while it changes](saved-skeleton.md)
+- [Numbers for 30 billion, and other fixed limits](wide-skeleton.md)
 - [Numbers for objects](numbering.md)
 - [Closures that neither block checks nor collapse](closures.md)
 - [Nesting is kept beside its descendants](nesting.md)

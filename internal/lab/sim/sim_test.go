@@ -97,6 +97,8 @@ func (w *world) simulate(t *testing.T) {
 	switch {
 	case w.mesh != nil && w.mesh.noSkeleton:
 		w.runSubproblemFaults()
+	case w.mesh != nil && w.mesh.restores:
+		w.runRestores()
 	case w.mesh != nil:
 		w.runSkeletonFaults()
 	case w.voterFaults != nil:

@@ -21,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 	querycheck "quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 // meshRun is what a run that is aimed at the skeleton has besides: a randomcase.Mesh, with clients that edit it,
@@ -28,6 +29,8 @@ import (
 type meshRun struct {
 	// noSkeleton aims the run at subproblems instead.
 	noSkeleton bool
+	// restores aims it at the saved skeleton.
+	restores bool
 	// bars is set while they count, which needs links that the skeleton otherwise lacks.
 	bars atomic.Bool
 	// While these are set, clients leave the schema alone, start no import into the mesh, and do not edit it.
@@ -41,6 +44,9 @@ func (m *meshRun) configure(c *node.Config) {
 	if m.noSkeleton {
 		configureSubproblems(c)
 		return
+	}
+	if m.restores {
+		c.History, c.LogTail = time.Hour, time.Hour
 	}
 	// The last region has room for no skeleton, the one before only for nesting, and the third none for subjects.
 	c.Thresholds.SkeletonBytes = []int{0, 0, 0, 150 << 10, 1}[slices.Index(netem.Regions(), c.Self.Region)]
@@ -168,7 +174,7 @@ func (w *world) awaitOnSomeNode(what string, holds func(querycheck.Stats) bool) 
 	})
 }
 
-// starveOfPeers restarts a busy node that hears its peers late. Its skeleton is long in transit. Then its checks take
+// starveOfPeers restarts a busy node that has no saved skeleton, and hears its peers late. So that is long in transit. Then its checks take
 // so long that the skeleton leaves their snapshots behind. Then it waits for an import for longer than a check may be stale.
 func (w *world) starveOfPeers(p *testcluster.Process) {
 	w.note("%s restarts, is busy, and hears its peers late", p.Name)
@@ -188,6 +194,7 @@ func (w *world) starveOfPeers(p *testcluster.Process) {
 	defer w.mesh.keepsSchema.Store(false)
 	w.mesh.importsRest.Store(true)
 	restart := w.crash(p)
+	p.LoseFile(skeleton.FileName)
 	delay(800 * time.Millisecond)
 	restart()
 	engine, r := p.Node.Engine, p.Node.Replica

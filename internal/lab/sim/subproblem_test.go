@@ -82,13 +82,23 @@ func (w *world) checkOn(p *testcluster.Process, duration time.Duration) {
 // restartWithOldHalo gives a node what edit makes of a halo that it saved before the last changes to the mesh.
 func (w *world) restartWithOldHalo(what string, isUsed bool, edit func([]byte) []byte) {
 	p := w.Nodes[0]
-	w.note("%s restarts with %s for its halo", p.Name, what)
-	path := p.Disk.PathJoin(testcluster.Dir, halo.FileName)
-	w.Await("the halo to be saved", func() bool { _, err := p.Disk.Stat(path); return err == nil })
+	w.restartWithOldFile(p, halo.FileName, what, edit)
+	w.Await("the halo", func() bool { return p.Node.Engine.Stats().Halo.Filled })
+	w.checkOn(p, time.Second)
+	w.mesh.editsRest.Store(false)
+	if s := p.Node.Engine.Stats().Halo; s.Restored > 0 != isUsed {
+		w.Errorf("%s has a halo of %+v", p.Name, s)
+	}
+}
+
+// restartWithOldFile leaves the mesh's edits resting.
+func (w *world) restartWithOldFile(p *testcluster.Process, name, what string, edit func([]byte) []byte) {
+	w.note("%s restarts with %s for its %s", p.Name, what, name)
+	path := p.Disk.PathJoin(testcluster.Dir, name)
+	w.Await("the "+name+" to be saved", func() bool { _, err := p.Disk.Stat(path); return err == nil })
 	saved := must.Get(disk.ReadFile(p.Disk, path))
 	time.Sleep(time.Second)
 	w.mesh.editsRest.Store(true) // They would soon replace every list.
-	defer w.mesh.editsRest.Store(false)
 	time.Sleep(time.Second)
 	saved = edit(saved)
 	must.Get(p.Node.Replica.Store().Sync())
@@ -97,11 +107,6 @@ func (w *world) restartWithOldHalo(what string, isUsed bool, edit func([]byte) [
 	must.Get(file.Write(saved))
 	must.Do(file.Close())
 	p.Start()
-	w.Await("the halo", func() bool { return p.Node.Engine.Stats().Halo.Filled })
-	w.checkOn(p, time.Second)
-	if s := p.Node.Engine.Stats().Halo; s.Restored > 0 != isUsed {
-		w.Errorf("%s has a halo of %+v", p.Name, s)
-	}
 }
 
 // withoutNesting changes the tag of the teams' links, which leaves a saved halo well formed.
@@ -113,7 +118,7 @@ func (w *world) withoutNesting(saved []byte) []byte {
 	return saved
 }
 
-// redated gives a saved halo the present revision, as if another history had reached that with other lists.
+// redated gives a saved file the present revision, as if another history had reached that with other lists.
 func (w *world) redated(saved []byte) []byte {
 	le, start := binary.LittleEndian, bytes.IndexByte(saved, '\n')+1
 	end := start + 4 + int(le.Uint32(saved[start:]))

@@ -187,3 +187,8 @@ func (p *Process) Stagings() int {
 func (p *Process) CopyDisk() *vfs.MemFS { return p.Disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (p *Process) unplug() { p.plug.pulled.Store(true) }
+
+// LoseFile removes a file from the directory of a process that is down, if it is there.
+func (p *Process) LoseFile(name string) {
+	_ = p.Disk.Remove(p.Disk.PathJoin(Dir, name))
+}

@@ -28,6 +28,7 @@ import (
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -38,9 +39,9 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// MemoryBytes bounds the skeleton and the lists in memory. Copies get what the skeleton and the store's own lists leave.
 	MemoryBytes int
-	// The halo is saved in Dir, unless FS is nil.
-	FS  vfs.FS
-	Dir string
+	// The skeleton and the halo are saved in Dir, unless FS is nil. Version is the program's.
+	FS           vfs.FS
+	Dir, Version string
 	// Budget pays for the checks that wait.
 	Budget     *budget.Budget
 	Logger     *slog.Logger
@@ -119,7 +120,7 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
 		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
-		SubjectRoom: e.subjectRoom, Counter: cfg.Replica,
+		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName}, Version: cfg.Version,
 	})
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton

@@ -1,47 +1,33 @@
 package halo
 
 import (
-	"bufio"
+	"cmp"
 	"context"
 	"errors"
-	"hash/crc32"
 	"io"
 	"math/bits"
 	"runtime"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
-// A saved halo is
-//
-//	magic | size of the description u32 | description, in CBOR | directory | each bucket's columns | CRC-32C of all that u32
-//
-// and the directory has, for each bucket: count u16 | size of its lists u16. Long lists are left out, and are read again.
+// A saved halo is its description, a directory, and each bucket's columns. The directory has, for each bucket:
+// count u16 | size of its lists u16. Long lists are left out, and are read again.
 const (
-	magic               = "pemba halo 2\n"
-	maxDescriptionBytes = 16 << 20
-	bufferBytes         = 256 << 10
+	magic = "pemba halo 2\n"
 	// The buckets are decoded on all cores, about sectionBytes at a time.
 	sectionBytes = 1 << 20
 )
 
-var (
-	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
-	errDamaged   = errors.New("it is damaged, or of another release")
-	errOverSized = errors.New("it does not fit in memory")
-)
+var errOverSized = errors.New("it does not fit in memory")
 
 // description is all of a saved halo but its buckets, which are exact at its revision.
 type description struct {
-	// Identity is what Source.Identify gave for the revision.
-	Identity                 string
-	Revision, SchemaRevision tuple.Revision
-	Fingerprint              uint64
+	saved.Stamp
 
 	// These are the table's.
 	Buckets int
@@ -63,16 +49,8 @@ type savedHalo struct {
 
 // encode lets go of each bucket once it has been written.
 func encode(ctx context.Context, w io.Writer, d description, buckets []*header, pace func()) error {
-	described, err := cbor.Marshal(d)
-	if err != nil {
-		return err
-	}
-	sum := crc32.New(castagnoli)
-	// A vfs.File may spoil what it is given. So the sum comes first, and the buffer is larger than any column.
-	out := bufio.NewWriterSize(io.MultiWriter(sum, w), bufferBytes)
-	write := func(b []byte) { _, err = out.Write(b) } // The buffer repeats its first error.
-	write(le.AppendUint32([]byte(magic), uint32(len(described))))
-	write(described)
+	out := saved.NewEncoder(w, magic)
+	out.Value(d)
 	counts := make([]uint16, len(buckets))
 	for i, h := range buckets {
 		var listBytes uint16
@@ -80,62 +58,36 @@ func encode(ctx context.Context, w io.Writer, d description, buckets []*header, 
 			listBytes = h.listBytes
 			pace()
 		}
-		write(le.AppendUint16(le.AppendUint16(out.AvailableBuffer(), counts[i]), listBytes))
+		out.Uint16(counts[i])
+		out.Uint16(listBytes)
 	}
-	for i := 0; i < len(buckets) && err == nil && ctx.Err() == nil; i++ {
+	for i := 0; i < len(buckets) && out.Err() == nil && ctx.Err() == nil; i++ {
 		b := buckets[i].open()
 		// Objects may have been added since the directory was written. None of these lists names them.
 		if buckets[i], b.count = nil, int(counts[i]); b.count == 0 {
 			continue
 		}
 		for _, column := range b.columns() {
-			write(column)
+			out.Bytes(column)
 		}
 		pace()
 	}
-	if err := errors.Join(out.Flush(), ctx.Err()); err != nil {
-		return err
-	}
-	_, err = w.Write(le.AppendUint32(nil, sum.Sum32()))
-	return err
+	return cmp.Or(ctx.Err(), out.Finish())
 }
-
-// decoder reads a file and sums it. After an error it gives zeros.
-type decoder struct {
-	in   *bufio.Reader
-	sum  uint32
-	err  error
-	word [4]byte
-}
-
-func (d *decoder) read(into []byte) []byte {
-	if d.err == nil {
-		_, d.err = io.ReadFull(d.in, into)
-	}
-	if d.err != nil {
-		clear(into)
-	}
-	d.sum = crc32.Update(d.sum, castagnoli, into)
-	return into
-}
-
-func (d *decoder) uint32() uint32 { return le.Uint32(d.read(d.word[:])) }
-func (d *decoder) uint16() uint16 { return le.Uint16(d.read(d.word[:2])) }
 
 // decode reads no buckets unless accept, which must bound their number, has no error for the description.
 func decode(ctx context.Context, r io.Reader, maxBytes int, accept func(*description) error) (*savedHalo, error) {
-	in, saved := &decoder{in: bufio.NewReaderSize(r, bufferBytes)}, new(savedHalo)
-	hasMagic, size := string(in.read(make([]byte, len(magic)))) == magic, in.uint32()
-	if !hasMagic || size > maxDescriptionBytes || cbor.Unmarshal(in.read(make([]byte, size)), &saved.description) != nil || !saved.isSound() {
-		return nil, errors.Join(errDamaged, in.err)
+	in, d := saved.NewDecoder(r, magic), description{}
+	if !in.Require(in.Value(&d) && d.isSound()) {
+		return nil, in.Err()
 	}
-	if err := accept(&saved.description); err != nil {
+	if err := accept(&d); err != nil {
 		return nil, err
 	}
-	t := newTable(bits.TrailingZeros(uint(saved.Buckets)))
-	saved.table, t.types, t.layouts, t.cut = t, saved.Types, saved.Layouts, saved.Cut
+	t := newTable(bits.TrailingZeros(uint(d.Buckets)))
+	t.types, t.layouts, t.cut = d.Types, d.Layouts, d.Cut
 	t.wanting.fill()
-	dir, sizeBytes := in.directory(saved.Buckets)
+	dir, sizeBytes := readDirectory(in, d.Buckets)
 	if sizeBytes > maxBytes {
 		return nil, errOverSized
 	}
@@ -145,10 +97,10 @@ func decode(ctx context.Context, r io.Reader, maxBytes int, accept func(*descrip
 	if int(t.sizeBytes.Load()) > maxBytes {
 		return nil, errOverSized
 	}
-	if sum := in.sum; in.uint32() != sum || in.err != nil {
-		return nil, errors.Join(errDamaged, in.err)
+	if err := in.Finish(); err != nil {
+		return nil, err
 	}
-	return saved, nil
+	return &savedHalo{d, t}, nil
 }
 
 func (d *description) isSound() bool {
@@ -163,13 +115,12 @@ func (d directory) columnBytes(index int) int {
 	return int(d.counts[index])*entryBytes + int(d.listBytes[index])
 }
 
-func (d *decoder) directory(buckets int) (_ directory, sizeBytes int) {
+func readDirectory(in *saved.Decoder, buckets int) (_ directory, sizeBytes int) {
 	dir := directory{make([]uint16, buckets), make([]uint16, buckets)}
 	for i := range buckets {
-		dir.counts[i], dir.listBytes[i] = d.uint16(), d.uint16()
-		if hasStrayLists := dir.counts[i] == 0 && dir.listBytes[i] > 0; hasStrayLists || dir.counts[i] > maxEntries {
-			d.err = errDamaged
-		}
+		dir.counts[i], dir.listBytes[i] = in.Uint16(), in.Uint16()
+		hasStrayLists := dir.counts[i] == 0 && dir.listBytes[i] > 0
+		in.Require(!hasStrayLists && dir.counts[i] <= maxEntries)
 		sizeBytes += dir.columnBytes(i)
 	}
 	return dir, sizeBytes
@@ -182,16 +133,16 @@ type section struct {
 }
 
 // readSection fills s with the buckets that follow, reusing its memory.
-func (d *decoder) readSection(s *section, dir directory, first int) {
+func readSection(in *saved.Decoder, s *section, dir directory, first int) {
 	sizeBytes := 0
 	for s.first, s.end = first, first; s.end < len(dir.counts) && sizeBytes < sectionBytes; s.end++ {
 		sizeBytes += dir.columnBytes(s.end)
 	}
-	s.columns = d.read(slices.Grow(s.columns[:0], sizeBytes)[:sizeBytes])
+	s.columns = in.Bytes(slices.Grow(s.columns[:0], sizeBytes)[:sizeBytes])
 }
 
 // decodeBuckets has workers take turns to read a section, which each then decodes while the others read.
-func (t *table) decodeBuckets(ctx context.Context, in *decoder, dir directory) error {
+func (t *table) decodeBuckets(ctx context.Context, in *saved.Decoder, dir directory) error {
 	turn := make(chan struct{}, 1) // Guards in, next and the table's counts.
 	next := 0
 	take := func(s *section, decoded *formCounts) error {
@@ -200,9 +151,9 @@ func (t *table) decodeBuckets(ctx context.Context, in *decoder, dir directory) e
 		for f, count := range decoded {
 			t.counts[f] += count
 		}
-		in.readSection(s, dir, next)
+		readSection(in, s, dir, next)
 		next, *decoded = s.end, formCounts{}
-		return in.err
+		return in.Err()
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
@@ -211,7 +162,7 @@ func (t *table) decodeBuckets(ctx context.Context, in *decoder, dir directory) e
 			var decoded formCounts
 			for ctx.Err() == nil {
 				if err := take(&s, &decoded); err != nil || !t.decodeSection(s, dir, &decoded) {
-					return errors.Join(errDamaged, err)
+					return cmp.Or(err, saved.ErrDamaged)
 				}
 				if s.first == s.end {
 					return nil

@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 func TestAHaloOfManySectionsIsRestoredWhole(t *testing.T) {
@@ -75,7 +76,7 @@ func TestASavedHaloNeedsLittleMoreThanItsSizeAndGivesWayToTheData(t *testing.T) 
 			isSaved    bool
 		}{{sizeBytes, false}, {sizeBytes * 3 / 2, true}} {
 			files.spareBytes.Store(step.spareBytes)
-			time.Sleep(idlePause + tick)
+			time.Sleep(saved.IdlePause + tick)
 			if _, err := files.Stat(FileName); (err == nil) != step.isSaved {
 				t.Fatalf("with %d bytes to spare for a halo of %d: %v", step.spareBytes, sizeBytes, err)
 			}

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 const (
@@ -163,7 +164,7 @@ func kindsByType(p *plan.Plan, selects func(*plan.Kind) bool) [][]*plan.Kind {
 
 // replay cannot edit lists, since later records may already have.
 func (h *Halo) replay(ctx context.Context, t *table, g gap) error {
-	allowed := h.allowedEdges(t) + saveRevisions
+	allowed := h.allowedEdges(t) + saved.ManyRevisions
 	err := h.config.Source.Replay(ctx, g.saved, g.before, func(record *list.Resolved) error {
 		const touchedBytesPerEdge = 16
 		if allowed -= len(record.Changes) + len(record.Data)/touchedBytesPerEdge; allowed < 0 {

@@ -28,6 +28,7 @@ import (
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 // The forms that lists have lately had may take a part in formerShare of the memory.
@@ -52,6 +53,7 @@ func (s *Scope) isRoot(kind *plan.Kind) bool {
 
 // Source is what a halo needs of its node.
 type Source interface {
+	saved.Log
 	// Scope returns what belongs in the halo, or false if that is not known yet.
 	Scope() (Scope, bool)
 	// EachOwnEdge is EachEdge for some of the node's own slots. It calls visit from one goroutine.
@@ -59,10 +61,6 @@ type Source interface {
 	EachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error
 	// Read fills in the lists of objects as they are at a snapshot, wherever those are held.
 	Read(ctx context.Context, at *replica.Snapshot, readings []Reading, maxListBytes int)
-	// Replay visits the log's records after a revision and up to a snapshot, which all have that snapshot's plan.
-	Replay(ctx context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved) error) error
-	// Identify returns what tells the record at a revision from that of any other cluster or history.
-	Identify(ctx context.Context, revision tuple.Revision) (string, error)
 	// Reserve is told how much memory the halo takes, now and then.
 	Reserve(sizeBytes int)
 }

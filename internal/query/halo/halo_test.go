@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 func TestAHaloIsExactWhileItChangesAndCompleteOnceItRests(t *testing.T) {
@@ -119,7 +120,7 @@ func TestALongListIsKeptAndEdited(t *testing.T) {
 			}
 		}
 		w.expectComplete()
-		time.Sleep(idlePause)
+		time.Sleep(saved.IdlePause)
 		w.stop()
 		w.start()
 		w.expectComplete()
@@ -227,7 +228,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Add(saved.Bytes()[:saved.Len()-crc32.Size])
 	f.Fuzz(func(t *testing.T, b []byte) {
-		b = le.AppendUint32(slices.Clip(b), crc32.Checksum(b, castagnoli))
+		b = le.AppendUint32(slices.Clip(b), crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
 		got, err := decode(t.Context(), bytes.NewReader(b), 1<<20, func(d *description) error {
 			if d.Buckets != len(buckets) {
 				return errOverSized

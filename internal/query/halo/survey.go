@@ -65,7 +65,7 @@ func (h *Halo) keepSurveying(ctx context.Context, background *sync.WaitGroup) {
 		}
 		if t != nil {
 			h.sweepIfDue(ctx, t, background)
-			h.giveWay(t)
+			h.giveWay()
 			h.saveIfDue(ctx, t, background)
 		}
 		h.config.Source.Reserve(h.State().Bytes)

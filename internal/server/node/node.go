@@ -139,7 +139,7 @@ func (n *Node) assemble(c Config) error {
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
-		Budget: n.Budget, FS: c.FS, Dir: c.Dir, Logger: c.Logger,
+		Budget: n.Budget, FS: c.FS, Dir: c.Dir, Version: c.Version, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{

@@ -48,12 +48,12 @@ func (c *cells) next(i int, id ident.ID) (int, Vertex) {
 	}
 }
 
+// settle may be called by several goroutines, for different objects.
 func (c *cells) settle(id ident.ID, v Vertex) {
 	i, taken := c.next(c.home(id), id)
-	for taken != 0 {
+	for taken != 0 || !c.all[i].CompareAndSwap(0, uint32(id.Hi)&^c.mask|uint32(v)) {
 		i, taken = c.next(i+1, id)
 	}
-	c.all[i].Store(uint32(id.Hi)&^c.mask | uint32(v))
 }
 
 func (g *graph) find(id ident.ID) Vertex {
@@ -137,9 +137,11 @@ func (g *graph) insert(id ident.ID, v Vertex, by growth) {
 // trim shrinks a shard that has grown quickly.
 func (g *graph) trim(s *dictionaryShard) {
 	if c := s.table.Load(); c != nil && len(c.all) > s.count*int(growSlowly)/2+1 {
-		g.Bytes += g.resize(s, s.count*5/4)
+		g.fit(s)
 	}
 }
+
+func (g *graph) fit(s *dictionaryShard) { g.Bytes += g.resize(s, s.count*5/4) }
 
 func (g *graph) resize(s *dictionaryShard, size int) (grownBytes int) {
 	old := s.table.Load()

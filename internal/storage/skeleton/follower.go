@@ -67,7 +67,11 @@ type follower struct {
 	through *replica.Snapshot
 	// applying is set while some of the changes after through have been made, so that no track may begin.
 	applying bool
-	tracks   tracks
+	// restored is set if the graph came from the file. While replaying is set, it is exact for no snapshot.
+	restored, replaying bool
+	// lastImport is the revision of the last that concerned the graph.
+	lastImport tuple.Revision
+	tracks     tracks
 	// wanted is the layout that the graph would have if all its tracks were whole.
 	wanted, layout *layout
 	omitted        omissions
@@ -103,7 +107,7 @@ type stamped struct {
 	remove   bool
 }
 
-// newFollower returns one that is exact from the head on, and has yet to read all its tracks.
+// newFollower returns one that begins at the head, and has no graph yet.
 func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted omissions) *follower {
 	f := &follower{keeper: k, began: time.Now(), wake: make(chan struct{}, 1), through: head, omitted: omitted, cut: map[string]bool{}}
 	f.cluttered = make(chan *replica.Snapshot, 1)
@@ -112,16 +116,21 @@ func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted
 		f.wakeReader[p] = make(chan struct{}, 1)
 	}
 	f.wanted = wantedLayout(head.Plan, k.config.Source.Cluster(), omitted.types)
+	return f
+}
+
+// beginGraph gives it one that has yet to read all its tracks. The caller holds the keeper's lock.
+func (f *follower) beginGraph() {
+	k := f.keeper
 	f.tracks = newTracks(f.wanted, f.mayKeepSubjects(), k.config.MaxBytes)
 	vertexBits := min(wordBits-f.tracks.laneBits, k.narrowBits)
 	if k.wide {
 		vertexBits, f.tracks.laneBits = wordBits, wideLaneBits
 	}
-	f.graph = newGraph(head.Revision, vertexBits, k.config.MaxBytes, k.config.MaxObjects)
+	f.graph = newGraph(f.through.Revision, vertexBits, k.config.MaxBytes, k.config.MaxObjects)
 	f.extend(func(*plan.Kind) bool { return false }, down, up)
 	f.relayOut()
 	f.publish()
-	return f
 }
 
 // locked runs a step as the writer, unless the graph has been given up.
@@ -219,6 +228,9 @@ func (f *follower) reveal() {
 }
 
 func (f *follower) publish() {
+	if f.replaying {
+		return
+	}
 	if !f.graph.flood(sliceLinks, false) {
 		pause.Wake(f.wake)
 	}
@@ -318,10 +330,8 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	if err := f.flood(); err != nil {
 		return nil, err
 	}
-	if rows.large {
-		if unfit, _ := f.unfitTypes(f.ctx, revision); unfit != nil { // Without counts, the limit on edits below holds.
-			return nil, f.without(unfit...)
-		}
+	if err := f.weighImport(rows, revision); err != nil {
+		return nil, err
 	}
 	var quick directionSet
 	var kinds []*plan.Kind
@@ -336,7 +346,7 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 			kinds = append(kinds, k)
 		}
 	}
-	f.graph.importing = quick.has(up)
+	f.graph.importing, f.lastImport = quick.has(up), revision
 	f.mu.Unlock()
 
 	ctx, cancel := context.WithDeadline(f.ctx, rows.at.Add(ImportWait))

@@ -75,7 +75,7 @@ type shelf struct {
 
 type entries [blockSize]atomic.Uint64
 
-const entriesBytes = int(unsafe.Sizeof(entries{}))
+const entriesBytes, idPageBytes = int(unsafe.Sizeof(entries{})), blockSize * int(unsafe.Sizeof(ident.ID{}))
 
 // graph is the skeleton over a range of revisions. Its numbers are never reused: it is replaced instead.
 type graph struct {
@@ -269,7 +269,7 @@ func (g *graph) addBlock() (first Vertex) {
 	}
 	g.blocks++
 	g.shelf(first).ids[first>>blockBits%shelfSize] = (*[blockSize]ident.ID)(g.idCutter.Cut(&g.supply, blockSize, g.blockBytes))
-	g.Bytes += blockSize * int(unsafe.Sizeof(noID))
+	g.Bytes += idPageBytes
 	return first
 }
 

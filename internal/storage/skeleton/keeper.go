@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -28,6 +29,7 @@ var (
 
 // Source is what a keeper needs of its node, as a replica.Replica provides it.
 type Source interface {
+	saved.Log
 	Cluster() *ident.Cluster
 	Pin(tuple.Revision) (release func())
 	EachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error
@@ -48,8 +50,11 @@ type Config struct {
 	// Reserve is told how much memory the skeleton takes, now and then.
 	Reserve func(sizeBytes int)
 	// Pacer returns what a piece of background work calls between its steps.
-	Pacer  func() func()
-	Logger *slog.Logger
+	Pacer func() func()
+	// The skeleton is saved in File, unless that has no FS. Only the same Version of the program reads it.
+	File    saved.File
+	Version string
+	Logger  *slog.Logger
 }
 
 // Keeper keeps a node's skeleton. It is a replica.Observer, and so edits it before each head is published.
@@ -63,6 +68,7 @@ type Keeper struct {
 	wake    chan struct{}
 	// sizeBytes is the sum of the followers'.
 	sizeBytes atomic.Int64
+	saves     atomic.Int64
 	// yield is called between the slices of a flood.
 	yield func()
 	// narrowBits is the most that a narrow graph gives to a number. Tests lower it.
@@ -153,6 +159,9 @@ type State struct {
 	AwaitsSubjects bool
 	// Omitted counts the types that do not fit, in whole or in part.
 	Omitted int
+	// Restored is set if the graph that serves came from the file, and Saves counts the times that that has been written.
+	Restored bool
+	Saves    int
 }
 
 // State returns the keeper's present state.
@@ -161,7 +170,7 @@ func (k *Keeper) State() (s State) {
 	defer k.mu.Unlock()
 	// Nodes that start together refuse each other at first, which is no reason to serve without a skeleton.
 	hopeful := k.failingSince.IsZero() || time.Since(k.failingSince) < keptTicks*tick
-	if len(k.followers) == 0 {
+	if s.Saves = int(k.saves.Load()); len(k.followers) == 0 {
 		s.Reading = k.head == nil || k.head.Format >= format.Level2
 		s.Filling = s.Reading && hopeful
 		return s
@@ -171,7 +180,8 @@ func (k *Keeper) State() (s State) {
 	defer f.mu.Unlock()
 	s.Usage, s.Subjects, s.Behind = f.graph.Usage, f.hasSubjects(), f.behind
 	s.Omitted = len(f.omitted.types) + len(f.cut)
-	s.Reading = len(f.reads[innerPart]) > 0 || f.spent.Load()
+	s.Reading = len(f.reads[innerPart]) > 0 || f.spent.Load() || f.replaying
+	s.Restored = f.restored && !f.replaying
 	s.Filling = s.Reading && hopeful
 	s.AwaitsSubjects = hopeful && f.awaitsSubjects()
 	for _, r := range f.reads[innerPart] {
@@ -212,17 +222,9 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	b := batch{head: head, changes: k.changes[:0], replans: head.Plan != k.head.Plan}
-	if last := records[len(records)-1].Record; last.Kind == change.Import {
-		load, _ := store.LoadOf(last) // One that cannot be read names no kinds.
-		b.imported = importedKinds(list.DecodeTouched(load.Touched, head.Plan), head.Plan)
-	}
+	b.imported = importedBy(records[len(records)-1].Record, head.Plan)
 	for i := range records {
-		for j := range records[i].Changes {
-			if c := &records[i].Changes[j]; c.Kind != nil && (mayKeep(c.Kind, down) || mayKeep(c.Kind, member)) {
-				edge := list.Edge{Kind: c.Kind, Resource: c.ResourceID, Subject: c.SubjectID, Payload: c.Payload}
-				b.changes = append(b.changes, stamped{edge, records[i].Revision, c.Delete})
-			}
-		}
+		b.changes = appendChanges(b.changes, &records[i])
 	}
 	if b.replans {
 		k.omitted = omissions{}
@@ -245,14 +247,22 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	}
 }
 
-// Run reads a skeleton and tends it, and another whenever that is called for, until the context ends.
+// Run restores or reads a skeleton and tends it, and another whenever that is called for, until the context ends.
 func (k *Keeper) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
-	for ctx.Err() == nil {
-		if f := k.begin(ctx); f != nil {
+	start := func(f *follower) {
+		if f != nil {
 			running.Go(func() { k.ended(ctx, f, f.run()) })
 		}
+	}
+	if k.config.File.FS != nil {
+		f, account := k.restore(ctx)
+		start(f)
+		running.Go(func() { k.keepSaving(ctx, account) })
+	}
+	for ctx.Err() == nil {
+		start(k.begin(ctx))
 		select {
 		case <-k.wake:
 		case <-ctx.Done():
@@ -276,10 +286,16 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 	}
 	k.wide = k.wide || slices.ContainsFunc(k.followers, func(f *follower) bool { return f.narrow.Load() })
 	f := newFollower(ctx, k, k.head, k.omitted)
+	f.beginGraph()
+	k.add(f)
+	return f
+}
+
+// add has a follower told of the log. The caller holds k.mu.
+func (k *Keeper) add(f *follower) {
 	k.followers = append(k.followers, f)
 	k.running++
 	k.serving.Store(k.followers[0])
-	return f
 }
 
 // ended learns from why a graph has ended.
@@ -312,8 +328,24 @@ func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
 // withSlack allows for the edits that wait to be folded.
 func withSlack(maxBytes int) int { return maxBytes + maxBytes/8 }
 
-// importedKinds returns the kinds that an import may have written and that a graph may keep, or nil.
-func importedKinds(touched *list.Touched, p *plan.Plan) *imported {
+// appendChanges appends those of a record that a graph may keep.
+func appendChanges(changes []stamped, record *list.Resolved) []stamped {
+	for i := range record.Changes {
+		if c := &record.Changes[i]; c.Kind != nil && (mayKeep(c.Kind, down) || mayKeep(c.Kind, member)) {
+			edge := list.Edge{Kind: c.Kind, Resource: c.ResourceID, Subject: c.SubjectID, Payload: c.Payload}
+			changes = append(changes, stamped{edge, record.Revision, c.Delete})
+		}
+	}
+	return changes
+}
+
+// importedBy returns the kinds that a record may have imported and that a graph may keep, or nil.
+func importedBy(record *change.Record, p *plan.Plan) *imported {
+	if record.Kind != change.Import {
+		return nil
+	}
+	load, _ := store.LoadOf(record) // One that cannot be read names no kinds.
+	touched := list.DecodeTouched(load.Touched, p)
 	found := &imported{large: touched == nil, at: time.Now()}
 	for _, k := range p.Kinds {
 		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {

@@ -108,12 +108,16 @@ const anaViews = "doc:plan#view@user:ana"
 func inOffice(t *testing.T, maxBytes int, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, maxBytes)
-		w.setSchema(documents)
-		w.write(testcluster.Touch("doc:plan#parent@folder:low", "folder:low#parent@folder:top", "folder:top#viewer@group:staff#member",
-			"group:staff#member@group:team#member", "group:team#member@user:ana"))
-		synctest.Wait()
+		w.openOffice()
 		test(w)
 	})
+}
+
+func (w *world) openOffice() {
+	w.setSchema(documents)
+	w.write(testcluster.Touch("doc:plan#parent@folder:low", "folder:low#parent@folder:top", "folder:top#viewer@group:staff#member",
+		"group:staff#member@group:team#member", "group:team#member@user:ana"))
+	synctest.Wait()
 }
 
 func settle() {

@@ -24,7 +24,9 @@ func (f *follower) mayKeepSubjects() bool {
 	return f.keeper.config.SubjectRoom != nil && !f.omitted.subjects && len(f.omitted.types)+len(f.cut) == 0 && !f.spent.Load()
 }
 
-func (f *follower) hasSubjects() bool { return f.keepsSubjects && len(f.reads[subjectPart]) == 0 }
+func (f *follower) hasSubjects() bool {
+	return f.keepsSubjects && len(f.reads[subjectPart]) == 0 && !f.replaying
+}
 
 // awaitsSubjects reports whether subjects have yet to be weighed, or some kind of theirs is being read whole.
 func (f *follower) awaitsSubjects() bool {

@@ -138,7 +138,7 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	var through [parts]tuple.Revision
 	var urgent bool
 	err := f.locked(func() error {
-		urgent = f.graph.isCluttered()
+		urgent = f.graph.isCluttered() || f.replaying
 		chains = f.graph.forget(oldest.Revision, oldest.Time)
 		for p, reads := range f.reads {
 			if through[p] = oldest.Revision; len(reads) > 0 {

@@ -131,3 +131,40 @@ func byResourceType(kinds []*plan.Kind) (tables [][]*plan.Kind) {
 	}
 	return tables
 }
+
+// savedTracks is tracks, in a file.
+type savedTracks struct {
+	LaneBits int
+	// Lanes has each track's by the name of its kind, unless the track is lost. Taken counts them by the name of a type.
+	Lanes, Taken [directions]map[string]lane
+}
+
+// saved is for tracks that wait for no read.
+func (t *tracks) saved() savedTracks {
+	s := savedTracks{LaneBits: t.laneBits}
+	for d := range directions {
+		s.Lanes[d], s.Taken[d] = map[string]lane{}, map[string]lane{}
+	}
+	for name, each := range t.named {
+		if each.isWhole() {
+			s.Lanes[name.direction][name.kind] = each.lane
+		}
+	}
+	for group, taken := range t.taken {
+		s.Taken[group.direction][group.typeName] = taken
+	}
+	return s
+}
+
+func (s *savedTracks) restored() tracks {
+	t := tracks{laneBits: s.LaneBits, named: map[trackName]*track{}, taken: map[laneGroup]lane{}}
+	for d := range directions {
+		for kind, l := range s.Lanes[d] {
+			t.named[trackName{kind, d}] = &track{lane: l}
+		}
+		for typeName, taken := range s.Taken[d] {
+			t.taken[laneGroup{typeName, d}] = taken
+		}
+	}
+	return t
+}

@@ -123,6 +123,17 @@ func (f *follower) without(types ...string) error {
 	return &fullError{omitted}
 }
 
+// weighImport fails a large import that leaves some type no room. Without counts, only reading it tells.
+func (f *follower) weighImport(rows *imported, revision tuple.Revision) error {
+	if !rows.large {
+		return nil
+	}
+	if unfit, _ := f.unfitTypes(f.ctx, revision); unfit != nil {
+		return f.without(unfit...)
+	}
+	return nil
+}
+
 // weighRead fails a read of whole types that would not fit, as filling the memory would have.
 func (f *follower) weighRead(p part, r *read) error {
 	if p != innerPart || r.imported {

@@ -17,9 +17,8 @@ import (
 // newWideWorld numbers its objects from one on.
 func newWideWorld(t *testing.T, first skeleton.Vertex, typesWithHighLanes ...string) *world {
 	w := newWorld(t, roomy)
-	w.Widen()
-	w.Reset(w.head.Snapshot)
-	synctest.Wait()
+	w.wide = true
+	w.restart()
 	if first > 0 {
 		w.Skip(first, typesWithHighLanes...)
 	}

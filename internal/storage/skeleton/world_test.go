@@ -31,15 +31,23 @@ import (
 type world struct {
 	*testing.T
 	*skeleton.Keeper
+	config  skeleton.Config
+	stop    func()
 	cluster ident.Cluster
 	history *reference.History
 	head    *snapshot
-	// imports holds each one's rows, by revision.
-	imports sync.Map
+	// wide makes the graphs of later keepers so.
+	wide bool
+	// log holds each record, and imports each one's rows, by revision.
+	log, imports sync.Map
+	// From forkedAt on, unless that is zero, the revisions are of another history than they were.
+	forkedAt tuple.Revision
 	// While stalled is set the owners do not answer, and while stallImports is, not about imports. While broken is, they fail.
 	stalled, stallImports, broken atomic.Bool
 	// While busy is set, background work gets no time.
 	busy atomic.Bool
+	// While slow is set, each of its steps takes a second.
+	slow atomic.Bool
 	// fills counts the tables of inner objects that have been asked for.
 	fills       atomic.Int32
 	pass        eval.Pass
@@ -64,24 +72,56 @@ func newWorld(t *testing.T, maxBytes int) *world {
 func newLimitedWorld(t *testing.T, limits skeleton.Config) *world {
 	w := &world{T: t, cluster: ident.Cluster{HashKey: [16]byte{1}}, history: reference.New(), subjectLimit: math.MaxInt}
 	w.head = &snapshot{Snapshot: &replica.Snapshot{Revision: 1, Plan: plan.Compile(nil), Format: format.Newest}}
-	w.Keeper = skeleton.NewKeeper(skeleton.Config{
-		Source: w, MaxBytes: limits.MaxBytes, MaxObjects: limits.MaxObjects, SubjectRoom: func() (int, int) { return 1, int(w.subjectRoom.Load()) },
-		Reserve: func(int) {}, Pacer: func() func() { return w.pace }, Logger: slog.New(slog.DiscardHandler),
-	})
+	w.config = limits
 	w.subjectRoom.Store(roomy)
-	w.PauseFloodsWith(w.pace)
-	w.Reset(w.head.Snapshot)
-	var running sync.WaitGroup
-	running.Go(func() { w.Keeper.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-	synctest.Wait()
+	w.start()
+	t.Cleanup(func() { w.stop() })
 	return w
+}
+
+// start runs a new keeper, until stop is called.
+func (w *world) start() {
+	c := w.config
+	c.Source, c.SubjectRoom = w, func() (int, int) { return 1, int(w.subjectRoom.Load()) }
+	c.Reserve, c.Pacer, c.Logger = func(int) {}, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
+	k := skeleton.NewKeeper(c)
+	k.PauseFloodsWith(w.pace)
+	if w.wide {
+		k.Widen()
+	}
+	k.Reset(w.head.Snapshot)
+	var running sync.WaitGroup
+	ctx, cancel := context.WithCancel(w.Context())
+	running.Go(func() { k.Run(ctx) })
+	w.Keeper, w.stop = k, func() { cancel(); running.Wait() }
+	synctest.Wait()
+}
+
+func (w *world) Identify(_ context.Context, revision tuple.Revision) (string, error) {
+	return fmt.Sprint(revision, w.forkedAt != 0 && revision >= w.forkedAt), nil
+}
+
+func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica.Snapshot, visit func(*list.Resolved) error) error {
+	for revision := after + 1; revision <= through.Revision; revision++ {
+		record, isKept := w.log.Load(revision)
+		if !isKept {
+			return errors.New("the log has been trimmed")
+		}
+		if err := visit(new(list.Resolve(record.(*change.Record), through.Plan, &w.cluster, nil))); err != nil {
+			return err
+		}
+		w.pace()
+	}
+	return nil
 }
 
 func (w *world) Cluster() *ident.Cluster   { return &w.cluster }
 func (w *world) Pin(tuple.Revision) func() { return func() {} }
 
 func (w *world) pace() {
+	if w.slow.Load() {
+		time.Sleep(time.Second)
+	}
 	for w.busy.Load() && w.Context().Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
@@ -155,7 +195,9 @@ func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Sc
 	for key := range edits {
 		s.lists[key] = list.Apply(nil, s.lists[key], edits[key])
 	}
-	w.Apply([]list.Resolved{list.Resolve(&change.Record{Revision: s.Revision, Time: s.Time, Body: body}, before.Plan, &w.cluster, nil)}, s.Snapshot)
+	record := &change.Record{Revision: s.Revision, Time: s.Time, Body: body}
+	w.log.Store(s.Revision, record)
+	w.Apply([]list.Resolved{list.Resolve(record, before.Plan, &w.cluster, nil)}, s.Snapshot)
 	return s
 }
 

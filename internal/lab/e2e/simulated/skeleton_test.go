@@ -176,6 +176,7 @@ func TestChecksAreRightWhileTheSkeletonIsInTransit(t *testing.T) {
 	}
 	inMesh(t, testcluster.Options{Configure: unmeasured}, func(m *meshed) {
 		m.crashAsker()
+		m.asker.LoseFile(skeleton.FileName)
 		m.slowPeers(200 * time.Millisecond)
 		m.asker.Start()
 		m.Await("the transfer", func() bool { return m.asker.Node.Replica.Ready() })
@@ -478,6 +479,7 @@ func TestNoCheckReadsTheDiskWhileTheSkeletonLacksAnImportsSubjects(t *testing.T)
 func TestANodeIsStartingUntilItsSkeletonHasItsSubjects(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
 		m.crashAsker()
+		m.asker.LoseFile(skeleton.FileName)
 		m.slowPeers(200 * time.Millisecond)
 		m.asker.Start()
 		for m.asker.Node.Engine.Starting() {

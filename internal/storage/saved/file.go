@@ -1,0 +1,95 @@
+// Package saved keeps in files what a node would otherwise read from its cell at each start: its skeleton and its halo.
+//
+// Such a file is only a convenience. So it gives way on a disk that is short of space, and one that is in any doubt is thrown away.
+package saved
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// A file is removed if the disk has under a part in marginShare of the file's size free, beyond the reserve. It is
+// written only if that leaves twice as much.
+const marginShare = 8
+
+// File is one in a node's directory.
+type File struct {
+	FS        vfs.FS
+	Dir, Name string
+}
+
+func (f File) path() string      { return f.FS.PathJoin(f.Dir, f.Name) }
+func (f File) temporary() string { return f.path() + ".new" }
+
+// Write replaces the file with one of about the given size. The old one stays meanwhile, if there is room for both.
+func (f File) Write(sizeBytes int64, encode func(io.Writer) error) error {
+	neededBytes := sizeBytes + 2*sizeBytes/marginShare
+	if f.checkRoom(neededBytes) != nil {
+		f.Remove()
+	}
+	if err := f.checkRoom(neededBytes); err != nil {
+		return err
+	}
+	file, err := f.FS.Create(f.temporary(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = disk.Trickle(file)
+	if err := errors.Join(encode(&watchful{File: f, out: file, leaveBytes: sizeBytes / marginShare}), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, f.FS.Remove(f.temporary()))
+	}
+	return errors.Join(f.FS.Rename(f.temporary(), f.path()), disk.SyncDir(f.FS, f.Dir))
+}
+
+func (f File) checkRoom(sizeBytes int64) error {
+	space := disk.Measure(f.FS, f.Dir)
+	return space.Leaves(sizeBytes + space.ReserveBytes())
+}
+
+// watchful stops writing if other uses of the disk take the room meanwhile.
+type watchful struct {
+	File
+	out        io.Writer
+	leaveBytes int64
+	// unseenBytes have been written since the last look at the disk.
+	unseenBytes int
+}
+
+func (w *watchful) Write(b []byte) (int, error) {
+	if w.unseenBytes += len(b); w.unseenBytes >= disk.LookBytes {
+		w.unseenBytes = 0
+		if err := w.checkRoom(w.leaveBytes); err != nil {
+			return 0, err
+		}
+	}
+	return w.out.Write(b)
+}
+
+// GiveWay removes the file if the data may soon need its space, and reports whether it did.
+func (f File) GiveWay() bool {
+	info, err := f.FS.Stat(f.path())
+	if err != nil || f.checkRoom(info.Size()/marginShare) == nil {
+		return false
+	}
+	f.Remove()
+	return true
+}
+
+// Read has the file decoded. The error is fs.ErrNotExist if there is none. No Write may be under way.
+func (f File) Read(decode func(io.Reader) error) error {
+	_ = f.FS.Remove(f.temporary()) // A crash may have left one.
+	file, err := f.FS.Open(f.path(), vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	return errors.Join(decode(file), file.Close())
+}
+
+// Remove throws the file away.
+func (f File) Remove() {
+	_, _ = f.FS.Remove(f.path()), f.FS.Remove(f.temporary()) // One that stays is judged again at the next start.
+}
