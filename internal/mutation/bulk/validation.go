@@ -47,8 +47,8 @@ type validation struct {
 type report struct {
 	// Relations, in the first report, are those that the rows are of.
 	Relations []schema.Member
-	// Touched, in the first report, is the encoded set of the lists that they change.
-	Touched []byte
+	// Touched, in the first report, is the encoded set of the lists that they change. TouchedInner has those of inner objects.
+	Touched, TouchedInner []byte
 	// Refusal says why the load cannot be committed, and Failure why this validation cannot tell.
 	Refusal *fault.Error
 	Failure string
@@ -74,7 +74,7 @@ type validator struct {
 	// relations is empty if the load overwrites.
 	relations map[schema.Member]bool
 	forms     map[form]form
-	touched   *list.Touched
+	touched   touchedLists
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
@@ -116,7 +116,7 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if a.isRow, err = a.Store.StagedSet(a.Parts, a.Slots); err != nil {
 		return err
 	}
-	a.admitting, a.touched = snap.Schema, list.NewTouched(snap.Plan, a.Replica.Cluster())
+	a.admitting, a.touched = snap.Schema, newTouchedLists(snap.Plan, a.Replica.Cluster())
 	if err := a.eachShard(ctx, func(ctx context.Context, slots ident.SlotSet) error { return a.read(ctx, slots, snap) }); err != nil {
 		return err
 	}
@@ -139,7 +139,9 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 		if err := a.search(ctx, snap); err != nil {
 			return err
 		}
-		for r := (report{Relations: slices.Collect(maps.Keys(a.relations)), Touched: a.touched.Encode()}); ; r = (report{}) {
+		first := a.touched.report()
+		first.Relations = slices.Collect(maps.Keys(a.relations))
+		for r := first; ; r = (report{}) {
 			if err := send(r); err != nil {
 				return err
 			}
@@ -155,7 +157,7 @@ func (a *validator) reportOnce(ctx context.Context, snap *replica.Snapshot, send
 	if err := a.search(ctx, snap); err != nil {
 		return err
 	}
-	return cmp.Or(send(report{Touched: a.touched.Encode()}), errors.New("the validation has ended"))
+	return cmp.Or(send(a.touched.report()), errors.New("the validation has ended"))
 }
 
 // eachShard divides the slots, so that they are read in parallel. A node that answers checks leaves them half of its cores.
@@ -190,7 +192,7 @@ func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 // read checks a shard's rows against the schema and one another.
 func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica.Snapshot) error {
 	var previous row.Position
-	admitted, touched := newAdmission(snap.Schema), list.NewTouched(snap.Plan, a.Replica.Cluster())
+	admitted, touched := newAdmission(snap.Schema), newTouchedLists(snap.Plan, a.Replica.Cluster())
 	var overwrittenAt tuple.Revision
 	if a.Overwrite {
 		overwrittenAt = snap.Revision
@@ -204,7 +206,7 @@ func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica
 		if fits, err := growth.Add(position, t); a.Limited && !fits {
 			return cmp.Or[error](err, refusalError{list.Overfull(t.Resource, a.Store.MaxObjectBytes())})
 		}
-		if touched.Add(t.Key); a.Overwrite {
+		if touched.add(t.Key); a.Overwrite {
 			return nil
 		}
 		if bytes.Equal(position, previous) {
@@ -219,7 +221,7 @@ func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.Copy(a.forms, admitted.forms)
-	if a.touched.Join(touched); a.Overwrite {
+	if a.touched.join(touched); a.Overwrite {
 		return nil
 	}
 	for f := range admitted.forms {

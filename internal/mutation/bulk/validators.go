@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -48,9 +47,9 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 		a.close()
 		return nil, err
 	}
-	touched := list.NewTouched(snap.Plan, c.Replica.Cluster())
+	touched := newTouchedLists(snap.Plan, c.Replica.Cluster())
 	for _, r := range reports {
-		touched.Join(list.DecodeTouched(r.Touched, snap.Plan))
+		touched.join(r.touchedLists(snap.Plan))
 		for _, relation := range r.Relations {
 			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}
 			if !c.load.Overwrite && !slices.Contains(a.claims, claim) {
@@ -58,7 +57,7 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 			}
 		}
 	}
-	c.record.Touched = touched.Encode()
+	c.record.Touched = touched.encode()
 	return a, nil
 }
 

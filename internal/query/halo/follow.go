@@ -120,7 +120,7 @@ func (h *Halo) edit(t *table, n number, c *list.Change, since, revision tuple.Re
 // applyImport has the lists that an import changes read again. Its rows do not pass through the log, so they cannot be edited.
 func (h *Halo) applyImport(t *table, record *change.Record, p *plan.Plan) {
 	load, _ := store.LoadOf(record) // One that cannot be read names no lists.
-	touched := list.DecodeTouched(load.Touched, p)
+	touched := list.DecodeInnerTouched(load.Touched, p)
 	switch {
 	case touched != nil && !slices.ContainsFunc(p.Kinds, func(k *plan.Kind) bool { return isStamped(k) && touched.Kinds()[k] }):
 		return

@@ -1,6 +1,7 @@
 package list
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -26,7 +27,7 @@ const maxTouched = 1 << 18
 //
 //	plan's fingerprint u64 | number of kinds | their indexes | each short key less the one before
 //
-// Numbers without a size are varints.
+// Numbers without a size are varints. A set of inner objects' lists alone has the fingerprint's complement, so that it is not taken for a whole one.
 type Touched struct {
 	plan    *plan.Plan
 	cluster *ident.Cluster
@@ -35,6 +36,8 @@ type Touched struct {
 	keys []ShortKey
 	// unknown is set once the lists are too many to name, or some cannot be.
 	unknown bool
+	// innerOnly is set if it leaves out all but the lists of inner objects as resources.
+	innerOnly bool
 }
 
 // NewTouched returns an empty set.
@@ -42,9 +45,41 @@ func NewTouched(p *plan.Plan, cluster *ident.Cluster) *Touched {
 	return &Touched{plan: p, cluster: cluster, kinds: map[*plan.Kind]bool{}}
 }
 
+// NewInnerTouched returns an empty set that takes only the lists of inner objects as resources, which are all that a halo has.
+// They are few, so an import can name them long after it has too many to name all.
+func NewInnerTouched(p *plan.Plan, cluster *ident.Cluster) *Touched {
+	t := NewTouched(p, cluster)
+	t.innerOnly = true
+	return t
+}
+
+func (t *Touched) fingerprint() uint64 {
+	if t.innerOnly {
+		return ^t.plan.Fingerprint
+	}
+	return t.plan.Fingerprint
+}
+
+var allSides = []Side{Resource, Subject, Probe}
+
+// sidesFor returns those on which the set takes the lists of a type's relationships.
+func (t *Touched) sidesFor(resourceType string) []Side {
+	switch {
+	case t.unknown:
+		return nil
+	case !t.innerOnly:
+		return allSides
+	}
+	if of := t.plan.Type(resourceType); of != nil && !of.Inner {
+		return nil
+	}
+	return allSides[:1]
+}
+
 // Add adds the lists that hold a relationship.
 func (t *Touched) Add(key tuple.Key) {
-	if t.unknown {
+	sides := t.sidesFor(key.Resource.Type)
+	if sides == nil {
 		return
 	}
 	c, allowed := ChangeOf(&tuple.Update{Tuple: tuple.Tuple{Key: key}}, t.plan, t.cluster)
@@ -52,7 +87,7 @@ func (t *Touched) Add(key tuple.Key) {
 		return
 	}
 	t.kinds[c.Kind] = true
-	for _, side := range [...]Side{Resource, Subject, Probe} {
+	for _, side := range sides {
 		if side.Holds(c.Kind) {
 			key, _ := c.Edit(side, Limits{})
 			t.keys = append(t.keys, Shorten(key))
@@ -85,7 +120,7 @@ func (t *Touched) Encode() []byte {
 	if t.bound(0); t.unknown {
 		return nil
 	}
-	b := binary.AppendUvarint(le.AppendUint64(nil, t.plan.Fingerprint), uint64(len(t.kinds)))
+	b := binary.AppendUvarint(le.AppendUint64(nil, t.fingerprint()), uint64(len(t.kinds)))
 	for _, kind := range t.plan.Kinds {
 		if t.kinds[kind] {
 			b = binary.AppendUvarint(b, uint64(kind.Index))
@@ -98,12 +133,19 @@ func (t *Touched) Encode() []byte {
 	return b
 }
 
-// DecodeTouched returns nil unless the bytes are a set that was made under the same plan.
-func DecodeTouched(encoded []byte, p *plan.Plan) *Touched {
-	if len(encoded) < 8 || le.Uint64(encoded) != p.Fingerprint {
+// DecodeTouched returns nil unless the bytes are a whole set that was made under the same plan.
+func DecodeTouched(encoded []byte, p *plan.Plan) *Touched { return NewTouched(p, nil).decode(encoded) }
+
+// DecodeInnerTouched is DecodeTouched, but also takes a set from NewInnerTouched.
+func DecodeInnerTouched(encoded []byte, p *plan.Plan) *Touched {
+	return cmp.Or(DecodeTouched(encoded, p), NewInnerTouched(p, nil).decode(encoded))
+}
+
+func (t *Touched) decode(encoded []byte) *Touched {
+	if len(encoded) < 8 || le.Uint64(encoded) != t.fingerprint() {
 		return nil
 	}
-	t, d := NewTouched(p, nil), tuple.NewDecoder(string(encoded[8:]))
+	p, d := t.plan, tuple.NewDecoder(string(encoded[8:]))
 	for range d.Count() {
 		index := d.Uvarint()
 		if index >= uint64(len(p.Kinds)) {

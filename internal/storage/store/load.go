@@ -22,7 +22,7 @@ type Load struct {
 	// ID is zero for an import of one stream.
 	ID    ImportID
 	Parts []ImportID
-	// Touched is an encoded list.Touched, or empty if the rows may be in any list.
+	// Touched is an encoded list.Touched, perhaps of inner objects alone, or empty if the rows may be in any list.
 	Touched []byte
 }
 
