@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,12 @@ import (
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
-// maxPasses bounds how often parts that the cluster has lost are staged.
-const maxPasses = 4
+const (
+	// maxPasses bounds how often parts that the cluster has lost are staged.
+	maxPasses = 4
+	// A stream is cut into parts of at most partTuples, since one object of a large data set has more than a part may.
+	partTuples = 2 * streamTuples
+)
 
 // LoadAtOnce loads data as `pemba import` does: the parts of all the machines are committed together. A server
 // without that protocol is sent import streams.
@@ -41,16 +46,27 @@ func (t *Target) LoadAtOnce(ctx context.Context, l Load) error {
 	}
 }
 
-// partedLoad is one machine's share of a load. Each of the data's streams is a part.
+// partedLoad is one machine's share of a load. Each of the data's streams is a part, or a few.
 type partedLoad struct {
 	*Target
 	Load
 	name loading.ID
-	// all counts the parts of all the machines.
+	// all counts the streams of all the machines.
 	all int
-	// parts are this machine's, and sizes their tuples. One that is zero is yet to be staged.
-	parts []loading.ID
-	sizes []int
+	// own has this machine's. One with no parts is yet to be staged.
+	own []stagedStream
+}
+
+type stagedStream struct {
+	parts  []loading.ID
+	tuples int
+}
+
+func (p *partedLoad) parts() (parts []loading.ID) {
+	for _, s := range p.own {
+		parts = append(parts, s.parts...)
+	}
+	return parts
 }
 
 func (p *partedLoad) call(ctx context.Context, call func(loading.Client) error) error {
@@ -62,8 +78,7 @@ func (p *partedLoad) abandon(ctx context.Context, ids []loading.ID) error {
 }
 
 func (p *partedLoad) run(ctx context.Context) error {
-	own := (p.all - p.Part.Index + p.Part.Of - 1) / p.Part.Of
-	p.parts, p.sizes = make([]loading.ID, own), make([]int, own)
+	p.own = make([]stagedStream, (p.all-p.Part.Index+p.Part.Of-1)/p.Part.Of)
 	for pass := range maxPasses {
 		if err := p.stage(ctx); err != nil {
 			return err
@@ -72,12 +87,14 @@ func (p *partedLoad) run(ctx context.Context) error {
 		if err != nil || len(lost) == 0 {
 			return err
 		}
-		for _, part := range lost {
-			i := slices.Index(p.parts, part)
-			p.parts[i] = loading.ID{}
-			p.Progress(-p.sizes[i])
+		var abandoned []loading.ID
+		for i, s := range p.own {
+			if slices.ContainsFunc(s.parts, func(part loading.ID) bool { return slices.Contains(lost, part) }) {
+				abandoned, p.own[i] = append(abandoned, s.parts...), stagedStream{}
+				p.Progress(-s.tuples)
+			}
 		}
-		if err := p.abandon(ctx, lost); err != nil {
+		if err := p.abandon(ctx, abandoned); err != nil {
 			return err
 		}
 	}
@@ -87,40 +104,64 @@ func (p *partedLoad) run(ctx context.Context) error {
 func (p *partedLoad) stage(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(p.Streams)
-	for i, part := range p.parts {
-		if part == (loading.ID{}) {
+	for i := range p.own {
+		if p.own[i].parts == nil {
 			group.Go(func() error {
-				return p.retry(ctx, p.Nodes, importTimeout, func(ctx context.Context, conn *grpc.ClientConn) error { return p.stagePart(ctx, conn, i) })
+				return p.retry(ctx, p.Nodes, importTimeout, func(ctx context.Context, conn *grpc.ClientConn) error { return p.stageStream(ctx, conn, i) })
 			})
 		}
 	}
 	return group.Wait()
 }
 
-func (p *partedLoad) stagePart(ctx context.Context, conn *grpc.ClientConn, i int) (err error) {
-	size := 0
-	p.parts[i], err = loading.Client{Conn: conn, Pile: p.name}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
-		var spelt tuple.Tuple
-		for t := range p.World.Part(p.Scenario, p.Part.Index+i*p.Part.Of, p.all) {
-			spelt, size = p.World.Spell(t), size+1
-			if err := add(&spelt); err != nil {
-				return err
+func (p *partedLoad) stageStream(ctx context.Context, conn *grpc.ClientConn, i int) error {
+	var staged stagedStream
+	for tuples := range cut(p.World.Part(p.Scenario, p.Part.Index+i*p.Part.Of, p.all), partTuples) {
+		part, err := loading.Client{Conn: conn, Pile: p.name}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
+			var spelt tuple.Tuple
+			for t := range tuples {
+				spelt = p.World.Spell(t)
+				staged.tuples++
+				if err := add(&spelt); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err // The parts before it go with the pile.
+		}
+		staged.parts = append(staged.parts, part)
+	}
+	p.own[i] = staged
+	p.Progress(staged.tuples)
+	return nil
+}
+
+// cut divides a sequence into one or more of at most so many items. Each must be read before the next is asked for.
+func cut[T any](items iter.Seq[T], most int) iter.Seq[iter.Seq[T]] {
+	return func(yield func(iter.Seq[T]) bool) {
+		next, stop := iter.Pull(items)
+		defer stop()
+		item, more := next()
+		piece := func(yield func(T) bool) {
+			for n := 0; n < most && more && yield(item); n++ {
+				item, more = next()
 			}
 		}
-		return nil
-	})
-	if err == nil {
-		p.sizes[i] = size
-		p.Progress(size)
+		for yield(piece) {
+			if !more {
+				return
+			}
+		}
 	}
-	return err
 }
 
 // commit returns those of this machine's parts that must be staged again.
 func (p *partedLoad) commit(ctx context.Context, resending bool) (lost []loading.ID, _ error) {
 	group := loading.Group{Load: p.name, Call: func(call func(loading.Client) error) error { return p.call(ctx, call) }}
 	calls := 0
-	outcome, err := group.Commit(ctx, loading.Offer{Member: p.Part, Parts: p.parts, Resending: resending}, func(offers []loading.Offer) (outcome loading.Result, _ error) {
+	outcome, err := group.Commit(ctx, loading.Offer{Member: p.Part, Parts: p.parts(), Resending: resending}, func(offers []loading.Offer) (outcome loading.Result, _ error) {
 		err := p.call(ctx, func(c loading.Client) (err error) {
 			calls++
 			outcome.Outcome, err = c.Commit(ctx, loading.Commit{Load: p.name, Pile: p.name}.Of(offers))
@@ -130,7 +171,7 @@ func (p *partedLoad) commit(ctx context.Context, resending bool) (lost []loading
 		return outcome, err
 	})
 	if outcome.Repeated {
-		err = p.abandon(ctx, p.parts)
+		err = p.abandon(ctx, p.parts())
 	}
 	if outcome.Repeated && !p.Resume {
 		return nil, ErrLoadedBefore
