@@ -49,6 +49,17 @@ So it holds about half, or two fifths. With two cells of 32 at 3,000 a second, p
 
 Beside 8 small imports and one of 5 million into a cell of 10 million, no check failed, and 2.4% took over two rounds. Lookups ran too, and none failed, though a whole list of resources took 7.5 s on the saturated cores.
 
+Two changes mended that. These are single runs of `onboarding` at 16 million, with 1,000 checks a second on four saturated cores:
+
+| | Over two rounds | Failed | Stale results |
+|---|---|---|---|
+| Before | 15.98% | 1.5% | 2,605 |
+| An import that has too many lists to name still names those of inner objects | 3.45% | None | 2,849 |
+| And its keys are kept exactly for 5 s, before they are stamped | 0.03% | None | 3 |
+
+Before the first, every node read each stream of a million rows, and did without its halo meanwhile. We had expected that to be all. But 65,000 keys raised all 16,384 stamps of so small a node,
+so every list seemed changed to the checks under way and in the results of peers that lagged.
+
 ## Mistakes
 
 - The file's checksum was taken after the write, and a file system may spoil the buffer. Only the build with invariants showed it.
@@ -75,6 +86,5 @@ Each was planted alone, and `TestSubproblemSeeds` ran at its default seed. The t
 
 ## Left
 
-- A halo is not saved if the disk would then have less free space than the file takes.
 - A large import that outweighs the halo, or a log that no longer reaches the file, has every list read again. Checks take more rounds meanwhile.
 - Only 63 types can be in a halo.

@@ -33,6 +33,7 @@ func (h *Halo) Reset(head *replica.Snapshot) {
 func (h *Halo) Apply(records []list.Resolved, head *replica.Snapshot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.stampOldImports()
 	t := h.table.Load()
 	for i := range records {
 		for j := range records[i].Changes {
@@ -131,9 +132,9 @@ func (h *Halo) applyImport(t *table, record *change.Record, p *plan.Plan) {
 		h.addGap(gap{first: record.Revision, last: record.Revision, cause: largeImport, plan: p})
 	default:
 		for _, key := range touched.Keys() {
-			h.stamps.raise(key, record.Revision)
 			t.doubt(key)
 		}
+		h.stampLater(record.Revision, touched.Keys())
 	}
 	h.noteImport(record.Revision)
 	pause.Wake(h.wakeSurvey)

@@ -7,7 +7,8 @@
 // The table has only the newest form of each list. What tells a reader whether that is also the form at its own snapshot
 // is the list's stamp, which all inner objects have, kept or not.
 //
-// Invariant: an inner object's list has not changed after its stamp, up to the node's head or its first gap (gap.go).
+// Invariant: an inner object's list has not changed after its stamp, up to the node's head or its first gap (gap.go),
+// unless the table lacks it and a recent import names it (unstamped.go).
 // A stamp rises before its list is replaced, so a list is exact at any such snapshot from a stamp that is read after it.
 package halo
 
@@ -110,6 +111,8 @@ type Halo struct {
 	wakeSurvey, wakeGaps chan struct{}
 
 	stamps stamps
+	// unstamped is never nil. It is replaced, and never changed.
+	unstamped atomic.Pointer[[]unstampedImport]
 	// The gaps all lie between these two revisions. If there is none, the first is past any.
 	gapsFrom, gapsThrough atomic.Uint64
 	// table is nil while the scope is empty.
@@ -140,6 +143,7 @@ type Counts struct {
 func New(config Config) *Halo {
 	h := &Halo{config: config, wakeSurvey: make(chan struct{}, 1), wakeGaps: make(chan struct{}, 1)}
 	h.stamps.cells, h.former = newStampCells(config.MemoryBytes), arena.New(min(config.MemoryBytes/formerShare, mostFormerBytes))
+	h.unstamped.Store(new([]unstampedImport))
 	h.gapsFrom.Store(math.MaxUint64)
 	return h
 }
@@ -152,13 +156,10 @@ func (h *Halo) Run(ctx context.Context) {
 	loops.Wait()
 }
 
-// Stamp returns a revision after which an inner object's list has not changed, up to one that the node has applied.
-func (h *Halo) Stamp(id ident.ID, through tuple.Revision) tuple.Revision {
-	var doubted tuple.Revision
-	if h.isPastGap(through) {
-		doubted = tuple.Revision(h.gapsThrough.Load())
-	}
-	return max(doubted, h.stamps.get(list.Shorten(id)))
+// MayHaveChanged reports false only if an inner object's list has not changed after a revision, up to one that the node has applied.
+func (h *Halo) MayHaveChanged(id ident.ID, after, through tuple.Revision) bool {
+	spansGap := h.isPastGap(through) && tuple.Revision(h.gapsThrough.Load()) > after
+	return spansGap || h.hasChanged(list.Shorten(id), after)
 }
 
 // isPastGap must be asked before anything else is read, since a gap closes only once all that it changed has been noted.

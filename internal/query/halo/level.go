@@ -179,7 +179,7 @@ func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
 	for i := range readings {
 		r := &readings[i]
 		n, b, found := t.find(r.ID)
-		isCurrent := at.Plan == l.head.Plan && l.stamps.get(list.Shorten(r.ID)) <= at.Revision
+		isCurrent := at.Plan == l.head.Plan && !l.hasChanged(list.Shorten(r.ID), at.Revision)
 		switch {
 		case !found || b.form(n.position()).state() != wanted:
 		case r.Outcome == Failed:

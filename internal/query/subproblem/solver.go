@@ -117,7 +117,7 @@ func (s *Solver) Holds(r *Result, at *replica.Snapshot) bool {
 
 func (s *Solver) isUnchanged(r *Result, at *replica.Snapshot) bool {
 	for id := range r.inputs(at.Plan) {
-		if s.config.Halo.Stamp(id, at.Revision) > r.Through {
+		if s.config.Halo.MayHaveChanged(id, r.Through, at.Revision) {
 			return false
 		}
 	}
