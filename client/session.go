@@ -55,7 +55,10 @@ func (s *Session) Check(ctx context.Context, check Check) (Result, error) {
 
 // Write is Client.Write, and the session's later checks reflect it.
 func (s *Session) Write(ctx context.Context, request *v1.WriteRelationshipsRequest) (Token, error) {
-	token, err := s.client.Write(ctx, request)
+	return s.wrote(s.client.Write(ctx, request))
+}
+
+func (s *Session) wrote(token Token, err error) (Token, error) {
 	if err == nil {
 		s.advance(token, "")
 	}

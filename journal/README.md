@@ -72,6 +72,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Lookups](lookups.md)
 - [Covers: sorting and searching by permission](covers.md)
 - [Filters that cost what they return](filters.md)
+- [Relationships in a request](assumed.md)
+- [The share dialog, and three writes](sharing.md)
 - [AuthZEN as a translation](authzen.md)
 - [A preview of a change of schema](schema-plan.md)
 - [Real ids](real-ids.md)

@@ -8,7 +8,9 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestCoversFiltersAndCountsArePassedOn(t *testing.T) {
@@ -26,6 +28,17 @@ func TestCoversFiltersAndCountsArePassedOn(t *testing.T) {
 			`{"resourceObjectType": "doc", "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "ana"}}, "optionalLimit": 2}`)
 		if code != http.StatusOK || !strings.Contains(text, "true") {
 			w.Errorf("the count gives %d %s", code, text)
+		}
+	})
+}
+
+func TestChangesAndGrantsArePassedOn(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		replace := &changing.Replacement{Resource: view(1).Resource, Relation: "viewer", Subjects: []*changing.NewSubject{{Object: view(1).Subject.Object}}}
+		changed := must.Get(changing.NewChangeServiceClient(w.client.Conn).Change(w.Context(), &changing.ChangeRequest{Replace: []*changing.Replacement{replace}}))
+		request := &listing.GrantsRequest{Consistency: wire.AtLeast(changed.WrittenAt), Resource: view(1).Resource, Permission: "view"}
+		if got := must.Get(listing.NewListServiceClient(w.client.Conn).Grants(w.Context(), request)); len(got.Grants) != 1 {
+			w.Errorf("the grants are %v", got)
 		}
 	})
 }

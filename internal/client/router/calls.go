@@ -29,7 +29,7 @@ const (
 
 // repeatable lists the standard unary calls that only read.
 var repeatable = []string{
-	"CheckPermission", "CheckBulkPermissions", "ExpandPermissionTree", "Filter", "Count",
+	"CheckPermission", "CheckBulkPermissions", "ExpandPermissionTree", "Filter", "Count", "Grants",
 	"ReadSchema", "ReflectSchema", "DiffSchema", "ComputablePermissions", "DependentRelations",
 }
 

@@ -31,7 +31,7 @@ const (
 )
 
 // keyed lists the standard calls that take an idempotency key.
-var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema"}
+var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema", "Change"}
 
 // write tries a write under one key until it has a token or a refusal, or the time for that is up.
 //

@@ -40,6 +40,17 @@ type Body struct {
 	Author string
 	// Filter is that of the deletion which a Write is, if the record has an Author.
 	Filter *tuple.Filter
+	// Cleared holds the filters of a Write that leaves them no matches but those that it sets. It needs an Author,
+	// no Filter, and format.Level4.
+	Cleared []tuple.Filter
+}
+
+// Filters returns all that the record has deleted by. It is a decision about whatever those match, found or not.
+func (b *Body) Filters() []tuple.Filter {
+	if b.Filter != nil {
+		return []tuple.Filter{*b.Filter}
+	}
+	return b.Cleared
 }
 
 // Record is a committed change. Revisions are dense, and Time never decreases.

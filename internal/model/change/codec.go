@@ -125,7 +125,7 @@ func (d *decoder) records(records []Record) ([]Record, error) {
 // SizeBytes returns about what the proposal takes once it is encoded, and seldom less.
 func (p *Proposal) SizeBytes() int {
 	const fixedBytes, framingBytes, filterBytes = 128, 24, 128
-	size := fixedBytes + len(p.Author) + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*(len(p.Creates)+len(p.Expiries)) + filterBytes*(len(p.Reads)+len(p.Absent))
+	size := fixedBytes + len(p.Author) + len(p.Metadata) + len(p.Text) + len(p.Data) + 8*(len(p.Creates)+len(p.Expiries)) + filterBytes*(len(p.Reads)+len(p.Absent)+len(p.Cleared))
 	for i := range p.Updates {
 		u := &p.Updates[i]
 		size += framingBytes + u.SizeBytes() + len(u.Caveat) + len(u.Context)
@@ -237,11 +237,21 @@ func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
 	return p, d.Finish()
 }
 
+// The byte that follows an Author.
+const (
+	noFilter byte = iota
+	deletionFilter
+	clearedFilters
+)
+
 func appendAuthor(b []byte, body *Body) []byte {
-	if b = tuple.AppendString(b, body.Author); body.Filter == nil {
-		return append(b, 0)
+	switch b = tuple.AppendString(b, body.Author); {
+	case body.Filter != nil:
+		return tuple.AppendFilter(append(b, deletionFilter), *body.Filter)
+	case len(body.Cleared) > 0:
+		return appendList(append(b, clearedFilters), body.Cleared, tuple.AppendFilter)
 	}
-	return tuple.AppendFilter(append(b, 1), *body.Filter)
+	return append(b, noFilter)
 }
 
 func appendOptionalKey(b []byte, key IdempotencyKey) []byte {
@@ -325,7 +335,11 @@ func (d *decoder) version(newest byte) (byte, error) {
 }
 
 func (d *decoder) author(body *Body) {
-	if body.Author = d.Text(); d.Byte() != 0 {
+	switch body.Author = d.Text(); d.Byte() {
+	case noFilter:
+	case clearedFilters:
+		body.Cleared = readList(d.Count(), d.Filter)
+	default:
 		body.Filter = new(d.Filter())
 	}
 }

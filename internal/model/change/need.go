@@ -30,6 +30,8 @@ func (p *Proposal) Need() Need {
 		return Adding
 	case len(p.Updates) > 0 && p.Filter != nil: // Its updates are the filter's matches.
 		return Revoking
+	case len(p.Updates) > 0 && slices.ContainsFunc(p.Cleared, func(f tuple.Filter) bool { return f.Matches(p.Updates[len(p.Updates)-1].Key) }):
+		return Revoking
 	case len(p.Present) > 0 && slices.ContainsFunc(p.Updates, func(u tuple.Update) bool { return u.Key == p.Present[len(p.Present)-1] }):
 		return Revoking
 	}

@@ -42,6 +42,7 @@ const (
 	//   - segments without lists, in copies of slots.
 	//   - reads of the relationships of many subjects at once, which covers need.
 	//   - an order of LookupResources that depends on the wildcards that are stored, in cursors.
+	//   - the filters that a change has cleared, in its record.
 	//   - streams on which a node sends its proposals in batches, where each was a call.
 	//   - requests for a subject's widened list, and the mark on requests for lists that are costly.
 	//   - subproblems and their results, and requests for many lists at once, from which nodes make their halos.

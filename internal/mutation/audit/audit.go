@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -132,7 +133,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		switch {
 		case err != nil && fault.From(err).Code == codes.OutOfRange:
 			return visit(Change{Record: *r, Gap: true})
-		case part.Updates == nil && r.Filter != nil && concerns(*r.Filter, s.Filter):
+		case part.Updates == nil && s.isConcernedBy(r):
 			return visit(Change{Record: part})
 		}
 		return err
@@ -141,6 +142,11 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		return nil
 	}
 	return err
+}
+
+// isConcernedBy reports whether a record has deleted by a filter that names the selected object or subject.
+func (s *Selection) isConcernedBy(r *change.Record) bool {
+	return slices.ContainsFunc(r.Filters(), func(f tuple.Filter) bool { return concerns(f, s.Filter) })
 }
 
 func beginsRestore(r *change.Record) bool {

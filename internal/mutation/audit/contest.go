@@ -27,8 +27,10 @@ func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round
 	if len(u.rows) == 0 {
 		return nil
 	}
-	if f, may := filterOf(r); may && (!picked || !within(f, u.selection.Filter)) {
-		u.contestMatches(r.Revision, f, round)
+	for _, f := range filtersOf(r) {
+		if !picked || !within(f, u.selection.Filter) {
+			u.contestMatches(r.Revision, f, round)
+		}
 	}
 	if picked && u.selection.Filter == (tuple.Filter{}) {
 		return nil
@@ -52,13 +54,13 @@ func (u *Undo) contest(ctx context.Context, r *change.Record, picked bool, round
 	return contestNamed(r.Updates)
 }
 
-// filterOf returns the filter of a record that may be a deletion. One with no author does not say, so if it sets
+// filtersOf returns the filters of a record that may be a deletion. One with no author does not say, so if it sets
 // nothing it may have had any filter.
-func filterOf(r *change.Record) (_ tuple.Filter, may bool) {
-	if r.Filter != nil {
-		return *r.Filter, true
+func filtersOf(r *change.Record) []tuple.Filter {
+	if r.Kind == change.Write && r.Author == "" && !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete }) {
+		return []tuple.Filter{{}}
 	}
-	return tuple.Filter{}, r.Kind == change.Write && r.Author == "" && !slices.ContainsFunc(r.Updates, func(u tuple.Update) bool { return !u.Delete })
+	return r.Filters()
 }
 
 func (u *Undo) contestNamed(revision tuple.Revision, update *tuple.Update) {

@@ -189,8 +189,7 @@ func (h *heritage) offer(c *trail.Change) error {
 	if s.Filter != (tuple.Filter{}) {
 		found.Updates = slices.DeleteFunc(r.Updates, func(u tuple.Update) bool { return !s.Filter.Matches(u.Key) })
 		found.Gap = r.Kind == change.Import
-		concerned := r.Filter != nil && concerns(*r.Filter, s.Filter)
-		if len(found.Updates) == 0 && !found.Gap && !concerned {
+		if len(found.Updates) == 0 && !found.Gap && !s.isConcernedBy(&r) {
 			return nil
 		}
 	}

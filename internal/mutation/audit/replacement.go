@@ -72,7 +72,7 @@ func (u *Undo) followOutside(ctx context.Context, r *change.Record, picked bool)
 	if len(u.vacated) == 0 || !picked && len(u.outside.rows) == 0 {
 		return nil
 	}
-	if f, may := filterOf(r); may {
+	for _, f := range filtersOf(r) {
 		u.outside.contestMatches(r.Revision, f, nil)
 	}
 	visit := func(updates []tuple.Update) error {

@@ -12,6 +12,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	structpb "google.golang.org/protobuf/types/known/structpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -23,6 +24,59 @@ const (
 	// Verify that runtime/protoimpl is sufficiently up-to-date.
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
+
+type Grant_Effect int32
+
+const (
+	Grant_EFFECT_UNSPECIFIED Grant_Effect = 0
+	Grant_EFFECT_GRANT       Grant_Effect = 1
+	Grant_EFFECT_BAN         Grant_Effect = 2
+	// It lifts a ban, as `exempt` does in `viewer - (banned - exempt)`.
+	Grant_EFFECT_EXEMPTION Grant_Effect = 3
+)
+
+// Enum value maps for Grant_Effect.
+var (
+	Grant_Effect_name = map[int32]string{
+		0: "EFFECT_UNSPECIFIED",
+		1: "EFFECT_GRANT",
+		2: "EFFECT_BAN",
+		3: "EFFECT_EXEMPTION",
+	}
+	Grant_Effect_value = map[string]int32{
+		"EFFECT_UNSPECIFIED": 0,
+		"EFFECT_GRANT":       1,
+		"EFFECT_BAN":         2,
+		"EFFECT_EXEMPTION":   3,
+	}
+)
+
+func (x Grant_Effect) Enum() *Grant_Effect {
+	p := new(Grant_Effect)
+	*p = x
+	return p
+}
+
+func (x Grant_Effect) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Grant_Effect) Descriptor() protoreflect.EnumDescriptor {
+	return file_pemba_v1_list_service_proto_enumTypes[0].Descriptor()
+}
+
+func (Grant_Effect) Type() protoreflect.EnumType {
+	return &file_pemba_v1_list_service_proto_enumTypes[0]
+}
+
+func (x Grant_Effect) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Grant_Effect.Descriptor instead.
+func (Grant_Effect) EnumDescriptor() ([]byte, []int) {
+	return file_pemba_v1_list_service_proto_rawDescGZIP(), []int{9, 0}
+}
 
 type CoverRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -561,11 +615,250 @@ func (x *CountResponse) GetMore() bool {
 	return false
 }
 
+type GrantsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Consistency *v1.Consistency        `protobuf:"bytes,1,opt,name=consistency,proto3" json:"consistency,omitempty"`
+	Resource    *v1.ObjectReference    `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"`
+	Permission  string                 `protobuf:"bytes,3,opt,name=permission,proto3" json:"permission,omitempty"`
+	// Also list the members of each userset, such as a group.
+	ExpandGroups bool `protobuf:"varint,4,opt,name=expand_groups,json=expandGroups,proto3" json:"expand_groups,omitempty"`
+	// The most grants to return. 0 means 1,000.
+	OptionalLimit uint32 `protobuf:"varint,5,opt,name=optional_limit,json=optionalLimit,proto3" json:"optional_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantsRequest) Reset() {
+	*x = GrantsRequest{}
+	mi := &file_pemba_v1_list_service_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantsRequest) ProtoMessage() {}
+
+func (x *GrantsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_pemba_v1_list_service_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantsRequest.ProtoReflect.Descriptor instead.
+func (*GrantsRequest) Descriptor() ([]byte, []int) {
+	return file_pemba_v1_list_service_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GrantsRequest) GetConsistency() *v1.Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GrantsRequest) GetResource() *v1.ObjectReference {
+	if x != nil {
+		return x.Resource
+	}
+	return nil
+}
+
+func (x *GrantsRequest) GetPermission() string {
+	if x != nil {
+		return x.Permission
+	}
+	return ""
+}
+
+func (x *GrantsRequest) GetExpandGroups() bool {
+	if x != nil {
+		return x.ExpandGroups
+	}
+	return false
+}
+
+func (x *GrantsRequest) GetOptionalLimit() uint32 {
+	if x != nil {
+		return x.OptionalLimit
+	}
+	return 0
+}
+
+type GrantsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ListedAt *v1.ZedToken           `protobuf:"bytes,1,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	// Bans come first. Otherwise the nearest to the resource do.
+	Grants []*Grant `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`
+	// True if the list is incomplete. What it lacks may be bans.
+	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantsResponse) Reset() {
+	*x = GrantsResponse{}
+	mi := &file_pemba_v1_list_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantsResponse) ProtoMessage() {}
+
+func (x *GrantsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_pemba_v1_list_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantsResponse.ProtoReflect.Descriptor instead.
+func (*GrantsResponse) Descriptor() ([]byte, []int) {
+	return file_pemba_v1_list_service_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GrantsResponse) GetListedAt() *v1.ZedToken {
+	if x != nil {
+		return x.ListedAt
+	}
+	return nil
+}
+
+func (x *GrantsResponse) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *GrantsResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+// Grant is a relationship that bears on the permission.
+type Grant struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Effect Grant_Effect           `protobuf:"varint,1,opt,name=effect,proto3,enum=pemba.v1.Grant_Effect" json:"effect,omitempty"`
+	// What to delete in order to end it, with its own caveat and expiry.
+	Relationship *v1.Relationship `protobuf:"bytes,2,opt,name=relationship,proto3" json:"relationship,omitempty"`
+	// The folders and groups that it comes through, from the nearest to the relationship's own resource.
+	Through []*v1.ObjectReference `protobuf:"bytes,3,rep,name=through,proto3" json:"through,omitempty"`
+	// The earliest expiry on that way, if there is any.
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// True if a relationship on that way has a caveat.
+	Conditional bool `protobuf:"varint,5,opt,name=conditional,proto3" json:"conditional,omitempty"`
+	// True if it is one operand of an intersection, and so has no effect by itself.
+	Partial bool `protobuf:"varint,6,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Set if the relationship leads to a type that the key lacks. It then stands for whoever has this permission on its subject.
+	Unopened      string `protobuf:"bytes,7,opt,name=unopened,proto3" json:"unopened,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_pemba_v1_list_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_pemba_v1_list_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_pemba_v1_list_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Grant) GetEffect() Grant_Effect {
+	if x != nil {
+		return x.Effect
+	}
+	return Grant_EFFECT_UNSPECIFIED
+}
+
+func (x *Grant) GetRelationship() *v1.Relationship {
+	if x != nil {
+		return x.Relationship
+	}
+	return nil
+}
+
+func (x *Grant) GetThrough() []*v1.ObjectReference {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *Grant) GetExpiresAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return nil
+}
+
+func (x *Grant) GetConditional() bool {
+	if x != nil {
+		return x.Conditional
+	}
+	return false
+}
+
+func (x *Grant) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *Grant) GetUnopened() string {
+	if x != nil {
+		return x.Unopened
+	}
+	return ""
+}
+
 var File_pemba_v1_list_service_proto protoreflect.FileDescriptor
 
 const file_pemba_v1_list_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpemba/v1/list_service.proto\x12\bpemba.v1\x1a\x19authzed/api/v1/core.proto\x1a'authzed/api/v1/permission_service.proto\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xa8\x02\n" +
+	"\x1bpemba/v1/list_service.proto\x12\bpemba.v1\x1a\x19authzed/api/v1/core.proto\x1a'authzed/api/v1/permission_service.proto\x1a\x1cgoogle/api/annotations.proto\x1a\x1cgoogle/protobuf/struct.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x02\n" +
 	"\fCoverRequest\x12=\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x1b.authzed.api.v1.ConsistencyR\vconsistency\x120\n" +
 	"\x14resource_object_type\x18\x02 \x01(\tR\x12resourceObjectType\x12\x1e\n" +
@@ -617,11 +910,39 @@ const file_pemba_v1_list_service_proto_rawDesc = "" +
 	"counted_at\x18\x01 \x01(\v2\x18.authzed.api.v1.ZedTokenR\tcountedAt\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12+\n" +
 	"\x11conditional_count\x18\x03 \x01(\rR\x10conditionalCount\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more2\xa7\x02\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\xf7\x01\n" +
+	"\rGrantsRequest\x12=\n" +
+	"\vconsistency\x18\x01 \x01(\v2\x1b.authzed.api.v1.ConsistencyR\vconsistency\x12;\n" +
+	"\bresource\x18\x02 \x01(\v2\x1f.authzed.api.v1.ObjectReferenceR\bresource\x12\x1e\n" +
+	"\n" +
+	"permission\x18\x03 \x01(\tR\n" +
+	"permission\x12#\n" +
+	"\rexpand_groups\x18\x04 \x01(\bR\fexpandGroups\x12%\n" +
+	"\x0eoptional_limit\x18\x05 \x01(\rR\roptionalLimit\"\x84\x01\n" +
+	"\x0eGrantsResponse\x125\n" +
+	"\tlisted_at\x18\x01 \x01(\v2\x18.authzed.api.v1.ZedTokenR\blistedAt\x12'\n" +
+	"\x06grants\x18\x02 \x03(\v2\x0f.pemba.v1.GrantR\x06grants\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"\xa1\x03\n" +
+	"\x05Grant\x12.\n" +
+	"\x06effect\x18\x01 \x01(\x0e2\x16.pemba.v1.Grant.EffectR\x06effect\x12@\n" +
+	"\frelationship\x18\x02 \x01(\v2\x1c.authzed.api.v1.RelationshipR\frelationship\x129\n" +
+	"\athrough\x18\x03 \x03(\v2\x1f.authzed.api.v1.ObjectReferenceR\athrough\x129\n" +
+	"\n" +
+	"expires_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12 \n" +
+	"\vconditional\x18\x05 \x01(\bR\vconditional\x12\x18\n" +
+	"\apartial\x18\x06 \x01(\bR\apartial\x12\x1a\n" +
+	"\bunopened\x18\a \x01(\tR\bunopened\"X\n" +
+	"\x06Effect\x12\x16\n" +
+	"\x12EFFECT_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fEFFECT_GRANT\x10\x01\x12\x0e\n" +
+	"\n" +
+	"EFFECT_BAN\x10\x02\x12\x14\n" +
+	"\x10EFFECT_EXEMPTION\x10\x032\x87\x03\n" +
 	"\vListService\x12\\\n" +
 	"\x05Cover\x12\x16.pemba.v1.CoverRequest\x1a\x17.pemba.v1.CoverResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/permissions/cover0\x01\x12^\n" +
 	"\x06Filter\x12\x17.pemba.v1.FilterRequest\x1a\x18.pemba.v1.FilterResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/permissions/filter\x12Z\n" +
-	"\x05Count\x12\x16.pemba.v1.CountRequest\x1a\x17.pemba.v1.CountResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/permissions/countB4Z2quillhouse.example/pemba/internal/protocol/listingb\x06proto3"
+	"\x05Count\x12\x16.pemba.v1.CountRequest\x1a\x17.pemba.v1.CountResponse\" \x82\xd3\xe4\x93\x02\x1a:\x01*\"\x15/v1/permissions/count\x12^\n" +
+	"\x06Grants\x12\x17.pemba.v1.GrantsRequest\x1a\x18.pemba.v1.GrantsResponse\"!\x82\xd3\xe4\x93\x02\x1b:\x01*\"\x16/v1/permissions/grantsB4Z2quillhouse.example/pemba/internal/protocol/listingb\x06proto3"
 
 var (
 	file_pemba_v1_list_service_proto_rawDescOnce sync.Once
@@ -635,45 +956,63 @@ func file_pemba_v1_list_service_proto_rawDescGZIP() []byte {
 	return file_pemba_v1_list_service_proto_rawDescData
 }
 
-var file_pemba_v1_list_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pemba_v1_list_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_pemba_v1_list_service_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_pemba_v1_list_service_proto_goTypes = []any{
-	(*CoverRequest)(nil),        // 0: pemba.v1.CoverRequest
-	(*CoverResponse)(nil),       // 1: pemba.v1.CoverResponse
-	(*Through)(nil),             // 2: pemba.v1.Through
-	(*FilterRequest)(nil),       // 3: pemba.v1.FilterRequest
-	(*FilterResponse)(nil),      // 4: pemba.v1.FilterResponse
-	(*CountRequest)(nil),        // 5: pemba.v1.CountRequest
-	(*CountResponse)(nil),       // 6: pemba.v1.CountResponse
-	(*v1.Consistency)(nil),      // 7: authzed.api.v1.Consistency
-	(*v1.SubjectReference)(nil), // 8: authzed.api.v1.SubjectReference
-	(*structpb.Struct)(nil),     // 9: google.protobuf.Struct
-	(*v1.ZedToken)(nil),         // 10: authzed.api.v1.ZedToken
+	(Grant_Effect)(0),             // 0: pemba.v1.Grant.Effect
+	(*CoverRequest)(nil),          // 1: pemba.v1.CoverRequest
+	(*CoverResponse)(nil),         // 2: pemba.v1.CoverResponse
+	(*Through)(nil),               // 3: pemba.v1.Through
+	(*FilterRequest)(nil),         // 4: pemba.v1.FilterRequest
+	(*FilterResponse)(nil),        // 5: pemba.v1.FilterResponse
+	(*CountRequest)(nil),          // 6: pemba.v1.CountRequest
+	(*CountResponse)(nil),         // 7: pemba.v1.CountResponse
+	(*GrantsRequest)(nil),         // 8: pemba.v1.GrantsRequest
+	(*GrantsResponse)(nil),        // 9: pemba.v1.GrantsResponse
+	(*Grant)(nil),                 // 10: pemba.v1.Grant
+	(*v1.Consistency)(nil),        // 11: authzed.api.v1.Consistency
+	(*v1.SubjectReference)(nil),   // 12: authzed.api.v1.SubjectReference
+	(*structpb.Struct)(nil),       // 13: google.protobuf.Struct
+	(*v1.ZedToken)(nil),           // 14: authzed.api.v1.ZedToken
+	(*v1.ObjectReference)(nil),    // 15: authzed.api.v1.ObjectReference
+	(*v1.Relationship)(nil),       // 16: authzed.api.v1.Relationship
+	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
 }
 var file_pemba_v1_list_service_proto_depIdxs = []int32{
-	7,  // 0: pemba.v1.CoverRequest.consistency:type_name -> authzed.api.v1.Consistency
-	8,  // 1: pemba.v1.CoverRequest.subject:type_name -> authzed.api.v1.SubjectReference
-	9,  // 2: pemba.v1.CoverRequest.context:type_name -> google.protobuf.Struct
-	10, // 3: pemba.v1.CoverResponse.covered_at:type_name -> authzed.api.v1.ZedToken
-	2,  // 4: pemba.v1.CoverResponse.through:type_name -> pemba.v1.Through
-	7,  // 5: pemba.v1.FilterRequest.consistency:type_name -> authzed.api.v1.Consistency
-	8,  // 6: pemba.v1.FilterRequest.subject:type_name -> authzed.api.v1.SubjectReference
-	9,  // 7: pemba.v1.FilterRequest.context:type_name -> google.protobuf.Struct
-	10, // 8: pemba.v1.FilterResponse.checked_at:type_name -> authzed.api.v1.ZedToken
-	7,  // 9: pemba.v1.CountRequest.consistency:type_name -> authzed.api.v1.Consistency
-	8,  // 10: pemba.v1.CountRequest.subject:type_name -> authzed.api.v1.SubjectReference
-	9,  // 11: pemba.v1.CountRequest.context:type_name -> google.protobuf.Struct
-	10, // 12: pemba.v1.CountResponse.counted_at:type_name -> authzed.api.v1.ZedToken
-	0,  // 13: pemba.v1.ListService.Cover:input_type -> pemba.v1.CoverRequest
-	3,  // 14: pemba.v1.ListService.Filter:input_type -> pemba.v1.FilterRequest
-	5,  // 15: pemba.v1.ListService.Count:input_type -> pemba.v1.CountRequest
-	1,  // 16: pemba.v1.ListService.Cover:output_type -> pemba.v1.CoverResponse
-	4,  // 17: pemba.v1.ListService.Filter:output_type -> pemba.v1.FilterResponse
-	6,  // 18: pemba.v1.ListService.Count:output_type -> pemba.v1.CountResponse
-	16, // [16:19] is the sub-list for method output_type
-	13, // [13:16] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 0: pemba.v1.CoverRequest.consistency:type_name -> authzed.api.v1.Consistency
+	12, // 1: pemba.v1.CoverRequest.subject:type_name -> authzed.api.v1.SubjectReference
+	13, // 2: pemba.v1.CoverRequest.context:type_name -> google.protobuf.Struct
+	14, // 3: pemba.v1.CoverResponse.covered_at:type_name -> authzed.api.v1.ZedToken
+	3,  // 4: pemba.v1.CoverResponse.through:type_name -> pemba.v1.Through
+	11, // 5: pemba.v1.FilterRequest.consistency:type_name -> authzed.api.v1.Consistency
+	12, // 6: pemba.v1.FilterRequest.subject:type_name -> authzed.api.v1.SubjectReference
+	13, // 7: pemba.v1.FilterRequest.context:type_name -> google.protobuf.Struct
+	14, // 8: pemba.v1.FilterResponse.checked_at:type_name -> authzed.api.v1.ZedToken
+	11, // 9: pemba.v1.CountRequest.consistency:type_name -> authzed.api.v1.Consistency
+	12, // 10: pemba.v1.CountRequest.subject:type_name -> authzed.api.v1.SubjectReference
+	13, // 11: pemba.v1.CountRequest.context:type_name -> google.protobuf.Struct
+	14, // 12: pemba.v1.CountResponse.counted_at:type_name -> authzed.api.v1.ZedToken
+	11, // 13: pemba.v1.GrantsRequest.consistency:type_name -> authzed.api.v1.Consistency
+	15, // 14: pemba.v1.GrantsRequest.resource:type_name -> authzed.api.v1.ObjectReference
+	14, // 15: pemba.v1.GrantsResponse.listed_at:type_name -> authzed.api.v1.ZedToken
+	10, // 16: pemba.v1.GrantsResponse.grants:type_name -> pemba.v1.Grant
+	0,  // 17: pemba.v1.Grant.effect:type_name -> pemba.v1.Grant.Effect
+	16, // 18: pemba.v1.Grant.relationship:type_name -> authzed.api.v1.Relationship
+	15, // 19: pemba.v1.Grant.through:type_name -> authzed.api.v1.ObjectReference
+	17, // 20: pemba.v1.Grant.expires_at:type_name -> google.protobuf.Timestamp
+	1,  // 21: pemba.v1.ListService.Cover:input_type -> pemba.v1.CoverRequest
+	4,  // 22: pemba.v1.ListService.Filter:input_type -> pemba.v1.FilterRequest
+	6,  // 23: pemba.v1.ListService.Count:input_type -> pemba.v1.CountRequest
+	8,  // 24: pemba.v1.ListService.Grants:input_type -> pemba.v1.GrantsRequest
+	2,  // 25: pemba.v1.ListService.Cover:output_type -> pemba.v1.CoverResponse
+	5,  // 26: pemba.v1.ListService.Filter:output_type -> pemba.v1.FilterResponse
+	7,  // 27: pemba.v1.ListService.Count:output_type -> pemba.v1.CountResponse
+	9,  // 28: pemba.v1.ListService.Grants:output_type -> pemba.v1.GrantsResponse
+	25, // [25:29] is the sub-list for method output_type
+	21, // [21:25] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_pemba_v1_list_service_proto_init() }
@@ -686,13 +1025,14 @@ func file_pemba_v1_list_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pemba_v1_list_service_proto_rawDesc), len(file_pemba_v1_list_service_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   7,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_pemba_v1_list_service_proto_goTypes,
 		DependencyIndexes: file_pemba_v1_list_service_proto_depIdxs,
+		EnumInfos:         file_pemba_v1_list_service_proto_enumTypes,
 		MessageInfos:      file_pemba_v1_list_service_proto_msgTypes,
 	}.Build()
 	File_pemba_v1_list_service_proto = out.File

@@ -22,6 +22,7 @@ const (
 	ListService_Cover_FullMethodName  = "/pemba.v1.ListService/Cover"
 	ListService_Filter_FullMethodName = "/pemba.v1.ListService/Filter"
 	ListService_Count_FullMethodName  = "/pemba.v1.ListService/Count"
+	ListService_Grants_FullMethodName = "/pemba.v1.ListService/Grants"
 )
 
 // ListServiceClient is the client API for ListService service.
@@ -29,7 +30,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // ListService lets an application sort, search and page by permission in its own database. See docs/covers.md.
-// Fields 1 to 5 of each request are those of authzed.api.v1.LookupResourcesRequest.
+// Fields 1 to 5 of a cover, a filter and a count are those of authzed.api.v1.LookupResourcesRequest.
 type ListServiceClient interface {
 	// Cover describes the resources on which a subject has a permission, mostly by their parents.
 	Cover(ctx context.Context, in *CoverRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CoverResponse], error)
@@ -37,6 +38,8 @@ type ListServiceClient interface {
 	Filter(ctx context.Context, in *FilterRequest, opts ...grpc.CallOption) (*FilterResponse, error)
 	// Count counts the resources on which a subject has a permission, up to a bound.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// Grants lists the relationships that give a permission on one resource, or take it away. See docs/sharing.md.
+	Grants(ctx context.Context, in *GrantsRequest, opts ...grpc.CallOption) (*GrantsResponse, error)
 }
 
 type listServiceClient struct {
@@ -86,12 +89,22 @@ func (c *listServiceClient) Count(ctx context.Context, in *CountRequest, opts ..
 	return out, nil
 }
 
+func (c *listServiceClient) Grants(ctx context.Context, in *GrantsRequest, opts ...grpc.CallOption) (*GrantsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GrantsResponse)
+	err := c.cc.Invoke(ctx, ListService_Grants_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ListServiceServer is the server API for ListService service.
 // All implementations must embed UnimplementedListServiceServer
 // for forward compatibility.
 //
 // ListService lets an application sort, search and page by permission in its own database. See docs/covers.md.
-// Fields 1 to 5 of each request are those of authzed.api.v1.LookupResourcesRequest.
+// Fields 1 to 5 of a cover, a filter and a count are those of authzed.api.v1.LookupResourcesRequest.
 type ListServiceServer interface {
 	// Cover describes the resources on which a subject has a permission, mostly by their parents.
 	Cover(*CoverRequest, grpc.ServerStreamingServer[CoverResponse]) error
@@ -99,6 +112,8 @@ type ListServiceServer interface {
 	Filter(context.Context, *FilterRequest) (*FilterResponse, error)
 	// Count counts the resources on which a subject has a permission, up to a bound.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// Grants lists the relationships that give a permission on one resource, or take it away. See docs/sharing.md.
+	Grants(context.Context, *GrantsRequest) (*GrantsResponse, error)
 	mustEmbedUnimplementedListServiceServer()
 }
 
@@ -117,6 +132,9 @@ func (UnimplementedListServiceServer) Filter(context.Context, *FilterRequest) (*
 }
 func (UnimplementedListServiceServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedListServiceServer) Grants(context.Context, *GrantsRequest) (*GrantsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Grants not implemented")
 }
 func (UnimplementedListServiceServer) mustEmbedUnimplementedListServiceServer() {}
 func (UnimplementedListServiceServer) testEmbeddedByValue()                     {}
@@ -186,6 +204,24 @@ func _ListService_Count_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ListService_Grants_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GrantsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ListServiceServer).Grants(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ListService_Grants_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ListServiceServer).Grants(ctx, req.(*GrantsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ListService_ServiceDesc is the grpc.ServiceDesc for ListService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var ListService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _ListService_Count_Handler,
+		},
+		{
+			MethodName: "Grants",
+			Handler:    _ListService_Grants_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

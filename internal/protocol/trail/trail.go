@@ -63,7 +63,7 @@ type Entry struct {
 	// First and Last are set in a preview of a period. They are the tokens that select the same writes.
 	First string `json:"first,omitempty"`
 	Last  string `json:"last,omitempty"`
-	// Filter is that of a deletion.
+	// Filter is that of a deletion, or those that a write has cleared, with spaces between them.
 	Filter   string          `json:"filter,omitempty"`
 	Metadata json.RawMessage `json:"metadata,omitempty"`
 	// Touched and Deleted hold relationships in their text form.

@@ -23,7 +23,7 @@ const (
 func TakesAssumed(method string) bool {
 	switch path.Base(method) {
 	case "CheckPermission", "CheckBulkPermissions", "BulkCheckPermission", "LookupResources", "LookupSubjects", "ExpandPermissionTree",
-		"Cover", "Filter", "Count":
+		"Cover", "Filter", "Count", "Grants":
 		return true
 	}
 	return false

@@ -172,6 +172,9 @@ func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
 	case r.Filter != nil:
 		entry.Kind, entry.Filter = trail.Delete, r.Filter.String()
 	}
+	for _, f := range r.Cleared {
+		entry.Filter = strings.TrimSpace(entry.Filter + " " + f.String())
+	}
 	if len(r.Metadata) == 0 {
 		return entry, nil
 	}

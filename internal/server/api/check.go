@@ -104,13 +104,20 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 	}
 	outcomes, err = s.checkInReach(ctx, snap, requests)
 	for i := range outcomes {
-		if outcomes[i].Err == nil && requests[i].Subject.ID == tuple.Wildcard {
-			outcomes[i] = check.Outcome{Err: fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED",
-				"the subject of a check cannot be a wildcard; name one subject").With("field", "subject.object_id")}
+		if err := refuseWildcard(&requests[i]); err != nil && outcomes[i].Err == nil {
+			outcomes[i] = check.Outcome{Err: err}
 		}
 		s.count(&outcomes[i])
 	}
 	return snap, outcomes, err
+}
+
+func refuseWildcard(r *check.Request) error {
+	if r.Subject.ID != tuple.Wildcard {
+		return nil
+	}
+	return fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED",
+		"the subject of a check cannot be a wildcard; name one subject").With("field", "subject.object_id")
 }
 
 func (s *Server) count(o *check.Outcome) {

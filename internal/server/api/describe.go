@@ -12,17 +12,20 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"quillhouse.example/pemba/internal/protocol/changing"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
-// ownServices lists the services that Pemba adds to SpiceDB's. They have no .proto file.
+// ownServices lists the services that Pemba adds to SpiceDB's, and that have no .proto file.
 func ownServices() []*grpc.ServiceDesc {
 	return []*grpc.ServiceDesc{checkStreamService(), loadingService(), auditService()}
 }
 
 // Services returns those that Register adds, but for health and reflection.
 func Services() []*grpc.ServiceDesc {
-	return append(ownServices(), &v1.PermissionsService_ServiceDesc, &v1.SchemaService_ServiceDesc, &v1.WatchService_ServiceDesc, &v1.ExperimentalService_ServiceDesc)
+	return append(ownServices(), &v1.PermissionsService_ServiceDesc, &v1.SchemaService_ServiceDesc, &v1.WatchService_ServiceDesc, &v1.ExperimentalService_ServiceDesc,
+		&listing.ListService_ServiceDesc, &changing.ChangeService_ServiceDesc)
 }
 
 // describeOwnServices gives reflection their descriptors. All their messages but one are a BytesValue.

@@ -156,20 +156,36 @@ func lookupOutcomeOf(result check.Result) (v1.LookupPermissionship, *v1.PartialC
 	return v1.LookupPermissionship_LOOKUP_PERMISSIONSHIP_CONDITIONAL_PERMISSION, &v1.PartialCaveatInfo{MissingRequiredContext: result.Missing}
 }
 
+// setMessage is a request about one relation or permission of one resource.
+type setMessage interface {
+	aboutResource
+	GetConsistency() *v1.Consistency
+	GetPermission() string
+}
+
+// openSet returns a request's set, and a view under whose schema that is valid.
+func (s *Server) openSet(ctx context.Context, m setMessage) (set tuple.Subject, v *view, err error) {
+	set = tuple.Subject{Object: wire.ObjectOf(m.GetResource()), Relation: m.GetPermission()}
+	if err := cmp.Or(set.Object.Validate(), tuple.ValidateRelation("permission", set.Relation)); err != nil {
+		return set, nil, invalid(err)
+	}
+	if v, err = s.open(ctx, m.GetConsistency(), nil); err != nil {
+		return set, nil, err
+	}
+	if err := cmp.Or(v.Schema.CheckIDs(set.ID, ""), v.Schema.CheckName(set.Type, set.Relation)); err != nil {
+		v.close()
+		return set, nil, err
+	}
+	return set, v, nil
+}
+
 // ExpandPermissionTree returns the tree of relations behind a permission.
 func (s *Server) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermissionTreeRequest) (*v1.ExpandPermissionTreeResponse, error) {
-	set := tuple.Subject{Object: wire.ObjectOf(req.GetResource()), Relation: req.GetPermission()}
-	if err := cmp.Or(set.Object.Validate(), tuple.ValidateRelation("permission", set.Relation)); err != nil {
-		return nil, invalid(err)
-	}
-	v, err := s.open(ctx, req.GetConsistency(), nil)
+	set, v, err := s.openSet(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	defer v.close()
-	if err := cmp.Or(v.Schema.CheckIDs(set.ID, ""), v.Schema.CheckName(set.Type, set.Relation)); err != nil {
-		return nil, err
-	}
 	tree, err := s.lookupsOf(ctx).Expand(ctx, v.Snapshot, set)
 	if err != nil {
 		return nil, err

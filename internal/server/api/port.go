@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -47,14 +48,15 @@ func Classify(method string) (kind budget.Kind, public bool) {
 		v1.ExperimentalService_BulkCheckPermission_FullMethodName, checkstream.Method, listing.ListService_Filter_FullMethodName:
 		return budget.Checks, false
 	case v1.PermissionsService_WriteRelationships_FullMethodName, v1.PermissionsService_DeleteRelationships_FullMethodName,
-		v1.SchemaService_WriteSchema_FullMethodName:
+		v1.SchemaService_WriteSchema_FullMethodName, changing.ChangeService_Change_FullMethodName:
 		return budget.Writes, false
 	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
 		loading.StageMethod, loading.StageRowsMethod, loading.JoinMethod, loading.KeepMethod, loading.CommitMethod,
 		loading.BeginRestoreMethod, loading.InheritMethod, loading.FinishRestoreMethod:
 		return budget.Imports, false
 	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
-		v1.PermissionsService_ExpandPermissionTree_FullMethodName, listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:
+		v1.PermissionsService_ExpandPermissionTree_FullMethodName, listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName,
+		listing.ListService_Grants_FullMethodName:
 		return budget.Lookups, false
 	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
 		return budget.Exports, false

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 
@@ -21,6 +22,9 @@ import (
 func permit(key *auth.Key, method string, request any) error {
 	if r, ok := request.(interface{ GetWithTracing() bool }); ok && r.GetWithTracing() && !key.May(auth.Explain) {
 		return key.Require(auth.Explain)
+	}
+	if r, ok := request.(*changing.ChangeRequest); ok {
+		return permitChange(key, r)
 	}
 	if !key.Limited() || auth.Needs(method)&^auth.ReadSchema == 0 {
 		return nil
@@ -47,8 +51,7 @@ func permit(key *auth.Key, method string, request any) error {
 		return cmp.Or(requireTypes(key, r.GetOptionalObjectTypes(), func(name string) string { return name }),
 			requireTypes(key, r.GetOptionalRelationshipFilters(), (*v1.RelationshipFilter).GetResourceType))
 	case *v1.WriteRelationshipsRequest:
-		return cmp.Or(requireTypes(key, r.GetUpdates(), func(u *v1.RelationshipUpdate) string { return resourceType(u.GetRelationship()) }),
-			requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
+		return permitWrite(key, r)
 	case *v1.DeleteRelationshipsRequest:
 		return cmp.Or(key.RequireType(r.GetRelationshipFilter().GetResourceType()), requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
 	case *v1.ImportBulkRelationshipsRequest:
@@ -58,6 +61,11 @@ func permit(key *auth.Key, method string, request any) error {
 	default:
 		return key.RequireType("")
 	}
+}
+
+func permitWrite(key *auth.Key, r writeMessage) error {
+	return cmp.Or(requireTypes(key, r.GetUpdates(), func(u *v1.RelationshipUpdate) string { return resourceType(u.GetRelationship()) }),
+		requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
 }
 
 type aboutResource interface{ GetResource() *v1.ObjectReference }

@@ -29,6 +29,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/query/check"
@@ -79,6 +80,7 @@ type Server struct {
 	v1.UnimplementedSchemaServiceServer
 	v1.UnimplementedWatchServiceServer
 	listing.UnimplementedListServiceServer
+	changing.UnimplementedChangeServiceServer
 
 	Config
 	writer    *write.Writer
@@ -132,6 +134,7 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	v1.RegisterWatchServiceServer(guarded, s)
 	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
 	listing.RegisterListServiceServer(guarded, s)
+	changing.RegisterChangeServiceServer(guarded, s)
 	reflection.Register(guarded)
 	describeOwnServices()
 	for _, service := range ownServices() {

@@ -26,7 +26,26 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 	if n := len(req.GetUpdates()); n > maxUpdates {
 		return nil, exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates", n, maxUpdates, "update_count", "maximum_updates_allowed")
 	}
-	request := write.Request{Updates: make([]tuple.Update, len(req.GetUpdates())), Exact: true}
+	var request write.Request
+	if err := s.fillWrite(ctx, &request, req); err != nil {
+		return nil, err
+	}
+	rev, err := s.writer.Write(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &v1.WriteRelationshipsResponse{WrittenAt: s.token(rev)}, nil
+}
+
+// writeMessage is what a write and a change have in common.
+type writeMessage interface {
+	GetUpdates() []*v1.RelationshipUpdate
+	GetOptionalPreconditions() []*v1.Precondition
+	GetOptionalTransactionMetadata() *structpb.Struct
+}
+
+func (s *Server) fillWrite(ctx context.Context, request *write.Request, req writeMessage) error {
+	*request = write.Request{Updates: make([]tuple.Update, len(req.GetUpdates())), Exact: true}
 	step := pace.Pacer(ctx)
 	for i, update := range req.GetUpdates() {
 		if (i+1)%updatesPerStep == 0 {
@@ -34,7 +53,7 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 		}
 		t, err := s.tupleOf(update.GetRelationship())
 		if err != nil {
-			return nil, inItem("updates", i, err)
+			return inItem("updates", i, err)
 		}
 		request.Updates[i].Tuple = t
 		switch update.GetOperation() {
@@ -44,25 +63,21 @@ func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationsh
 		case v1.RelationshipUpdate_OPERATION_DELETE:
 			request.Updates[i].Delete = true
 		default:
-			return nil, inItem("updates", i, invalidf("the operation must be CREATE, TOUCH or DELETE"))
+			return inItem("updates", i, invalidf("the operation must be CREATE, TOUCH or DELETE"))
 		}
 	}
 	var err error
 	if request.Preconditions, err = s.preconditionsOf(req.GetOptionalPreconditions()); err != nil {
-		return nil, err
+		return err
 	}
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
-		return nil, err
+		return err
 	}
 	if request.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	request.Admit = admitInReach(ctx, &request)
-	rev, err := s.writer.Write(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return &v1.WriteRelationshipsResponse{WrittenAt: s.token(rev)}, nil
+	request.Admit = admitInReach(ctx, request)
+	return nil
 }
 
 // admitInReach refuses a request that names a subject beyond the reach of the call's key. It also says which update has an id

@@ -10,6 +10,7 @@ import (
 	oldreflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -77,7 +78,7 @@ func Needs(method string) Calls {
 		listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:
 		return Lookup
 	case v1.PermissionsService_ReadRelationships_FullMethodName, v1.PermissionsService_ExpandPermissionTree_FullMethodName,
-		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName:
+		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName, listing.ListService_Grants_FullMethodName:
 		return Read
 	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
 		return Export
@@ -91,7 +92,7 @@ func Needs(method string) Calls {
 		v1.SchemaService_ComputablePermissions_FullMethodName, v1.ExperimentalService_ExperimentalComputablePermissions_FullMethodName,
 		v1.SchemaService_DependentRelations_FullMethodName, v1.ExperimentalService_ExperimentalDependentRelations_FullMethodName:
 		return ReadSchema
-	case v1.PermissionsService_WriteRelationships_FullMethodName:
+	case v1.PermissionsService_WriteRelationships_FullMethodName, changing.ChangeService_Change_FullMethodName:
 		return Write
 	case v1.PermissionsService_DeleteRelationships_FullMethodName:
 		return Delete

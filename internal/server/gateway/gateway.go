@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -64,6 +65,7 @@ func New(cfg Config) http.Handler {
 	_ = v1.RegisterWatchServiceHandlerClient(ctx, mux, v1.NewWatchServiceClient(conn))
 	_ = v1.RegisterExperimentalServiceHandlerClient(ctx, mux, v1.NewExperimentalServiceClient(conn))
 	_ = listing.RegisterListServiceHandlerClient(ctx, mux, listing.NewListServiceClient(conn))
+	_ = changing.RegisterChangeServiceHandlerClient(ctx, mux, changing.NewChangeServiceClient(conn))
 	registerAuthZEN(mux, codec, authzen.Service{
 		Permissions: v1.NewPermissionsServiceClient(conn), Schema: v1.NewSchemaServiceClient(conn), Validate: cfg.ValidateCheck,
 	})
@@ -141,6 +143,6 @@ func apiFiles() []protoreflect.FileDescriptor {
 	return []protoreflect.FileDescriptor{
 		v1.File_authzed_api_v1_permission_service_proto, v1.File_authzed_api_v1_schema_service_proto,
 		v1.File_authzed_api_v1_watch_service_proto, v1.File_authzed_api_v1_experimental_service_proto,
-		listing.File_pemba_v1_list_service_proto,
+		listing.File_pemba_v1_list_service_proto, changing.File_pemba_v1_change_service_proto,
 	}
 }

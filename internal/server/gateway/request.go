@@ -19,6 +19,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
@@ -117,7 +118,7 @@ func unmarshalJSON(text []byte, message proto.Message) error {
 
 func isChange(message any) bool {
 	switch message.(type) {
-	case *v1.WriteRelationshipsRequest, *v1.DeleteRelationshipsRequest, *v1.WriteSchemaRequest,
+	case *v1.WriteRelationshipsRequest, *changing.ChangeRequest, *v1.DeleteRelationshipsRequest, *v1.WriteSchemaRequest,
 		*v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
 		return true
 	}

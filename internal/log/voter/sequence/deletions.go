@@ -96,10 +96,11 @@ func guardReads(p *Prepared) guardedReads {
 
 // overruledBy reports whether a proposal is a deletion that may match one of the keys.
 func (g *guardedReads) overruledBy(p *Prepared) bool {
-	if p.Filter == nil || len(g.keys) == 0 {
-		return false
-	}
-	filter := claimOf(*p.Filter, deletes)
+	return len(g.keys) > 0 && slices.ContainsFunc(p.Filters(), g.mayMatch)
+}
+
+func (g *guardedReads) mayMatch(f tuple.Filter) bool {
+	filter := claimOf(f, deletes)
 	s := stencilOf(&filter)
 	if g.views[s] == nil {
 		if len(g.views)*len(g.keys) >= maxViews {

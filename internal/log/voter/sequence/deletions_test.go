@@ -51,3 +51,15 @@ func TestManyUnrelatedDeletionsSpoilNoLargeRead(t *testing.T) {
 		t.Error("a deletion that matches one of its keys did not")
 	}
 }
+
+func TestEachFilterThatAChangeClearsOverrulesARead(t *testing.T) {
+	clearing := Prepare(&change.Proposal{Body: change.Body{Kind: change.Write, Cleared: []tuple.Filter{{ResourceID: "a"}, {SubjectID: "a"}}}})
+	var r resolver
+	r.add(1, clearing)
+	for row, want := range map[string]bool{"doc:a#parent@doc:b": true, "doc:b#parent@doc:a": true, "doc:b#parent@doc:c": false} {
+		reader := Prepare(&change.Proposal{Reads: []tuple.Filter{tuple.MustParse(row).Filter()}, Body: change.Body{Kind: change.Write}})
+		if guarded := guardReads(reader); r.conflicts(reader) != want || guarded.overruledBy(clearing) != want {
+			t.Errorf("a read of %s should be overruled: %v", row, want)
+		}
+	}
+}

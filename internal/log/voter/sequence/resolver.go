@@ -57,7 +57,7 @@ type imported struct {
 }
 
 func (r *resolver) add(revision tuple.Revision, p *Prepared) {
-	if len(p.touches) == 0 && p.Kind != change.Import && p.Filter == nil {
+	if len(p.touches) == 0 && p.Kind != change.Import && len(p.Filters()) == 0 {
 		return
 	}
 	s := r.room()
@@ -71,8 +71,8 @@ func (r *resolver) add(revision tuple.Revision, p *Prepared) {
 	if p.Kind == change.Import {
 		s.imports = append(s.imports, imported{revision: revision, creates: p.Creates})
 	}
-	if p.Filter != nil {
-		s.deletions.add(revision, *p.Filter)
+	for _, f := range p.Filters() {
+		s.deletions.add(revision, f)
 		s.size++
 	}
 }

@@ -1,0 +1,103 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// Change is a Request that also deletes by filters, or depends on permissions. It needs format.Level4.
+type Change struct {
+	Request
+	// Clears are filters whose matches are deleted, but for those that the request updates.
+	Clears []tuple.Filter
+	// Required describes the permissions that it depends on, for its idempotency key. Each Context is its check's.
+	Required []tuple.Tuple
+	// Require, unless it is nil, refuses a snapshot at which those do not hold. Otherwise it returns what they rest on:
+	// they must go on holding until an update matches one of the grounds, or until a time unless that is zero.
+	Require func(*replica.Snapshot) (grounds []tuple.Filter, until tuple.Time, _ error)
+}
+
+func (c *Change) describe(d *digest) {
+	digestField(d, "change", tuple.AppendString)
+	c.Request.describe(d)
+	digestList(d, c.Clears, tuple.AppendFilter)
+	digestList(d, c.Required, func(b []byte, t tuple.Tuple) []byte { return tuple.AppendString(tuple.AppendKey(b, t.Key), t.Context) })
+}
+
+// Change applies all of a change or none of it, and returns its revision.
+func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) {
+	if err := distinct(c.Updates); err != nil {
+		return 0, err
+	}
+	cleared := make([]matches, len(c.Clears))
+	for i, f := range c.Clears {
+		cleared[i] = matches{filter: f, held: budget.Part{Grant: budget.FromContext(ctx)}}
+	}
+	receipt, err := w.commit(ctx, c.IdempotencyKey.of(c.describe), func(a *attempt) error {
+		defer w.graph.Pin(a.snap.Revision)()
+		if err := c.admit(a); err != nil {
+			return err
+		}
+		if err := w.prepare(ctx, a, &c.Request); err != nil {
+			return err
+		}
+		a.proposal.Reads, a.proposal.Cleared = append(a.proposal.Reads, c.Clears...), c.Clears
+		return w.clear(ctx, a, cleared)
+	})
+	return receipt.Revision, err
+}
+
+// admit judges the permissions before the preconditions, so that whoever lacks one learns nothing of the relationships.
+func (c *Change) admit(a *attempt) error {
+	if err := c.Admit.check(a.snap.Schema); err != nil {
+		return err
+	}
+	for _, f := range c.Clears {
+		if err := a.snap.Schema.CheckFilter(f); err != nil {
+			return err
+		}
+	}
+	if c.Require == nil {
+		return nil
+	}
+	grounds, until, err := c.Require(a.snap)
+	a.proposal.Reads = grounds
+	a.commitBefore(until)
+	return err
+}
+
+// clear adds to an attempt the deletion of each match that it does not update.
+func (w *Writer) clear(ctx context.Context, a *attempt, cleared []matches) error {
+	updates, named := slices.Clip(a.proposal.Updates), map[tuple.Key]bool{}
+	for i := range updates {
+		named[updates[i].Key] = true
+	}
+	count, sizeBytes := 0, 0
+	for i := range cleared {
+		m := &cleared[i]
+		m.limit = MaxDeleteCount - count
+		if err := m.find(ctx, w, a.snap); err != nil {
+			return err
+		}
+		if count, sizeBytes = count+len(m.found), sizeBytes+m.sizeBytes; m.more || sizeBytes > MaxDeleteBytes {
+			return withFilter(fault.New(codes.InvalidArgument, "TOO_MANY_RELATIONSHIPS_FOR_TRANSACTIONAL_DELETE",
+				"nothing was changed: with the matches of %s, it would remove more than %d relationships; remove those first, by partial deletions",
+				m.filter, count), "filter_", m.filter).With("limit", strconv.Itoa(count))
+		}
+		for _, t := range m.found {
+			if !named[t.Key] {
+				named[t.Key], updates = true, append(updates, tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true})
+			}
+		}
+	}
+	a.proposal.Updates = updates
+	return nil
+}
