@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,18 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/bench"
 )
+
+// Above busyChildRate checks a second, a child's garbage fills most of its budget within a run.
+const busyChildRate = 80_000
+
+// touchHeap has the kernel back some of the heap now, so that no check waits for a new page.
+func touchHeap(sizeBytes int) {
+	pages := make([]byte, sizeBytes)
+	for i := 0; i < len(pages); i += os.Getpagesize() {
+		pages[i] = 1
+	}
+	runtime.GC()
+}
 
 // childCommand returns what makes each of --processes: `pemba bench run` on one thread, with this command's flags.
 func (f *benchFlags) childCommand(cmd *cobra.Command) (func(context.Context, bench.ChildPart) *exec.Cmd, error) {

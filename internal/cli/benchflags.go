@@ -152,11 +152,10 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	session.Bars = showsBars()
 	ctx, cancel := context.WithCancel(cmd.Context())
 	defer cancel()
-	budgetBytes := int64(generatorBudgetBytes)
-	if f.child {
-		budgetBytes /= 4
+	if f.child && f.rate/float64(f.part.Of) > busyChildRate {
+		touchHeap(generatorBudgetBytes)
 	}
-	go paceCollector(ctx, budgetBytes, alwaysBusy)
+	go paceCollector(ctx, generatorBudgetBytes, alwaysBusy)
 	return use(session)
 }
 
