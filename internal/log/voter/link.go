@@ -140,7 +140,6 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 		return
 	}
 	stream.CountReceived(&in.peer.receivedBytes)
-	var runs lastRuns
 	for frame := []byte(nil); ; {
 		if cap(frame) > 2*maxMessageBytes {
 			frame = nil
@@ -150,7 +149,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return
 		}
-		e, err := decodeEnvelope(frame, &runs)
+		e, err := decodeEnvelope(frame)
 		if err != nil {
 			v.config.Logger.Error("a voter sent a frame that cannot be read", "voter", greeting.From.Name, "cause", err)
 			return

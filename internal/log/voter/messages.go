@@ -46,7 +46,7 @@ func (c *core) open(in *inbound, e *envelope) {
 		in.stream.Close()
 		return
 	}
-	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.runs})
+	c.tell(life.Received{From: incarnation{Voter: p.id, Run: in.incarnation}, Cluster: in.cluster, Identity: e.Identity, Runs: e.Runs})
 	if c.life.Diverged(p.id) {
 		e.messages = nil
 	}
@@ -129,7 +129,7 @@ func (c *core) flushLink(p *peer, l *link) {
 		return
 	}
 	l.filling = nil
-	e.Identity, e.runs = c.life.Preamble()
+	e.Identity, e.Runs = c.life.Preamble()
 	if !l.send(e) && l == p.bulk && c.raft != nil {
 		c.raft.ReportUnreachable(p.id)
 	}

@@ -22,11 +22,11 @@ const raftService = "raft/1"
 // envelope is one frame from a voter to another.
 type envelope struct {
 	// Runs holds the incarnation of each voter that the sender knew of when it released these messages.
-	Runs     cbor.RawMessage `cbor:"1,keyasint,omitempty"`
-	Raft     [][]byte        `cbor:"2,keyasint,omitempty"`
-	Requests []request       `cbor:"3,keyasint,omitempty"`
-	Ping     *ping           `cbor:"4,keyasint,omitempty"`
-	Report   *report         `cbor:"5,keyasint,omitempty"`
+	Runs     []incarnation `cbor:"1,keyasint,omitempty"`
+	Raft     [][]byte      `cbor:"2,keyasint,omitempty"`
+	Requests []request     `cbor:"3,keyasint,omitempty"`
+	Ping     *ping         `cbor:"4,keyasint,omitempty"`
+	Report   *report       `cbor:"5,keyasint,omitempty"`
 	// Identity is sent only if it has changed since the stream's last envelope.
 	Identity *life.Identity `cbor:"6,keyasint,omitempty"`
 	// Padding only takes time to carry. See sendTrial.
@@ -34,8 +34,6 @@ type envelope struct {
 	// Proposals holds more Requests, each after its length, from format.Level4 on. They are much cheaper to decode.
 	Proposals []byte `cbor:"8,keyasint,omitempty"`
 
-	// runs is Runs, decoded. Envelopes share it, so it is immutable.
-	runs []incarnation
 	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
 	messages []*raftpb.Message
 	bytes    int
@@ -82,41 +80,10 @@ type report struct {
 	Least change.Need
 }
 
-// lastRuns holds both forms of a stream's latest runs. They seldom change, and are most of what a small envelope has.
-type lastRuns struct {
-	decoded []incarnation
-	encoded cbor.RawMessage
-}
-
-func (last *lastRuns) encode(runs []incarnation) cbor.RawMessage {
-	if len(runs) == 0 {
-		return nil
-	}
-	if !slices.Equal(runs, last.decoded) {
-		*last = lastRuns{runs, encode(runs)}
-	}
-	return last.encoded
-}
-
-func (last *lastRuns) decode(encoded cbor.RawMessage) ([]incarnation, error) {
-	if len(encoded) == 0 {
-		return nil, nil
-	}
-	if !bytes.Equal(encoded, last.encoded) {
-		var runs []incarnation
-		if err := decode(encoded, &runs); err != nil {
-			return nil, err
-		}
-		*last = lastRuns{runs, encoded}
-	}
-	return last.decoded, nil
-}
-
 // envelopeEncoder reuses its memory, so each frame lasts until the next.
 type envelopeEncoder struct {
 	messages []byte
 	frame    bytes.Buffer
-	runs     lastRuns
 }
 
 func (into *envelopeEncoder) encode(e *envelope) (_ []byte, err error) {
@@ -128,18 +95,14 @@ func (into *envelopeEncoder) encode(e *envelope) (_ []byte, err error) {
 		}
 		e.Raft = append(e.Raft, into.messages[start:])
 	}
-	e.Runs = into.runs.encode(e.runs)
 	into.frame.Reset()
 	err = cbor.MarshalToBuffer(e, &into.frame)
 	return into.frame.Bytes(), err
 }
 
-func decodeEnvelope(frame []byte, last *lastRuns) (_ *envelope, err error) {
+func decodeEnvelope(frame []byte) (*envelope, error) {
 	e := new(envelope)
 	if err := decode(frame, e); err != nil {
-		return nil, err
-	}
-	if e.runs, err = last.decode(e.Runs); err != nil {
 		return nil, err
 	}
 	for _, data := range e.Raft {
