@@ -87,6 +87,8 @@ type loadedUpgrade struct {
 	steady atomic.Int64
 	// mixed is set while a cluster that keeps the old format is exercised. It may then refuse large imports, and nothing else.
 	mixed atomic.Bool
+	// raised is set once status has shown the newest format.
+	raised atomic.Bool
 }
 
 func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
@@ -111,9 +113,10 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 			u.trial.Witness.Import(ctx, u.trial.Target.Nodes[0])
 			snapshots = append(snapshots, u.takeSnapshot())
 			order(u)
-			// Nothing is refused even as the format rises.
+			// Until the format has risen, only large imports are refused. Then nothing is.
 			u.steadily(func() {
 				u.awaitFormat(format.Newest)
+				u.raised.Store(true)
 				u.useEveryNode()
 			})
 			u.refill(self(t), u.nodes()[1])
@@ -150,7 +153,7 @@ func (u *loadedUpgrade) intercept(
 	if isWrite {
 		ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
 	}
-	began := u.steady.Load()
+	began := u.now()
 	err := invoke(ctx, method, request, reply, conn, options...)
 	if isWrite && err == nil {
 		first := reply.(*v1.WriteRelationshipsResponse).GetWrittenAt()
@@ -166,20 +169,33 @@ func (u *loadedUpgrade) intercept(
 func (u *loadedUpgrade) interceptStream(
 	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	began := u.steady.Load()
+	began := u.now()
 	return open(ctx, desc, conn, method, append(options, grpc.OnFinish(func(err error) { _ = u.judge(began, conn, method, err) }))...)
 }
 
-// refusedUntilUpgraded matches what an upgraded node says of a large import, and what an old one says when upgraded nodes decline its rows.
-var refusedUntilUpgraded = regexp.MustCompile(`finish the upgrade first|could be stored in only \d of the \d regions`)
+// moment holds the values of steady and raised at one time.
+type moment struct {
+	steady int64
+	raised bool
+}
 
-// judge fails the test if a call that began when steady had the given value should not have been refused.
-func (u *loadedUpgrade) judge(began int64, conn *grpc.ClientConn, method string, err error) error {
-	awaitsUpgrade := err != nil && refusedUntilUpgraded.MatchString(err.Error())
-	if u.mixed.Load() && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName && awaitsUpgrade {
-		return err
+func (u *loadedUpgrade) now() moment { return moment{u.steady.Load(), u.raised.Load()} }
+
+const refusedUntilRaised = "finish the upgrade first"
+
+// refusedUntilUpgraded matches what an upgraded node says of a large import, and what an old one says when upgraded nodes decline its rows.
+var refusedUntilUpgraded = regexp.MustCompile(refusedUntilRaised + `|could be stored in only \d of the \d regions`)
+
+// judge fails the test if a call that began at the given moment should not have been refused.
+func (u *loadedUpgrade) judge(began moment, conn *grpc.ClientConn, method string, err error) error {
+	if err != nil && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName {
+		awaitsUpgrade := u.mixed.Load() && refusedUntilUpgraded.MatchString(err.Error())
+		awaitsFormat := !began.raised && strings.Contains(err.Error(), refusedUntilRaised)
+		if awaitsUpgrade || awaitsFormat {
+			return err
+		}
 	}
-	if refused(err) && began%2 == 1 && u.steady.Load() == began {
+	if refused(err) && began.steady%2 == 1 && u.steady.Load() == began.steady {
 		u.owner.Errorf("with every process up, %s refused %s: %v", conn.Target(), method, err)
 	}
 	return err
