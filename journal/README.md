@@ -144,6 +144,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [An independent, model-made review](review.md)
 - [The manual's exceptions and contradictions](exceptions.md)
 - [One queue for the tests](ci.md)
+- [Tests that failed without a fault](flaky-tests.md)
 
 ## The load generator
 

@@ -1,0 +1,29 @@
+# Tests that failed without a fault
+
+## The problem
+
+About one run of `.ci/run` in three failed, each time in another test, and nearly always in one on the real clock.
+We read those tests for races, and repeated them in shuffled order on a machine with three to seven runnable threads for each core.
+
+## The causes
+
+| Test | Cause | How we knew | Change |
+|---|---|---|---|
+| `TestANodeThatMissedASwapFindsTheVoterInItsConfigFile` | With the race detector the node is away for 5 s, so its proof of freshness lapses. A write needs only the voter, and its reply can come before the records that the node missed | On the simulated clock the same two calls failed 1 time in 12 | A fully consistent check comes first, since that waits. It then passed 200 times in 200 there |
+| `TestRollingUpgrade` | The witness imports about every 40 s. An import between the last restart and the rise of the format is refused, as the changelog says, but the test allowed that only while versions were mixed | It failed 1 of 6 upgrades. An import forced at that point was refused in 2 of 3 | That one refusal is allowed if the call began before status showed the format |
+| `TestChaosOnSegments` | If SIGQUIT interrupts the race detector's code, Go can crash in its own traceback. With no stacks, a kill that hit counts as a miss. `kill-layering` may need six imports for each chance | A victim's log had `unknown pc` and `panic during panic` | Under the detector the test's processes panic on that signal. 6 kills of 6 then counted, against 5 of 6 |
+
+`TestActiveUsersCanBeOffboarded` had not failed, but it applied a bound of 2 s of simulated time on the real clock too.
+
+We considered making the node wait for a check's token before it asks whether it is fresh. But a node that is a minute behind would then hold each such check for 5 s, where it now sends the client elsewhere at once.
+
+`kill-layering` still depends on the processor. On four cores with the detector an import took up to 26 s, which leaves it less than one chance in its two minutes.
+
+## Starvation
+
+Nothing but the queue gave way to the tests on the real clock. They ran beside the compiler, and beside the simulations of the plain run.
+Now the tests are compiled first, and `.ci/prioritize` gives each package one priority in every step.
+The run with `-real-clock` also repeated some 120 tests that never use that clock, in the same process. It now skips them.
+
+To find short deadlines, we stopped each package's test process for 0.1 to 0.6 s, about twice a second. No test failed. That left out `lab/sim`, `lab/e2e`, `gateway` and `skeleton`.
+At the lowest priority on the full machine, `TestANodeJoinsAndAnotherLeavesWithoutAFailure` once missed its 3 s of traffic, and the floor's test once timed out in a dial. Their packages now come first too.
