@@ -40,6 +40,9 @@ var (
 // peakRate is the rate of checks at which the scenarios take their shares.
 const peakRate = 2e6
 
+// numberingTime is ample for a node that has its skeleton to number its lists.
+const numberingTime = 3 * time.Second
+
 // tally is a check.Receiver.
 type tally struct{ allowed, failed atomic.Int64 }
 
@@ -73,6 +76,7 @@ func BenchmarkEvaluation(b *testing.B) {
 	for s := n.Engine.Stats(); s.Warming || !s.Skeleton.Subjects && !*noSubjects; s = n.Engine.Stats() {
 		time.Sleep(100 * time.Millisecond)
 	}
+	time.Sleep(numberingTime)
 	for mix := range strings.FieldsSeq(*mixes) {
 		scenarios := slices.DeleteFunc(strings.Split(mix, ","), func(s string) bool { return s == "plain" })
 		traffic := must.Get(w.Traffic(scenarios, peakRate))

@@ -21,7 +21,7 @@ type decider struct {
 
 	evaluator skeleton.Evaluator
 	view      resident.View
-	lists     resident.Source
+	lists     resident.NumberedSource
 	turn
 }
 
@@ -78,7 +78,7 @@ func (d *decider) decide(view resident.View, graph skeleton.View) {
 		}
 	}()
 	d.view, d.spare = view, spareWork
-	d.lists.Reset(&d.view)
+	d.lists.Reset(&d.view, graph.Numbering())
 	counts := d.evaluator.Run(graph, d.checks, d, eval.LinksPerStep*e.Thresholds.QuickSteps)
 	e.batched.Add(uint64(counts.Decided))
 	if counts.Meetings > 0 {
@@ -88,20 +88,21 @@ func (d *decider) decide(view resident.View, graph skeleton.View) {
 
 // clear lets go of the checks and their snapshot.
 func (d *decider) clear() {
+	d.lists.Release()
 	clear(d.started)
 	clear(d.tasks)
 	d.checks, d.started, d.tasks, d.view = d.checks[:0], d.started[:0], d.tasks[:0], resident.View{}
 }
 
-func (d *decider) Prefetch(refs []list.Ref) { d.view.Prefetch(refs) }
+func (d *decider) Prefetch(refs []list.Ref) { d.lists.Prefetch(refs) }
 
-func (d *decider) List(check int, ref list.Ref) (list.List, bool) {
+func (d *decider) List(check int, ref list.Ref) (list.Stored, bool) {
 	if len(d.tasks) > 0 {
 		if l, ok := d.tasks[check].fetched.Get(ref.Key()); ok {
-			return l, true
+			return list.Stored(l), true
 		}
 	}
-	return d.lists.Get(ref)
+	return d.lists.Stored(ref)
 }
 
 func (d *decider) request(check int) *Request {

@@ -256,11 +256,6 @@ func (e *Engine) warming() bool {
 	return !e.Replica.Store().IsLoaded() || state.Filling || isFarBehind || e.awaitsHalo()
 }
 
-// awaitsFirstSubjects reports whether a node that has never been warm is reading subjects into its skeleton.
-func (e *Engine) awaitsFirstSubjects() bool {
-	return !e.warmed.Load() && e.skeleton.State().AwaitsSubjects
-}
-
 // Cold returns the slots that the node has on disk, while it is warming.
 func (e *Engine) Cold() ident.SlotSet {
 	if e.warming() {
@@ -273,7 +268,7 @@ func (e *Engine) Cold() ident.SlotSet {
 // It can answer meanwhile, and the only node of a cluster is needed as soon as its own lists are in memory.
 func (e *Engine) Starting() bool {
 	if !e.warmed.Load() && e.Replica.Ready() {
-		warm := !e.warming() && !e.awaitsFirstSubjects()
+		warm := !e.warming() && !e.awaitsFirstRoom()
 		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Placement.Members()) == 1
 		e.warmed.Store(warm || needed)
 	}
@@ -290,7 +285,7 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
-		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstSubjects(),
+		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstRoom(),
 		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.cachedResults.Load(), Searched: e.haloSearches.Load(),
 	}
 }

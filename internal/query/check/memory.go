@@ -1,36 +1,72 @@
 package check
 
 import (
+	"math"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/segment"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // subjectRoom implements skeleton.Config.SubjectRoom. Subjects may push all but a quarter of the node's own resource lists
-// out of memory: a cold list read from its own disk costs far less than a round.
+// out of memory: a cold list read from its own disk costs far less than a round. Their numbers about halve those lists.
 func (e *Engine) subjectRoom() (neededBytes, maxBytes int) {
 	if e.Thresholds.NoSubjects {
 		return 1, 0
 	}
-	const membershipBytes, subjectBytes = 6, 48 // The first allows for the sets that only members need numbers for.
+	const membershipBytes, subjectBytes = 5, 48 // The first allows for the sets that only members need numbers for.
 	own, slots := e.Replica.Store().Layers().Census(), max(e.Replica.Routes().Served().Len(), 1)
 	neededBytes, maxBytes = (own.Memberships*membershipBytes+own.Subjects*subjectBytes)*ident.Slots/slots, e.Replica.Store().ListBytes()
 	if neededBytes <= own.SubjectBytes { // In a narrow cell they all take less than the lists of its own, which they replace.
 		return neededBytes, maxBytes
 	}
-	return neededBytes, maxBytes - own.ResourceBytes/4
+	return neededBytes, maxBytes - own.ResourceBytes/2/4
 }
 
 // keepSparing tells the store which lists the skeleton stands in for, until the engine stops.
 func (e *Engine) keepSparing() {
+	var numbers segment.Numbers
 	for pause.For(e.ctx, time.Second) {
 		var spared store.Spared
 		if at := e.skeleton.Newest(); at != nil {
 			view := e.skeleton.View(at)
 			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision, Solved: e.halo.Types()}
 		}
+		numbers = e.nextNumbers(numbers)
+		spared.Numbers = numbers
+		e.cache.Number(numbers.Numbering)
 		e.Replica.Store().Spare(spared)
 	}
+}
+
+// editionsPerDoubling is how often lists may be numbered again while the skeleton's objects double.
+const editionsPerDoubling = 16
+
+// nextNumbers returns what the store is to number its lists by. That waits until a skeleton has been read with its
+// subjects, since nearly every list names one.
+func (e *Engine) nextNumbers(last segment.Numbers) segment.Numbers {
+	by, state := e.skeleton.Numbering(), e.skeleton.State()
+	isWhole := state.Subjects && !state.Reading && !state.Behind
+	switch {
+	case by != nil && isWhole:
+		return segment.Numbers{Numbering: by, Edition: 1 + int(editionsPerDoubling*math.Log2(float64(1+state.Objects)))}
+	case by == last.Numbering:
+		return last
+	}
+	return segment.Numbers{}
+}
+
+// awaitsFirstRoom reports whether a node that has never been warm is reading subjects into its skeleton, or the lists
+// that their numbers make room for.
+func (e *Engine) awaitsFirstRoom() bool {
+	if e.warmed.Load() {
+		return false
+	}
+	state := e.skeleton.State()
+	if !state.Subjects {
+		return state.AwaitsSubjects
+	}
+	return e.Replica.Store().MayGainLists(e.skeleton.Numbering())
 }

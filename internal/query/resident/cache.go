@@ -119,6 +119,7 @@ func (s *state) outlasts(next *plan.Plan) bool {
 func (s *state) applySome(records []list.Resolved, limits list.Limits) []list.Resolved {
 	s.begin()
 	defer s.end()
+	all := records
 	for ; len(records) > 0 && len(s.touched) < touchesAtOnce; records = records[1:] {
 		s.applied = records[0].Revision
 		for i := range records[0].Changes {
@@ -130,5 +131,6 @@ func (s *state) applySome(records []list.Resolved, limits list.Limits) []list.Re
 			}
 		}
 	}
+	s.hot.Load().edit(all[:len(all)-len(records)])
 	return records
 }

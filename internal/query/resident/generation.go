@@ -30,6 +30,8 @@ type generation struct {
 	imported atomic.Uint64
 	// roomy is set while the copies take under half of what they may.
 	roomy atomic.Bool
+	// hot is set under mu, and may be nil.
+	hot atomic.Pointer[hotLists]
 
 	// mu guards the rest, and writing to the copies. since <= recent.floor() <= applied.
 	mu      sync.Mutex
@@ -57,6 +59,7 @@ func newGeneration(since tuple.Revision, maxBytes int) *generation {
 func (g *generation) limit(maxBytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	maxBytes -= g.hot.Load().sizeBytes()
 	g.copies.LimitBytes(maxBytes)
 	if roomy := g.copies.Usage().Bytes < maxBytes/2; roomy != g.roomy.Load() {
 		g.roomy.Store(roomy)

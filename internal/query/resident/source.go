@@ -49,18 +49,17 @@ func (s *Source) Get(ref list.Ref) (list.List, bool) {
 			return s.unpacked[start:], true
 		}
 	}
-	return s.ownOrCopied(ref)
-}
-
-// ownOrCopied makes a copy of a list that it has to put together again and again.
-func (s *Source) ownOrCopied(ref list.Ref) (list.List, bool) {
-	v := s.view
 	if v.Layers != nil {
 		if l, ok := v.Layers.InPlace(ref, v.Revision); ok {
 			return l, true
 		}
 	}
-	key := ref.Key()
+	return s.copiedOrAssembled(ref)
+}
+
+// copiedOrAssembled makes a copy of a list that it has to put together again and again.
+func (s *Source) copiedOrAssembled(ref list.Ref) (list.List, bool) {
+	v, key := s.view, ref.Key()
 	if v.state != nil {
 		if l, _, ok := v.state.copies.Get(key, v.Revision); ok {
 			return l, true

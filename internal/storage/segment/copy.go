@@ -5,10 +5,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/platform/hugepage"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
@@ -49,9 +48,6 @@ func (w *Writer) originOf(t *Table) *origin {
 	return &w.origins[len(w.origins)-1]
 }
 
-// keptLists holds builders for their memory. A table's lists are collected there, since their size is known only at its end.
-var keptLists = sync.Pool{New: func() any { return new(residentBuilder) }}
-
 // resemble begins a table after one of Like's, which may be nil.
 func (w *Writer) resemble(like *Table) {
 	if like == nil || like.segment.IsOld() {
@@ -60,38 +56,26 @@ func (w *Writer) resemble(like *Table) {
 	// Growing by steps would leave several times as much garbage.
 	w.rows.buffer = slices.Grow(w.rows.buffer, min(like.rows.len()*pageBytes, extentBytes)+2*pageBytes)
 	w.anchors = slices.Grow(w.anchors, int(like.description.Filter.Size)/8*(anchorsPerWord+1))
-	if w.originOf(like).resident != nil && w.KeepLists {
-		w.kept = keptLists.Get().(*residentBuilder)
-		*w.kept = residentBuilder{records: w.kept.records[:0]}
-		if cap(w.kept.records) < like.ListBytes+like.ListBytes/16 {
-			w.kept.records = make([]byte, 0, like.ListBytes+like.ListBytes/4)
-		}
+	if old := w.originOf(like).resident; old != nil && w.KeepLists {
+		// With no edition, it is numbered again once many of its lists have changed.
+		w.kept = takeBuilder(Numbers{Numbering: old.Numbering()}, len(old.records))
 	}
 }
 
 // takeKept returns the lists of the table that has ended, or nil.
 func (w *Writer) takeKept() *Resident {
 	kept := w.kept
-	if kept == nil {
+	w.kept = nil
+	if kept == nil || w.err != nil {
 		return nil
 	}
-	defer keptLists.Put(kept)
-	if w.kept = nil; len(kept.records) > MaxResidentBytes || w.err != nil {
-		return nil
-	}
-	exact := *kept
-	exact.records = hugepage.Make[byte](len(kept.records))[:0]
-	for part := range slices.Chunk(kept.records, extentBytes) {
-		exact.records = append(exact.records, part...)
-		w.Pace()
-	}
-	return exact.finish(w.Pace)
+	return kept.finishTaken(w.Pace)
 }
 
 // HandOver gives the lists that the writer has kept to the segment that it wrote.
 func (w *Writer) HandOver(s *Segment) {
 	for i, resident := range w.residents {
-		s.Tables[i].resident.Store(resident)
+		s.Tables[i].setResident(resident)
 	}
 }
 
@@ -195,10 +179,21 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 		}
 	}
 	if listed {
-		w.addList(anchor, from.resident.Get(anchor))
+		w.copyList(anchor, from.resident)
 	} else {
 		w.endList(anchor)
 	}
+}
+
+// copyList leaves a list numbered, unless it is going where its numbers mean nothing.
+func (w *Writer) copyList(anchor ident.ID, from *Resident) {
+	l := from.Stored(anchor)
+	keepsOtherNumbers := w.kept != nil && w.kept.numbers.Numbering != from.Numbering()
+	if keepsOtherNumbers || w.storesLists() {
+		w.spelt = w.spelt[:0]
+		l = list.Stored(from.spell(l, &w.spelt))
+	}
+	w.addList(anchor, l)
 }
 
 // stamp returns the record whose first row the cursor is at. If its rows have no revision, it gives the first one

@@ -95,9 +95,9 @@ func (l *lister) passRun(c *Cursor) {
 // ListReader makes lists from the rows in their files, which the caller must keep open. The zero value is ready
 // for use, by one goroutine.
 type ListReader struct {
-	rows   Cursor
-	lister lister
-	key    []byte
+	rows       Cursor
+	lister     lister
+	key, spelt []byte
 }
 
 // keptListBytes is the most that a ListReader holds on to for lists.
@@ -112,7 +112,8 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 		return nil, list.ErrTooLong
 	}
 	if resident := t.Resident(); resident != nil {
-		return resident.Get(anchor), nil
+		r.spelt = r.spelt[:0]
+		return resident.Get(anchor, &r.spelt), nil
 	}
 	if t.Lists == 0 {
 		return nil, nil

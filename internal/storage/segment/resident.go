@@ -7,6 +7,8 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -17,10 +19,13 @@ import (
 
 // Resident is a table's lists in memory. It is immutable, and has nothing for the collector to scan. The zero value has none.
 //
-// A record is: anchor ID | size | list. They are in order of ID. IDs are uniform within a slot, so an ID's value tells
+// A record is: anchor ID | size | list.Stored. They are in order of ID. IDs are uniform within a slot, so an ID's value tells
 // which bucket of the directory it is in. A lookup is one load from the directory and one from the records.
 type Resident struct {
 	records []byte
+	numbers Numbers
+	// unnumbered counts the lists that have IDs.
+	unnumbered int
 	// directory holds, for each bucket and one more, the offset of its first record. The spare low bits are a
 	// filter of the bucket's anchors, so that most lookups of an empty list end at the first load.
 	directory []uint32
@@ -44,8 +49,18 @@ func (t *Table) Resident() *Resident { return t.resident.Load() }
 // ResidentCell returns where Resident loads from, for a caller that wants nothing else of the table.
 func (t *Table) ResidentCell() *atomic.Pointer[Resident] { return &t.resident }
 
-// ResidentBytes returns about the memory that the table's lists take.
-func (t *Table) ResidentBytes() int { return t.ListBytes + 4*t.Lists*bucketsPerThreeLists/3 }
+// ResidentBytes returns about the memory that the table's lists take, or took when they were last there.
+func (t *Table) ResidentBytes() int {
+	return t.ListBytes - int(t.savedBytes.Load()) + 4*t.Lists*bucketsPerThreeLists/3
+}
+
+// setResident puts lists in memory, unless they are nil.
+func (t *Table) setResident(r *Resident) {
+	if r != nil {
+		t.savedBytes.Store(int64(t.ListBytes - len(r.records)))
+		t.resident.Store(r)
+	}
+}
 
 // Unload gives up the memory of the lists, once nobody is reading them.
 func (t *Table) Unload() { t.resident.Store(nil) }
@@ -70,10 +85,11 @@ func (t *Table) Load(ctx context.Context, pace func()) error {
 	for anchors, last := 1, uint64(0); c.table == t; anchors++ {
 		anchor := c.anchor
 		l, err := lists.read(&c, pace)
-		if err != nil || anchor.Hi < last {
+		hasBadTag := list.Stored(l).IsNumbered()
+		if err != nil || anchor.Hi < last || hasBadTag {
 			return cmp.Or(err, errMalformed)
 		}
-		made.add(anchor, l)
+		made.add(anchor, list.Stored(l))
 		if last = anchor.Hi; anchors%anchorsPerPace == 0 {
 			if pace(); ctx.Err() != nil {
 				return ctx.Err()
@@ -83,7 +99,7 @@ func (t *Table) Load(ctx context.Context, pace func()) error {
 	if c.err != nil || len(made.records) > MaxResidentBytes {
 		return cmp.Or(c.err, errTooLarge)
 	}
-	t.resident.Store(made.finish(pace))
+	t.setResident(made.finish(pace))
 	return nil
 }
 
@@ -93,30 +109,66 @@ var errTooLarge = errors.New("the table's lists are too large to hold in memory"
 
 // residentBuilder takes lists in order of ID.
 type residentBuilder struct {
-	records []byte
-	slots   ident.SlotSet
-	lists   int
+	records           []byte
+	numbers           Numbers
+	slots             ident.SlotSet
+	lists, unnumbered int
 }
 
-func appendListHead(b []byte, anchor ident.ID, l list.List) []byte {
-	return binary.AppendUvarint(le.AppendUint64(le.AppendUint64(b, anchor.Hi), anchor.Lo), uint64(len(l)))
+// builders holds some for their memory. Lists are collected there if their size is known only at the end.
+var builders = sync.Pool{New: func() any { return new(residentBuilder) }}
+
+// takeBuilder returns one for records of about the given size.
+func takeBuilder(by Numbers, sizeBytes int) *residentBuilder {
+	b := builders.Get().(*residentBuilder)
+	if cap(b.records) < sizeBytes+sizeBytes/16 {
+		b.records = make([]byte, 0, sizeBytes+sizeBytes/4)
+	}
+	b.numbers = by
+	return b
 }
 
-func cutList(records []byte) (anchor ident.ID, l list.List, rest []byte) {
+// finishTaken is finish, for a builder from takeBuilder. It returns nil if the lists are too large.
+func (b *residentBuilder) finishTaken(pace func()) *Resident {
+	defer func() {
+		*b = residentBuilder{records: b.records[:0]}
+		builders.Put(b)
+	}()
+	if len(b.records) > MaxResidentBytes {
+		return nil
+	}
+	exact := *b
+	exact.records = hugepage.Make[byte](len(b.records))[:0]
+	for part := range slices.Chunk(b.records, extentBytes) {
+		exact.records = append(exact.records, part...)
+		pace()
+	}
+	return exact.finish(pace)
+}
+
+func appendListHead(b []byte, anchor ident.ID, sizeBytes int) []byte {
+	return binary.AppendUvarint(le.AppendUint64(le.AppendUint64(b, anchor.Hi), anchor.Lo), uint64(sizeBytes))
+}
+
+func cutList(records []byte) (anchor ident.ID, l, rest []byte) {
 	l, rest, _ = row.Cut(records[row.IDBytes:])
 	return ident.ID{Hi: le.Uint64(records), Lo: le.Uint64(records[8:])}, l, rest
 }
 
-func (b *residentBuilder) add(anchor ident.ID, l list.List) {
-	if len(l) > 0 {
-		b.records = append(appendListHead(b.records, anchor, l), l...)
-		b.slots.Add(anchor.Slot())
-		b.lists++
+func (b *residentBuilder) add(anchor ident.ID, l list.Stored) {
+	if len(l) == 0 {
+		return
+	}
+	b.records = append(appendListHead(b.records, anchor, len(l)), l...)
+	b.slots.Add(anchor.Slot())
+	b.lists++
+	if !l.IsNumbered() {
+		b.unnumbered++
 	}
 }
 
 func (b *residentBuilder) finish(pace func()) *Resident {
-	r := &Resident{records: b.records}
+	r := &Resident{records: b.records, numbers: b.numbers, unnumbered: b.unnumbered}
 	r.index(b.slots, b.lists, pace)
 	return r
 }
@@ -191,8 +243,20 @@ func (r *Resident) Records(bucket *[2]uint32, id ident.ID) []byte {
 	return r.records[bucket[0]>>r.spareBits : bucket[1]>>r.spareBits]
 }
 
-// Get returns an anchor's list.
-func (r *Resident) Get(id ident.ID) list.List {
+// Get returns an anchor's list. One that is numbered is spelt out at the end of room.
+func (r *Resident) Get(id ident.ID, room *[]byte) list.List { return r.spell(r.Stored(id), room) }
+
+func (r *Resident) spell(stored list.Stored, room *[]byte) list.List {
+	if !stored.IsNumbered() {
+		return list.List(stored)
+	}
+	start := len(*room)
+	*room = list.Numbered(stored).AppendList(*room, r.Numbering())
+	return slices.Clip((*room)[start:])
+}
+
+// Stored returns an anchor's list as it lies.
+func (r *Resident) Stored(id ident.ID) list.Stored {
 	for records := r.Records(r.Bucket(id), id); len(records) > 0; {
 		l, rest, _ := row.Cut(records[row.IDBytes:])
 		if le.Uint64(records) == id.Hi && le.Uint64(records[8:]) == id.Lo {
@@ -208,7 +272,7 @@ func (r *Resident) All() iter.Seq2[ident.ID, list.List] {
 	return func(yield func(ident.ID, list.List) bool) {
 		for records := r.records; len(records) > 0; {
 			id, l, rest := cutList(records)
-			if records = rest; !yield(id, l) {
+			if records = rest; !yield(id, r.spell(l, new([]byte))) {
 				return
 			}
 		}

@@ -116,6 +116,8 @@ type Table struct {
 	rows, lists *index
 	filter      func() (Filter, error)
 	resident    atomic.Pointer[Resident]
+	// savedBytes is what numbers spared its lists when they were last in memory.
+	savedBytes atomic.Int64
 	// firstRows maps the blocks that searches within one long anchor have passed through to their first positions.
 	firstRows sync.Map
 	// blocksSearched counts those that were read for a prefix of ids. It is negative once IndexNames has been called.

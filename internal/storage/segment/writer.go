@@ -98,7 +98,7 @@ type Writer struct {
 	state     rowState
 	lister    lister
 
-	last, packed, head, copied, stamped []byte
+	last, packed, head, copied, stamped, spelt []byte
 }
 
 // record is one of rows, without its sizes.
@@ -350,22 +350,23 @@ func (w *Writer) addRecord(anchor ident.ID, r record) {
 	b.open.runs, w.runs = b.open.runs|w.runs, 0
 }
 
-func (w *Writer) addList(anchor ident.ID, l list.List) {
+func (w *Writer) addList(anchor ident.ID, l list.Stored) {
 	if len(l) == 0 {
 		return
 	}
-	w.head = appendListHead(w.head[:0], anchor, l)
-	size := len(w.head) + len(l)
+	entries, listBytes := l.Measure()
+	w.head = appendListHead(w.head[:0], anchor, listBytes)
+	size := len(w.head) + listBytes
 	if w.kept != nil {
 		w.kept.add(anchor, l)
 	}
 	if w.storesLists() {
-		w.storeList(anchor, l, size)
+		w.storeList(anchor, list.List(l), size)
 	} else if size > pageBytes {
 		w.lists.entries = appendEntry(w.lists.entries, anchor.Hi, extent{Size: uint32(size)}, false)
 	}
 	w.table.Lists++
-	w.table.Entries += l.Count()
+	w.table.Entries += entries
 	w.table.ListBytes += size
 }
 
@@ -389,7 +390,7 @@ func (w *Writer) endList(anchor ident.ID) {
 	if tooLong, l := w.lister.TooLong(), w.lister.finish(); tooLong {
 		w.table.TooLong = append(w.table.TooLong, anchor)
 	} else {
-		w.addList(anchor, l)
+		w.addList(anchor, list.Stored(l))
 	}
 }
 

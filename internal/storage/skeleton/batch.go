@@ -60,7 +60,8 @@ type Inputs interface {
 	// Prefetch is told of the lists that are about to be asked for.
 	Prefetch([]list.Ref)
 	// List returns one as it is at the view's snapshot, if it is at hand. It must last until the batch ends.
-	List(check int, ref list.Ref) (list.List, bool)
+	// A resource's may be numbered, by the view's Numbering.
+	List(check int, ref list.Ref) (list.Stored, bool)
 	// Condition evaluates that of a relationship, if that is quick and has all its context.
 	Condition(check int, payload tuple.Payload) Verdict
 }
@@ -98,12 +99,13 @@ type Evaluator struct {
 	// subjects holds the numbered ones, and named the other objects that the checks and their lists name.
 	subjects, named []name
 	// burst holds what the next stage will read.
-	burst    prefetch.Burst
-	runs     []listedRun
-	filters  []uint64
-	payloads []tuple.Payload
-	roots    []state
-	seeds    []membership
+	burst         prefetch.Burst
+	runs          []listedRun
+	filters       []uint64
+	payloads      []tuple.Payload
+	listedPayload tuple.Payload
+	roots         []state
+	seeds         []membership
 	// kept holds the links that last until the batch ends, and brief those of one visit.
 	kept, brief scratch
 	memo        memo
@@ -129,8 +131,7 @@ type checking struct {
 	subject   subject
 	// subjectName and resourceName are indexes of the evaluator's subjects and named, if it looks those up.
 	subjectName, resourceName int32
-	// runs are those of the resource's list.
-	runs []listedRun
+	listed                    listed
 	// unnumbered holds the objects that its list names and the graph lacks. Their indexes serve as their numbers.
 	unnumbered []ident.ID
 	// negated is a stack of the goals whose failure proves their parents. None lies inside a later one.
@@ -141,12 +142,6 @@ type checking struct {
 	meetingGoal            int32
 	meetings, meetingLinks int
 	visited                marks
-}
-
-// listedRun is a run of a resource's list. The numbers of its objects are in the evaluator's named, from first on.
-type listedRun struct {
-	list.Run
-	first int
 }
 
 // Run gives each check its verdict. It spends about meetingLinks on one check's searches from both ends.
@@ -182,7 +177,7 @@ func (e *Evaluator) begin(checks []Check) {
 	for i := range checks {
 		c := &e.checks[i]
 		c.Check, c.index, c.done, c.busy, c.budget = &checks[i], i, false, 0, descentLinks
-		c.runs, c.unnumbered, c.negated, c.deferred = nil, c.unnumbered[:0], c.negated[:0], c.deferred[:0]
+		c.unnumbered, c.negated, c.deferred = c.unnumbered[:0], c.negated[:0], c.deferred[:0]
 		c.meetings, c.meetingLinks, c.meetingGoal, c.remembers = 0, 0, noGoal, false
 		e.goals = append(e.goals, goal{check: c, open: true, role: wholeCheck})
 		if c.Walked {
@@ -232,30 +227,8 @@ func (e *Evaluator) findNames() {
 
 func (e *Evaluator) readSubjectList(c *checking) {
 	l, ok := e.inputs.List(c.index, list.RefOf(list.Subject, c.SubjectType, c.Subject))
-	c.subject.numbered, c.subject.list, c.LacksSubject = false, l, !ok
+	c.subject.numbered, c.subject.list, c.LacksSubject = false, list.List(l), !ok
 	e.allNumbered = false
-}
-
-// readList notes the runs of a resource's list, and reports whether that is at hand and not too long.
-func (e *Evaluator) readList(c *checking) bool {
-	rest, ok := e.inputs.List(c.index, list.RefOf(list.Resource, c.Permission.Type, c.Resource))
-	c.LacksResource = !ok
-	first, named := len(e.runs), len(e.named)
-	for len(rest) > 0 {
-		run := listedRun{first: len(e.named)}
-		run.Run, rest = rest.Next()
-		if kind := e.layout.plan.Tagged(run.Tag()); kind != nil && kind.Walked && !kind.Wildcard {
-			if len(e.named)-named+run.Len() > longRecord {
-				return false
-			}
-			for i := range run.Len() {
-				e.named = append(e.named, name{id: run.ID(i)})
-			}
-		}
-		e.runs = append(e.runs, run)
-	}
-	c.runs = e.runs[first:]
-	return ok
 }
 
 func (e *Evaluator) readSubjects() {
@@ -310,7 +283,7 @@ func (e *Evaluator) end() {
 		if c.Verdict != Undecided {
 			e.counts.Decided++
 		}
-		c.Check, c.subject, c.runs = nil, subject{}, nil
+		c.Check, c.subject, c.listed = nil, subject{}, listed{}
 	}
 	clear(e.runs)
 	clear(e.payloads)

@@ -3,6 +3,7 @@ package skeleton_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,20 +22,31 @@ type inputs struct {
 	queries []reference.Query
 	// conditions counts those that were evaluated, and subjectLists the lists that were read.
 	conditions, subjectLists int
+	// numbering, unless it is nil, numbers the lists that it can.
+	numbering       list.Numbering
+	numberedEntries int
 	// dawdle is called before a list is given.
 	dawdle func()
 }
 
 func (*inputs) Prefetch([]list.Ref) {}
 
-func (in *inputs) List(_ int, ref list.Ref) (list.List, bool) {
+func (in *inputs) List(_ int, ref list.Ref) (list.Stored, bool) {
 	if in.dawdle != nil {
 		in.dawdle()
 	}
 	if ref.Side() == list.Subject {
 		in.subjectLists++
 	}
-	return in.lists[ref.Key()], true
+	l := in.lists[ref.Key()]
+	if ids, ok := l.AppendIDs(nil); ok && in.numbering != nil && ref.Side() == list.Resource {
+		numbers := make([]uint32, len(ids))
+		if in.numbering.Number(numbers, ids); !slices.Contains(numbers, 0) {
+			in.numberedEntries += len(numbers)
+			return list.Stored(l.AppendNumbered(nil, numbers)), true
+		}
+	}
+	return list.Stored(l), true
 }
 
 func (in *inputs) Condition(check int, payload tuple.Payload) skeleton.Verdict {
@@ -76,8 +88,12 @@ func (w *world) compareBatch(at *snapshot, queries []reference.Query, paths map[
 
 func (w *world) holdBatchTo(truths []string, at *snapshot, queries []reference.Query, paths map[string]int) {
 	w.Helper()
-	for _, view := range []skeleton.View{w.View(at.Snapshot), w.View(at.Snapshot).WithoutSubjects()} {
+	views := []skeleton.View{w.View(at.Snapshot), w.View(at.Snapshot).WithoutSubjects()}
+	for i, view := range slices.Repeat(views, 2) {
 		in := &inputs{snapshot: at, queries: queries}
+		if i >= len(views) {
+			in.numbering = view.Numbering()
+		}
 		answers, counts := w.decide(&w.evaluator, view, in)
 		mode := fmt.Sprint("numbered ", in.subjectLists == 0)
 		for i, got := range answers {
@@ -89,6 +105,7 @@ func (w *world) holdBatchTo(truths []string, at *snapshot, queries []reference.Q
 		paths[mode+", gates"] += counts.Gates
 		paths[mode+", meetings"] += counts.Meetings
 		paths[mode+", trails"] += counts.Trails
+		paths[mode+", numbered entries"] += in.numberedEntries
 		paths[mode+", conditions"] += in.conditions
 	}
 }
@@ -163,7 +180,7 @@ definition doc {
 		}
 		paths := map[string]int{}
 		w.compareBatch(w.head, queries, paths)
-		if requirePaths(t, paths, "answer yes", "answer no", "gates"); paths["numbered true, answer "]+paths["numbered false, answer "] > 0 {
+		if requirePaths(t, paths, "answer yes", "answer no", "gates", "numbered entries"); paths["numbered true, answer "]+paths["numbered false, answer "] > 0 {
 			t.Errorf("some were left undecided: %v", paths)
 		}
 	})

@@ -2,6 +2,7 @@ package skeleton
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/plan"
@@ -47,8 +48,8 @@ type union struct {
 	// held are the kinds that the subject's side is tested for.
 	held  []heldKind
 	gates []gate
-	// byTag has the actions for the runs of the object's list.
-	byTag []tagAction
+	// byTag has the actions for the runs of the object's list. One that names subjects may lead to a union as well.
+	byTag tagActions
 	// group is the set that a search from both ends begins with.
 	group setIndex
 }
@@ -62,6 +63,30 @@ type tagAction struct {
 	tag    plan.Tag
 	action action
 }
+
+// tagActions is a hash table that is probed linearly. Its length is a power of two, and it has an empty cell.
+type tagActions []tagAction
+
+func newTagActions(all []tagAction) tagActions {
+	const cellsForEach = 4
+	t := make(tagActions, 1<<bits.Len(uint(cellsForEach*len(all))))
+	for _, a := range all {
+		c := t.cell(a.tag)
+		*c = tagAction{a.tag, c.action | a.action}
+	}
+	return t
+}
+
+func (t tagActions) cell(tag plan.Tag) *tagAction {
+	for i := int(tag); ; i++ {
+		if c := &t[i&(len(t)-1)]; c.tag == tag || c.tag == 0 {
+			return c
+		}
+	}
+}
+
+func (t tagActions) get(tag plan.Tag) action { return t.cell(tag).action }
+func (t tagActions) isEmpty() bool           { return len(t) == 1 }
 
 // gate is a part of a union that is no union itself.
 type gate struct {
@@ -231,8 +256,9 @@ func (t *table) flagsOf(p *unionParts) (a action) {
 }
 
 func (t *table) build(p *unionParts) (u union) {
+	var byTag []tagAction
 	link := func(k *plan.Kind, a action) {
-		u.byTag = append(u.byTag, tagAction{k.Tag, a})
+		byTag = append(byTag, tagAction{k.Tag, a})
 		if l := t.layout.kinds[k.Index].along[down]; t.isInTable(k) && a != names {
 			u.byLane = extended(u.byLane, l)
 			u.byLane[l] = a
@@ -251,7 +277,7 @@ func (t *table) build(p *unionParts) (u union) {
 	for _, k := range p.walked {
 		link(k, t.ofRelations(p.subject, p.targets[k]...))
 	}
-	u.byLane = append(u.byLane, 0)
+	u.byLane, u.byTag = append(u.byLane, 0), newTagActions(byTag)
 	for _, g := range p.gates {
 		if g.expr.Op == schema.OpArrowAll {
 			u.gates = append(u.gates, gate{operator: g.expr.Op, first: t.ofAll(p.subject, g.expr)})

@@ -223,21 +223,6 @@ func (e *Evaluator) isEmpty(c *checking, o *opened, a action, links Links) bool 
 	return !slices.ContainsFunc(links.Guarded, func(l Link) bool { return u.along(e.graph.lane(l.Edge)) != 0 })
 }
 
-// isEmptyInList is isEmpty, for the resource's list.
-func (e *Evaluator) isEmptyInList(c *checking, a action) bool {
-	if a&(gated|tests|undecidable) != 0 {
-		return false
-	}
-	for _, t := range e.table.unions[a.index()].byTag {
-		for i := range c.runs {
-			if c.runs[i].Tag() == t.tag {
-				return false
-			}
-		}
-	}
-	return true
-}
-
 // hasVisited notes a visit, and reports whether it has noted it before. It also ends a check that keeps coming to the
 // same gates for different goals, whose number may double at each diamond.
 func (c *checking) hasVisited(v visit) bool {
@@ -269,52 +254,4 @@ func (e *Evaluator) followGuarded(v visit, payload tuple.Payload) {
 		v.goal, e.payloads = e.addGoal(v.goal, conditional, visit{}, len(e.payloads)), append(e.payloads, payload)
 	}
 	e.enter(v)
-}
-
-// followList is follow, for the resource's list.
-func (e *Evaluator) followList(c *checking, v visit) {
-	u := &e.table.unions[v.action.index()]
-	e.eachListed(c, u, func(to visit, payload tuple.Payload) {
-		to.goal = v.goal
-		e.followGuarded(to, payload)
-	})
-	for _, g := range u.gates {
-		if !c.spend(1) {
-			return
-		}
-		first := v
-		if first.action = g.first; g.operator != schema.OpExclude || !e.isEmptyInList(c, g.second) {
-			first = e.openGate(v, g)
-		}
-		if g.operator != schema.OpArrowAll || first.action == undecidable {
-			e.enter(first)
-			continue
-		}
-		e.eachListed(c, &e.table.unions[first.action.index()], func(to visit, payload tuple.Payload) { e.addConjunct(first.goal, to, payload) })
-		e.closeConjunction(first.goal)
-	}
-}
-
-// eachListed visits the links of the resource's list that matter to a union.
-func (e *Evaluator) eachListed(c *checking, u *union, each func(visit, tuple.Payload)) {
-	for r := range c.runs {
-		run := &c.runs[r]
-		for _, t := range u.byTag {
-			switch {
-			case t.tag != run.Tag():
-			case run.Overflowed():
-				c.done = true
-			case t.action == proves:
-				each(visit{action: proves}, run.Payload(0))
-			case t.action == names:
-				if i, found := run.Search(c.Subject); found {
-					each(visit{action: proves}, run.Payload(i))
-				}
-			case c.spend(run.Len()):
-				for i, link := range e.named[run.first:][:run.Len()] {
-					each(visit{vertex: c.number(link.vertex, link.id), action: t.action}, run.Payload(i))
-				}
-			}
-		}
-	}
 }

@@ -255,7 +255,7 @@ func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, steps in
 			w.Errorf("%v at revision %d is %s with the subject's list, and %s without", q, lists.Revision, answer, numbered)
 		}
 	}
-	batched, _ := w.decide(&second.evaluator, view, &inputs{snapshot: lists.snapshot, queries: []reference.Query{q}})
+	batched, _ := w.decide(&second.evaluator, view, &inputs{snapshot: lists.snapshot, queries: []reference.Query{q}, numbering: view.Numbering()})
 	if batched[0] != "" && batched[0] != answer && answer != "error" {
 		w.Errorf("%v at revision %d is %s, and in a batch %s", q, lists.Revision, answer, batched[0])
 	}

@@ -50,14 +50,24 @@ func (v *Layers) SchemaRevision() tuple.Revision { return v.schemaRevision }
 // Holds reports whether the slot is whole.
 func (v *Layers) Holds(slot ident.Slot) bool { return v.whole.Has(slot) }
 
-// InPlace is Get for a list that is whole in one table, as most are. It leaves out the range.
+// InPlace is Get for a list that is whole in one table and has IDs. It leaves out the range.
 func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
+	l, ok := v.Stored(ref, at, nil)
+	return list.List(l), ok
+}
+
+// Stored is InPlace, for a caller that can also read the lists that have one numbering's numbers.
+func (v *Layers) Stored(ref list.Ref, at tuple.Revision, by list.Numbering) (list.Stored, bool) {
 	st := v.stacks[ref.ID.Slot()]
 	resident := st.resident(ref)
 	if resident == nil || !st.readable || st.base > at || st.mayAddTo(ref) {
 		return nil, false
 	}
-	return resident.Get(ref.ID), true
+	l := resident.Stored(ref.ID)
+	if l.IsNumbered() && resident.Numbering() != by {
+		return nil, false
+	}
+	return l, true
 }
 
 // mayAddTo reports whether a list may have parts above the base.
@@ -116,7 +126,7 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 		if layer.Last > at {
 			return nil, 0, false, nil
 		}
-		part, ok, err := layer.list(ref, reader)
+		part, ok, err := layer.list(ref, scratch, reader)
 		switch {
 		case !ok:
 			return nil, 0, false, err
@@ -174,7 +184,7 @@ func precedesImport(e *delta.Edit, uppers []upperList) bool {
 }
 
 // list returns the layer's part of a list. Without a reader, it reports false unless that is in memory.
-func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok bool, _ error) {
+func (l *layer) list(ref list.Ref, scratch *Scratch, reader *segment.ListReader) (_ list.List, ok bool, _ error) {
 	t := &l.tables[ref.Table]
 	if t.Table == nil || !t.filter.MayHold(ref.ID) {
 		return nil, true, nil
@@ -183,7 +193,7 @@ func (l *layer) list(ref list.Ref, reader *segment.ListReader) (_ list.List, ok 
 		return nil, false, list.ErrTooLong
 	}
 	if resident := t.Resident(); resident != nil && !t.stale {
-		return resident.Get(ref.ID), true, nil
+		return resident.Get(ref.ID, &scratch.bytes), true, nil
 	}
 	if t.stale || reader == nil || !l.segment.Acquire() {
 		return nil, false, nil

@@ -51,12 +51,34 @@ type Spared struct {
 	SchemaRevision tuple.Revision
 	// Solved names the types that the skeleton lacks. Every subproblem begins with one of their lists, so those are the first to be kept.
 	Solved []string
+	// Numbers are the skeleton's. They stand in for IDs in the lists that only start a check.
+	Numbers segment.Numbers
+}
+
+func (s *Spared) equal(other *Spared) bool {
+	return s.SchemaRevision == other.SchemaRevision && s.Numbers == other.Numbers && slices.Equal(s.Tables, other.Tables) && slices.Equal(s.Solved, other.Solved)
+}
+
+// balanced is the outcome of choosing the lists in memory.
+type balanced struct {
+	by list.Numbering
+	// hasAll is set if only those that are spared have been left out.
+	hasAll bool
+}
+
+// MayGainLists reports whether lists that checks need are on disk, and a numbering has yet to make what room it can for them.
+func (s *Store) MayGainLists(by list.Numbering) bool {
+	b := s.balanced.Load()
+	if b == nil {
+		return true
+	}
+	return !b.hasAll && b.by != by
 }
 
 // Spare replaces what is spared.
 func (s *Store) Spare(next Spared) {
 	old := s.spared.Swap(&next)
-	if old == nil || old.SchemaRevision != next.SchemaRevision || !slices.Equal(old.Tables, next.Tables) || !slices.Equal(old.Solved, next.Solved) {
+	if old == nil || !old.equal(&next) {
 		pause.Wake(s.layersChanged)
 	}
 }
@@ -106,7 +128,48 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 
 // balance loads and unloads tables until those in memory are the ones that should be.
 func (s *Store) balance(ctx context.Context, level urgency) error {
-	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()), s.spared.Load())
+	spared := cmp.Or(s.spared.Load(), new(Spared))
+	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()), spared)
+	if err := s.exchange(ctx, wanted, unwanted, level); err != nil {
+		return err
+	}
+	outcome := &balanced{by: spared.Numbers.Numbering, hasAll: !slices.ContainsFunc(unwanted, candidate.isNeeded)}
+	if s.number(ctx, wanted, spared.Numbers) {
+		pause.Wake(s.layersChanged) // Their sizes have changed.
+		if !outcome.hasAll {
+			outcome = nil
+		}
+	}
+	s.balanced.Store(outcome)
+	return nil
+}
+
+// number gives numbers to the tables that should have them, takes them from others, and reports whether it changed any.
+func (s *Store) number(ctx context.Context, tables []candidate, numbers segment.Numbers) (changed bool) {
+	for _, c := range tables {
+		var by segment.Numbers
+		if c.class == startingLists {
+			by = numbers
+		}
+		resident := c.Resident()
+		if resident == nil || !c.NeedsNumbers(by) {
+			continue
+		}
+		level := needed
+		if old := resident.Numbering(); old != nil && old != numbers.Numbering {
+			level = overdue // It keeps a skeleton in memory that has been given up.
+		}
+		c.Number(by, s.pacer(level))
+		changed = true
+		if ctx.Err() != nil || len(s.layersChanged) > 0 { // Some may have to leave memory first.
+			break
+		}
+	}
+	return changed
+}
+
+// exchange unloads some tables, and then loads others.
+func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, level urgency) error {
 	changed := false
 	for _, c := range unwanted {
 		changed = changed || c.Resident() != nil
@@ -122,7 +185,7 @@ func (s *Store) balance(ctx context.Context, level urgency) error {
 	s.residentBytes.Store(int64(size))
 	loading, ctx := errgroup.WithContext(ctx)
 	loading.SetLimit(s.loaders(level))
-	wanted = slices.DeleteFunc(wanted, func(c candidate) bool { return c.Resident() != nil })
+	wanted = slices.DeleteFunc(slices.Clone(wanted), func(c candidate) bool { return c.Resident() != nil })
 	var outgrown error
 	reservedBytes := int(s.reservedBytes.Load())
 	for _, c := range wanted {
@@ -172,9 +235,28 @@ func (s *Store) loadTable(ctx context.Context, c candidate, pace func()) error {
 type candidate struct {
 	*segment.Table
 	layer *layer
-	// class is lower for lists that more checks share, and table is their list.Ref.Table.
-	class, table int
+	class listClass
+	// table is its lists' list.Ref.Table.
+	table int
 }
+
+// listClass orders lists by how much checks gain from having them in memory.
+type listClass int
+
+const (
+	sharedLists listClass = iota
+	subjectLists
+	startingLists
+	partlySparedLists
+	sparedLists
+	unusableLists
+)
+
+func (c candidate) isNeeded() bool { return c.class <= startingLists }
+
+// If that lets all the needed lists be in memory, they may pass their budget by a stretchShare. Few copies are then of any use,
+// and this is half of what the node sets aside for those.
+const stretchShare = 14
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
@@ -191,15 +273,16 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 			c := candidate{Table: t.Table, layer: l, table: i}
 			switch {
 			case spared.Tables[i]:
-				c.class = 4
+				c.class = sparedLists
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
-				c.class = 1
+				c.class = subjectLists
 			case !v.plan.Types[i/2].Inner:
-				c.class = 2
+				c.class = startingLists
 			case skeletonBytes > 0 && !slices.Contains(spared.Solved, v.plan.Types[i/2].Name):
-				c.class = 3
+				c.class = partlySparedLists
 			}
 			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
+				c.class = unusableLists
 				unwanted = append(unwanted, c)
 			} else if t.Table != nil {
 				all, sizes[i] = append(all, c), sizes[i]+t.ListBytes
@@ -208,9 +291,18 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 	}
 	// The order does not depend on when a shard was last merged, so merges do not move lists in and out.
 	slices.SortStableFunc(all, func(a, b candidate) int {
-		return cmp.Or(a.class-b.class, sizes[a.table]-sizes[b.table], a.table-b.table,
+		return cmp.Or(int(a.class-b.class), sizes[a.table]-sizes[b.table], a.table-b.table,
 			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
 	})
+	neededBytes := skeletonBytes
+	for _, c := range all {
+		if c.isNeeded() {
+			neededBytes += c.ResidentBytes()
+		}
+	}
+	if neededBytes <= maxBytes+maxBytes/stretchShare {
+		maxBytes = max(maxBytes, neededBytes)
+	}
 	for i, c := range all {
 		if maxBytes -= c.ResidentBytes(); maxBytes < skeletonBytes {
 			return all[:i], append(unwanted, all[i:]...)
@@ -249,7 +341,7 @@ func (v *Layers) Memory() Memory {
 
 // Census is what the layers' lists hold. It counts twice what an import has overwritten.
 type Census struct {
-	// ResourceBytes is the memory that the lists of resources need, but for those of inner objects.
+	// ResourceBytes is the memory that the lists of resources need with IDs, but for those of inner objects.
 	ResourceBytes                       int
 	SubjectBytes, Subjects, Memberships int
 }
@@ -280,7 +372,7 @@ func (v *Layers) Census() (c Census) {
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
 				c.SubjectBytes, c.Subjects, c.Memberships = c.SubjectBytes+t.ResidentBytes(), c.Subjects+t.Lists, c.Memberships+t.Entries
 			case !v.plan.Types[i/2].Inner:
-				c.ResourceBytes += t.ResidentBytes()
+				c.ResourceBytes += t.ListBytes
 			}
 		}
 	}

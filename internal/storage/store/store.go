@@ -141,6 +141,8 @@ type Store struct {
 	// nameIndexBytes is what the tables' indexes of names took when a prefix was last sought.
 	nameIndexBytes atomic.Int64
 	spared         atomic.Pointer[Spared]
+	// balanced is how the lists in memory were last chosen. It is nil while there may be room for more.
+	balanced atomic.Pointer[balanced]
 
 	mergeWanted, joinWanted, layersChanged, prefixSought, loaded chan struct{}
 	lastFile, scratchFiles                                       atomic.Uint64

@@ -1,0 +1,152 @@
+package resident
+
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// One in hotSample of the lists that are not found hot takes its cell, so that few cold ones displace a hot one.
+const hotSample = 4
+
+// Number has the cache keep hot lists with a numbering's numbers, or none if that is nil. It lasts until the next Reset.
+func (c *Cache) Number(by list.Numbering) {
+	g := c.state.Load().generation
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch old := g.hot.Load(); {
+	case by == nil:
+		g.hot.Store(nil)
+	case old == nil || old.by != by:
+		g.hot.Store(newHotLists(by, g.applied, c.maxBytes))
+	}
+}
+
+// hotView is the hot lists that were read from some revision on. The log has told their cells of all later changes.
+type hotView struct {
+	*hotLists
+	first tuple.Revision
+}
+
+// hot returns those with a numbering's numbers, if there are any that the view may use.
+func (v *View) hot(by list.Numbering) (hotView, bool) {
+	if v.state == nil {
+		return hotView{}, false
+	}
+	h := v.state.hot.Load()
+	if h == nil || h.by != by {
+		return hotView{}, false
+	}
+	first := max(h.since, tuple.Revision(v.state.imported.Load()))
+	return hotView{h, first}, first <= v.Revision
+}
+
+// NumberedSource is a Source for a batch, which reads resources' lists best with the skeleton's numbers.
+// The zero value is ready for Reset.
+type NumberedSource struct {
+	Source
+	by     list.Numbering
+	hot    hotView
+	hasHot bool
+	// copied holds the lists that have come from hot cells.
+	copied list.Numbered
+	cold   []list.Ref
+	burst  prefetch.Burst
+	misses uint32
+	// These are room to number one list.
+	ids      [list.MaxNumbered]ident.ID
+	numbers  [hotEntries]uint32
+	numbered [hotEntries * list.NumberedBytes]byte
+}
+
+// Reset points the source at a view, and ends the life of the lists that it has given.
+func (s *NumberedSource) Reset(v *View, by list.Numbering) {
+	s.Source.Reset(v)
+	s.by, s.copied = by, s.copied[:0]
+	s.hot, s.hasHot = v.hot(by)
+}
+
+// Release lets go of the numbering.
+func (s *NumberedSource) Release() { s.by, s.hot, s.hasHot = nil, hotView{}, false }
+
+// starts reports whether a list only starts checks. No other is numbered.
+func (s *NumberedSource) starts(ref list.Ref) bool {
+	return ref.Side() == list.Resource && !ref.Type(s.view.Plan).Inner
+}
+
+// Prefetch makes Stored of each of the lists quicker, if it follows soon.
+func (s *NumberedSource) Prefetch(refs []list.Ref) {
+	if s.hasHot && len(refs) > 1 {
+		refs = s.withoutHot(refs)
+	}
+	s.view.Prefetch(refs)
+}
+
+func (s *NumberedSource) withoutHot(refs []list.Ref) []list.Ref {
+	for _, ref := range refs {
+		cell := s.hot.cell(ref.ID)
+		s.burst = prefetch.Append(prefetch.Append(s.burst, cell), &cell.words[hotWords-1])
+	}
+	s.burst, s.cold = s.burst.Start(), s.cold[:0]
+	for _, ref := range refs {
+		if cell := s.hot.cell(ref.ID); !cell.holds(cell.state.Load(), ref.ID, s.hot.first, s.view.Revision) {
+			s.cold = append(s.cold, ref)
+		}
+	}
+	return s.cold
+}
+
+// Stored is Get, but the list may be numbered.
+func (s *NumberedSource) Stored(ref list.Ref) (l list.Stored, ok bool) {
+	if !s.starts(ref) {
+		withIDs, ok := s.Get(ref)
+		return list.Stored(withIDs), ok
+	}
+	if !s.hasHot {
+		return s.storedOrCopied(ref)
+	}
+	cell, start := s.hot.cell(ref.ID), len(s.copied)
+	if s.copied, ok = cell.appendList(s.copied, ref.ID, s.hot.first, s.view.Revision); ok {
+		return list.Stored(s.copied[start:]), true
+	}
+	l, ok = s.storedOrCopied(ref)
+	s.misses++
+	if ok && s.misses%hotSample == 0 {
+		s.heat(cell, ref.ID, l)
+	}
+	return l, ok
+}
+
+func (s *NumberedSource) storedOrCopied(ref list.Ref) (list.Stored, bool) {
+	if v := s.view; v.Layers != nil {
+		if l, ok := v.Layers.Stored(ref, v.Revision, s.by); ok {
+			return l, true
+		}
+	}
+	l, ok := s.copiedOrAssembled(ref)
+	return list.Stored(l), ok
+}
+
+// heat puts a list in its cell, if it is short and all that it names have numbers.
+func (s *NumberedSource) heat(cell *hotCell, resource ident.ID, l list.Stored) {
+	numbered, ok := list.Numbered(l), true
+	if !l.IsNumbered() {
+		numbered, ok = s.number(list.List(l))
+	}
+	if ok && numbered.Len() <= hotEntries {
+		cell.fill(resource, numbered, s.view.Revision)
+	}
+}
+
+func (s *NumberedSource) number(l list.List) (list.Numbered, bool) {
+	ids, ok := l.AppendIDs(s.ids[:0])
+	if !ok || len(ids) > hotEntries {
+		return nil, false
+	}
+	numbers := s.numbers[:len(ids)]
+	s.by.Number(numbers, ids)
+	return l.AppendNumbered(s.numbered[:0], numbers), !slices.Contains(numbers, 0)
+}
